@@ -308,3 +308,34 @@ fn a_saved_connection_with_a_wall_clock_term_locks_no_actor_out() {
         assert_eq!(fixture.reconnect("new", 0, Some(resume)).unwrap().0, 2);
     }
 }
+
+#[test]
+fn only_the_results_of_the_acting_session_ask_for_a_snapshot() {
+    let mut fixture = Fixture::new();
+    for name in ["abandoned", "current"] {
+        fixture.reconnect(name, 0, None).unwrap();
+        fixture.world.take_snapshot();
+        let is_requested = Vec::from_iter((1..=10).map(|seq| {
+            fixture.read_bytes(seq, 512 << 10);
+            fixture.world.executor.low_budget_epoch == Some(fixture.world.executor.epoch)
+        }));
+        assert_eq!(is_requested.iter().position(|it| *it), Some(7), "{name}");
+    }
+}
+
+#[test]
+fn a_rollback_keeps_the_durable_actions_of_a_test_client_whose_actor_is_destroyed() {
+    let mut world = TestWorld::new(|game| {
+        game.add_action("destroy", |cx, Call| cx.destroy_object().and(cx.reply(String::new())));
+    });
+    let destroy_new_actor = |world: &mut TestWorld| {
+        let actor = world.create_object(HOME, "player", |_| Ok(()));
+        world.submit_action(actor, json!({"kind": "destroy"}))
+    };
+    let saved = destroy_new_actor(&mut world);
+    world.take_snapshot();
+    let undone = destroy_new_actor(&mut world);
+    world.roll_back();
+    assert_eq!(world.get_action_state(saved), ActionState::Durable(Ok(json!(""))));
+    assert_eq!(world.get_action_state(undone), ActionState::Lost);
+}

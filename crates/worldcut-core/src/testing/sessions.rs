@@ -122,7 +122,9 @@ impl TestWorld {
             if self.attach_client(actor) {
                 self.send_request(actor, RequestKind::Query { first_seq: 1, count: u32::MAX });
             } else {
-                self.get_client(actor).actions.fill_with(|| None);
+                for action in &mut self.get_client(actor).actions {
+                    action.take_if(|action| action.result.is_none());
+                }
             }
         }
     }

@@ -159,9 +159,13 @@ impl Executor {
     /// Asks for a snapshot of this epoch if `used` is an eighth of `limit` or more, for a budget that
     /// only a snapshot frees.
     pub(crate) fn check_budget(&mut self, used: usize, limit: usize) {
-        if used >= limit / 8 {
+        if Self::is_budget_low(used, limit) {
             self.low_budget_epoch = Some(self.epoch);
         }
+    }
+
+    pub(crate) fn is_budget_low(used: usize, limit: usize) -> bool {
+        used >= limit / 8
     }
 
     pub(crate) fn owns_shard(&self, shard: ShardId) -> bool {

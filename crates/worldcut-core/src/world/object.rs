@@ -244,6 +244,12 @@ impl Object {
         self.result_cost as usize
     }
 
+    /// Returns the part of [`Self::get_result_cost`] that the action rows with `keys` have.
+    pub(crate) fn sum_result_costs(&self, keys: std::ops::Range<RowKey>) -> usize {
+        let rows = self.list_rows(keys.start).take_while(|(key, _)| *key < keys.end);
+        rows.map(|(_, row)| get_row_bytes(Some(row)) + RESULT_ROW_COST).sum()
+    }
+
     /// Prefetches the meta row, the balances that follow it, and the components.
     #[inline]
     pub(crate) fn prefetch_outer_rows(&self) {

@@ -374,7 +374,7 @@ impl Context<'_> {
             Ok(Err(error)) => return Err(error),
             Err(error) => (ResultKind::Error, self.encode_error(error)),
         };
-        self.executor.check_budget(self.object.get_result_cost() + json.len(), MAX_RESULT_COST);
+        self.check_result_budget(key >> SEQ_BITS, json.len());
         let epoch = self.executor.epoch;
         let epoch_count = epoch - start_epoch;
         self.write_row(
@@ -388,6 +388,17 @@ impl Context<'_> {
             self.notify_connection(&connection, EventKind::Result { seq, result });
         }
         Ok(())
+    }
+
+    /// A snapshot frees only the results of a session whose client is there to acknowledge them.
+    fn check_result_budget(&mut self, session_number: u64, new_cost: usize) {
+        if self.executor.low_budget_epoch != Some(self.executor.epoch)
+            && Executor::is_budget_low(self.object.get_result_cost() + new_cost, MAX_RESULT_COST)
+        {
+            let keys = get_action_key(session_number, 0)..get_action_key(session_number + 1, 0);
+            let cost = self.object.sum_result_costs(keys) + new_cost;
+            self.executor.check_budget(cost, MAX_RESULT_COST);
+        }
     }
 
     fn encode_result(&mut self, value: Typed) -> Result<Vec<u8>> {
