@@ -25,14 +25,18 @@ const LAGGING_BYTES: usize = 256 << 10;
 /// A socket with this many unsent bytes after its last update is closed. First results are
 /// flow-controlled, so this applies to a client that keeps sending pings or repeated actions without reading.
 const MAX_SOCKET_BYTES: usize = 16 << 20;
-/// While all sockets together have this many unsent bytes, lagging ones are closed.
+/// While all sockets together have this many unsent bytes, those with the oldest backlogs are closed.
+/// They keep their bytes until they have ended, so at twice as many every lagging one is.
 const MAX_TOTAL_BYTES: usize = 256 << 20;
+/// Closing a socket with fewer unsent bytes after its last update would free too little.
+const MIN_EVICTED_BYTES: usize = 16 << 10;
 /// While they have this many, an update that would make its socket lag is dropped.
 const MAX_TOTAL_BYTES_FOR_UPDATES: usize = MAX_TOTAL_BYTES / 2;
 
 pub(super) struct Mailboxes<S = Stream> {
     by_socket: RefCell<HashMap<SocketId, Rc<Mailbox<S>>, foldhash::fast::RandomState>>,
     total_byte_count: Rc<Cell<usize>>,
+    delivery_count: Cell<u64>,
     /// Shared by all sockets, so that it stays in the cache.
     encoder: RefCell<Encoder>,
 }
@@ -42,6 +46,7 @@ impl<S: AsyncWrite + Unpin> Mailboxes<S> {
         Self {
             by_socket: RefCell::default(),
             total_byte_count: Rc::default(),
+            delivery_count: Cell::new(0),
             encoder: RefCell::default(),
         }
     }
@@ -67,14 +72,43 @@ impl<S: AsyncWrite + Unpin> Mailboxes<S> {
         outputs: &mut [(SocketId, Output)],
         mut request_keyframe: impl FnMut(SocketId),
     ) {
+        self.delivery_count.update(|count| count + 1);
+        let old_total = self.total_byte_count.get();
         outputs.sort_by_key(|(socket, _)| *socket);
         let (by_socket, encoder) = (self.by_socket.borrow(), &mut *self.encoder.borrow_mut());
         for outputs in outputs.chunk_by(|a, b| a.0 == b.0) {
             let Some(mailbox) = by_socket.get(&outputs[0].0) else { continue };
+            if mailbox.stream.borrow().count_unsent_bytes() == 0 {
+                mailbox.state.borrow_mut().backlog_start = self.delivery_count.get();
+            }
             for (socket, output) in outputs {
                 mailbox.handle_output(output, encoder, || request_keyframe(*socket));
             }
             mailbox.write_bytes(encoder.frames.drain(..).as_slice());
+        }
+        if self.total_byte_count.get() > old_total.max(MAX_TOTAL_BYTES - 1) {
+            self.close_oldest_backlogs();
+        }
+    }
+
+    /// Closes sockets until the open ones have fewer than [`MAX_TOTAL_BYTES`] unsent bytes.
+    fn close_oldest_backlogs(&self) {
+        let by_socket = self.by_socket.borrow();
+        let (mut total, mut candidates) = (0, Vec::new());
+        for mailbox in by_socket.values().filter(|it| it.state.borrow().error.is_none()) {
+            let state = mailbox.state.borrow();
+            let byte_count = mailbox.stream.borrow().count_unsent_bytes();
+            total += byte_count;
+            if byte_count >= state.update_byte_count + MIN_EVICTED_BYTES {
+                candidates.push((state.backlog_start, byte_count, mailbox));
+            }
+        }
+        candidates.sort_unstable_by_key(|(backlog_start, ..)| *backlog_start);
+        for (_, byte_count, mailbox) in candidates {
+            if total >= MAX_TOTAL_BYTES {
+                total -= byte_count;
+                mailbox.set_unread_error(byte_count);
+            }
         }
     }
 }
@@ -110,6 +144,8 @@ fn append_frame(frames: &mut Vec<u8>, opcode: OpCode, payload: &[u8]) {
 #[derive(Default)]
 struct State {
     is_accepted: bool,
+    /// The [`Mailboxes::delivery_count`] of the last delivery that found no unsent bytes.
+    backlog_start: u64,
     /// The number of unsent bytes that precede an unanswered [`Output::Flush`].
     unflushed_byte_count: Option<usize>,
     /// Whether the last view frame was dropped, so that no difference applies.
@@ -190,11 +226,15 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
     fn enforce_limits(&self, byte_count: usize) {
         let byte_count = byte_count.saturating_sub(self.state.borrow().update_byte_count);
         if byte_count >= MAX_SOCKET_BYTES
-            || byte_count >= LAGGING_BYTES && self.total_byte_count.get() >= MAX_TOTAL_BYTES
+            || byte_count >= LAGGING_BYTES && self.total_byte_count.get() >= 2 * MAX_TOTAL_BYTES
         {
-            let message = format!("the client has left {byte_count} bytes unread");
-            self.set_error(GatewayError::new(ErrorCode::Overloaded, message));
+            self.set_unread_error(byte_count);
         }
+    }
+
+    fn set_unread_error(&self, byte_count: usize) {
+        let message = format!("the client has left {byte_count} bytes unread");
+        self.set_error(GatewayError::new(ErrorCode::Overloaded, message));
     }
 
     fn set_error(&self, error: GatewayError) {
@@ -391,6 +431,25 @@ mod tests {
         mailboxes.remove_mailbox(SocketId(0));
         drop(mailbox);
         assert_eq!(mailboxes.total_byte_count.get(), 0);
+    }
+
+    #[test]
+    fn a_full_gateway_closes_the_stalled_sockets_and_not_one_that_reads() {
+        let mailboxes = Mailboxes::<Vec<u8>>::new();
+        let durable = GatewayFrame::Durable(Durable { snapshot: 1, seqs: vec![u64::MAX; 50_000] });
+        let is_closed = |mailbox: &Mailbox<Vec<u8>>| {
+            mailbox.poll_error(&mut Context::from_waker(Waker::noop())).is_ready()
+        };
+        let (reader, mut stalled) = (mailboxes.add_mailbox(SocketId(0)), Vec::new());
+        while mailboxes.total_byte_count.get() < MAX_TOTAL_BYTES {
+            let socket = SocketId(stalled.len() as u64 + 1);
+            stalled.push(mailboxes.add_mailbox(socket));
+            mailboxes.deliver_outputs(&mut [(socket, Output::Frame(durable.clone()))], |_| {});
+        }
+        deliver_frame(&mailboxes, durable);
+        deliver_frame(&mailboxes, GatewayFrame::Pong);
+        assert!(!is_closed(&reader));
+        assert_eq!(stalled.iter().position(|mailbox| !is_closed(mailbox)), Some(2));
     }
 
     #[test]
