@@ -20,8 +20,8 @@ use crate::rows::{Envelope, Holding};
 use crate::varint::{push_slice, take_slice};
 use crate::world::peek_credit;
 
-/// Version 1 has no columns, and version 2 lacks some of the engine's rows. Both are still read.
-pub const FORMAT_VERSION: u8 = 3;
+/// Version 1 has no columns, and 2 and 3 lack some of the engine's rows and messages. All are still read.
+pub const FORMAT_VERSION: u8 = 4;
 
 /// A block ends with the change that takes its body past this size.
 const TARGET_BODY_BYTES: usize = 1 << 20;
@@ -382,7 +382,7 @@ mod tests {
         let gold = b"\x0f\x90\x03\xac\x02\xff\xff\xff\xff\xff\xff\xff\x03\xff\x7f\x00";
         let positions =
             b"\x14\x90\x03\0\0\x80\x3f\0\0\0\xc0\x90\x03\xff\xff\xff\xff\xff\xff\xff\xff";
-        let expected_bytes = [&[3, 0][..], gold, positions].concat();
+        let expected_bytes = [&[4, 0][..], gold, positions].concat();
         assert_eq!(block.bytes[4..][..expected_bytes.len()], expected_bytes);
 
         let (balance, position) = (codec::encode(&300u64), codec::encode(&position));

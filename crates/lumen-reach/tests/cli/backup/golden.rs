@@ -58,3 +58,8 @@ fn a_backup_with_blocks_of_format_2_restores_whole_and_takes_further_pushes() {
 fn a_backup_with_blocks_of_format_3_restores_whole_and_takes_further_pushes() {
     check_golden_backup("format-2-blocks-3", &["base", "delta", "before-restore-of-4", "restored"]);
 }
+
+#[test]
+fn a_backup_with_blocks_of_format_4_restores_whole_and_takes_further_pushes() {
+    check_golden_backup("format-2-blocks-4", &["base", "delta", "before-restore-of-4", "restored"]);
+}
