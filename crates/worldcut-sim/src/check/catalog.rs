@@ -21,6 +21,9 @@ pub(crate) struct Catalog {
     recovered_cuts: BTreeSet<Epoch>,
     /// Their contents, and the snapshots of other branches.
     other_snapshots: BTreeMap<Epoch, Snapshot>,
+    /// The pinned snapshots of other branches of which a scenario has taken away every disk of a shard.
+    /// A recovery keeps their pins, since those disks could return.
+    pub(super) destroyed_pins: BTreeSet<Epoch>,
     /// The snapshot of another cluster from which this one starts, or 0.
     origin: Epoch,
     recovery_count: u64,
@@ -34,7 +37,7 @@ impl Catalog {
     /// Continues from `branch`, as if nothing had happened since.
     pub(super) fn switch_branch(&mut self, branch: Self) {
         let old = std::mem::replace(self, branch);
-        self.other_snapshots = old.other_snapshots;
+        (self.other_snapshots, self.destroyed_pins) = (old.other_snapshots, old.destroyed_pins);
         self.other_snapshots.extend(old.snapshots);
     }
 
@@ -92,11 +95,16 @@ impl Catalog {
         self.newest_cut
     }
 
+    /// Lists the pins of `placement` that are not in `destroyed_pins`.
+    pub fn list_pins(&self, placement: &Placement) -> Vec<Epoch> {
+        placement.pinned.difference(&self.destroyed_pins).copied().collect()
+    }
+
     /// Returns the snapshots that stores must keep.
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
-        let pinned = self.get_placement().into_iter().flat_map(|placement| &placement.pinned);
+        let pinned = self.get_placement().into_iter().flat_map(|it| self.list_pins(it));
         let newest = self.snapshots.keys().next_back().max(self.recovered_cuts.last()).copied();
-        pinned.copied().chain(newest).collect()
+        pinned.chain(newest).collect()
     }
 
     /// Returns the number of handoffs that finished without a rollback.

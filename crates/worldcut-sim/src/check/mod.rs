@@ -186,6 +186,16 @@ impl Checker {
         Ok(())
     }
 
+    /// Records which pins of the current branch have just lost a shard with the disks that were
+    /// replaced. Those that `next_branch` knows must be on its own disks.
+    pub fn record_destroyed_pins(&mut self, next_branch: &Catalog, cluster: &Cluster) {
+        let mut pins = self.catalog.get_placement().map(|it| it.pinned.clone()).unwrap_or_default();
+        pins.retain(|it| {
+            !next_branch.is_known(*it) && self.replicas.read_snapshot(*it, cluster).is_err()
+        });
+        self.catalog.destroyed_pins.extend(pins);
+    }
+
     fn check_placement(
         &mut self,
         placement: &Arc<Placement>,
@@ -205,7 +215,8 @@ impl Checker {
             return Ok(());
         }
         tracing::info!(?placement, "new placement");
-        for &epoch in placement.pinned.iter().chain([&placement.base]) {
+        let pins = self.catalog.list_pins(placement);
+        for &epoch in pins.iter().chain([&placement.base]) {
             if epoch <= placement.base && !is_recovery {
                 self.check_snapshot(epoch, cluster)?;
             }
@@ -213,7 +224,7 @@ impl Checker {
         if self.catalog.add_placement(placement)? {
             self.causes.record_generation(placement)?;
         }
-        placement.pinned.iter().try_for_each(|epoch| match is_recovery {
+        pins.iter().try_for_each(|epoch| match is_recovery {
             true => self.check_recovered_cut(*epoch, Cause::Fork, cluster),
             false => self.check_snapshot(*epoch, cluster),
         })

@@ -102,6 +102,7 @@ impl Simulation {
         for store in late_stores {
             self.checker.replicas.add_old_disk(*store, &images.disks[store]);
         }
+        self.checker.record_destroyed_pins(&images.catalog, &self.cluster);
         self.checker.switch_branch(images.catalog.clone());
         self.power_on(&nodes, Duration::ZERO);
         Ok(())

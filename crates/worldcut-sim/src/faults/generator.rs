@@ -275,7 +275,7 @@ impl FaultGenerator {
     }
 
     pub fn choose_pinned_snapshot(&mut self, checker: &Checker) -> Option<Epoch> {
-        let pinned: Vec<_> = checker.catalog.get_placement()?.pinned.iter().copied().collect();
+        let pinned = checker.catalog.list_pins(checker.catalog.get_placement()?);
         (!pinned.is_empty()).then(|| self.random.choose_one(&pinned))
     }
 
