@@ -306,6 +306,7 @@ impl Leader {
         }
         deadline = deadline.min(self.queries.get_deadline());
         raft_node.stale_term = self.observed.staleness.as_ref().map(|_| self.term);
+        raft_node.outdated_term = self.has_lost_entries(now).then_some(self.term);
         let is_authoritative = self.observed.is_authoritative(&raft_node.catalog);
         if let Some(context) = self.observed.get_context(&raft_node.catalog)
             && is_authoritative

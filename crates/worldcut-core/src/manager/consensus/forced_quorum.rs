@@ -21,7 +21,7 @@ const POSITION_STEP: LogPosition = (FORCED_TERM_STEP, 1 << 32);
 const TERMS_PER_MS: u64 = 1 << 12;
 
 /// How long peers get to report a working leader.
-const MIN_QUERY_DURATION: Duration = Duration::from_millis(300);
+pub(super) const MIN_QUERY_DURATION: Duration = Duration::from_millis(300);
 
 /// Shorter than the command's own timeout, so that a command that has failed has no later effect.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(10);
@@ -104,7 +104,7 @@ impl RaftNode {
     }
 }
 
-fn apply_all_entries(log: &Image) -> Catalog {
+pub(super) fn apply_all_entries(log: &Image) -> Catalog {
     let mut catalog = log.decode_catalog();
     for entry in &log.entries {
         super::apply_entry(&mut catalog, &entry.0);

@@ -8,6 +8,7 @@ mod election;
 mod forced_quorum;
 mod image;
 mod membership;
+mod newer_log;
 mod raft_node;
 mod restart;
 mod unread_log;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use self::forced_quorum::{ForcedQuorum, is_recovery_unfinished};
 use self::image::{Image, LogPosition, Protobuf};
+use self::newer_log::{LogOffer, Progress};
 pub(super) use self::raft_node::RaftNode;
 use self::restart::{PeerState, Restart};
 use self::unread_log::UnreadLog;
@@ -67,6 +69,16 @@ enum PeerMessage {
         term: u64,
         round: u64,
         incarnation: Incarnation,
+    },
+    /// See [`newer_log`]. `id` is the sender's incarnation and clock.
+    LogOffer {
+        id: (Incarnation, Time),
+        progress: Progress,
+    },
+    /// `term` is the leader's, unless it declines the offer.
+    OfferReply {
+        id: (Incarnation, Time),
+        term: Option<u64>,
     },
 }
 
@@ -121,6 +133,8 @@ pub(super) struct Consensus {
     stop_cause: Option<String>,
     /// While present, this manager answers no peer, so that two such logs never count as empty.
     unread_log: Option<UnreadLog>,
+    /// The log from which this manager started, until a leader has a catalog as new.
+    offer: Option<LogOffer>,
 }
 
 impl Consensus {
@@ -144,7 +158,9 @@ impl Consensus {
         if is_ignored {
             tracing::warn!("ignoring the log of a `manager recover` that did not finish");
         }
-        let image = image.filter(|_| !is_ignored).unwrap_or_else(|| build_empty_log(&config));
+        let image = image.filter(|_| !is_ignored);
+        let offer = image.as_ref().filter(|_| forced.is_none()).map(LogOffer::new);
+        let image = image.unwrap_or_else(|| build_empty_log(&config));
         let restart = Restart::new(config.id, rng.random(), image, Time::ZERO, forced);
         Ok(Self {
             config,
@@ -155,6 +171,7 @@ impl Consensus {
             is_writing: false,
             stop_cause: None,
             unread_log,
+            offer,
         })
     }
 
@@ -233,6 +250,18 @@ impl Consensus {
             }
             (Ok(PeerMessage::LogReply { nonce, state, log }), Phase::Restarted(restart)) => {
                 restart.handle_reply(now, from, nonce, state, log.map(|log| *log));
+            }
+            (Ok(PeerMessage::LogOffer { id, progress }), Phase::Running(raft_node)) => {
+                if let Some(is_accepted) = raft_node.answer_offer(now, from, progress) {
+                    let term = is_accepted.then(|| raft_node.get_term());
+                    send_to_peer(from, &PeerMessage::OfferReply { id, term }, effects);
+                }
+            }
+            (Ok(PeerMessage::OfferReply { id, term }), _) if id.0 == self.config.incarnation => {
+                match (&mut self.offer, term) {
+                    (Some(offer), Some(term)) => offer.record_acceptance(id.1, term),
+                    (offer, _) => *offer = None,
+                }
             }
             (Ok(_), _) => {}
             (Err(error), _) => tracing::warn!("dropped a message from {from}: {error}"),
@@ -318,6 +347,7 @@ impl Consensus {
         if self.get_raft_node().is_some_and(|raft_node| raft_node.is_write_overdue()) {
             self.leave_quorum(now, "a write to its log has timed out".into());
         }
+        self.advance_offer(now, effects);
         self.advance_restart(now, effects);
         match &mut self.phase {
             Phase::Restarted(restart) => {
@@ -332,6 +362,34 @@ impl Consensus {
         }
     }
 
+    /// Repeats the offer of this manager's log, or forces a quorum if a leader has accepted it.
+    fn advance_offer(&mut self, now: Time, effects: &mut Effects<Event>) {
+        self.answer_own_offer(now);
+        let is_writing = self.is_writing || self.get_raft_node().is_some_and(|it| it.is_writing());
+        let Some(offer) = &mut self.offer else { return };
+        offer.poll(now, &self.config, effects);
+        if !is_writing && let Some(image) = offer.build_forced_image(now, self.config.id) {
+            tracing::warn!(
+                "{} has a newer catalog than the leader, and replaces it",
+                self.config.id
+            );
+            self.offer = None;
+            self.join_raft(now, image);
+        }
+    }
+
+    /// A manager may be elected after the old quorum has overwritten its log.
+    fn answer_own_offer(&mut self, now: Time) {
+        let (Some(offer), Phase::Running(raft_node)) = (&mut self.offer, &mut self.phase) else {
+            return;
+        };
+        match raft_node.answer_offer(now, self.config.id, offer.progress) {
+            Some(true) => offer.record_acceptance(now, raft_node.get_term()),
+            Some(false) => self.offer = None,
+            None => {}
+        }
+    }
+
     /// Joins Raft if the restart rule allows it, and otherwise writes any fence that is due.
     fn advance_restart(&mut self, now: Time, effects: &mut Effects<Event>) {
         let Phase::Restarted(restart) = &mut self.phase else { return };
@@ -339,7 +397,11 @@ impl Consensus {
             let may_be_replaced = restart.has_intact_peers()
                 && (restart.needs_fence() || restart.find_wait_reason(false).is_none());
             match unread.retry_read(now, &*self.disk) {
-                Some(log) => log.into_iter().for_each(|log| restart.adopt_own_log(log)),
+                Some(log) => {
+                    let finished = log.as_ref().filter(|log| !is_recovery_unfinished(log));
+                    self.offer = finished.map(LogOffer::new);
+                    log.into_iter().for_each(|log| restart.adopt_own_log(log));
+                }
                 None if may_be_replaced && unread.has_timed_out(now) => {
                     tracing::warn!("{}; replacing it by the peers' log", unread.error);
                 }
@@ -347,7 +409,8 @@ impl Consensus {
             }
             self.unread_log = None;
         }
-        if self.is_writing || now < restart.earliest_join_time {
+        let is_accepted = self.offer.as_ref().is_some_and(LogOffer::is_accepted);
+        if is_accepted || self.is_writing || now < restart.earliest_join_time {
             return;
         }
         let image = match restart.find_wait_reason(self.may_create_world) {
@@ -363,6 +426,10 @@ impl Consensus {
             }
             None => restart.build_image(),
         };
+        self.join_raft(now, image);
+    }
+
+    fn join_raft(&mut self, now: Time, image: Image) {
         tracing::debug!("joining Raft at log position {:?}", image.get_position());
         let rng = Pcg64Mcg::from_rng(&mut self.rng);
         let raft_node = RaftNode::new(&self.config, image, self.disk.clone(), rng, now);

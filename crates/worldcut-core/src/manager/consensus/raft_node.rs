@@ -53,6 +53,10 @@ pub(crate) struct RaftNode {
     applied_change_term: Option<u64>,
     /// The term in which this manager, as the leader, has found its catalog stale.
     pub stale_term: Option<u64>,
+    /// The same, if its quorum has lost entries. See [`super::newer_log`].
+    pub outdated_term: Option<u64>,
+    /// The manager whose log this leader has last accepted, and when.
+    pub(super) accepted_offer: Option<(NodeId, Time)>,
     /// When this manager abandons an unfinished recovery. See [`super::forced_quorum`].
     pub(super) recovery_deadline: Time,
     disk: Arc<dyn Disk>,
@@ -112,6 +116,8 @@ impl RaftNode {
             node: RawNode::new(&config, image, &logger).expect("the configuration is valid"),
             applied_change_term: None,
             stale_term: None,
+            outdated_term: None,
+            accepted_offer: None,
             recovery_deadline: now + forced_quorum::TIMEOUT,
             disk,
             rng,

@@ -11,6 +11,7 @@ use crate::manager::generations::is_generation_recorded;
 use crate::manager::observations::Observations;
 use crate::manager::recovery::{self};
 use crate::manager::rounds::Rounds;
+use crate::manager::status::is_catalog_unverified;
 use crate::node::Time;
 use crate::protocol::control::{MAX_OPEN_SNAPSHOTS, ServerStatus, StoreStatus};
 
@@ -109,6 +110,13 @@ impl Leader {
             2 * responsive.count() >= topology.list_nodes(role).count()
         };
         self.recovery.choice.is_some() || has_contact(Role::Store) || has_contact(Role::Server)
+    }
+
+    /// Returns whether the catalog is behind a node, although no other leader has replaced this one.
+    pub(super) fn has_lost_entries(&self, now: Time) -> bool {
+        self.observed.staleness.is_some()
+            && self.superseded_stores.is_empty()
+            && !is_catalog_unverified(&self.observed, now - self.start_time)
     }
 
     /// Records that `store` follows a forced leader.

@@ -1,6 +1,7 @@
 //! Failover, the restart rule, disk faults, standbys and `manager recover`.
 
 mod forced_quorum;
+mod newer_log;
 mod unreadable_log;
 mod voters;
 
