@@ -1,11 +1,17 @@
-# `manager recover` asks for a store that has just been removed (open)
+# `manager recover` asked for a store that had just been removed
 
-**Found by** the simulator, in seed 32001449 with `--disasters lost-quorum,stale-cold-start,restore-tree`. It was not shown on real processes.
+**Found by** the simulator, in seeds 32001449, 43103464 and 43104823 with `--disasters lost-quorum,stale-cold-start,restore-tree`. It was not shown on real processes.
 
-**How it shows.** The managers and one store were lost 100 ms after a machine's removal had finished. The command refused, and named that store and the removed one. Nothing is lost.
+**How it showed.** The managers and one store were lost 100 ms after a machine's removal had finished. The command refused, and named that store and the removed one. Nothing was lost.
 
 **Cause.** A removal finishes when the catalog has its last placement. The running stores still had the one before, so the proof counted the removed store as silent.
 
-**Fix.** None was tried. The proof could leave out a store that the cluster directory no longer lists, but only if no command drops one from it before its data has moved.
+**Fix.** The proof leaves out a store that is in no replica group, and that the cluster directory lacks although it lists a later one. A directory gets only
+committed topologies, and indexes only grow. The recovery then finishes that machine's removal; without that, seed 43104823 ended with the machine listed as down.
 
-**Test.** `known_issue_a_recovery_needs_no_store_whose_removal_has_finished`, expected to fail.
+**Test.** `a_recovery_needs_no_store_whose_removal_has_finished`.
+
+**Cost.** None.
+
+**Still open** for the highest-numbered machine: a directory without it may as well be older than its addition, and then that store may have the newest snapshot.
+The test is `known_issue_a_recovery_needs_no_store_of_the_last_machine_after_its_removal`.

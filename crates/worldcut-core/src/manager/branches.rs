@@ -224,10 +224,15 @@ impl<'a> Branches<'a> {
         let ends = holders
             .clone()
             .filter_map(|it| self.inventories[it].fragments.get(&shard)?.get(&epoch));
+        // Two stores had all of a complete snapshot, and a witness still has it.
+        let may_be_complete =
+            || epoch <= branch.snapshot || self.list_unproven_stores(branch).len() > 1;
         holders.clone().any(|store| {
-            let is_repairing = || branch.placement.get_group(shard).stores.contains(store);
             self.inventories[store].epochs[&shard].find_newest(epoch).is_some_and(|newest| {
-                newest == epoch || is_repairing() && ends.clone().any(|it| it.contains(newest))
+                newest == epoch
+                    || ends.clone().any(|origins| origins.contains(newest))
+                        && branch.placement.get_group(shard).stores.contains(store)
+                        && may_be_complete()
             })
         })
     }
@@ -246,7 +251,16 @@ impl<'a> Branches<'a> {
     pub(super) fn list_unproven_stores(&self, branch: &Branch) -> Vec<NodeId> {
         let known = Vec::from_iter(branch.placement.topology.list_nodes(Role::Store));
         let added = self.topology.list_nodes(Role::Store).filter(|it| Some(it) > known.last());
-        known.iter().copied().chain(added).filter(|store| !self.witnesses.contains(store)).collect()
+        let stores = known.iter().copied().chain(added);
+        stores.filter(|it| !self.witnesses.contains(it) && !self.is_removed(branch, *it)).collect()
+    }
+
+    /// Returns whether `store` has left since the placement of `branch`. Indexes only grow, and the
+    /// cluster directory drops a store only after its data has moved.
+    pub(super) fn is_removed(&self, branch: &Branch, store: NodeId) -> bool {
+        !self.topology.nodes.contains_key(&store)
+            && self.topology.list_nodes(Role::Store).any(|other| other > store)
+            && branch.placement.groups.iter().all(|group| !group.stores.contains(&store))
     }
 
     /// Returns the name and time of retained snapshot `id`, if a store has them.

@@ -24,7 +24,7 @@ use crate::placement::Placement;
 use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use crate::protocol::control::StoreStatus;
 use crate::settings::Settings;
-use crate::topology::Topology;
+use crate::topology::{MachineIndex, Topology};
 
 /// A recovery skips this many generations and placement versions, in case the lost managers used
 /// some that no surviving node has seen.
@@ -145,13 +145,19 @@ pub(super) fn plan_generation(
     if next.members.is_empty() {
         return Err(waiting);
     }
-    let mut changes = plan_departures(observed, catalog, &next);
+    let stores = next.topology.list_nodes(Role::Store);
+    let removed = stores.filter(|it| !health.is_up(*it) && branches.is_removed(branch, *it));
+    let removed_machines = removed.filter_map(|store| next.topology.get_machine(store)).collect();
+    let mut changes = plan_departures(observed, catalog, &next, &removed_machines);
     let mut updated_catalog = catalog.clone();
     updated_catalog.apply_changes(changes.clone());
     assign_lost_shards(&mut next, &BTreeSet::new(), &Targets::new(), &updated_catalog);
     let description = match cause {
         Cause::Fork => format!("an operator chose history {}", branch.get_id()),
-        _ => observed.recovery_cause.clone().unwrap_or("an operator ran `manager recover`".into()),
+        _ => observed
+            .recovery_cause
+            .clone()
+            .unwrap_or("an operator ran `manager recover`, or a newer catalog has returned".into()),
     };
     let adoptions = adopt_snapshots(catalog, &branches, branch, &next.lineage, cause);
     changes.extend(start_generation(
@@ -173,9 +179,14 @@ pub(super) fn plan_generation(
 }
 
 /// Ends the removals and drains of an old catalog that the placement `next` shows to be outdated.
-fn plan_departures(observed: &Observations, catalog: &Catalog, next: &Placement) -> Vec<Change> {
+fn plan_departures(
+    observed: &Observations,
+    catalog: &Catalog,
+    next: &Placement,
+    removed_machines: &BTreeSet<MachineIndex>,
+) -> Vec<Change> {
     let settings = &observed.config.settings.manager;
-    let target = compute_recovered_target(catalog, &next.topology, settings);
+    let target = compute_recovered_target(catalog, &next.topology, removed_machines, settings);
     let has_gained_shard = |server: NodeId| {
         let known_shards = catalog.placement.iter().flat_map(|placement| &placement.shards);
         known_shards

@@ -11,7 +11,7 @@ use crate::node::Effects;
 use crate::protocol::Message;
 use crate::protocol::admin::TOPOLOGY_CHANGED;
 use crate::settings::{ManagerSettings, VOTER_COUNTS};
-use crate::topology::Topology;
+use crate::topology::{MachineIndex, Topology};
 
 /// Plans the change from `expected` to `new`, in addition to the removals that are in progress. The
 /// placement keeps the removed nodes until they are empty.
@@ -49,14 +49,19 @@ pub(super) fn plan_topology_change(
 }
 
 /// Returns the target for a recovery that resumes with `topology`. The catalog's own may be old, and
-/// lack nodes that were added since; so only the nodes that a removal names remain departing.
+/// lack nodes that were added since; so only the nodes that a removal names remain departing,
+/// and those of `removed_machines`.
 pub(super) fn compute_recovered_target(
     catalog: &Catalog,
     topology: &Topology,
+    removed_machines: &BTreeSet<MachineIndex>,
     settings: &ManagerSettings,
 ) -> Option<Arc<Topology>> {
-    let removed = catalog.collect_removed(catalog.target_topology.as_ref()?);
-    let mut target = topology.clone().difference(&removed);
+    let mut target = topology.clone();
+    if let Some(old_target) = &catalog.target_topology {
+        target = target.difference(&catalog.collect_removed(old_target));
+    }
+    target.machines.retain(|index, _| !removed_machines.contains(index));
     target.nodes.retain(|_, address| target.machines.contains_key(&address.machine));
     (target != *topology && check_topology(topology, &target, settings).is_ok())
         .then(|| Arc::new(target))

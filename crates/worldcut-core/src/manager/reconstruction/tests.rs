@@ -75,22 +75,31 @@ fn a_store_that_was_added_while_the_running_ones_were_down_counts_as_silent() {
     assert!(result.as_ref().is_err_and(|it| it.contains("store-2, store-3")), "{result:?}");
 }
 
-/// The last placement of the removal of machine 0 has reached no store, and store 3 is down.
-#[test]
-#[should_panic(expected = "may be only on store-0, store-3")]
-fn known_issue_a_recovery_needs_no_store_whose_removal_has_finished() {
+/// The last placement of the removal of `machine` has reached no store, and another store is down.
+fn recover_after_removal(machine: u32) {
     let machines = (0..4).map(|rack| Machine { host: format!("host-{rack}"), rack });
     let mut topology = Topology::new(machines.collect(), WorldMap::new(3, 1), |_| 0);
-    let stores = Vec::from_iter(topology.list_nodes(Role::Store).skip(1));
+    let stores = Vec::from_iter(topology.list_nodes(Role::Store).filter(|it| it.index != machine));
     let mut status = build_status(9, true);
     let copy = &mut status.inventory.as_mut().unwrap().catalog_copy;
     let placement = Arc::make_mut(copy.placement.as_mut().unwrap());
     placement.topology = Arc::new(topology.clone());
     placement.groups.iter_mut().for_each(|group| group.stores.clone_from(&stores));
-    topology.machines.remove(&0);
-    topology.nodes.retain(|_, address| address.machine != 0);
+    topology.machines.remove(&machine);
+    topology.nodes.retain(|_, address| address.machine != machine);
     let statuses = stores[..2].iter().map(|store| (*store, status.clone())).collect();
     check_recovery(&Arc::new(topology), &Settings::default(), &statuses, None).unwrap();
+}
+
+#[test]
+fn a_recovery_needs_no_store_whose_removal_has_finished() {
+    recover_after_removal(0);
+}
+
+#[test]
+#[should_panic(expected = "may be only on store-2, store-3")]
+fn known_issue_a_recovery_needs_no_store_of_the_last_machine_after_its_removal() {
+    recover_after_removal(3);
 }
 
 /// `up --restore` does nothing only if the lineage has the restore, so it must fail without one.
@@ -176,11 +185,11 @@ fn the_chosen_branch_keeps_the_epochs_that_an_abandoned_one_has_also_used() {
 #[test]
 fn a_snapshot_is_whole_if_one_store_has_the_layer_that_another_has_lost() {
     // The first store has lost layer 4, and the second `lost_layer`.
-    for (lost_layer, expected) in [(7, 9), (4, 3)] {
+    for (lost_layer, complete, expected) in [(7, 9, 9), (4, 9, 3), (7, 3, 6)] {
         let statuses = [4, lost_layer].map(|lost_layer| {
-            let mut status = build_status(9, true);
+            let mut status = build_status(complete, true);
             let inventory = status.inventory.as_mut().unwrap();
-            inventory.complete_epochs = (1..=9).collect();
+            inventory.complete_epochs = (1..=complete).collect();
             for (shard, epochs) in &mut inventory.epochs {
                 *epochs = (1..lost_layer).collect();
                 inventory.fragments.insert(*shard, [(9, (lost_layer..9).collect())].into());

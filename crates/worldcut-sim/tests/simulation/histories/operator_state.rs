@@ -51,3 +51,12 @@ fn a_quarantine_outlives_the_abandonment_of_its_branch() -> Result {
     assert!(has_quarantine(&simulation));
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the drain is forgotten")]
+fn known_issue_a_drain_outlives_every_catalog() {
+    let (mut simulation, server) = (start_cluster(build_manual_plan()).unwrap(), SERVERS[1]);
+    run_request(&mut simulation, AdminRequest::DrainServer { server }).unwrap();
+    recover_without_catalog(&mut simulation).unwrap();
+    assert!(simulation.get_status().unwrap().nodes[&server].is_drained, "the drain is forgotten");
+}
