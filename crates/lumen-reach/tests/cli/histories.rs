@@ -112,7 +112,7 @@ fn an_operator_can_give_up_what_only_lost_disks_had() {
 fn accepting_data_loss_waits_for_a_local_store_that_runs() {
     let (cluster, payee) = start_outdated_machine();
     cluster.run_command("node start store-0");
-    let nodes = Cluster::open(&cluster.get_directory()).unwrap();
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
     nodes.signal_node("store-0".parse().unwrap(), Signal::STOP).unwrap();
     cluster.expect_error("manager recover --accept-data-loss", "store-0 is running");
     nodes.signal_node("store-0".parse().unwrap(), Signal::CONT).unwrap();
