@@ -33,6 +33,7 @@ pub mod tag {
     pub const ACTION: u32 = 8;
     /// Key 0, in the home shard of an object that is elsewhere: its location.
     /// Key 1, in an object that has just migrated: where it came from, and the last tick it had there.
+    /// Key 4, in a zone object: the rest of the tick that the snapshot's cut interrupted.
     pub const LOCATION: u32 = 9;
     /// In the home shard of an object that is in transit: an [`super::Envelope`] that waits for it.
     pub const PARKED: u32 = 10;

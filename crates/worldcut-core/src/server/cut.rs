@@ -145,7 +145,8 @@ impl Server {
         }
     }
 
-    /// Ends the current epoch. The cost depends on the numbers of shards and of deferred messages.
+    /// Ends the current epoch. The cost depends on the numbers of shards, of deferred messages,
+    /// and of the tasks that remain in the current tick.
     fn cut(&mut self, effects: &mut Effects) {
         self.flush_outbox(effects);
         let epoch = self.executor.epoch;
@@ -156,6 +157,7 @@ impl Server {
         if self.has_changes() || self.get_placement().is_some_and(|it| it.handoff.is_some()) {
             self.run.cuts.last_change = (epoch, self.executor.tick);
         }
+        self.save_unfinished_ticks();
         let in_flight = self.run.inbox.share_messages();
         let mut part = OpenPart { epoch, shards: Vec::new(), in_flight };
         for owned in self.shards.values_mut() {

@@ -11,7 +11,7 @@ use crate::ids::{Currency, Epoch, ShardId};
 use crate::node::JobClass;
 use crate::protocol::control::PartReport;
 use crate::rows::{tag, visit_row_holdings};
-use crate::world::{Journal, JournalEntry, peek_shard};
+use crate::world::{Journal, JournalEntry, UNFINISHED_TICK_KEY, peek_shard};
 
 /// Up to this size a part takes less time to encode than a thread takes to wake and answer.
 const MAX_INLINE_BYTES: usize = 2 << 20;
@@ -150,7 +150,8 @@ impl EncodedPart {
         if let Operation::Put(bytes) | Operation::Patch { bytes, .. } = change.operation {
             self.changed_bytes += bytes.0.len() as u64;
         }
-        self.report.change_count += 1;
+        // Cuts write that row themselves, so it would keep an idle world from pausing them.
+        self.report.change_count += u64::from(change.key != UNFINISHED_TICK_KEY);
         self.blocks.extend(writer.push_change(&change));
     }
 }

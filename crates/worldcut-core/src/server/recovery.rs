@@ -172,6 +172,7 @@ impl Server {
         if self.placement.as_ref().is_some_and(|placement| epoch > placement.base) {
             owned.shard.mirrors.has_moved = true;
         }
+        self.resume_unfinished_tick(&mut owned.shard);
         self.shards.insert_sorted(owned.shard.id, owned);
         self.run.inbox.release_held();
         self.reporter.request_status();

@@ -1,10 +1,10 @@
 //! The timers and tick handlers that a tick does not wait for: slow ones, and any beyond its budget.
 //!
-//! They run as the scheduler finds time. A deferred timer is still a row of its object, so nothing
-//! here is saved. An object has at most one deferred run of its tick handler, which
+//! They run as the scheduler finds time. A deferred timer is still a row of its object, and a cut saves
+//! the deferred tick handlers. An object has at most one deferred run of its tick handler, which
 //! stands for later ticks too, unless its shard has made up for missed ones meanwhile.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use foldhash::fast::FixedState;
 
@@ -13,7 +13,7 @@ use super::fair_queue::FairQueue;
 use super::step::{STEP_TIME, Step};
 use crate::ids::{ObjectId, ShardId, Tick};
 use crate::protocol::traffic::Flow;
-use crate::world::{Dispatcher, MAX_MISSED_TICKS, TickTask};
+use crate::world::{DeferredHandlers, Dispatcher, MAX_MISSED_TICKS, TickTask};
 
 /// The ticks for which a deferred tick handler has yet to run.
 #[derive(Clone, Copy)]
@@ -22,6 +22,14 @@ struct PendingTicks {
     /// Some are missed ticks of its shard. Those leave it no time to run in between, and a mere
     /// preemption defers it, so it runs once for each tick.
     has_missed_ticks: bool,
+}
+
+impl PendingTicks {
+    /// Returns whether the handler runs separately for each tick before `tick`.
+    fn has_runs_before(self, tick: Tick) -> bool {
+        let lag = tick.saturating_sub(self.first_tick);
+        self.has_missed_ticks && (1..=MAX_MISSED_TICKS).contains(&lag)
+    }
 }
 
 #[derive(Default)]
@@ -40,6 +48,15 @@ impl TickQueue {
         self.seen_ticks.clear();
     }
 
+    /// Makes the deferred tick handlers of the sorted `shards` run once for each tick.
+    pub(super) fn start_catch_up(&mut self, shards: &[ShardId]) {
+        if !shards.is_empty() {
+            for ((shard, _), pending) in &mut self.tasks {
+                pending.has_missed_ticks |= shards.binary_search(shard).is_ok();
+            }
+        }
+    }
+
     /// Returns false if the tick should run `task` itself.
     #[inline]
     pub(super) fn defer_task(
@@ -53,11 +70,7 @@ impl TickQueue {
         let shard = dispatcher.shard.id;
         let has_run = self.seen_ticks.get(&(shard, task)) == Some(&dispatcher.shard.summary.tick);
         let has_missed_ticks = dispatcher.shard.is_catching_up;
-        if let Some(pending) = self.tasks.get_mut(&(shard, task)) {
-            pending.has_missed_ticks |= has_missed_ticks;
-            return true;
-        }
-        if has_run {
+        if has_run || self.tasks.contains_key(&(shard, task)) {
             return true;
         }
         let Some(task_type) = dispatcher.find_task_type(task) else { return false };
@@ -72,6 +85,33 @@ impl TickQueue {
         let pending = PendingTicks { first_tick: dispatcher.shard.summary.tick, has_missed_ticks };
         self.push_task(flow, object, (shard, task), pending);
         true
+    }
+
+    /// Groups the tick handlers by shard. `get_tick` returns a shard's current tick.
+    pub(super) fn list_handlers(
+        &self,
+        get_tick: impl Fn(ShardId) -> Option<Tick>,
+    ) -> BTreeMap<ShardId, DeferredHandlers> {
+        let mut handlers = BTreeMap::<_, DeferredHandlers>::new();
+        for (&(shard, task), pending) in &self.tasks {
+            if matches!(task, TickTask::Timer(..)) {
+                continue;
+            }
+            let tasks = &mut handlers.entry(shard).or_default().tasks;
+            tasks.push(task);
+            if let TickTask::TickHandler(object) = task
+                && let Some(tick) = get_tick(shard).filter(|tick| pending.has_runs_before(*tick))
+            {
+                let missed_ticks = pending.first_tick..tick;
+                tasks.extend(missed_ticks.map(|tick| TickTask::MissedTick(object, tick)));
+            }
+        }
+        for (&(shard, task), &tick) in &self.seen_ticks {
+            if get_tick(shard) == Some(tick) {
+                handlers.entry(shard).or_default().handled_objects.extend(task.get_object());
+            }
+        }
+        handlers
     }
 
     fn push_task(
@@ -106,8 +146,7 @@ impl Server {
                 if let TickTask::TickHandler(object) = task {
                     let (tick, queue) =
                         (self.shards[&shard].shard.summary.tick, &mut self.run.tick_queue);
-                    let lag = tick.saturating_sub(pending.first_tick);
-                    if pending.has_missed_ticks && (1..=MAX_MISSED_TICKS).contains(&lag) {
+                    if pending.has_runs_before(tick) {
                         let rest = PendingTicks { first_tick: pending.first_tick + 1, ..pending };
                         queue.push_task(flow, object, (shard, task), rest);
                         task = TickTask::MissedTick(object, pending.first_tick);

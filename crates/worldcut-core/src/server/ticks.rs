@@ -1,5 +1,8 @@
 //! The tick loop. A tick is a sequence of short steps, and the queued work runs between them.
 
+#[cfg(test)]
+mod resume_tests;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,7 +13,7 @@ use crate::ids::ShardId;
 use crate::node::Time;
 use crate::protocol::traffic::Flow;
 use crate::settings::TICK_PERIOD;
-use crate::world::{Dispatcher, MAX_MISSED_TICKS, TickProgress, TickTask};
+use crate::world::{Dispatcher, MAX_MISSED_TICKS, Shard, TickProgress, TickTask};
 
 /// The number of evenly spaced times within a period at which servers tick.
 const PHASE_COUNT: u32 = 25;
@@ -109,6 +112,22 @@ impl Server {
         }
     }
 
+    /// Writes the rest of each shard's tick into the shard, just before a cut.
+    pub(super) fn save_unfinished_ticks(&mut self) {
+        let get_tick = |id| self.shards.get(&id).map(|owned| owned.shard.summary.tick);
+        let mut deferred = self.run.tick_queue.list_handlers(get_tick);
+        for (id, owned) in self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id)) {
+            let progress = self.run.ticker.progress.entry(*id).or_default();
+            owned.shard.save_unfinished_tick(progress, deferred.remove(id).unwrap_or_default());
+        }
+    }
+
+    /// Makes `shard` continue with the tick that its snapshot has interrupted, if any.
+    pub(super) fn resume_unfinished_tick(&mut self, shard: &mut Shard) {
+        let progress = shard.load_unfinished_tick(self.game.systems.len());
+        self.run.ticker.progress.insert(shard.id, progress);
+    }
+
     /// Runs a step of the tick that is under way or due. Returns the cost of the slowest queued
     /// handler that may follow, or `None` if the tick's next step must.
     pub(super) fn advance_tick(&mut self, step: &mut Step) -> Option<Duration> {
@@ -172,6 +191,7 @@ impl Server {
                 ticker.pending_shards.push(id);
             }
         }
+        self.run.tick_queue.start_catch_up(&ticker.pending_shards);
     }
 
     fn start_tick(&mut self, now: Time, due: Time) {
@@ -196,8 +216,10 @@ impl Server {
         // One long tick can be a pause of the process.
         let max_missed = if self.run.ticker.long_tick_count > 1 { 0 } else { MAX_MISSED_TICKS };
         let first_tick = self.executor.tick.saturating_sub(max_missed);
-        for (_, owned) in self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id)) {
-            owned.shard.summary.tick = owned.shard.summary.tick.max(first_tick);
+        for (id, owned) in self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id)) {
+            if !self.run.ticker.progress.get(id).is_some_and(TickProgress::is_in_tick) {
+                owned.shard.summary.tick = owned.shard.summary.tick.max(first_tick);
+            }
             owned.shard.is_catching_up = false;
         }
         self.run.ticker.is_catching_up = false;
@@ -302,10 +324,10 @@ mod tests {
     use crate::ids::{NodeId, Role};
     use crate::node::NodeConfig;
     use crate::topology::{Machine, Topology, WorldMap};
-    use crate::world::{Executor, Shard};
+    use crate::world::Executor;
 
     /// Returns a running server with one shard.
-    fn start_server(game: Game) -> Server {
+    pub(super) fn start_server(game: Game) -> Server {
         let (machines, map) =
             (vec![Machine { host: "localhost".into(), rack: 0 }], WorldMap::new(1, 1));
         let topology = Arc::new(Topology::new(machines, map, |_| 0));

@@ -1,8 +1,14 @@
 //! One shard's work in one tick, as a sequence of tasks between which the server can do other work.
 
+mod unfinished;
+
+use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::unfinished::{DeferredHandlers, UNFINISHED_TICK_KEY};
 use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Invocation, PREFETCH_COUNT};
@@ -17,8 +23,8 @@ use crate::rows::{RowKey, tag};
 /// stay due block no others.
 const MAX_LISTED_TIMER_COUNT: usize = 32_768;
 
-/// One call of game code.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// One call of game code. Snapshots store it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum TickTask {
     /// The object, and the id of its timer.
     Timer(ObjectId, u64),
@@ -48,11 +54,14 @@ pub(crate) struct TickProgress {
     tasks: Vec<TickTask>,
     /// The same for tick handlers: each object, and the slot that it had at the start of the phase.
     ticking_objects: Vec<(ObjectId, usize)>,
+    /// The objects that a resumed tick omits when it lists its tick handlers.
+    excluded_objects: BTreeSet<ObjectId>,
     /// The last timer that a tick listed, if more were due.
     timer_cursor: Option<(Tick, ObjectId, u64)>,
 }
 
-#[derive(Clone, Copy, Default)]
+/// Snapshots store it.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 enum Phase {
     #[default]
     Finished,
@@ -70,7 +79,8 @@ impl Dispatcher<'_> {
     /// Returns the next task of the current tick. The call after `None` starts another tick.
     #[inline]
     pub(crate) fn take_tick_task(&mut self, progress: &mut TickProgress) -> Option<TickTask> {
-        let TickProgress { phase, tasks, ticking_objects, timer_cursor } = progress;
+        let TickProgress { phase, tasks, ticking_objects, excluded_objects, timer_cursor } =
+            progress;
         while tasks.is_empty() {
             match phase {
                 Phase::Finished => {
@@ -97,6 +107,10 @@ impl Dispatcher<'_> {
                     ticking_objects.extend(self.shard.table.list_ticking());
                     if !self.shard.table.indexes.arrivals.is_empty() {
                         ticking_objects.retain(|(id, _)| !self.shard.has_had_tick(*id));
+                    }
+                    if !excluded_objects.is_empty() {
+                        ticking_objects.retain(|(id, _)| !excluded_objects.remove(id));
+                        excluded_objects.clear();
                     }
                     ticking_objects.reverse();
                     prefetch_last_chunk(&self.shard.table, ticking_objects);

@@ -1,0 +1,116 @@
+//! Saves the rest of the tick that a cut interrupts, for whichever server resumes from that snapshot.
+//!
+//! Only a cut writes the row, and it becomes part of the epoch that the cut ends.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Phase, TickProgress, TickTask};
+use crate::codec;
+use crate::ids::{ObjectId, Tick};
+use crate::rows::{RowKey, tag};
+use crate::world::{Shard, Value};
+
+/// The key of an [`UnfinishedTick`], in a zone object.
+pub(crate) const UNFINISHED_TICK_KEY: RowKey = RowKey::new(tag::LOCATION, 4);
+
+/// The tick handlers that a server has taken out of a shard's tick.
+#[derive(Default)]
+pub(crate) struct DeferredHandlers {
+    /// Those that have yet to run, in any order.
+    pub tasks: Vec<TickTask>,
+    /// The objects whose handler has run in the shard's current tick.
+    pub handled_objects: Vec<ObjectId>,
+}
+
+/// The stored form of a [`TickProgress`] and its [`DeferredHandlers`].
+#[derive(Serialize, Deserialize)]
+struct UnfinishedTick {
+    tick: Tick,
+    phase: Phase,
+    tasks: Vec<TickTask>,
+    ticking_objects: Vec<ObjectId>,
+    deferred_tasks: Vec<TickTask>,
+    handled_objects: Vec<ObjectId>,
+}
+
+impl TickProgress {
+    pub(crate) fn is_in_tick(&self) -> bool {
+        self.phase != Phase::Finished
+    }
+}
+
+impl Shard {
+    /// Writes what remains of the current tick, or removes the row if nothing does.
+    pub(crate) fn save_unfinished_tick(
+        &mut self,
+        progress: &TickProgress,
+        DeferredHandlers { tasks: deferred_tasks, mut handled_objects }: DeferredHandlers,
+    ) {
+        let id = ObjectId::from_zone(self.id);
+        let is_before_systems = matches!(progress.phase, Phase::Timers | Phase::TickHandlers);
+        if !is_before_systems && progress.tasks.is_empty() && deferred_tasks.is_empty() {
+            if self.table.get_row(id, UNFINISHED_TICK_KEY).is_some() {
+                self.table.write_row(id, UNFINISHED_TICK_KEY, None);
+            }
+            return;
+        }
+        handled_objects.retain(|_| is_before_systems);
+        handled_objects.extend(&progress.excluded_objects);
+        let row = UnfinishedTick {
+            tick: self.summary.tick,
+            phase: if is_before_systems { progress.phase } else { Phase::Systems },
+            tasks: progress.tasks.clone(),
+            ticking_objects: progress.ticking_objects.iter().map(|(id, _)| *id).collect(),
+            deferred_tasks,
+            handled_objects,
+        };
+        self.table.write_row(id, UNFINISHED_TICK_KEY, Some(Value::encode(&row, &mut Vec::new())));
+    }
+
+    /// Returns the progress at the cut of the snapshot that the shard is at.
+    pub(crate) fn load_unfinished_tick(&mut self, system_count: usize) -> TickProgress {
+        let row = self.table.get_row(ObjectId::from_zone(self.id), UNFINISHED_TICK_KEY);
+        let row = row.map(|row| {
+            codec::decode::<UnfinishedTick>(row).expect("only the engine writes unfinished ticks")
+        });
+        let row = row.filter(|row| row.tick == self.summary.tick);
+        let progress = row.map(|row| self.build_progress(row, system_count)).unwrap_or_default();
+        let pending = progress.tasks.iter().filter_map(TickTask::get_ticking_object);
+        let pending = pending.chain(progress.ticking_objects.iter().map(|(id, _)| *id));
+        let pending = BTreeSet::from_iter(pending);
+        self.reset_tick_stamps(|id| {
+            pending.contains(&id)
+                || progress.phase == Phase::Timers && !progress.excluded_objects.contains(&id)
+        });
+        progress
+    }
+
+    fn build_progress(&self, row: UnfinishedTick, system_count: usize) -> TickProgress {
+        let UnfinishedTick { phase, mut tasks, mut deferred_tasks, .. } = row;
+        // A patch can have removed a system.
+        tasks.retain(|task| !matches!(task, TickTask::System(index) if *index >= system_count));
+        // Tasks run last first, and each object's in the order of its ticks.
+        deferred_tasks.sort_by_key(|task| match task {
+            TickTask::MissedTick(_, tick) => row.tick.saturating_sub(*tick),
+            _ => 0,
+        });
+        let deferred_objects = deferred_tasks.iter().filter_map(TickTask::get_ticking_object);
+        let mut excluded_objects = BTreeSet::from_iter(deferred_objects.chain(row.handled_objects));
+        tasks.append(&mut deferred_tasks);
+        let ids = row.ticking_objects.into_iter().filter(|id| !excluded_objects.contains(id));
+        let ticking_objects =
+            ids.filter_map(|id| Some((id, self.table.find_object(id)?))).collect();
+        if phase != Phase::Timers {
+            excluded_objects.clear();
+        }
+        TickProgress { phase, tasks, ticking_objects, excluded_objects, timer_cursor: None }
+    }
+}
+
+impl TickTask {
+    fn get_ticking_object(&self) -> Option<ObjectId> {
+        self.get_object().filter(|_| matches!(self, Self::TickHandler(_)))
+    }
+}
