@@ -293,7 +293,7 @@ impl Game {
         assert!(radius <= MAX_VIEW_RADIUS, "the view radius {radius} is above {MAX_VIEW_RADIUS}");
         let refresh_views = move |zone: &mut Zone| {
             // The shard's number spreads the zones of a server over both ticks.
-            if (zone.get_tick() + u64::from(zone.get_shard().0)).is_multiple_of(2) {
+            if zone.dispatcher.shard.is_period_due(2, zone.get_shard().0.into()) {
                 zone.refresh_views(radius, 64);
             }
         };

@@ -38,6 +38,11 @@ impl Zone<'_> {
         self.dispatcher.shard.summary.tick
     }
 
+    /// Returns how many ticks an overloaded server has skipped right before the current one.
+    pub fn get_skipped_tick_count(&self) -> u64 {
+        self.dispatcher.shard.skipped_tick_count
+    }
+
     /// Returns the server that runs `shard` now. Game rules should not depend on it.
     pub fn get_server(&self, shard: ShardId) -> Option<NodeId> {
         self.dispatcher.executor.owners.get(shard.to_index()).copied()

@@ -187,7 +187,7 @@ impl Server {
         (ticker.is_catching_up, ticker.handler_time) = (true, Duration::ZERO);
         for (&id, owned) in self.shards.iter_mut().filter(|_| has_time) {
             if owned.shard.summary.tick < self.executor.tick && self.executor.owns_shard(id) {
-                owned.shard.is_catching_up = true;
+                (owned.shard.is_catching_up, owned.shard.skipped_tick_count) = (true, 0);
                 ticker.pending_shards.push(id);
             }
         }
@@ -217,10 +217,12 @@ impl Server {
         let max_missed = if self.run.ticker.long_tick_count > 1 { 0 } else { MAX_MISSED_TICKS };
         let first_tick = self.executor.tick.saturating_sub(max_missed);
         for (id, owned) in self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id)) {
-            if !self.run.ticker.progress.get(id).is_some_and(TickProgress::is_in_tick) {
-                owned.shard.summary.tick = owned.shard.summary.tick.max(first_tick);
-            }
-            owned.shard.is_catching_up = false;
+            let is_resumed = self.run.ticker.progress.get(id).is_some_and(TickProgress::is_in_tick);
+            let shard = &mut owned.shard;
+            shard.skipped_tick_count =
+                if is_resumed { 0 } else { first_tick.saturating_sub(shard.summary.tick) };
+            shard.summary.tick += shard.skipped_tick_count;
+            shard.is_catching_up = false;
         }
         self.run.ticker.is_catching_up = false;
         self.executor.tick += 1;
@@ -402,6 +404,33 @@ mod tests {
                 let expected = Vec::from_iter(1..=ticks.len().max(130) as u64);
                 assert_eq!(ticks, expected, "with a preemption in tick {stalled_tick}");
             }
+        }
+    }
+
+    #[test]
+    fn a_server_that_starts_only_every_second_tick_refreshes_views() {
+        // The shard makes up for the other ticks, unless the system makes it skip them.
+        for (system_cost_us, first_tick) in [(0, 0), (0, 1), (40_000, 0), (40_000, 1)] {
+            let (mut game, time_us) = (Game::new(Default::default()), Arc::new(AtomicU64::new(0)));
+            let [system_time_us, clock_time_us] = [time_us.clone(), time_us.clone()];
+            game.enable_views(10.0);
+            game.add_system(move |_| _ = system_time_us.fetch_add(system_cost_us, Relaxed));
+            let mut server = start_server(game);
+            server.set_clock(Arc::new(move || Duration::from_micros(clock_time_us.load(Relaxed))));
+            for index in 0..40 {
+                // A directive carries the tick of the other servers.
+                let tick = first_tick + 2 * index;
+                server.executor.tick = tick;
+                while server.executor.tick == tick || server.run.ticker.is_in_tick() {
+                    time_us.fetch_add(100, Relaxed);
+                    server.run_world((server.clock)());
+                }
+            }
+            let count = server.shards[0].shard.mirrors.round_count;
+            assert!(
+                (35..=41).contains(&count),
+                "{count} rounds from tick {first_tick} with a system of {system_cost_us} µs"
+            );
         }
     }
 

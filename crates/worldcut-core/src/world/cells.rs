@@ -153,7 +153,7 @@ impl Dispatcher<'_> {
     /// Migrates one tick's worth of the objects that another shard should hold.
     pub(super) fn migrate_misplaced_objects(&mut self) {
         let (map, tick) = (self.executor.map, self.shard.summary.tick);
-        if self.shard.misplaced.is_empty() && tick.is_multiple_of(SEARCH_PERIOD_TICKS) {
+        if self.shard.misplaced.is_empty() && self.shard.is_period_due(SEARCH_PERIOD_TICKS, 0) {
             self.shard.misplaced = self.list_misplaced_objects();
         }
         let (mut object_count, mut byte_count) = (0, 0);

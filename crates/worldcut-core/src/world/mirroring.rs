@@ -83,7 +83,7 @@ enum Operation {
 #[derive(Default)]
 pub(crate) struct Mirrors {
     pub(super) store: MirrorStore,
-    round_count: u64,
+    pub(crate) round_count: u64,
     /// Each neighbor's first set has arrived, or is overdue. Until then a view could have a gap.
     pub(super) is_complete: bool,
     /// The shard has come from another server, without its `departures`. Its neighbors therefore keep
@@ -398,9 +398,13 @@ impl Dispatcher<'_> {
     /// object from the others of its zone.
     pub(super) fn refresh_cell_mirrors(&mut self) {
         let shard = &mut *self.shard;
-        let is_due = shard.summary.tick.is_multiple_of(2) || shard.mirrors.round_count == 0;
+        let is_due = shard.is_period_due(2, 0) || shard.mirrors.round_count == 0;
         let is_idle = shard.mirrors.round_count == 0 && shard.is_whole_zone();
-        if self.executor.process.has_views || shard.is_catching_up || is_idle || !is_due {
+        if self.executor.process.has_views
+            || is_idle
+            || !is_due
+            || !shard.admit_round(self.executor.tick)
+        {
             return;
         }
         let map = self.executor.map;

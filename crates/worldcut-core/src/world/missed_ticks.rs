@@ -20,6 +20,22 @@ fn get_tick_stamp(tick: Tick) -> u16 {
 }
 
 impl Shard {
+    /// Returns whether the current tick plus `offset` is a multiple of `period`, or a tick that was
+    /// skipped right before it is.
+    pub(crate) fn is_period_due(&self, period: u64, offset: u64) -> bool {
+        (self.summary.tick + offset) % period <= self.skipped_tick_count
+    }
+
+    /// Returns whether a round of views or mirrors may run, and if so records it. Mirrors expire by
+    /// the number of rounds, so missed ticks cause at most one in two ticks of the server.
+    pub(super) fn admit_round(&mut self, server_tick: Tick) -> bool {
+        let is_admitted = !self.is_catching_up || server_tick >= self.last_round_tick + 2;
+        if is_admitted {
+            self.last_round_tick = server_tick;
+        }
+        is_admitted
+    }
+
     /// Gives an object that is about to leave a [`HANDLED_TICK_KEY`] row, if it is ticking.
     pub(super) fn record_handled_tick(&mut self, id: ObjectId) {
         let object = self.table.get_object(id).expect("a handler just ran on the object");

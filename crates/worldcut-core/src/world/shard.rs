@@ -13,7 +13,7 @@ use crate::audit::{Ledger, Totals};
 use crate::codec::DecodeError;
 use crate::columns::Column;
 use crate::compatibility::{BUILD_KEY, record_layouts};
-use crate::ids::{Currency, Epoch, Generation, ObjectId, ShardId};
+use crate::ids::{Currency, Epoch, Generation, ObjectId, ShardId, Tick};
 use crate::rows::{Holding, Meta, RowKey, visit_row_holdings};
 use crate::topology::{Area, Position, WorldMap};
 
@@ -31,6 +31,10 @@ pub(crate) struct Shard {
     pub views: Views,
     /// The current tick makes up for a missed one, so it follows the last without a pause.
     pub is_catching_up: bool,
+    /// How many ticks were skipped right before the current one.
+    pub skipped_tick_count: u64,
+    /// The server's tick at the last round of views or mirrors.
+    pub last_round_tick: Tick,
     /// The generation of the last [`Dispatcher::check_connections`].
     pub checked_generation: Generation,
     /// That of the one before. Connections of earlier generations have had time to attach again.
@@ -56,6 +60,8 @@ impl Shard {
             mirrors: Mirrors::default(),
             views: Views::default(),
             is_catching_up: false,
+            skipped_tick_count: 0,
+            last_round_tick: 0,
             checked_generation: 0,
             min_connection_generation: 0,
             missed_detaches: Default::default(),
@@ -91,6 +97,7 @@ impl Shard {
     /// Returns to the `summary` of a snapshot.
     pub(crate) fn set_summary(&mut self, summary: Summary) {
         self.summary = summary;
+        self.last_round_tick = 0;
         (self.ledger_changes, self.net_changes, self.sampler_revision) = Default::default();
     }
 

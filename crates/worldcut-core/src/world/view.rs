@@ -46,8 +46,7 @@ impl Views {
 impl Dispatcher<'_> {
     /// See [`crate::api::Zone::refresh_views`].
     pub(crate) fn refresh_views(&mut self, radius: f32, max_object_count: usize) {
-        // Mirrors expire by the number of rounds, so those must not come in a burst.
-        if self.shard.is_catching_up {
+        if !self.shard.admit_round(self.executor.tick) {
             return;
         }
         let limits = Limits { radius: radius.clamp(0.0, MAX_VIEW_RADIUS), max_object_count };

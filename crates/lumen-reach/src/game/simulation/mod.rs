@@ -208,7 +208,7 @@ fn send_due_views(zone: &mut Zone, load: &Load) {
     // The shard's number spreads the zones of a server over the ticks.
     let tick = zone.get_tick() + u64::from(zone.get_shard().0);
     let count_updates = |tick| (convert_to_seconds(tick) * load.view_updates_per_s) as u64;
-    if count_updates(tick + 1) > count_updates(tick) {
+    if count_updates(tick + 1) > count_updates(tick.saturating_sub(zone.get_skipped_tick_count())) {
         zone.refresh_views(VIEW_RADIUS, load.get_view_object_count() as usize);
     }
 }
