@@ -334,7 +334,7 @@ impl Context<'_> {
                     check_size("a reply", byte_count, MAX_MESSAGE_BYTES)?;
                     if byte_count > MAX_SMALL_REPLY_BYTES {
                         self.admit_large_reply(object, shard, call_id)?;
-                        self.executor.large_reply_tick = Some(self.executor.tick);
+                        self.executor.record_large_reply();
                     }
                 }
                 let outcome = outcome.map_err(|error| (&*error.code, &*error.message));

@@ -117,6 +117,11 @@ impl Channels {
         self.sent_bytes
     }
 
+    #[cfg(test)]
+    pub(super) fn set_unacknowledged_bytes(&mut self, byte_count: usize) {
+        self.sent_bytes = byte_count;
+    }
+
     /// Lists the peers that have lately reported pressure.
     pub(super) fn list_congested(&self) -> impl Iterator<Item = (NodeId, Pressure)> {
         self.congested.iter().map(|(peer, (pressure, _))| (*peer, *pressure))

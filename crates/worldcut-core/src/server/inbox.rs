@@ -147,7 +147,7 @@ impl Inbox {
         }
     }
 
-    fn defer_message(&mut self, flow: Flow, message: &[u8]) {
+    pub(super) fn defer_message(&mut self, flow: Flow, message: &[u8]) {
         self.deferred_count += 1;
         self.deferred_byte_count += message.len();
         let mut batch = Vec::new();

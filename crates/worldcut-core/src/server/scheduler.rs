@@ -166,7 +166,10 @@ impl Server {
         match turn {
             Turn::Request(connection) => self.serve_request(connection, step),
             Turn::Inbox => self.apply_arrivals(step),
-            Turn::DeferredMessage(flow) => self.apply_deferred_message(flow, step),
+            Turn::DeferredMessage(flow) => {
+                self.executor.large_reply_tick = None;
+                self.apply_deferred_message(flow, step);
+            }
             Turn::DeferredTask(flow) => self.run_deferred_task(flow, step),
         }
         self.run.ticker.queued_work_time += step.now - start;

@@ -435,6 +435,20 @@ mod tests {
     }
 
     #[test]
+    fn later_large_replies_do_not_extend_the_wait_of_a_deferred_message() {
+        let mut server = start_server(Game::new(Default::default()));
+        server.run.channels.set_unacknowledged_bytes(5 << 20);
+        // Its shard is not loaded, so the server only moves it out of the queue.
+        server.run.inbox.defer_message(Flow::Type(ShardId(1), 1), &[1; 32]);
+        for time_ms in 0..700 {
+            server.executor.record_large_reply();
+            server.run_world(Time::from_millis(time_ms));
+            assert!(time_ms > 400 || !server.run.inbox.is_empty(), "no wait at {time_ms} ms");
+        }
+        assert!(server.run.inbox.is_empty());
+    }
+
+    #[test]
     fn a_deferred_tick_handler_sees_no_tick_twice() {
         let mut game = Game::new(Default::default());
         game.add_tick_handler(crate::api::ZONE_KIND, |_| Ok(()));

@@ -79,7 +79,7 @@ pub(crate) struct Executor {
     pub congested_flows: BTreeMap<Flow, Pressure>,
     /// Until this tick, large replies that cannot be refused are going to a congested server.
     pub reply_backlog_end: Tick,
-    /// The last tick in which a handler sent a large reply.
+    /// The tick of the first large reply since a deferred message last had its turn.
     pub large_reply_tick: Option<Tick>,
     /// During a task of a tick, how many more messages it may send.
     pub send_allowance: Option<u32>,
@@ -149,6 +149,11 @@ impl Executor {
             ..Self::new(self.server, self.map, 0, self.process.defects)
         };
         self.process = std::mem::replace(self, next).process;
+    }
+
+    /// Starts the wait of the deferred messages. Later replies do not extend it.
+    pub(crate) fn record_large_reply(&mut self) {
+        self.large_reply_tick.get_or_insert(self.tick);
     }
 
     pub(crate) fn set_complete(&mut self, complete: Epoch) {
