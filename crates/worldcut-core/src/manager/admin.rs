@@ -272,9 +272,10 @@ impl<'a> Evaluator<'a> {
     fn report_operation(&self, operation: &Operation) -> StepResult {
         match operation {
             Operation::Created(info) => Ok(Step::Reply(AdminReply::Snapshot(info.clone()))),
-            Operation::Done | Operation::FatalBuilds(_) | Operation::ForkedBranch(_) => {
-                Ok(Step::Reply(AdminReply::Done))
-            }
+            Operation::Done
+            | Operation::FatalBuilds(_)
+            | Operation::ForkedBranch(_)
+            | Operation::IdleTick(_) => Ok(Step::Reply(AdminReply::Done)),
             Operation::Failed(message) => Err(message.clone()),
             Operation::Removal(removed) => self.report_removal(removed),
             Operation::Pending(order) => {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::probation_record::Probation;
-use crate::ids::{Epoch, Generation, NodeId, Role};
+use crate::ids::{Epoch, Generation, NodeId, Role, Tick};
 use crate::placement::Placement;
 use crate::protocol::admin::{RollbackInfo, SnapshotInfo};
 use crate::topology::{Hosts, Topology};
@@ -29,6 +29,8 @@ pub(super) type RequestKey = (NodeId, u64);
 const FATAL_BUILDS_KEY: RequestKey = (NodeId::new(Role::Manager, u32::MAX), 0);
 /// The key of [`Operation::ForkedBranch`].
 const FORKED_BRANCH_KEY: RequestKey = (FATAL_BUILDS_KEY.0, 1);
+/// The key of [`Operation::IdleTick`].
+pub(super) const IDLE_TICK_KEY: RequestKey = (FATAL_BUILDS_KEY.0, 2);
 
 /// Why stores keep a snapshot that is not the newest, from the weakest reason to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,6 +92,8 @@ pub(super) enum Operation {
     FatalBuilds(BTreeSet<u64>),
     /// The placement of the store that proved the fork, while [`Catalog::is_forked`].
     ForkedBranch(Arc<Placement>),
+    /// [`Catalog::newest`] lacks no change up to this tick. It ends with that snapshot.
+    IdleTick(Tick),
 }
 
 /// An audit failure, or an inconsistency that a server reported.
@@ -229,6 +233,7 @@ impl Catalog {
     }
 
     fn set_newest(&mut self, info: SnapshotInfo) {
+        self.operations.retain(|(key, _)| *key != IDLE_TICK_KEY);
         if let Some(placement) = self.placement.as_ref().filter(|_| info.id > self.highest_epoch) {
             let shards = placement.topology.map.list_shards();
             let owners: Vec<_> = shards.map(|shard| placement.get_owner(shard, info.id)).collect();
@@ -314,6 +319,14 @@ impl Catalog {
         match self.find_operation(FATAL_BUILDS_KEY) {
             Some(Operation::FatalBuilds(hashes)) => hashes.clone(),
             _ => BTreeSet::new(),
+        }
+    }
+
+    /// See [`Operation::IdleTick`]. Returns 0 without one.
+    pub(super) fn get_idle_tick(&self) -> Tick {
+        match self.find_operation(IDLE_TICK_KEY) {
+            Some(Operation::IdleTick(tick)) => *tick,
+            _ => 0,
         }
     }
 

@@ -384,6 +384,7 @@ fn build_directive(
         sealed: if_announced(rounds.sealed),
         complete: catalog.newest.id,
         tick: rounds.tick,
+        idle_tick: catalog.get_idle_tick(),
         min_interval_ms: rounds.pacer.get_min_interval().as_millis() as u32,
         rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
         is_evacuating: (catalog.probations.keys())

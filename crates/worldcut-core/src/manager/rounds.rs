@@ -7,7 +7,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::catalog::{Catalog, Change};
+use super::catalog::{Catalog, Change, IDLE_TICK_KEY, Operation};
 use super::open_snapshot::{OpenSnapshot, Ownership};
 use super::pacing::{Pacer, find_median};
 use super::trace::Tracer;
@@ -35,6 +35,9 @@ const LOW_BUDGET_INTERVAL: Duration = Duration::from_millis(250);
 /// Cuts pause after this long without a change. An epoch between two ticks often has none.
 const IDLE_DELAY: Duration = TICK_PERIOD.saturating_mul(2);
 
+/// The catalog records the tick of an idle world whenever that has advanced this far.
+const IDLE_TICK_STEP: Tick = 20;
+
 /// [`Catalog::id_count`] rises in steps of this size, so that few completions have to change it.
 const ID_COUNT_STEP: u64 = 1 << 24;
 
@@ -58,6 +61,8 @@ pub(super) struct Rounds {
     changing: BTreeSet<NodeId>,
     /// The highest epoch that is known to have a change.
     last_changed_epoch: Epoch,
+    /// For each idle server, a tick up to which snapshot `complete` has all its changes.
+    idle_ticks: BTreeMap<NodeId, Tick>,
     is_halted: bool,
     /// See [`super::histories::is_generation_recorded`].
     pub is_recorded: bool,
@@ -112,6 +117,7 @@ impl Rounds {
             last_change_time: None,
             changing: members.clone().collect(),
             last_changed_epoch: placement.first_epoch,
+            idle_ticks: BTreeMap::new(),
             is_halted: catalog.get_halting_fault().is_some(),
             is_recorded: false,
             is_cut_known: !is_inherited,
@@ -145,6 +151,7 @@ impl Rounds {
         self.backlogged.retain(|server| placement.members.contains_key(server));
         self.pacer.retain_servers(|server| placement.members.contains_key(server));
         self.placement = placement;
+        self.idle_ticks.clear();
         let members = self.placement.members.keys().copied();
         self.unnotified = members
             .filter(|it| self.get_last_epoch().is_some() && self.is_essential(*it))
@@ -203,6 +210,10 @@ impl Rounds {
             }
             None => _ = self.changing.insert(server),
         }
+        match status.unchanged_since.is_some_and(|epoch| epoch <= self.complete) {
+            true => self.idle_ticks.insert(server, status.finished_tick),
+            false => self.idle_ticks.remove(&server),
+        };
         self.pacer.record_host_interval(server, status.host_interval);
         if status.placement_version >= self.placement.version {
             self.unnotified.remove(&server);
@@ -353,6 +364,17 @@ impl Rounds {
     pub(super) fn plan_id_count(&self, catalog: &Catalog) -> Option<Change> {
         let is_exceeded = self.max_id_count > catalog.id_count;
         is_exceeded.then(|| Change::SetIdCount(self.max_id_count.next_multiple_of(ID_COUNT_STEP)))
+    }
+
+    /// Returns the change that saves the time of a world that takes no snapshots, if one is due.
+    pub(super) fn plan_idle_tick(&self, catalog: &Catalog) -> Option<Vec<Change>> {
+        let owners = self.get_owners(Epoch::MAX).iter();
+        let tick = *owners.map(|server| self.idle_ticks.get(server)).min()??;
+        let is_due = self.placement.handoff.is_none()
+            && self.fault.is_none()
+            && catalog.newest.id >= self.placement.first_epoch
+            && tick >= catalog.get_idle_tick().max(catalog.newest.tick) + IDLE_TICK_STEP;
+        is_due.then(|| vec![Change::SetOperation(IDLE_TICK_KEY, Operation::IdleTick(tick))])
     }
 
     /// Returns when the next cut is due, or `None` while it depends on a status or a commit.

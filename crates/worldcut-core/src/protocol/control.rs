@@ -54,6 +54,8 @@ pub struct Directive {
     pub complete: Epoch,
     /// The highest tick that a server has reported in this generation.
     pub tick: Tick,
+    /// Snapshot `complete` lacks no change up to this tick, so no shard starts a generation before it.
+    pub idle_tick: Tick,
     /// The shortest interval that the cluster sustains. Retransmission timeouts grow with it.
     pub min_interval_ms: u32,
     /// When nonzero, servers rewrite every shard as a new base, once for each value.
@@ -106,6 +108,8 @@ pub struct ServerStatus {
     pub has_changes: bool,
     /// If the server is idle, the last epoch of this generation in which it had a change, or 0.
     pub unchanged_since: Option<Epoch>,
+    /// A tick that each of the server's shards has finished, or 0 while tasks of a tick are deferred.
+    pub finished_tick: Tick,
     /// The server needs a cut now, to start a base or to bound its journal.
     pub needs_cut: bool,
     /// Results or events of the current epoch fill a budget that only their snapshot frees.

@@ -245,6 +245,9 @@ impl Server {
         {
             return;
         }
+        if directive.is_running && !self.run.is_running {
+            self.skip_idle_ticks(directive.idle_tick);
+        }
         self.run.is_running |= directive.is_running;
         // A late server runs its next ticks back to back. If it first adopted the highest tick, it
         // would overtake the others, they would adopt its tick, and world time would run fast.

@@ -174,6 +174,7 @@ impl Server {
             type_hash: build.map(|build| build.type_hash),
             has_changes: self.has_changes(),
             unchanged_since: self.find_unchanged_since(),
+            finished_tick: self.get_finished_tick(),
             needs_cut: self.needs_cut(),
             is_budget_low: self.executor.low_budget_epoch == Some(self.executor.epoch),
             has_large_backlog: self.has_large_backlog(),

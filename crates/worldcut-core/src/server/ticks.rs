@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Server;
 use super::scheduler::MAX_UNPLANNED_COST;
 use super::step::{Clock, STEP_TIME, Step};
-use crate::ids::ShardId;
+use crate::ids::{ShardId, Tick};
 use crate::node::Time;
 use crate::protocol::traffic::Flow;
 use crate::settings::TICK_PERIOD;
@@ -126,6 +126,24 @@ impl Server {
     pub(super) fn resume_unfinished_tick(&mut self, shard: &mut Shard) {
         let progress = shard.load_unfinished_tick(self.game.systems.len());
         self.run.ticker.progress.insert(shard.id, progress);
+    }
+
+    /// See [`crate::protocol::control::ServerStatus::finished_tick`].
+    pub(super) fn get_finished_tick(&self) -> Tick {
+        let ticks = self.shards.values().map(|owned| owned.shard.summary.tick.saturating_sub(1));
+        ticks.min().filter(|_| self.run.tick_queue.deferred.is_empty()).unwrap_or(0)
+    }
+
+    /// Advances the shards to the end of `idle_tick`, before their first handler of a generation.
+    pub(super) fn skip_idle_ticks(&mut self, idle_tick: Tick) {
+        self.executor.tick = self.executor.tick.max(idle_tick);
+        for (id, owned) in &mut self.shards {
+            if owned.shard.summary.tick < idle_tick {
+                owned.shard.summary.tick = idle_tick;
+                owned.shard.reset_tick_stamps(|_| false);
+                self.run.ticker.progress.remove(id);
+            }
+        }
     }
 
     /// Runs a step of the tick that is under way or due. Returns the cost of the slowest queued

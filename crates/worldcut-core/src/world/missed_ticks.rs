@@ -49,7 +49,7 @@ impl Shard {
 
     /// Restores the stamps after a load or a rollback. The current tick has reached every ticking
     /// object for which `is_pending` is false.
-    pub(super) fn reset_tick_stamps(&mut self, is_pending: impl Fn(ObjectId) -> bool) {
+    pub(crate) fn reset_tick_stamps(&mut self, is_pending: impl Fn(ObjectId) -> bool) {
         for (id, slot) in Vec::from_iter(self.table.list_ticking()) {
             let tick = self.summary.tick.saturating_sub(is_pending(id).into());
             self.table.set_tick_stamp(slot, get_tick_stamp(tick));

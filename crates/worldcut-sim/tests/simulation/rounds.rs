@@ -122,3 +122,22 @@ fn a_new_leader_knows_whether_the_world_has_changed_since_a_backup() -> Result {
     assert!(age_ms > 5_000, "{age_ms}");
     Ok(())
 }
+
+#[test]
+fn an_idle_world_keeps_its_time_in_a_rollback_and_a_power_loss() -> Result {
+    for stops_all_nodes in [false, true] {
+        let mut plan = build_manual_plan();
+        plan.settings.snapshot.interval_ms = 15;
+        let mut simulation = start_cluster(plan)?;
+        simulation.run_for(milliseconds(30_000))?;
+        let status = simulation.get_status()?;
+        assert!(status.is_idle && status.recent_snapshots.iter().all(|it| it.tick < 200));
+        let nodes = if stops_all_nodes { list_all_nodes(&simulation) } else { vec![SERVERS[0]] };
+        simulation.inject_fault(Fault::Stop(nodes, StopMode::PowerLoss), milliseconds(10_000));
+        simulation.run_until("the world resumes", |it| it.get_newest_snapshot().generation > 1)?;
+        let shard_count = simulation.get_placement().shards.len() as u64;
+        let tick = simulation.get_newest_snapshot().tick_sum / shard_count;
+        assert!((570..630).contains(&tick), "the world resumed at tick {tick} after 30 s");
+    }
+    Ok(())
+}

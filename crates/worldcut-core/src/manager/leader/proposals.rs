@@ -145,6 +145,7 @@ impl Leader {
                     .plan_changes(context, allocator, |peer| raft_node.is_in_contact(now, peer))
             })
             .or_else(|| self.retention.plan_changes(context))
+            .or_else(|| context.rounds.plan_idle_tick(context.catalog))
     }
 
     fn plan_completion(&mut self, catalog: &Catalog) -> Option<Vec<Change>> {

@@ -9,7 +9,6 @@ use super::tests::start_server;
 use super::*;
 use crate::api::{Context, Game, Message};
 use crate::archive::Tail;
-use crate::ids::Tick;
 use crate::server::cut::OwnedShard;
 use crate::server::{Effects, Run};
 
