@@ -1,8 +1,10 @@
 """What every SDK tells the game about actions that the world lacks."""
 
+import json
 from contextlib import ExitStack
 
 import pytest
+from websockets.frames import Frame, Opcode
 from websockets.sync.server import ServerConnection
 
 from harness import DRIVER_COMMANDS
@@ -41,3 +43,26 @@ def test_the_game_learns_of_a_lost_history(language: str, cleanup: ExitStack) ->
     driver = start_driver(language, cleanup, run_script)
     driver.wait_for_event("sync")
     assert driver.count_events("history_lost") == 1
+
+
+def test_no_revoked_action_is_durable_after_the_notice(language: str, cleanup: ExitStack) -> None:
+    seqs = list(range(1, 51))
+
+    def run_script(socket: ServerConnection) -> None:
+        receive_actions(socket, len(seqs))
+        frames: list[object] = [
+            {"type": "result", "seq": seq, "epoch": 9, "ok": True, "value": None} for seq in seqs
+        ]
+        frames.append({"type": "durable", "snapshot": 9, "seqs": seqs})
+        sync = {"type": "sync", "generation": 2, "next_seq": 1, "actor": "7", "resume": "r"}
+        frames.append(sync | {"restored": 8})
+        # One write, as after a lost TCP segment.
+        encoded = (Frame(Opcode.TEXT, json.dumps(frame).encode()) for frame in frames)
+        socket.socket.sendall(b"".join(frame.serialize(mask=False) for frame in encoded))
+
+    driver = start_driver(language, cleanup, run_script, compression=None)
+    action_ids = [driver.submit_action(kind="pay") for _ in seqs]
+    driver.wait_for_event("sync", restored=8)
+    earlier_count = driver.count_events("outcome")
+    statuses = [driver.wait_for_event("outcome")["status"] for _ in action_ids]
+    assert set(statuses[earlier_count:]) <= {"revoked"}

@@ -17,66 +17,69 @@ namespace Worldcut
 
         private readonly SynchronizationContext? context = SynchronizationContext.Current;
         private readonly ClientOptions options;
-        /// <summary>Also the lock for queuedCharCount and isScheduled.</summary>
-        private readonly Queue<Action> queue = new();
+        /// <summary>Each batch has been posted once. Also the lock for the next two fields.</summary>
+        private readonly Queue<List<(Action Callback, int CharCount)>> batches = new();
+        /// <summary>The last of batches, until it starts.</summary>
+        private List<(Action Callback, int CharCount)>? openBatch;
         private int queuedCharCount;
-        private bool isScheduled;
+        /// <summary>Keeps the batches in order on a context with several threads.</summary>
+        private readonly object runLock = new();
         private volatile bool isDisposed;
 
         public Callbacks(ClientOptions options) => this.options = options;
 
-        public void PostSync(Sync sync) => PostCallback(() => options.OnSync?.Invoke(sync), 0);
+        /// <summary>A batch that was posted earlier would run before the outcomes that sync revokes.</summary>
+        public void PostSync(Sync sync) =>
+            PostCallback(() => options.OnSync?.Invoke(sync), 0, startsBatch: sync.RevokesActions);
 
         public void PostUpdate(string text) =>
-            PostCallback(() => options.OnUpdate?.Invoke(text), text.Length);
+            PostCallback(() => options.OnUpdate?.Invoke(text), text.Length, startsBatch: false);
 
         /// <summary>Cancels the callbacks that have not started.</summary>
         public void Dispose() => isDisposed = true;
 
-        private void PostCallback(Action callback, int charCount)
+        private void PostCallback(Action callback, int charCount, bool startsBatch)
         {
-            lock (queue)
+            lock (batches)
             {
                 if (charCount > 0 && queuedCharCount >= MaxQueuedCharCount) return;
-                queue.Enqueue(callback);
+                startsBatch |= openBatch == null;
+                if (startsBatch) batches.Enqueue(openBatch = new());
+                openBatch!.Add((callback, charCount));
                 queuedCharCount += charCount;
-                if (isScheduled) return;
-                isScheduled = true;
             }
-            ScheduleBatch();
-        }
-
-        private void ScheduleBatch()
-        {
+            if (!startsBatch) return;
             if (context == null) RunBatch();
             else context.Post(_ => RunBatch(), null);
         }
 
         private void RunBatch()
         {
-            Action[] batch;
-            lock (queue)
+            lock (runLock)
             {
-                (batch, queuedCharCount) = (queue.ToArray(), 0);
-                queue.Clear();
-            }
-            foreach (var callback in batch)
-            {
-                try
+                foreach (var (callback, _) in TakeBatch())
                 {
-                    if (!isDisposed) callback();
-                }
-                catch (Exception error)
-                {
-                    Console.Error.WriteLine($"a worldcut callback has failed: {error}");
+                    try
+                    {
+                        if (!isDisposed) callback();
+                    }
+                    catch (Exception error)
+                    {
+                        Console.Error.WriteLine($"a worldcut callback has failed: {error}");
+                    }
                 }
             }
-            lock (queue)
+        }
+
+        private List<(Action Callback, int CharCount)> TakeBatch()
+        {
+            lock (batches)
             {
-                isScheduled = queue.Count > 0;
-                if (!isScheduled) return;
+                var batch = batches.Dequeue();
+                if (batch == openBatch) openBatch = null;
+                foreach (var (_, charCount) in batch) queuedCharCount -= charCount;
+                return batch;
             }
-            ScheduleBatch();
         }
     }
 }

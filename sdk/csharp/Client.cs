@@ -125,7 +125,9 @@ namespace Worldcut
             }
             catch (Exception error)
             {
-                return Stop(error as ClientException ?? new("closed", error.Message, error));
+                var reason = Stop(error as ClientException ?? new("closed", error.Message, error));
+                session.Completions.WaitForContinuations();
+                return reason;
             }
         }
 
@@ -329,6 +331,7 @@ namespace Worldcut
             }
             if (sync != null)
             {
+                if (sync.RevokesActions) session.Completions.WaitForContinuations();
                 callbacks.PostSync(sync);
                 started.TrySetResult(true);
             }

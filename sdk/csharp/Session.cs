@@ -21,6 +21,7 @@ namespace Worldcut
         /// <summary>By seq, from ackSeq + 1 on.</summary>
         private readonly Dictionary<long, ActionHandle> sent = new();
         private readonly LinkedList<ActionHandle> unsent = new();
+        private readonly List<Sync> notices = new();
         private Guid id = Guid.NewGuid();
         private string? resume;
         /// <summary>The generation of the last sync, while its connection is usable.</summary>
@@ -32,6 +33,8 @@ namespace Worldcut
         /// <summary>The lowest epoch that the cluster can be in, given the frames so far.</summary>
         private long earliestEpoch;
 
+        public Completions Completions { get; } = new();
+
         public Session(bool resubmitLost, bool affinity) =>
             (this.resubmitLost, this.affinity) = (resubmitLost, affinity);
 
@@ -42,7 +45,7 @@ namespace Worldcut
                 throw new InvalidOperationException(
                     $"the session has {MaxUnfinishedActions} unfinished actions");
             }
-            return unsent.AddLast(new ActionHandle(json)).Value;
+            return unsent.AddLast(new ActionHandle(json, Completions, notices)).Value;
         }
 
         /// <summary>Holds actions back until the next sync, and returns the hello frame.</summary>
@@ -93,7 +96,7 @@ namespace Worldcut
             moveGeneration = null;
             for (var seq = ackSeq + sent.Count; seq >= nextSeq; seq--)
             {
-                if (sent[seq].Outcome.IsCompleted) isHistoryLost = true;
+                if (sent[seq].IsFinished) isHistoryLost = true;
                 else if (resubmitLost || isOvertaken) unsent.AddFirst(sent[seq]);
                 else sent[seq].Finish(Status.Lost);
                 sent.Remove(seq);
@@ -103,6 +106,7 @@ namespace Worldcut
             var actor = (string)frame["actor"]!;
             var sync = new Sync { Generation = generation.Value, Actor = actor, Restored = restored };
             (sync.IsHistoryLost, isHistoryLost) = (isHistoryLost, false);
+            if (sync.RevokesActions) lock (notices) notices.Add(sync);
             return sync;
         }
 
@@ -132,7 +136,7 @@ namespace Worldcut
             {
                 if (sent.TryGetValue(seq, out var action)) action.Finish(Status.Durable);
             }
-            while (sent.TryGetValue(ackSeq + 1, out var oldest) && oldest.Outcome.IsCompleted)
+            while (sent.TryGetValue(ackSeq + 1, out var oldest) && oldest.IsFinished)
             {
                 sent.Remove(++ackSeq);
             }

@@ -43,6 +43,8 @@ namespace Worldcut
         public long? Restored { get; internal set; }
         /// <summary>The world may lack any of the actions that were reported as durable.</summary>
         public bool IsHistoryLost { get; internal set; }
+
+        internal bool RevokesActions => Restored != null || IsHistoryLost;
     }
 
     /// <summary>What an action returned.</summary>
@@ -85,34 +87,76 @@ namespace Worldcut
     /// <summary>Follows one action. Neither task fails.</summary>
     public sealed class ActionHandle
     {
-        private readonly TaskCompletionSource<ActionResult?> firstResult =
-            new(TaskCreationOptions.RunContinuationsAsynchronously);
-        private readonly TaskCompletionSource<Outcome> outcome =
-            new(TaskCreationOptions.RunContinuationsAsynchronously);
+        private readonly Completions completions;
+        /// <summary>The session's notices of revoked actions. Also the lock for itself.</summary>
+        private readonly List<Sync> notices;
+        private readonly TaskCompletionSource<ActionResult?> resultSource;
+        private readonly TaskCompletionSource<Outcome> outcomeSource;
         private ActionResult? provisional;
+        private volatile Outcome? outcome;
+        /// <summary>How many of notices preceded outcome.</summary>
+        private int noticeCount;
 
         /// <summary>The first result, which a rollback can still undo, or null if none.</summary>
-        public Task<ActionResult?> Result => firstResult.Task;
-        public Task<Outcome> Outcome => outcome.Task;
+        public Task<ActionResult?> Result => resultSource.Task;
+
+        /// <summary>How the action ended. A restore that has revoked it since then counts.</summary>
+        public Task<Outcome> Outcome
+        {
+            get
+            {
+                var task = outcomeSource.Task;
+                if (!IsFinished) return task;
+                var revised = ReviseOutcome();
+                return task.IsCompleted && task.Result.Status == revised.Status ? task : Task.FromResult(revised);
+            }
+        }
 
         internal string Json { get; }
         /// <summary>The action cannot have started in an earlier epoch.</summary>
         internal long EarliestEpoch { get; set; }
+        internal bool IsFinished => outcome != null;
 
-        internal ActionHandle(string json) => Json = json;
+        internal ActionHandle(string json, Completions completions, List<Sync> notices)
+        {
+            (Json, this.completions, this.notices) = (json, completions, notices);
+            resultSource = completions.CreateSource<ActionResult?>();
+            outcomeSource = completions.CreateSource<Outcome>();
+        }
 
         internal void SetResult(ActionResult result)
         {
+            if (provisional == null && !IsFinished) completions.CompleteSource(resultSource, () => result);
             provisional = result;
-            firstResult.TrySetResult(result);
         }
 
         /// <summary>Only the first outcome counts.</summary>
         internal void Finish(Status status)
         {
-            var result = status == Status.Durable ? provisional : null;
-            firstResult.TrySetResult(result);
-            outcome.TrySetResult(new Outcome { Status = status, Result = result });
+            if (IsFinished) return;
+            if (provisional == null) completions.CompleteSource(resultSource, () => null);
+            lock (notices) noticeCount = notices.Count;
+            outcome = new Outcome { Status = status, Result = status == Status.Durable ? provisional : null };
+            completions.CompleteSource(outcomeSource, ReviseOutcome);
+        }
+
+        /// <summary>Applies the later notices, which the game may have handled already.</summary>
+        private Outcome ReviseOutcome()
+        {
+            var first = outcome!;
+            if (first.Result is not { } result) return first;
+            lock (notices)
+            {
+                foreach (var notice in notices.GetRange(noticeCount, notices.Count - noticeCount))
+                {
+                    if (result.StartEpoch > notice.Restored) return new Outcome { Status = Status.Revoked };
+                    if (notice.IsHistoryLost || result.Epoch > notice.Restored)
+                    {
+                        return new Outcome { Status = Status.Unknown };
+                    }
+                }
+            }
+            return first;
         }
     }
 }

@@ -7,6 +7,7 @@ use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::events::{EventReceiver, create_event_channel};
+use crate::revocations::Revocations;
 use crate::worker::{Progress, Status, Submission, Worker};
 use crate::{ActionResult, Event, GatewayError, Json, Outcome, ProtocolError};
 
@@ -76,6 +77,7 @@ pub struct Client {
     token: watch::Sender<String>,
     status: watch::Receiver<Status>,
     events: EventReceiver,
+    revocations: Revocations,
 }
 
 impl Client {
@@ -91,13 +93,16 @@ impl Client {
             (watch::Sender::new(options.token.clone()), options.connect_timeout);
         let worker = Worker::new(options, token.subscribe(), submission_receiver, event_sender);
         let mut status = worker.subscribe_status();
+        let revocations = worker.revocations.clone();
         tokio::spawn(worker.run());
 
         let settled = status.wait_for(|status| !matches!(status, Status::Connecting { .. }));
         _ = tokio::time::timeout(connect_timeout, settled).await;
         let first_status = status.borrow().clone();
         match first_status {
-            Status::Started => Ok(Self { submissions, capacity, token, status, events }),
+            Status::Started => {
+                Ok(Self { submissions, capacity, token, status, events, revocations })
+            }
             Status::Connecting { last_failure } => Err(ClientError::Unreachable(last_failure)),
             Status::Failed(error) => Err(error),
         }
@@ -112,7 +117,8 @@ impl Client {
         let permit = self.capacity.clone().acquire_owned().await.expect("it is never closed");
         let submission = Submission { action, progress: sender, permit };
         self.submissions.send(submission).map_err(|_| self.get_failure())?;
-        Ok(ActionHandle { progress, _submissions: self.submissions.clone() })
+        let revocations = self.revocations.clone();
+        Ok(ActionHandle { progress, revocations, _submissions: self.submissions.clone() })
     }
 
     /// Returns the next [`Event::Synced`], [`Event::Update`] or [`Event::Error`]. A caller that
@@ -137,6 +143,7 @@ impl Client {
 /// Follows one action. Dropping it does not cancel the action.
 pub struct ActionHandle {
     progress: watch::Receiver<Progress>,
+    revocations: Revocations,
     /// Keeps the worker running.
     _submissions: mpsc::UnboundedSender<Submission>,
 }
@@ -147,18 +154,21 @@ impl ActionHandle {
     pub async fn wait_for_result(&mut self) -> Option<ActionResult> {
         let progress = self.progress.wait_for(|progress| !matches!(progress, Progress::Pending));
         match &*progress.await.ok()? {
-            Progress::Provisional(result) | Progress::Finished(Outcome::Durable(result)) => {
+            Progress::Provisional(result) | Progress::Finished(Outcome::Durable(result), _) => {
                 Some(result.clone())
             }
             _ => None,
         }
     }
 
-    /// Waits until the action's outcome is final.
+    /// Waits until the action's outcome is final. A restore that has revoked it since then counts.
     pub async fn wait_for_outcome(&mut self) -> Outcome {
-        let progress = self.progress.wait_for(|progress| matches!(progress, Progress::Finished(_)));
+        let progress =
+            self.progress.wait_for(|progress| matches!(progress, Progress::Finished(..)));
         match progress.await.as_deref() {
-            Ok(Progress::Finished(outcome)) => outcome.clone(),
+            Ok(Progress::Finished(outcome, notice_count)) => {
+                self.revocations.revise_outcome(outcome, *notice_count)
+            }
             _ => Outcome::Unknown,
         }
     }

@@ -31,6 +31,8 @@ mod client;
 #[cfg(feature = "async")]
 mod events;
 pub mod protocol;
+#[cfg(feature = "async")]
+mod revocations;
 mod session;
 #[cfg(feature = "async")]
 pub mod tcp;

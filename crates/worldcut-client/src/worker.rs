@@ -15,6 +15,7 @@ use tokio_tungstenite::tungstenite::Message;
 
 use crate::events::EventSender;
 use crate::protocol::{AffinityHint, ClientFrame, GatewayFrame};
+use crate::revocations::Revocations;
 use crate::tcp::{WebSocket, connect_websocket};
 use crate::{
     ActionId, ActionResult, ClientError, ClientOptions, Event, Json, Outcome, Session,
@@ -43,7 +44,8 @@ pub(crate) struct Submission {
 pub(crate) enum Progress {
     Pending,
     Provisional(ActionResult),
-    Finished(Outcome),
+    /// With [`Revocations::count_notices`] at that time.
+    Finished(Outcome, usize),
 }
 
 #[derive(Clone)]
@@ -75,6 +77,7 @@ pub(crate) struct Worker {
     submissions: mpsc::UnboundedReceiver<Submission>,
     actions: HashMap<ActionId, (watch::Sender<Progress>, OwnedSemaphorePermit)>,
     events: EventSender,
+    pub revocations: Revocations,
     status: watch::Sender<Status>,
     reconnect_delay: Duration,
     /// Doubles after each silent connection, so that a large frame can cross a slow link.
@@ -110,6 +113,7 @@ impl Worker {
             submissions,
             actions: HashMap::new(),
             events,
+            revocations: Revocations::default(),
             status: watch::Sender::new(Status::Connecting { last_failure }),
             reconnect_delay: FIRST_RECONNECT_DELAY,
             silence_factor: 1,
@@ -125,6 +129,9 @@ impl Worker {
 
     pub(crate) async fn run(mut self) {
         let error = self.reconnect_until_stopped().await;
+        if let ClientError::Protocol(_) = error {
+            self.revocations.add_notice(None);
+        }
         self.status.send_replace(Status::Failed(error));
         self.submissions.close();
         while let Some(submission) = self.submissions.recv().await {
@@ -324,15 +331,22 @@ impl Worker {
                 Event::Voided { id, .. } => self.set_progress(id, Progress::Pending),
                 Event::Resubmitted { .. } => {}
                 Event::Finished { id, outcome } => {
-                    self.set_progress(id, Progress::Finished(outcome));
+                    let notice_count = self.revocations.count_notices();
+                    self.set_progress(id, Progress::Finished(outcome, notice_count));
                     self.actions.remove(&id);
                 }
-                Event::Synced { .. } => {
+                Event::Synced { restored, .. } => {
+                    if restored.is_some() {
+                        self.revocations.add_notice(restored);
+                    }
                     self.reconnect_delay = FIRST_RECONNECT_DELAY;
                     self.status.send_replace(Status::Started);
                     self.events.send_event(event);
                 }
                 Event::Error(ref error) => {
+                    if error.history_lost {
+                        self.revocations.add_notice(None);
+                    }
                     interruption = Some(match error.code.is_fatal() {
                         true => Interruption::Stop(ClientError::Refused(error.clone())),
                         false => Interruption::Retry(error.to_string()),

@@ -101,3 +101,29 @@ async fn tls_does_not_depend_on_the_default_provider_of_the_process() {
     // rustls would have installed one, or panicked if the program had a second.
     assert!(rustls::crypto::CryptoProvider::get_default().is_none());
 }
+
+#[tokio::test]
+async fn an_outcome_that_is_read_after_the_notice_of_a_restore_accounts_for_it() {
+    let (client, _listener, mut socket) = connect_client().await;
+    let mut actions = Vec::new();
+    for (seq, start_epoch, epoch) in [(1, 8, 8), (2, 8, 9), (3, 9, 9), (1, 20, 20)] {
+        if epoch == 20 {
+            let mut sync = build_sync(2);
+            sync["restored"] = json!(8);
+            send_frame(&mut socket, sync).await;
+            let notice = Event::Synced { generation: 2, restored: Some(8) };
+            while client.receive_event().await.unwrap() != notice {}
+        }
+        actions.push(client.submit(&0).await.unwrap());
+        socket.next().await.unwrap().unwrap();
+        let result = json!({
+            "type": "result", "seq": seq, "start_epoch": start_epoch, "epoch": epoch, "ok": true, "value": 0,
+        });
+        send_frame(&mut socket, result).await;
+        send_frame(&mut socket, json!({"type": "durable", "snapshot": epoch, "seqs": [seq]})).await;
+    }
+    assert!(matches!(actions[0].wait_for_outcome().await, Outcome::Durable(_)));
+    assert_eq!(actions[1].wait_for_outcome().await, Outcome::Unknown);
+    assert_eq!(actions[2].wait_for_outcome().await, Outcome::Revoked);
+    assert!(matches!(actions[3].wait_for_outcome().await, Outcome::Durable(_)));
+}

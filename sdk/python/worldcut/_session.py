@@ -68,9 +68,12 @@ class Sync:
 
 
 class _Action:
-    def __init__(self, text: str) -> None:
+    def __init__(self, text: str, notices: list[Sync]) -> None:
         loop = asyncio.get_running_loop()
         self.text = text
+        # The session's notices of revoked actions, and how many preceded the outcome.
+        self._notices = notices
+        self._notice_count = 0
         # The action cannot have started in an earlier epoch.
         self.earliest_epoch = 0
         self.provisional: ActionResult | None = None
@@ -86,7 +89,20 @@ class _Action:
         """Only the first outcome counts."""
         self.set_result(self.provisional if status is Status.DURABLE else None)
         if not self.outcome.done():
+            self._notice_count = len(self._notices)
             self.outcome.set_result(Outcome(status, self.provisional))
+
+    def revise_outcome(self, outcome: Outcome) -> Outcome:
+        """Applies the later notices, which the game may have handled already."""
+        if (result := outcome.result) is None:
+            return outcome
+        for notice in self._notices[self._notice_count :]:
+            restored = math.inf if notice.restored is None else notice.restored
+            if result.start_epoch > restored:
+                return Outcome(Status.REVOKED)
+            if notice.history_lost or result.epoch > restored:
+                return Outcome(Status.UNKNOWN)
+        return outcome
 
 
 class ActionHandle:
@@ -100,7 +116,8 @@ class ActionHandle:
         return await asyncio.shield(self._action.first_result)
 
     async def wait_for_outcome(self) -> Outcome:
-        return await asyncio.shield(self._action.outcome)
+        """Returns how the action ended. A restore that has revoked it since then counts."""
+        return self._action.revise_outcome(await asyncio.shield(self._action.outcome))
 
 
 class Session:
@@ -117,6 +134,7 @@ class Session:
         self._move_generation: int | None = None
         self._ack_seq = 0
         self._history_lost = False
+        self._notices: list[Sync] = []
         # The lowest epoch that the cluster can be in, given the frames so far.
         self._earliest_epoch = 0
         # By `seq`, from `_ack_seq + 1` on.
@@ -128,7 +146,7 @@ class Session:
             raise asyncio.QueueFull(f"the session has {MAX_UNFINISHED_ACTIONS} unfinished actions")
         text = json.dumps(dict(action), allow_nan=False, ensure_ascii=False, separators=(",", ":"))
         # Only a lone surrogate has no UTF-8, and its escape in Python is also that of JSON.
-        self._unsent.append(_Action(text.encode(errors="backslashreplace").decode()))
+        self._unsent.append(_Action(text.encode(errors="backslashreplace").decode(), self._notices))
         return ActionHandle(self._unsent[-1])
 
     def start_connection(self, token: str, location: int | None = None) -> str:
@@ -176,7 +194,10 @@ class Session:
             for action in lost:
                 action.finish(Status.LOST)
         self._generation, self._resume = frame["generation"], frame["resume"]
-        return Sync(frame["generation"], frame["actor"], restored, history_lost)
+        sync = Sync(frame["generation"], frame["actor"], restored, history_lost)
+        if restored is not None or history_lost:
+            self._notices.append(sync)
+        return sync
 
     def handle_result(self, frame: Mapping[str, Any]) -> None:
         self._earliest_epoch = max(self._earliest_epoch, frame["epoch"])

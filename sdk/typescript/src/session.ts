@@ -62,15 +62,42 @@ class Action implements ActionHandle {
   resolveResult!: (result: ActionResult | undefined) => void;
   #resolveOutcome!: (outcome: Outcome) => void;
   readonly result: ActionHandle["result"];
-  readonly outcome: ActionHandle["outcome"];
+  #outcome: ActionHandle["outcome"];
+  /** How many of `notices` preceded the outcome, or have been applied to `#outcome`. */
+  #noticeCount = 0;
 
-  constructor(readonly json: string) {
+  /** `notices` has the session's notices of revoked actions. */
+  constructor(
+    readonly json: string,
+    private readonly notices: readonly Sync[],
+  ) {
     this.result = new Promise((resolve) => (this.resolveResult = resolve));
-    this.outcome = new Promise((resolve) => (this.#resolveOutcome = resolve));
+    const first = new Promise<Outcome>((resolve) => (this.#resolveOutcome = resolve));
+    this.#outcome = first.then((outcome) => this.#reviseOutcome(outcome));
+  }
+
+  get outcome(): ActionHandle["outcome"] {
+    if (this.isFinished && this.#noticeCount < this.notices.length) {
+      this.#outcome = this.#outcome.then((outcome) => this.#reviseOutcome(outcome));
+    }
+    return this.#outcome;
+  }
+
+  /** Applies the later notices, which the game may have handled already. */
+  #reviseOutcome(outcome: Outcome): Outcome {
+    const notices = this.notices.slice(this.#noticeCount);
+    this.#noticeCount = this.notices.length;
+    if (outcome.status !== "durable") return outcome;
+    for (const { restored = Infinity, history_lost } of notices) {
+      if (outcome.result.start_epoch > restored) return { status: "revoked" };
+      if (history_lost || outcome.result.epoch > restored) return { status: "unknown" };
+    }
+    return outcome;
   }
 
   /** Only the first outcome counts. */
   finish(outcome: Outcome): void {
+    if (!this.isFinished) this.#noticeCount = this.notices.length;
     this.isFinished = true;
     this.resolveResult(undefined);
     this.#resolveOutcome(outcome);
@@ -87,6 +114,7 @@ export class Session {
   #moveGeneration: number | undefined;
   #ackSeq = 0;
   #isHistoryLost = false;
+  readonly #notices: Sync[] = [];
   /** The lowest epoch that the cluster can be in, given the frames so far. */
   #earliestEpoch = 0;
   /** The actions from `ackSeq + 1` on. */
@@ -102,7 +130,7 @@ export class Session {
     if (this.#sent.length + this.#unsent.length >= MAX_UNFINISHED_ACTIONS) {
       throw new RangeError(`the session has ${MAX_UNFINISHED_ACTIONS} unfinished actions`);
     }
-    const entry = new Action(JSON.stringify(action));
+    const entry = new Action(JSON.stringify(action), this.#notices);
     this.#unsent.push(entry);
     return entry;
   }
@@ -157,6 +185,7 @@ export class Session {
     else for (const action of lost) action.finish({ status: "lost" });
     this.#generation = generation;
     this.#resume = resume;
+    if (restored !== undefined || history_lost) this.#notices.push({ ...frame, history_lost });
     return { ...frame, history_lost };
   }
 

@@ -4,6 +4,7 @@ const MAX_SENT_ACTIONS = 8_192;
 const MAX_UNFINISHED_ACTIONS = 16_384;
 class Action {
     json;
+    notices;
     /** The action cannot have started in an earlier epoch. */
     earliestEpoch = 0;
     provisional;
@@ -11,14 +12,41 @@ class Action {
     resolveResult;
     #resolveOutcome;
     result;
-    outcome;
-    constructor(json) {
+    #outcome;
+    /** How many of `notices` preceded the outcome, or have been applied to `#outcome`. */
+    #noticeCount = 0;
+    /** `notices` has the session's notices of revoked actions. */
+    constructor(json, notices) {
         this.json = json;
+        this.notices = notices;
         this.result = new Promise((resolve) => (this.resolveResult = resolve));
-        this.outcome = new Promise((resolve) => (this.#resolveOutcome = resolve));
+        const first = new Promise((resolve) => (this.#resolveOutcome = resolve));
+        this.#outcome = first.then((outcome) => this.#reviseOutcome(outcome));
+    }
+    get outcome() {
+        if (this.isFinished && this.#noticeCount < this.notices.length) {
+            this.#outcome = this.#outcome.then((outcome) => this.#reviseOutcome(outcome));
+        }
+        return this.#outcome;
+    }
+    /** Applies the later notices, which the game may have handled already. */
+    #reviseOutcome(outcome) {
+        const notices = this.notices.slice(this.#noticeCount);
+        this.#noticeCount = this.notices.length;
+        if (outcome.status !== "durable")
+            return outcome;
+        for (const { restored = Infinity, history_lost } of notices) {
+            if (outcome.result.start_epoch > restored)
+                return { status: "revoked" };
+            if (history_lost || outcome.result.epoch > restored)
+                return { status: "unknown" };
+        }
+        return outcome;
     }
     /** Only the first outcome counts. */
     finish(outcome) {
+        if (!this.isFinished)
+            this.#noticeCount = this.notices.length;
         this.isFinished = true;
         this.resolveResult(undefined);
         this.#resolveOutcome(outcome);
@@ -36,6 +64,7 @@ export class Session {
     #moveGeneration;
     #ackSeq = 0;
     #isHistoryLost = false;
+    #notices = [];
     /** The lowest epoch that the cluster can be in, given the frames so far. */
     #earliestEpoch = 0;
     /** The actions from `ackSeq + 1` on. */
@@ -49,7 +78,7 @@ export class Session {
         if (this.#sent.length + this.#unsent.length >= MAX_UNFINISHED_ACTIONS) {
             throw new RangeError(`the session has ${MAX_UNFINISHED_ACTIONS} unfinished actions`);
         }
-        const entry = new Action(JSON.stringify(action));
+        const entry = new Action(JSON.stringify(action), this.#notices);
         this.#unsent.push(entry);
         return entry;
     }
@@ -103,6 +132,8 @@ export class Session {
                 action.finish({ status: "lost" });
         this.#generation = generation;
         this.#resume = resume;
+        if (restored !== undefined || history_lost)
+            this.#notices.push({ ...frame, history_lost });
         return { ...frame, history_lost };
     }
     handleResult(seq, result) {
