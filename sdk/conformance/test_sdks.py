@@ -207,8 +207,7 @@ def test_a_forged_token_stops_the_client(player: Player) -> None:
 
 
 def test_a_replaced_client_stops_with_unknown_outcomes(cluster: Cluster, player: Player) -> None:
-    # A move to another gateway would be a newer connection, and could replace the second client.
-    first = player.start_driver(gateways=cluster.gateways[:1])
+    first = player.start_driver()
     first.wait_for_event("sync")
     with cluster.pause_snapshots():
         action_ids = player.submit_payments(first, 1)

@@ -59,6 +59,8 @@ pub(super) struct Session {
     name: String,
     /// The newest value that the client sent or was sent.
     pub resume: Option<Resume>,
+    /// See [`RequestKind::Attach`].
+    moved_from: Option<ConnectionId>,
     /// The client's acknowledgement at the time when `window` became `None`.
     pub ack_seq: u64,
     /// The shard that is expected to hold the actor.
@@ -102,11 +104,13 @@ impl Session {
             decode_resume(&text)
                 .ok_or_else(|| build_malformed_error("`resume` is not from a `sync`"))
         });
+        let resume = resume.transpose()?;
         let hinted_shard = hello.location.map(ShardId).filter(|shard| cluster.has_shard(*shard));
         Ok(Self {
             identity,
             name: hello.session,
-            resume: resume.transpose()?,
+            resume,
+            moved_from: hello.location.and(resume).map(|resume| resume.connection),
             ack_seq: hello.ack_seq,
             shard: hinted_shard.unwrap_or(shard),
             destination_attempt_count: 0,
@@ -141,6 +145,7 @@ impl Session {
             durable_epoch: self.durable_results.iter().map(|it| it.1.epoch).max().unwrap_or(0),
             resume: self.resume,
             principal: self.identity.principal,
+            moved_from: self.moved_from,
         })
     }
 

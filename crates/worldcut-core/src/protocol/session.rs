@@ -100,6 +100,8 @@ pub enum RequestKind {
         durable_epoch: Epoch,
         resume: Option<Resume>,
         principal: Principal,
+        /// The connection that this one continues, if it follows an affinity hint.
+        moved_from: Option<ConnectionId>,
     },
     /// Starts action `seq` if it is the next one. Answered by `Result` when it finishes, or at once
     /// if it had finished. A later `seq` is dropped and answered by `Expected`.

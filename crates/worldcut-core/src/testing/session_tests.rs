@@ -29,6 +29,7 @@ struct Fixture {
     world: TestWorld,
     actor: ObjectId,
     connection: ConnectionId,
+    moved_from: Option<ConnectionId>,
 }
 
 /// The `next_seq`, `resume` and `restored` of a `sync`.
@@ -43,7 +44,7 @@ impl Fixture {
         });
         let actor = world.create_object(HOME, "player", |_| Ok(()));
         world.take_snapshot();
-        Self { world, actor, connection: ConnectionId { term: 1, counter: 1 } }
+        Self { world, actor, connection: ConnectionId { term: 1, counter: 1 }, moved_from: None }
     }
 
     fn send_request(&mut self, kind: RequestKind) -> Vec<EventKind> {
@@ -63,7 +64,14 @@ impl Fixture {
         resume: Option<Resume>,
     ) -> Result<Sync, Refusal> {
         let (session, principal) = (name.to_owned(), Principal::Player);
-        let attach = RequestKind::Attach { session, ack_seq, durable_epoch: 0, resume, principal };
+        let attach = RequestKind::Attach {
+            session,
+            ack_seq,
+            durable_epoch: 0,
+            resume,
+            principal,
+            moved_from: self.moved_from,
+        };
         match self.send_request(attach)[..] {
             [EventKind::Attached { next_seq, resume, restored, .. }] => {
                 Ok((next_seq, resume, restored))
@@ -338,4 +346,43 @@ fn a_rollback_keeps_the_durable_actions_of_a_test_client_whose_actor_is_destroye
     world.roll_back();
     assert_eq!(world.get_action_state(saved), ActionState::Durable(Ok(json!(""))));
     assert_eq!(world.get_action_state(undone), ActionState::Lost);
+}
+
+#[test]
+fn a_tombstone_answers_for_an_action_that_has_finished_after_a_cold_start() {
+    let mut fixture = Fixture::new();
+    let (_, resume, _) = fixture.attach("a", 0, None).unwrap();
+    fixture.start_action(1, json!({"kind": "call"}));
+    fixture.world.take_snapshot();
+    fixture.begin_history(Cause::ColdStart);
+    fixture.world.deliver_all_messages();
+    fixture.world.run_handler(fixture.actor, |cx| cx.destroy_object()).unwrap();
+    fixture.world.take_snapshot();
+    // A client that has acknowledged the action has seen another result.
+    assert_eq!(fixture.reconnect("a", 1, Some(resume)), Err(Refusal::UnknownActor));
+    assert_eq!(fixture.reconnect("a", 0, Some(resume)).map(|sync| sync.0), Ok(2));
+}
+
+#[test]
+fn a_move_to_another_gateway_displaces_no_later_login() {
+    for is_login_first in [true, false] {
+        let mut fixture = Fixture::new();
+        let (_, resume, _) = fixture.attach("old", 0, None).unwrap();
+        let attach_login = |fixture: &mut Fixture| {
+            (fixture.connection.counter, fixture.moved_from) = (2, None);
+            fixture.attach("new", 0, None).map(drop)
+        };
+        let attach_move = |fixture: &mut Fixture| {
+            (fixture.connection.counter, fixture.moved_from) = (3, Some(resume.connection));
+            fixture.attach("old", 0, Some(resume)).map(drop)
+        };
+        if !is_login_first {
+            assert_eq!(attach_move(&mut fixture), Ok(()));
+            (fixture.connection, fixture.moved_from) = (resume.connection, None);
+            assert_eq!(fixture.attach("old", 0, None), Err(Refusal::Replaced));
+        }
+        assert_eq!(attach_login(&mut fixture), Ok(()));
+        assert_eq!(attach_move(&mut fixture), Err(Refusal::Replaced));
+        assert!(fixture.read_bytes(1, 0).is_empty());
+    }
 }

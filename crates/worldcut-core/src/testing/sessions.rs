@@ -147,7 +147,14 @@ impl TestWorld {
         let (session, principal) = (String::new(), self.get_client(actor).principal);
         self.send_request(
             actor,
-            RequestKind::Attach { session, ack_seq: 0, durable_epoch: 0, resume: None, principal },
+            RequestKind::Attach {
+                session,
+                ack_seq: 0,
+                durable_epoch: 0,
+                resume: None,
+                principal,
+                moved_from: None,
+            },
         )
     }
 

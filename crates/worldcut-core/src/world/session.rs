@@ -5,6 +5,7 @@ mod action_rows;
 mod commands;
 mod continuity;
 mod gateway_checks;
+mod moves;
 mod presence;
 mod tombstones;
 mod wall_clock_terms;
@@ -151,10 +152,13 @@ impl Context<'_> {
         }
         let current = self.load_connection(caller)?;
         // The connections of two sibling histories have no order.
-        let is_replaced = current.is_some_and(|current| {
-            current.id > caller.connection
-                && !self.executor.lineage.has_fork_after(current.generation)
-        });
+        let is_replaced = match current {
+            Some(current) => {
+                self.has_replaced(current, caller.connection, request)?
+                    && !self.executor.lineage.has_fork_after(current.generation)
+            }
+            None => false,
+        };
         let is_attach = matches!(request, RequestKind::Attach { .. });
         if is_replaced
             && !(is_attach && self.executor.process.defects.contains(Defect::AcceptStaleHello))
@@ -167,11 +171,21 @@ impl Context<'_> {
             current.filter(|row| (row.id, row.generation) == (caller.connection, generation));
         match (request, attached) {
             (
-                &RequestKind::Attach { ref session, ack_seq, durable_epoch, resume, principal },
+                &RequestKind::Attach {
+                    ref session,
+                    ack_seq,
+                    durable_epoch,
+                    resume,
+                    principal,
+                    moved_from,
+                },
                 _,
             ) => {
                 let hello = Hello { session, ack_seq, durable_epoch, resume, principal };
                 let answer = self.attach_connection(caller, current, hello)?;
+                if let EventKind::Attached { .. } = answer {
+                    self.record_move(moved_from);
+                }
                 self.answer_caller(caller, answer);
             }
             (RequestKind::Action { seq, ack_seq, .. }, Some(connection)) => {

@@ -87,6 +87,7 @@ impl Context<'_> {
         if connection.is_open {
             self.write_row(CONNECTION_KEY, &ConnectionRow { is_open: false, ..connection });
             self.remove_row(CHECK_COUNT_KEY);
+            self.record_move(None);
             self.report_presence(ClientDisconnected);
         }
     }

@@ -43,7 +43,9 @@ impl Tombstone {
         lineage: &Lineage,
     ) -> bool {
         let end = lineage.find_history(resume.get_history(lineage)).and_then(|history| history.end);
-        let epochs = self.results.iter().map(|result| result.epoch);
+        // A result that the client has not acknowledged may be from after that end.
+        let acknowledged_count = ack_seq.saturating_sub(self.session.ack_seq) as usize;
+        let epochs = self.results.iter().take(acknowledged_count).map(|result| result.epoch);
         let newest_epoch = epochs.fold(durable_epoch, Epoch::max);
         self.session.created == resume.created
             && self.session.confirmed <= resume.connection

@@ -1,0 +1,40 @@
+//! Orders a move to another gateway among the connections of other sessions.
+//!
+//! A move is no login, so it has the order of the connection that it continues.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{ConnectionRow, SessionRow};
+use crate::api::{Context, Result};
+use crate::protocol::session::{ConnectionId, RequestKind};
+use crate::rows::{RowKey, tag};
+
+/// The row has the [`ConnectionId`] that the open connection continues, if that is a move.
+const MOVED_FROM_KEY: RowKey = RowKey::new(tag::LOCATION, 9);
+
+impl Context<'_> {
+    /// Returns whether `current` has replaced the connection `id`, which sends `request`.
+    pub(super) fn has_replaced(
+        &self,
+        current: ConnectionRow,
+        id: ConnectionId,
+        request: &RequestKind,
+    ) -> Result<bool> {
+        if let RequestKind::Attach { session, moved_from, .. } = request {
+            let row: Option<SessionRow> =
+                self.decode_row(RowKey::new(tag::SESSIONS, current.session_number))?;
+            if row.is_some_and(|row| row.id_hash != xxh3_64(session.as_bytes())) {
+                let current_order = self.decode_row(MOVED_FROM_KEY)?.unwrap_or(current.id);
+                return Ok(current_order.min(current.id) > moved_from.unwrap_or(id).min(id));
+            }
+        }
+        Ok(current.id > id)
+    }
+
+    pub(super) fn record_move(&mut self, moved_from: Option<ConnectionId>) {
+        match moved_from {
+            Some(id) => self.write_row(MOVED_FROM_KEY, &id),
+            None => self.remove_row(MOVED_FROM_KEY),
+        }
+    }
+}
