@@ -157,6 +157,9 @@ impl Zone<'_> {
         object: ObjectId,
         handler: impl FnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
+        if self.dispatcher.executor.is_in_tick_function {
+            self.dispatcher.shard.skip_missed_ticks(object);
+        }
         self.dispatcher.run_handler(object, handler)
     }
 

@@ -4,7 +4,7 @@
 //! the deferred tick handlers. An object has at most one deferred run of its tick handler, which
 //! stands for later ticks too, unless its shard has made up for missed ones meanwhile.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use foldhash::fast::FixedState;
 
@@ -13,29 +13,12 @@ use super::fair_queue::FairQueue;
 use super::step::{STEP_TIME, Step};
 use crate::ids::{ObjectId, ShardId, Tick};
 use crate::protocol::traffic::Flow;
-use crate::world::{DeferredHandlers, Dispatcher, MAX_MISSED_TICKS, TickTask};
-
-/// The ticks for which a deferred tick handler has yet to run.
-#[derive(Clone, Copy)]
-struct PendingTicks {
-    first_tick: Tick,
-    /// Some are missed ticks of its shard. Those leave it no time to run in between, and a mere
-    /// preemption defers it, so it runs once for each tick.
-    has_missed_ticks: bool,
-}
-
-impl PendingTicks {
-    /// Returns whether the handler runs separately for each tick before `tick`.
-    fn has_runs_before(self, tick: Tick) -> bool {
-        let lag = tick.saturating_sub(self.first_tick);
-        self.has_missed_ticks && (1..=MAX_MISSED_TICKS).contains(&lag)
-    }
-}
+use crate::world::{DeferredHandlers, Dispatcher, TickTask};
 
 #[derive(Default)]
 pub(super) struct TickQueue {
     pub deferred: FairQueue<Flow, (ShardId, TickTask)>,
-    tasks: HashMap<(ShardId, TickTask), PendingTicks, FixedState>,
+    tasks: HashSet<(ShardId, TickTask), FixedState>,
     /// The flow and the number of each object's deferred tasks. One flow keeps them in order.
     objects: HashMap<ObjectId, (Flow, usize), FixedState>,
     /// The tick that each deferred tick handler saw, if it has run since the server's tick started.
@@ -48,13 +31,9 @@ impl TickQueue {
         self.seen_ticks.clear();
     }
 
-    /// Makes the deferred tick handlers of the sorted `shards` run once for each tick.
-    pub(super) fn start_catch_up(&mut self, shards: &[ShardId]) {
-        if !shards.is_empty() {
-            for ((shard, _), pending) in &mut self.tasks {
-                pending.has_missed_ticks |= shards.binary_search(shard).is_ok();
-            }
-        }
+    /// Lists the objects whose tick handler is deferred.
+    pub(super) fn list_ticking_objects(&self) -> impl Iterator<Item = (ShardId, ObjectId)> {
+        self.tasks.iter().filter_map(|(shard, task)| Some((*shard, task.get_ticking_object()?)))
     }
 
     /// Returns false if the tick should run `task` itself.
@@ -68,9 +47,11 @@ impl TickQueue {
         let may_defer = is_over_budget || self.deferred.has_flows() || !self.seen_ticks.is_empty();
         let Some(object) = task.get_object().filter(|_| may_defer) else { return false };
         let shard = dispatcher.shard.id;
+        // A deferred tick handler runs for its object's missed ticks first.
+        let task =
+            if let TickTask::MissedTick(..) = task { TickTask::TickHandler(object) } else { task };
         let has_run = self.seen_ticks.get(&(shard, task)) == Some(&dispatcher.shard.summary.tick);
-        let has_missed_ticks = dispatcher.shard.is_catching_up;
-        if has_run || self.tasks.contains_key(&(shard, task)) {
+        if has_run || self.tasks.contains(&(shard, task)) {
             return true;
         }
         let Some(task_type) = dispatcher.find_task_type(task) else { return false };
@@ -82,8 +63,7 @@ impl TickQueue {
             None if is_over_budget || is_slow(type_flow) => type_flow,
             None => return false,
         };
-        let pending = PendingTicks { first_tick: dispatcher.shard.summary.tick, has_missed_ticks };
-        self.push_task(flow, object, (shard, task), pending);
+        self.push_task(flow, object, (shard, task));
         true
     }
 
@@ -93,18 +73,8 @@ impl TickQueue {
         get_tick: impl Fn(ShardId) -> Option<Tick>,
     ) -> BTreeMap<ShardId, DeferredHandlers> {
         let mut handlers = BTreeMap::<_, DeferredHandlers>::new();
-        for (&(shard, task), pending) in &self.tasks {
-            if matches!(task, TickTask::Timer(..)) {
-                continue;
-            }
-            let tasks = &mut handlers.entry(shard).or_default().tasks;
-            tasks.push(task);
-            if let TickTask::TickHandler(object) = task
-                && let Some(tick) = get_tick(shard).filter(|tick| pending.has_runs_before(*tick))
-            {
-                let missed_ticks = pending.first_tick..tick;
-                tasks.extend(missed_ticks.map(|tick| TickTask::MissedTick(object, tick)));
-            }
+        for (shard, object) in self.list_ticking_objects() {
+            handlers.entry(shard).or_default().tasks.push(TickTask::TickHandler(object));
         }
         for (&(shard, task), &tick) in &self.seen_ticks {
             if get_tick(shard) == Some(tick) {
@@ -114,42 +84,36 @@ impl TickQueue {
         handlers
     }
 
-    fn push_task(
-        &mut self,
-        flow: Flow,
-        object: ObjectId,
-        item: (ShardId, TickTask),
-        pending: PendingTicks,
-    ) {
+    fn push_task(&mut self, flow: Flow, object: ObjectId, item: (ShardId, TickTask)) {
         self.objects.entry(object).or_insert((flow, 0)).1 += 1;
-        self.tasks.insert(item, pending);
+        self.tasks.insert(item);
         self.deferred.push_item(flow, item);
     }
 
-    fn pop_task(&mut self, flow: Flow) -> Option<(ShardId, TickTask, PendingTicks)> {
+    fn pop_task(&mut self, flow: Flow) -> Option<(ShardId, TickTask)> {
         let (shard, task) = self.deferred.pop_item(flow)?;
-        let pending = self.tasks.remove(&(shard, task))?;
+        self.tasks.remove(&(shard, task));
         let object = task.get_object()?;
         let (_, count) = self.objects.get_mut(&object)?;
         *count -= 1;
         if *count == 0 {
             self.objects.remove(&object);
         }
-        Some((shard, task, pending))
+        Some((shard, task))
     }
 }
 
 impl Server {
     pub(super) fn run_deferred_task(&mut self, flow: Flow, step: &mut Step) {
         let cost = match self.run.tick_queue.pop_task(flow) {
-            Some((shard, mut task, pending)) if self.runs_shard(shard) => {
+            Some((shard, mut task)) if self.runs_shard(shard) => {
                 if let TickTask::TickHandler(object) = task {
                     let (tick, queue) =
                         (self.shards[&shard].shard.summary.tick, &mut self.run.tick_queue);
-                    if pending.has_runs_before(tick) {
-                        let rest = PendingTicks { first_tick: pending.first_tick + 1, ..pending };
-                        queue.push_task(flow, object, (shard, task), rest);
-                        task = TickTask::MissedTick(object, pending.first_tick);
+                    let object_tick = self.shards[&shard].shard.get_object_tick(object);
+                    if object_tick < tick {
+                        queue.push_task(flow, object, (shard, task));
+                        task = TickTask::MissedTick(object, object_tick);
                     } else {
                         queue.seen_ticks.insert((shard, task), tick);
                     }

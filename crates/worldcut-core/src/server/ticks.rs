@@ -209,7 +209,18 @@ impl Server {
                 ticker.pending_shards.push(id);
             }
         }
-        self.run.tick_queue.start_catch_up(&ticker.pending_shards);
+        self.record_deferred_ticks();
+    }
+
+    /// Makes the deferred tick handlers of each shard that is catching up run once for each tick.
+    /// Missed ticks leave them no time to run in between, and a mere preemption defers one.
+    fn record_deferred_ticks(&mut self) {
+        for (shard, object) in self.run.tick_queue.list_ticking_objects() {
+            let owned = self.shards.get_mut(&shard).filter(|_| self.executor.owns_shard(shard));
+            if let Some(owned) = owned.filter(|owned| owned.shard.is_catching_up) {
+                owned.shard.record_deferred_tick(object);
+            }
+        }
     }
 
     fn start_tick(&mut self, now: Time, due: Time) {

@@ -96,6 +96,28 @@ fn a_tick_handler_sees_each_tick_once_however_its_object_migrates() {
     }
 }
 
+#[test]
+fn an_object_that_leaves_in_the_first_tick_after_a_rollback_misses_no_tick() {
+    let mut world = TestWorld::new(|game| {
+        game.add_component::<Visits>();
+        game.add_tick_handler("monster", |context| record_visit(context, 0));
+    });
+    let [source, target] = [ShardId(0), ShardId(1)];
+    let monster = create_monster(&mut world, source);
+    run_shard_tick(&mut world, source);
+    world.take_snapshot();
+    (0..3).for_each(|_| run_shard_tick(&mut world, source));
+    world.roll_back();
+    world.shards[0].load_unfinished_tick(0);
+    // Tick 2 has started, and has yet to reach the object.
+    world.shards[0].summary.tick += 1;
+    world.run_handler(monster, |context| context.migrate_to(target)).unwrap();
+    world.deliver_all_messages();
+    (0..3).for_each(|_| run_shard_tick(&mut world, target));
+    let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
+    assert_eq!(visits, [1, 2, 3]);
+}
+
 /// Returns the ticks in which a monster's tick handler and a system see it, if it migrates after tick 1
 /// to a shard that has run tick 2.
 fn migrate_to_earlier_shard() -> [Vec<u64>; 2] {

@@ -1,4 +1,4 @@
-//! Runs an object's tick handler for the ticks that it has missed in a migration.
+//! Runs an object's tick handler for the ticks that it has missed in a migration or a catch-up.
 //!
 //! The target may be ahead of the source, and goes on while the object is in transit. A ticking
 //! object therefore carries the last tick of its handler, and the target runs the later ones in order.
@@ -11,7 +11,7 @@ use crate::rows::{RowKey, tag};
 /// The key of the last tick of an object's handler, until that has run in a current tick of the target.
 pub(super) const HANDLED_TICK_KEY: RowKey = RowKey::new(tag::LOCATION, 2);
 
-/// A shard or an object skips the missed ticks beyond this many.
+/// A shard skips the missed ticks beyond this many, and an object that has more skips them all.
 pub(crate) const MAX_MISSED_TICKS: u64 = 200;
 
 /// Returns the value of [`super::Object::tick_stamp`] for `tick`. It is never 0.
@@ -34,6 +34,33 @@ impl Shard {
             self.last_round_tick = server_tick;
         }
         is_admitted
+    }
+
+    /// Returns the tick that the handlers of `id` see: the first one that its tick handler has missed,
+    /// or else the shard's. An object's tick therefore never goes back when those are made up for.
+    #[inline]
+    pub(crate) fn get_object_tick(&self, id: ObjectId) -> Tick {
+        let tick = self.summary.tick;
+        let next_tick = self.table.indexes.handled_ticks.get(&id).map(|handled| handled + 1);
+        next_tick.filter(|next| *next < tick && tick - next <= MAX_MISSED_TICKS).unwrap_or(tick)
+    }
+
+    /// Records that the tick handler of `id` has yet to run for the current tick.
+    pub(crate) fn record_deferred_tick(&mut self, id: ObjectId) {
+        let stamp = get_tick_stamp(self.summary.tick);
+        if self.table.get_object(id).is_some_and(|it| it.is_ticking && it.tick_stamp != stamp)
+            && !self.table.indexes.handled_ticks.contains_key(&id)
+        {
+            self.write_handled_tick(id, self.summary.tick.saturating_sub(1));
+        }
+    }
+
+    /// Advances `id` to the current tick, in which a system is about to see it.
+    #[inline]
+    pub(crate) fn skip_missed_ticks(&mut self, id: ObjectId) {
+        if self.get_object_tick(id) < self.summary.tick {
+            self.write_handled_tick(id, self.summary.tick - 1);
+        }
     }
 
     /// Gives an object that is about to leave a [`HANDLED_TICK_KEY`] row, if it is ticking.
@@ -59,11 +86,11 @@ impl Shard {
     /// Lists the tasks that bring each arrived object's handler up to the tick before the current one.
     pub(super) fn list_missed_ticks(&mut self) -> Vec<TickTask> {
         let (mut tasks, tick) = (Vec::new(), self.summary.tick);
-        for (id, handled_tick) in self.table.indexes.handled_ticks.clone() {
+        for id in Vec::from_iter(self.table.indexes.handled_ticks.keys().copied()) {
             if !self.table.get_object(id).is_some_and(|object| object.is_ticking) {
                 self.table.write_row(id, HANDLED_TICK_KEY, None);
             } else if !self.has_had_tick(id) {
-                let first_tick = (handled_tick + 1).max(tick.saturating_sub(MAX_MISSED_TICKS));
+                let first_tick = self.get_object_tick(id);
                 tasks.extend((first_tick..tick).map(|tick| TickTask::MissedTick(id, tick)));
             }
         }
@@ -76,7 +103,7 @@ impl Shard {
             Some(handled_tick) if *handled_tick >= tick || self.has_had_tick(id) => return false,
             Some(_) if tick < self.summary.tick => self.write_handled_tick(id, tick),
             Some(_) => self.table.write_row(id, HANDLED_TICK_KEY, None),
-            None => {}
+            None => return tick == self.summary.tick,
         }
         true
     }

@@ -197,6 +197,9 @@ impl Dispatcher<'_> {
         }
         let (game, row) = (self.game, row.clone());
         let timer: TimerRow = codec::decode(&row).expect("only the engine writes timer rows");
+        if timer.due > self.shard.get_object_tick(object) {
+            return;
+        }
         let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
         let result = self.execute_handler(Invocation { is_new_work: true, ..invocation }, |cx| {
             cx.remove_row(key);

@@ -1,4 +1,4 @@
-//! Tests of a shard that resumes from a snapshot whose cut interrupted its tick.
+//! Tests of a shard that resumes from a snapshot whose cut interrupted its tick, or after a pause.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -24,13 +24,34 @@ struct Alarm;
 struct Recorder {
     time_us: AtomicU64,
     ticks: Mutex<BTreeMap<String, Vec<Tick>>>,
+    /// Those of all timers and tick handlers, in the order of their runs.
+    object_ticks: Mutex<Vec<Tick>>,
 }
 
 impl Recorder {
+    fn start_server(self: &Arc<Self>, game: Game) -> Server {
+        let (mut server, clock) = (start_server(game), self.clone());
+        server.set_clock(Arc::new(move || Duration::from_micros(clock.time_us.load(Relaxed))));
+        server
+    }
+
+    fn run_step(&self, server: &mut Server) {
+        let now = (server.clock)();
+        server.run_world(now);
+        self.time_us.fetch_max(server.get_work_deadline(now).as_micros() as u64, Relaxed);
+    }
+
     fn record_run(&self, name: String, tick: Tick, cost_us: u64) {
         self.time_us.fetch_add(cost_us, Relaxed);
+        self.object_ticks.lock().unwrap().extend((!name.starts_with("system")).then_some(tick));
         self.ticks.lock().unwrap().entry(name).or_default().push(tick);
     }
+}
+
+fn initialize_worker(context: &mut Context) -> crate::api::Result<()> {
+    context.set_ticking(true);
+    context.start_timer(1, Alarm);
+    Ok(())
 }
 
 /// Each object has a timer in every tick, and a tick handler of `cost_us`.
@@ -38,12 +59,7 @@ fn create_game(recorder: &Arc<Recorder>, cost_us: u64) -> Game {
     let mut game = Game::new(Default::default());
     game.set_genesis(|zone| {
         for _ in 0..OBJECT_COUNT {
-            let initialize = |context: &mut Context| {
-                context.set_ticking(true);
-                context.start_timer(1, Alarm);
-                Ok(())
-            };
-            zone.create_object("worker", initialize).unwrap();
+            zone.create_object("worker", initialize_worker).unwrap();
         }
     });
     let [for_timers, for_handlers] = [recorder.clone(), recorder.clone()];
@@ -81,19 +97,12 @@ fn resume_from_cut(server: &mut Server) {
 fn check_resumed_ticks(cost_us: u64, resume_count: usize) {
     for step_count in 0..250 {
         let recorder = Arc::new(Recorder::default());
-        let (mut server, clock) = (start_server(create_game(&recorder, cost_us)), recorder.clone());
-        server.set_clock(Arc::new(move || Duration::from_micros(clock.time_us.load(Relaxed))));
-        let run_step = |server: &mut Server| {
-            let now = (server.clock)();
-            server.run_world(now);
-            let deadline_us = server.get_work_deadline(now).as_micros() as u64;
-            recorder.time_us.fetch_max(deadline_us, Relaxed);
-        };
-        (0..step_count).for_each(|_| run_step(&mut server));
+        let mut server = recorder.start_server(create_game(&recorder, cost_us));
+        (0..step_count).for_each(|_| recorder.run_step(&mut server));
         let last_tick = server.executor.tick;
         (0..resume_count).for_each(|_| resume_from_cut(&mut server));
         while server.executor.tick < last_tick + 4 {
-            run_step(&mut server);
+            recorder.run_step(&mut server);
         }
         let ticks = recorder.ticks.lock().unwrap();
         assert_eq!(ticks.len(), 2 * OBJECT_COUNT + SYSTEM_COUNT);
@@ -118,4 +127,20 @@ fn a_second_cut_keeps_a_tick_that_has_yet_to_resume() {
 #[test]
 fn a_resumed_shard_runs_the_tick_handlers_that_were_deferred_at_its_cut() {
     check_resumed_ticks(600, 1);
+}
+
+#[test]
+fn the_tick_of_an_object_never_goes_back_while_its_deferred_handler_catches_up() {
+    let recorder = Arc::new(Recorder::default());
+    let mut game = create_game(&recorder, 1_500);
+    game.set_genesis(|zone| _ = zone.create_object("worker", initialize_worker).unwrap());
+    let mut server = recorder.start_server(game);
+    server.executor.tick = 18;
+    while server.executor.tick < 40 {
+        recorder.run_step(&mut server);
+    }
+    let object_ticks = recorder.object_ticks.lock().unwrap();
+    assert!(object_ticks.is_sorted(), "{object_ticks:?}");
+    let ticks = recorder.ticks.lock().unwrap();
+    assert_eq!(ticks["handler 16384"][..38], Vec::from_iter(1..=38));
 }

@@ -87,18 +87,15 @@ impl Shard {
         progress
     }
 
-    fn build_progress(&self, row: UnfinishedTick, system_count: usize) -> TickProgress {
+    fn build_progress(&mut self, row: UnfinishedTick, system_count: usize) -> TickProgress {
         let UnfinishedTick { phase, mut tasks, mut deferred_tasks, .. } = row;
         // A patch can have removed a system.
         tasks.retain(|task| !matches!(task, TickTask::System(index) if *index >= system_count));
-        // Tasks run last first, and each object's in the order of its ticks.
-        deferred_tasks.sort_by_key(|task| match task {
-            TickTask::MissedTick(_, tick) => row.tick.saturating_sub(*tick),
-            _ => 0,
-        });
         let deferred_objects = deferred_tasks.iter().filter_map(TickTask::get_ticking_object);
         let mut excluded_objects = BTreeSet::from_iter(deferred_objects.chain(row.handled_objects));
         tasks.append(&mut deferred_tasks);
+        // Tasks run last first. A missed tick that is listed twice runs once.
+        tasks.extend(self.list_missed_ticks().into_iter().rev());
         let ids = row.ticking_objects.into_iter().filter(|id| !excluded_objects.contains(id));
         let ticking_objects =
             ids.filter_map(|id| Some((id, self.table.find_object(id)?))).collect();
@@ -110,7 +107,7 @@ impl Shard {
 }
 
 impl TickTask {
-    fn get_ticking_object(&self) -> Option<ObjectId> {
+    pub(crate) fn get_ticking_object(&self) -> Option<ObjectId> {
         self.get_object().filter(|_| matches!(self, Self::TickHandler(_)))
     }
 }
