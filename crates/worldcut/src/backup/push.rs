@@ -148,6 +148,9 @@ impl Push<'_> {
         lost_ids.retain(|id| *id > highest_id);
         let min_id = lost_ids.last().copied().unwrap_or(highest_id);
         let min_id = min_id.max(self.unchanged_since.unwrap_or(0));
+        // Only a copy from this cluster's own history makes the backup refuse the replaced cluster.
+        let own_id = if self.may_take_over { lineage.get_current().first_epoch } else { 0 };
+        let min_id = min_id.max(own_id);
         let present = lineage.locate(status.newest_complete_snapshot);
         let is_sufficient =
             |it: SnapshotRef| it.epoch >= min_id && lineage.is_ancestor(it, present);
