@@ -1,5 +1,6 @@
 //! `down` exits with 0 only if every accepted action is saved and every node has stopped.
 
+use std::pin::pin;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use tokio::time::{sleep, timeout};
 use worldcut::cluster::{Cluster, Signal};
 use worldcut::runtime::Faults;
 use worldcut_client::{Client, ClientOptions};
+use worldcut_core::ids::NodeId;
 
 use crate::hosts::Hosts;
 use crate::support::{TestCluster, WORKLOAD, expect_failure, wait_until};
@@ -163,4 +165,35 @@ fn down_stops_a_remote_machine_that_cannot_create_a_file() {
     for role in ["manager", "server", "store", "gateway"] {
         std::fs::remove_file(run_directory.join(format!("{role}-2.stopped"))).unwrap();
     }
+}
+
+#[tokio::test]
+async fn down_stops_a_node_that_is_added_after_it_has_read_the_topology() {
+    let cluster = TestCluster::start("");
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    let admin = nodes.connect_admin().await.unwrap();
+    let old_topology = nodes.get_topology();
+    add_server(&cluster);
+    let (mut shutdown, mut server) = (pin!(nodes.shut_down(&admin, Duration::from_mins(2))), None);
+    let shutdown = std::future::poll_fn(|context| {
+        if server.is_none() && nodes.get_topology() != old_topology {
+            server = Some(add_server(&cluster));
+        }
+        shutdown.as_mut().poll(context)
+    });
+    shutdown.await.unwrap();
+    assert_eq!(nodes.get_pid(server.unwrap()).unwrap(), None);
+}
+
+#[tokio::test]
+async fn down_of_one_machine_stops_a_node_that_is_added_after_it_has_read_the_topology() {
+    let cluster = TestCluster::start("");
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    let server = add_server(&cluster);
+    nodes.stop_machine(&nodes.connect_admin().await.unwrap(), 0).await.unwrap();
+    assert_eq!(nodes.get_pid(server).unwrap(), None);
+}
+
+fn add_server(cluster: &TestCluster) -> NodeId {
+    cluster.run_json("server add --machine machine-0")["name"].as_str().unwrap().parse().unwrap()
 }

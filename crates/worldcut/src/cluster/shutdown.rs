@@ -57,6 +57,7 @@ impl Cluster {
         others.retain(|node| node.role != Role::Manager);
         unreachable.extend(self.stop_everywhere(admin, others).await?);
         self.stop_supervisors()?;
+        self.stop_remaining_nodes(None)?;
         let unreachable = stop_restarting_nodes(admin, unanswered, unreachable).await;
         let loss = "actions that were not yet durable may be lost";
         match (saved, check_all_stopped(unreachable)) {
@@ -167,7 +168,20 @@ impl Cluster {
         let admin = admin.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT);
         let unanswered = self.list_nodes_of_silent_machines(&admin, nodes.clone()).await?;
         let unreachable = self.stop_everywhere(&admin, nodes).await?;
+        self.stop_remaining_nodes(Some(machine))?;
         check_all_stopped(stop_restarting_nodes(&admin, unanswered, unreachable).await)
+    }
+
+    /// Stops the local nodes of `machine` that have started since this process read the topology. A
+    /// supervisor saves the topology before it starts an added node.
+    fn stop_remaining_nodes(&self, machine: Option<MachineIndex>) -> Result<()> {
+        self.reload_topology()?;
+        for (node, address) in &self.get_topology().nodes {
+            if machine.is_none_or(|it| it == address.machine) && self.can_signal(*node)? {
+                self.stop_nodes(&[*node])?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns those of `nodes` whose machine is remote and has no store or manager that answers.
