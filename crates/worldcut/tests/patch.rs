@@ -403,6 +403,28 @@ fn check_reused_version(root: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Succeeds while a refused `up` converts a directory of format 1, whose game this is not.
+fn check_refused_upgrade(root: &Path) -> Result<()> {
+    const FIXTURE: &str =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../lumen-reach/tests/cli/format-1/cluster/.");
+    // Every test of this fixture listens on the addresses in its catalog.
+    let lock = std::fs::File::create(std::env::temp_dir().join("worldcut-format-1.lock"))?;
+    lock.lock()?;
+    let new = Release::install(root, "first")?;
+    new.run_json(&format!("init --hosts {}", ["127.0.0.1"; 4].join(",")))?;
+    std::fs::remove_file(new.directory.join("shape.json"))?;
+    ensure!(Command::new("cp").args(["-R", FIXTURE]).arg(&new.directory).status()?.success());
+    let config_path = new.directory.join("worldcut.toml");
+    let mut config: toml::Table = std::fs::read_to_string(&config_path)?.parse()?;
+    config.retain(|key, _| key == "cluster");
+    std::fs::write(config_path, config.to_string())?;
+    let catalog_path = new.directory.join("data/manager-0/catalog.log");
+    let old_catalog = std::fs::read(&catalog_path)?;
+    new.expect_error("up --detach --no-restart", "cannot read the stored world")?;
+    ensure!(std::fs::read(catalog_path)? != old_catalog, "the known issue is fixed");
+    Ok(())
+}
+
 fn run_test(check: fn(&Path) -> Result<()>) -> Result<()> {
     let root = tempfile::tempdir()?;
     let result = check(root.path());
@@ -430,6 +452,10 @@ fn main() -> ExitCode {
                 build_trial(
                     "a_server_that_cannot_read_its_shard_is_banned",
                     check_unreadable_values,
+                ),
+                build_trial(
+                    "known_issue_a_refused_upgrade_keeps_the_old_format",
+                    check_refused_upgrade,
                 ),
                 build_trial("a_rolling_patch_replaces_every_node", check_rolling_patch),
                 build_trial(

@@ -21,7 +21,10 @@ use crate::cluster::{Cluster, Config, Readiness, config_file, format_machine};
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
-#[error("{0}; the nodes were stopped, and the world is unchanged")]
+#[error(
+    "{0}; the nodes were stopped and no handler has run, so start a compatible game, built with this \
+     version of the engine: an older version may no longer read the files"
+)]
 struct IncompatibleBuild(String);
 
 /// Which nodes `up` runs, and how.
@@ -293,7 +296,7 @@ async fn wait_for_world(
         && reason.starts_with(INCOMPATIBLE_BUILD)
         && !is_excluded(cluster, &admin, up).await?
     {
-        // No handler has run, so the stored world is as the previous build left it.
+        // No handler has run, so the game's data is as the previous build left it.
         cluster.stop_supervisor(up.machine)?;
         cluster.stop_nodes(&cluster.list_nodes(up.machine)?)?;
         bail!(IncompatibleBuild(reason.clone()));
