@@ -16,6 +16,8 @@ had reached it. A ticking object now also carries the last tick of its handler, 
 **Still open:** systems do not see the object in those ticks. A migration can be in transit for any number of ticks, so either the
 target waits for objects that it does not know of, which makes every server wait for the slowest, or a system runs again for a past tick.
 A system is one function for the whole zone, and that would repeat its other effects.
+A prototype ran the systems again for each missed tick, with every other object hidden. It passed the test below. But a system that first
+reads its zone's object, as the sample game's does, then saw nothing, and with that object visible its handler ran three times in one tick. That is worse.
 
 **Test.** `no_tick_sees_a_migrating_object_twice`.
 `a_tick_handler_sees_each_tick_once_however_its_object_migrates` has the missed ticks.

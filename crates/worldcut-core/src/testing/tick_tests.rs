@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::api::Position;
+use crate::api::{Error, Message, Position};
 
 /// The ticks in which the tick handler, and two systems, have seen an object.
 #[derive(Default, Serialize, Deserialize, Component)]
@@ -153,6 +153,28 @@ fn an_object_that_migrates_to_an_earlier_shard_misses_no_tick() {
 #[should_panic(expected = "a system has missed the object")]
 fn known_issue_systems_see_an_object_that_migrates_to_an_earlier_shard_in_each_tick() {
     assert_eq!(migrate_to_earlier_shard()[1], [1, 2, 3], "a system has missed the object");
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 2, crate = crate::api)]
+struct Retry;
+
+#[test]
+fn timers_and_tick_handlers_that_keep_failing_use_up_no_ids() {
+    fn fail_after_id(context: &mut Context) -> Error {
+        context.generate_id().unwrap();
+        Error::new(Error::OVERLOADED, "a send was refused")
+    }
+    let mut world = TestWorld::new(|game| {
+        game.add_handler("monster", |context, Retry| Err(fail_after_id(context)));
+        game.add_tick_handler("monster", |context| Err(fail_after_id(context)));
+    });
+    let monster = create_monster(&mut world, ShardId(0));
+    world.run_handler(monster, |context| Ok(context.start_timer(1, Retry))).unwrap();
+    let expected = world.shards[0].summary.counters.count_unique_ids();
+    (0..5).for_each(|_| run_shard_tick(&mut world, ShardId(0)));
+    assert_eq!(world.executor.process.statistics.overloaded_count, 10);
+    assert_eq!(world.shards[0].summary.counters.count_unique_ids(), expected);
 }
 
 #[test]

@@ -122,8 +122,11 @@ impl Dispatcher<'_> {
         let Some(slot) = slot.filter(|_| self.shard.advance_handled_tick(id, tick)) else { return };
         self.shard.table.set_tick_stamp(slot, get_tick_stamp(tick));
         self.executor.tick_lag = self.shard.summary.tick - tick;
-        // A tick handler has no caller to report an error to.
-        _ = self.run_handler(id, |context| game.run_tick_handler(context));
+        // A tick handler has no caller to report an error to, so nobody knows a failed one's ids.
+        let counters = self.shard.summary.counters;
+        if self.run_handler(id, |context| game.run_tick_handler(context)).is_err() {
+            self.shard.summary.counters = counters;
+        }
         self.executor.tick_lag = 0;
     }
 }

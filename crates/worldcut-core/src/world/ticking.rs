@@ -200,12 +200,17 @@ impl Dispatcher<'_> {
         if timer.due > self.shard.get_object_tick(object) {
             return;
         }
+        let counters = self.shard.summary.counters;
         let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
         let result = self.execute_handler(Invocation { is_new_work: true, ..invocation }, |cx| {
             cx.remove_row(key);
             game.run_handler(cx, timer.message)?;
             cx.conclude_step()
         });
+        if result.is_err() {
+            // Nobody receives the error, so nobody knows the ids that the handler has generated.
+            self.shard.summary.counters = counters;
+        }
         let temporary_codes = [Error::OVERLOADED, Error::QUARANTINED];
         if let Some(error) = result.err().filter(|error| !temporary_codes.contains(&&*error.code)) {
             // A timer has no caller, and these codes mean a mistake in the game, not a decision.
