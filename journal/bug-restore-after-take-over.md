@@ -13,4 +13,7 @@ history is attributed by its generation, and only a restore that the world desce
 
 **Tests.** `a_restore_of_a_copy_from_before_a_take_over_revokes_only_what_it_lacks` and `a_restore_revokes_the_actions_of_a_restored_cluster_that_never_pushed`.
 
-**Cost.** A restore reads those claims. A cluster that was restored from a separate copy of the backup has no claim here, so its clients can still get too high a `restored`.
+**Cost.** A restore reads those claims.
+
+**Open.** A cluster that was restored from a separate copy of the backup has no claim here, so its clients can still get too high a `restored`. Their `resume` does not say where
+their history branched. `known_issue_a_restore_revokes_the_actions_of_a_cluster_from_a_separate_backup` is expected to fail.

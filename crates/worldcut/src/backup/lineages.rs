@@ -114,4 +114,24 @@ mod tests {
         check_outcomes(false, false).await?;
         check_outcomes(false, true).await
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "an action that the world lacks stays durable")]
+    async fn known_issue_a_restore_revokes_the_actions_of_a_cluster_from_a_separate_backup() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [backup, mirror] = directories
+            .each_ref()
+            .map(|it| Location::Directory(it.path().into()).open_backup().unwrap());
+        let lineage = Lineage::new(HistoryId(1));
+        let base = write_manifest(&mirror, BASE_ID, &lineage).await.unwrap();
+        let other = mirror.claim_origin(&base).await.unwrap().restore;
+        // The original's cold starts have taken its ids past the other cluster's.
+        let restored = write_manifest(&backup, other.first_epoch + 9, &lineage).await.unwrap();
+        let lineage = backup.claim_origin(&restored).await.unwrap().build_lineage(HistoryId(2));
+        // Both generations are random, and the other cluster's is the lower one in half of the cases.
+        let generation = lineage.get_current().first_generation - 1;
+        let continuity = lineage.check_continuity(HistoryId(3), generation);
+        let is_durable = matches!(continuity, Continuity::Restored(id) if id >= other.first_epoch);
+        assert!(!is_durable, "an action that the world lacks stays durable");
+    }
 }
