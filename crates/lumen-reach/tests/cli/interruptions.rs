@@ -97,3 +97,22 @@ fn up_creates_no_world_in_the_directory_of_an_unfinished_backup_restore() {
     restored.expect_error("up --detach", "unfinished `backup restore`");
     restored.run_command(&restore);
 }
+
+#[test]
+fn a_restart_keeps_a_drain_that_an_operator_has_requested_since_an_interrupted_one() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=3");
+    let directory = Cluster::open(cluster.get_directory()).unwrap();
+    let get_pid = || directory.get_pid("manager-0".parse().unwrap()).unwrap();
+    let old_pid = get_pid();
+    interrupt_command(cluster.build_command("machine restart machine-0"), || get_pid() != old_pid);
+    // These requests leave no record in the directory, like those from another host.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let admin = directory.connect_admin().await.unwrap();
+        admin.undrain_server("server-0".parse().unwrap()).await.unwrap();
+        directory.drain_machine(&admin, 0).await.unwrap();
+    });
+    cluster.run_command("machine restart machine-0");
+    for server in ["server-0", "server-3"] {
+        assert_eq!(cluster.get_node(server)["drained"], true, "the restart has undrained {server}");
+    }
+}

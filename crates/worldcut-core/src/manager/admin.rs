@@ -14,7 +14,7 @@ use super::Event;
 use super::branches::check_restore_record;
 use super::catalog::{
     Catalog, Change, Hold, KeptSnapshot, Operation, OrderStage, RequestKey, SnapshotOrder,
-    edit_placement,
+    edit_placement, get_restart_drain_key,
 };
 use super::observations::{LeaderContext, Observations};
 use super::orders::count_rewrites;
@@ -179,10 +179,13 @@ impl Admin {
 
 /// Requests for one zone need no such rule, since they take turns.
 fn are_opposite(first: &AdminRequest, second: &AdminRequest) -> bool {
-    use AdminRequest::{DrainServer, UndrainServer};
+    use AdminRequest::{DrainForRestart, DrainServer, UndrainServer};
     match (first, second) {
-        (DrainServer { server }, UndrainServer { server: other })
-        | (UndrainServer { server }, DrainServer { server: other }) => server == other,
+        (DrainServer { server } | DrainForRestart { server }, UndrainServer { server: other })
+        | (
+            UndrainServer { server },
+            DrainServer { server: other } | DrainForRestart { server: other },
+        ) => server == other,
         _ => false,
     }
 }
@@ -238,7 +241,14 @@ impl<'a> Evaluator<'a> {
                     ))
                 })
             }
-            AdminRequest::DrainServer { server } => self.drain_server(*server),
+            AdminRequest::DrainServer { server } => self.drain_server(*server, false),
+            AdminRequest::DrainForRestart { server } => self.drain_server(*server, true),
+            &AdminRequest::UndrainAfterRestart { server } => {
+                match catalog.is_drained_for_restart(server) {
+                    true => self.undrain_server(server),
+                    false => Ok(Step::Reply(AdminReply::Done)),
+                }
+            }
             AdminRequest::UndrainServer { server } => self.undrain_server(*server),
             AdminRequest::SplitZone { cell_count, .. }
                 if !(2..=MAX_CELL_COUNT).contains(cell_count) =>
@@ -273,6 +283,7 @@ impl<'a> Evaluator<'a> {
         match operation {
             Operation::Created(info) => Ok(Step::Reply(AdminReply::Snapshot(info.clone()))),
             Operation::Done
+            | Operation::RestartDrain
             | Operation::FatalBuilds(_)
             | Operation::ForkedBranch(_)
             | Operation::IdleTick(_) => Ok(Step::Reply(AdminReply::Done)),
@@ -428,15 +439,22 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    fn drain_server(&self, server: NodeId) -> StepResult {
+    fn drain_server(&self, server: NodeId, is_for_restart: bool) -> StepResult {
         let LeaderContext { catalog, placement, .. } = self.context;
         self.check_server(server)?;
         if !placement.members.keys().any(|other| *other != server && catalog.is_assignable(*other))
         {
             return Err(format!("cannot drain {server}: no other server can take its shards"));
         }
-        if !catalog.drained.contains(&server) {
-            return Ok(Step::Propose(vec![Change::SetDrained { server, is_drained: true }]));
+        if !catalog.drained.contains(&server)
+            || (!is_for_restart && catalog.is_drained_for_restart(server))
+        {
+            let mut changes = vec![Change::SetDrained { server, is_drained: true }];
+            if is_for_restart {
+                let key = get_restart_drain_key(server);
+                changes.push(Change::SetOperation(key, Operation::RestartDrain));
+            }
+            return Ok(Step::Propose(changes));
         }
         let shards = placement.shards.iter();
         let finished_steps = shards.filter(|shard| shard.server != server).count() as u64;

@@ -94,6 +94,8 @@ pub(super) enum Operation {
     ForkedBranch(Arc<Placement>),
     /// [`Catalog::newest`] lacks no change up to this tick. It ends with that snapshot.
     IdleTick(Tick),
+    /// The server in the key is drained only for a restart.
+    RestartDrain,
 }
 
 /// An audit failure, or an inconsistency that a server reported.
@@ -209,9 +211,13 @@ impl Catalog {
                 self.kept.insert(kept.info.id, kept);
             }
             Change::Release(id) => drop(self.kept.remove(&id)),
-            Change::SetDrained { server, is_drained: true } => drop(self.drained.insert(server)),
+            Change::SetDrained { server, is_drained: true } => {
+                self.drained.insert(server);
+                self.remove_restart_drain(server);
+            }
             Change::SetDrained { server, is_drained: false } => {
                 self.drained.remove(&server);
+                self.remove_restart_drain(server);
                 self.probations.entry(server).and_modify(Probation::cancel);
             }
             Change::SetProbation(server, probation) => {
@@ -262,7 +268,10 @@ impl Catalog {
         let is_finished = |(_, operation): &(_, _)| {
             !matches!(
                 operation,
-                Operation::Pending(_) | Operation::Removal(_) | Operation::FatalBuilds(_)
+                Operation::Pending(_)
+                    | Operation::Removal(_)
+                    | Operation::FatalBuilds(_)
+                    | Operation::RestartDrain
             )
         };
         if self.operations.len() - self.list_removals().count() > MAX_OPERATIONS
@@ -338,6 +347,15 @@ impl Catalog {
         }
     }
 
+    /// See [`Operation::RestartDrain`].
+    pub(super) fn is_drained_for_restart(&self, server: NodeId) -> bool {
+        self.find_operation(get_restart_drain_key(server)).is_some()
+    }
+
+    fn remove_restart_drain(&mut self, server: NodeId) {
+        self.operations.retain(|(key, _)| *key != get_restart_drain_key(server));
+    }
+
     fn list_removals(&self) -> impl Iterator<Item = &Topology> {
         self.operations.iter().filter_map(|(_, operation)| match operation {
             Operation::Removal(removed) => Some(&**removed),
@@ -408,6 +426,11 @@ pub(super) fn record_fork(placement: Option<Arc<Placement>>) -> Vec<Change> {
     let branch = placement.map(Operation::ForkedBranch);
     let branch = branch.map(|operation| Change::SetOperation(FORKED_BRANCH_KEY, operation));
     branch.into_iter().chain([Change::RecordFork]).collect()
+}
+
+/// Returns the key of [`Operation::RestartDrain`]. No request has this id.
+pub(super) fn get_restart_drain_key(server: NodeId) -> RequestKey {
+    (server, u64::MAX)
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, max_length: usize) {

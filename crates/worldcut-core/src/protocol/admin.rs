@@ -84,6 +84,10 @@ pub enum AdminRequest {
     AwaitRestore { id: Epoch },
     /// Answered by `RemovedNodes`.
     ListRemovedNodes,
+    /// Like `DrainServer`, and records that a restart is the cause unless the server is drained.
+    DrainForRestart { server: NodeId },
+    /// Like `UndrainServer` if that record exists. `DrainServer` and `UndrainServer` delete it.
+    UndrainAfterRestart { server: NodeId },
 }
 
 /// An operator's confirmation of a recovery that may lose durable actions.

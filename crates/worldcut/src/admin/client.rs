@@ -290,7 +290,7 @@ impl AdminClient {
         }
     }
 
-    async fn wait_until_done(&self, request: AdminRequest) -> Result<()> {
+    pub(crate) async fn wait_until_done(&self, request: AdminRequest) -> Result<()> {
         expect_done(self.send_unless_blocked(request).await?)
     }
 

@@ -1,6 +1,5 @@
 //! Restarts the nodes of one machine without a rollback.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,12 +7,12 @@ use futures_util::future::try_join_all;
 use tokio::time::sleep;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::names::join_names;
-use worldcut_core::protocol::admin::{ClusterState, ClusterStatus};
+use worldcut_core::protocol::admin::{AdminRequest, ClusterState, ClusterStatus};
 use worldcut_core::router::Grid;
 use worldcut_core::settings::TransportSettings;
 use worldcut_core::topology::MachineIndex;
 
-use super::{Cluster, format_machine, is_present, read_file, remove_if_present, write_durably};
+use super::{Cluster, format_machine, is_present, remove_if_present, write_durably};
 use crate::admin::AdminClient;
 use crate::runtime::{format_build, hash_file};
 
@@ -22,6 +21,15 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 impl Cluster {
     /// Moves every shard off `machine`.
     pub async fn drain_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
+        self.request_drains(admin, machine, |server| AdminRequest::DrainServer { server }).await
+    }
+
+    async fn request_drains(
+        &self,
+        admin: &AdminClient,
+        machine: MachineIndex,
+        build_request: fn(NodeId) -> AdminRequest,
+    ) -> Result<()> {
         let status = admin.get_status().await?;
         let servers = self.list_servers(machine)?;
         let mut others = status.nodes.iter().filter(|(node, _)| node.role == Role::Server);
@@ -31,7 +39,8 @@ impl Cluster {
             format_machine(machine)
         );
         // All at once, so that no shard moves between two of them.
-        try_join_all(servers.iter().map(|server| admin.drain_server(*server))).await?;
+        try_join_all(servers.iter().map(|server| admin.wait_until_done(build_request(*server))))
+            .await?;
         Ok(())
     }
 
@@ -53,23 +62,19 @@ impl Cluster {
         self.refresh_topology(admin).await?;
         let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
         ensure!(nodes.iter().all(|node| self.is_local(*node)), "run this command on {name}");
-        // It lists the servers to undrain, so that a repeat finishes an interrupted restart.
+        // It marks an interrupted restart, which may have left a node stopped.
         let progress_path = self.directory.join(format!("run/{name}.restarting"));
-        let mut drained = BTreeSet::<NodeId>::new();
         if is_present(&progress_path)? {
-            drained = serde_json::from_str(&read_file(&progress_path)?)?;
             self.start_supervised_nodes(&nodes).await?;
         }
         self.wait_until_healthy(admin, timeout).await.context("nothing was restarted")?;
         let generation = self.refresh_topology(admin).await?.generation;
         let status = admin.get_status().await?;
         self.check_routing(&status, &nodes)?;
-        let is_serving =
-            |server: &NodeId| status.nodes.get(server).is_some_and(|it| !it.is_drained);
-        drained.extend(self.list_servers(machine)?.into_iter().filter(is_serving));
-        write_durably(&progress_path, &serde_json::to_string(&drained)?)?;
+        write_durably(&progress_path, "")?;
         let restart_nodes = async {
-            self.drain_machine(&admin.with_step_timeout(timeout), machine).await?;
+            let build_request = |server| AdminRequest::DrainForRestart { server };
+            self.request_drains(&admin.with_step_timeout(timeout), machine, build_request).await?;
             // A small cluster can have several voters on one machine, so each restarts by itself.
             let is_same_step = |a: &NodeId, b: &NodeId| a.role == b.role && a.role != Role::Manager;
             for step in nodes.chunk_by(is_same_step) {
@@ -77,7 +82,9 @@ impl Cluster {
                 self.wait_until_healthy(admin, timeout).await?;
                 self.wait_for_build(admin, step, timeout).await?;
             }
-            try_join_all(drained.iter().map(|server| admin.undrain_server(*server))).await
+            let undrain_server =
+                |server| admin.wait_until_done(AdminRequest::UndrainAfterRestart { server });
+            try_join_all(self.list_servers(machine)?.into_iter().map(undrain_server)).await
         };
         restart_nodes
             .await

@@ -79,6 +79,8 @@ pub(super) fn may_request(
         | AdminRequest::CreateSnapshot { is_full: false, is_retained: false, name: None } => true,
         AdminRequest::DrainServer { server }
         | AdminRequest::UndrainServer { server }
+        | AdminRequest::DrainForRestart { server }
+        | AdminRequest::UndrainAfterRestart { server }
         | AdminRequest::ReportHandler(HandlerReport { server, .. }) => {
             is_own_node(certificate, *server, topology)
         }
