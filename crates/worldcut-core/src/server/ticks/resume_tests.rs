@@ -132,7 +132,8 @@ fn a_resumed_shard_runs_the_tick_handlers_that_were_deferred_at_its_cut() {
 #[test]
 fn the_tick_of_an_object_never_goes_back_while_its_deferred_handler_catches_up() {
     let recorder = Arc::new(Recorder::default());
-    let mut game = create_game(&recorder, 1_500);
+    // The handler falls behind only if it takes longer than the systems.
+    let mut game = create_game(&recorder, 8_000);
     game.set_genesis(|zone| _ = zone.create_object("worker", initialize_worker).unwrap());
     let mut server = recorder.start_server(game);
     server.executor.tick = 18;
