@@ -63,9 +63,9 @@ struct Progress {
 struct Quota(f64);
 
 impl Quota {
-    /// Staggers the zones evenly, so that their sum is smooth even at rates below 1 per second.
-    fn new(shard: ShardId) -> Self {
-        Self((f64::from(shard.0) * 0.618_033_988_75).fract())
+    /// Staggers the zones at equal distances, so that their sum is the world's amount, rounded down.
+    fn new(shard: ShardId, shard_count: usize) -> Self {
+        Self((f64::from(shard.0) / shard_count as f64).fract())
     }
 
     /// Adds `amount`, and takes out the whole operations that are due.
@@ -145,7 +145,7 @@ fn read_schedule(context: &Context, blueprint: &Blueprint) -> Result<Schedule> {
 }
 
 fn read_progress(context: &Context) -> Result<Progress> {
-    let quota = Quota::new(context.get_shard());
+    let quota = Quota::new(context.get_shard(), context.get_map().get_shard_count());
     Ok(context.find(())?.unwrap_or(Progress {
         counters: Counters { tick: context.get_tick().saturating_sub(1), ..Counters::default() },
         messages: quota,
@@ -281,11 +281,24 @@ mod tests {
 
     #[test]
     fn staggered_quotas_add_up_to_a_low_rate_at_every_tick() {
-        let mut quotas: Vec<_> = (0..128).map(|shard| Quota::new(ShardId(shard))).collect();
+        let mut quotas: Vec<_> = (0..128).map(|shard| Quota::new(ShardId(shard), 128)).collect();
         let mut total = 0;
         for tick in 1..=10_000 {
             total += quotas.iter_mut().map(|quota| quota.take_due(0.13 / 128.0)).sum::<u64>();
             assert!((total as f64 - 0.13 * f64::from(tick)).abs() < 3.0, "tick {tick}: {total}");
+        }
+    }
+
+    #[test]
+    fn the_zones_together_miss_less_than_one_operation_in_any_span() {
+        let mut quotas: Vec<_> = (0..24).map(|shard| Quota::new(ShardId(shard), 24)).collect();
+        let rate = 0.97;
+        let counts: Vec<u64> = (0..1_000)
+            .map(|_| quotas.iter_mut().map(|quota| quota.take_due(rate / 24.0)).sum())
+            .collect();
+        for span in counts.windows(39) {
+            let count = span.iter().sum::<u64>();
+            assert!((count as f64 - rate * 39.0).abs() < 1.0, "{count} operations in 39 ticks");
         }
     }
 }
