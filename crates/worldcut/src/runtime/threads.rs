@@ -5,7 +5,7 @@
 
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, LocalOptions, Runtime};
@@ -14,6 +14,10 @@ use tokio::task::JoinHandle;
 /// A pool passes its jobs to each idle thread in rotation, and each thread keeps its own cache of
 /// freed memory. With a long timeout, all the threads of one burst would stay (`journal/soak.md`).
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_millis(250);
+
+const MAX_BACKGROUND_THREAD_COUNT: usize = 8;
+
+static BACKGROUND_THREAD_COUNT: OnceLock<usize> = OnceLock::new();
 
 /// Runs `future`, and every task that it spawns, on the calling thread.
 pub fn block_on<F: Future>(future: F) -> F::Output {
@@ -56,12 +60,26 @@ pub(super) fn spawn_urgent_job(work: impl FnOnce() + Send + 'static) {
     get_io_runtime().spawn_blocking(|| abort_on_panic(work));
 }
 
+/// Limits the background pool to this server's share of the cores that no tick thread of the host's
+/// `server_count` servers needs. Once every core is busy, even with low-priority threads, the kernel
+/// queues two tick threads on one. Call this before the first job.
+pub(super) fn reserve_tick_cores(server_count: usize) {
+    let thread_count = count_server_background_threads(count_cores(), server_count);
+    BACKGROUND_THREAD_COUNT.set(thread_count).expect("no background job has started");
+}
+
+fn count_server_background_threads(core_count: usize, server_count: usize) -> usize {
+    (core_count / server_count.max(1)).saturating_sub(1).clamp(1, MAX_BACKGROUND_THREAD_COUNT)
+}
+
 /// Queues `work` for a bounded pool of low-priority threads.
 pub(super) fn spawn_background_job(work: impl FnOnce() + Send + 'static) {
     static POOL: LazyLock<Runtime> = LazyLock::new(|| {
         let mut builder = Builder::new_current_thread();
         builder.thread_keep_alive(IDLE_THREAD_TIMEOUT);
-        builder.max_blocking_threads(count_cores().clamp(2, 8)).thread_name("background");
+        let thread_count = BACKGROUND_THREAD_COUNT
+            .get_or_init(|| count_cores().clamp(2, MAX_BACKGROUND_THREAD_COUNT));
+        builder.max_blocking_threads(*thread_count).thread_name("background");
         #[cfg(target_os = "linux")]
         builder.on_thread_start(super::tuning::demote_thread);
         builder.build().expect("the process can create a runtime")
@@ -111,5 +129,19 @@ impl Task {
 impl Drop for Task {
     fn drop(&mut self) {
         self.0.abort();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_background_threads_of_a_host_leave_a_core_for_each_tick_thread() {
+        for (core_count, server_count) in [(2, 1), (4, 2), (16, 8), (16, 2), (64, 1)] {
+            let thread_count = count_server_background_threads(core_count, server_count);
+            assert!((thread_count + 1) * server_count <= core_count, "{core_count} cores");
+        }
+        assert_eq!(count_server_background_threads(32, 250), 1);
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::topology::Topology;
 
-use super::threads::count_cores;
+use super::threads::{count_cores, reserve_tick_cores};
 
 /// About what transparent huge pages add to a process's memory. They save 9% of its CPU time.
 const HUGE_PAGE_OVERHEAD_BYTES: u64 = 64 << 20;
@@ -66,6 +66,10 @@ pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
         && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
     {
         tracing::info!(%error, node_count, "cannot disable transparent huge pages");
+    }
+    if id.role == Role::Server {
+        let host_nodes = topology.list_host_nodes(id);
+        reserve_tick_cores(host_nodes.filter(|node| node.role == Role::Server).count());
     }
     // A manager or a router does work for many servers, so with an equal share of a busy host it
     // would be the first to fall behind.
