@@ -311,7 +311,7 @@ impl Game {
         let types = BTreeSet::from_iter(self.types.iter().map(|(tag, entry)| (tag, entry.version)));
         for (&tag, entry) in &self.types {
             let Some(tracer) = entry.tracer else { continue };
-            let layout = (tracer.trace_layout)(&Default::default());
+            let layout = (tracer.trace_layout)(&mut Default::default());
             self.sampler.add_type(tag, tracer, &layout);
             self.layouts.insert((tag, entry.version), layout);
         }

@@ -4,6 +4,7 @@
 //! stored value of a shard that another build ran, so recovery without a patch costs one
 //! comparison per shard.
 
+mod candidates;
 mod layout;
 #[cfg(test)]
 mod patch_tests;
@@ -23,6 +24,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::layout::Layouts;
+pub use self::layout::is_tracing_layout;
 pub use self::record::TypeRecord;
 pub(crate) use self::record::record_layouts;
 use self::record::{LAYOUTS_KEY, SAMPLES_KEY, SIGNATURES_KEY};

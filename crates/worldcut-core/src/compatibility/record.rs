@@ -47,7 +47,7 @@ impl TypeRecord {
             let mut samples = self.samples.remove(&id).unwrap_or_default();
             samples.append(&mut game.sampler.copy_samples(tag));
             let layout = match game.types[&tag].tracer {
-                Some(tracer) if !samples.is_empty() => tracer.reduce_samples(&mut samples),
+                Some(tracer) if !samples.is_empty() => (tracer.trace_layout)(&mut samples),
                 _ => layout.clone(),
             };
             self.layouts.insert(id, layout);

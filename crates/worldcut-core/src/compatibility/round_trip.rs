@@ -45,13 +45,22 @@ fn measure_converted<T: Stored>(value: &T) -> Option<Structure> {
 
 /// Sees each field, element, key and map value within a value, before its own children.
 pub(super) trait ChildVisitor {
-    fn visit_child<T: Serialize + ?Sized>(&mut self, child: &T);
+    #[inline]
+    fn enter_child<T: Serialize + ?Sized>(&mut self, _child: &T) {}
+
+    #[inline]
+    fn leave_child(&mut self) {}
+
+    /// Precedes the children of a struct, tuple or variant.
+    #[inline]
+    fn visit_variant(&mut self, _index: u32) {}
+
+    /// Precedes the children of a sequence or map, which repeat after `period` of them.
+    #[inline]
+    fn visit_collection(&mut self, _period: usize) {}
 }
 
-impl ChildVisitor for () {
-    #[inline]
-    fn visit_child<T: Serialize + ?Sized>(&mut self, _: &T) {}
-}
+impl ChildVisitor for () {}
 
 pub(super) fn visit_children(value: &impl Serialize, visitor: impl ChildVisitor) {
     // The children before a failure are still valid.
@@ -75,13 +84,14 @@ impl Structure {
     }
 }
 
-impl<V> Structure<V> {
+impl<V: ChildVisitor> Structure<V> {
     #[inline]
     fn add_container(
         &mut self,
         variant_index: u32,
         field_count: usize,
     ) -> Result<&mut Self, Error> {
+        self.visitor.visit_variant(variant_index);
         self.variant_index_sum += u64::from(variant_index);
         self.field_count += field_count as u64;
         Ok(self)
@@ -151,11 +161,13 @@ impl<V: ChildVisitor> Serializer for &mut Structure<V> {
 
     #[inline]
     fn serialize_seq(self, _: Option<usize>) -> Result<Self, Error> {
+        self.visitor.visit_collection(1);
         Ok(self)
     }
 
     #[inline]
     fn serialize_map(self, _: Option<usize>) -> Result<Self, Error> {
+        self.visitor.visit_collection(2);
         Ok(self)
     }
 
@@ -208,8 +220,10 @@ macro_rules! implement_container {
                 $(_: $name,)?
                 value: &T,
             ) -> Result<(), Error> {
-                self.visitor.visit_child(value);
-                value.serialize(&mut **self)
+                self.visitor.enter_child(value);
+                let result = value.serialize(&mut **self);
+                self.visitor.leave_child();
+                result
             })*
 
             $(fn $skip_field(&mut self, name: Name) -> Result<(), Error> {

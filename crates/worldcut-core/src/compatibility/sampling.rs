@@ -4,33 +4,19 @@
 //! invent one for a type that rejects nearly all input. But any value that has such a tuple
 //! supplies one. So a shard that writes the value records the sample, for the next build's tracer.
 
-use std::any::type_name;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use serde::Serialize;
-
+use super::candidates::Candidates;
 use super::layout::{Layout, Samples};
-use super::round_trip::{ChildVisitor, visit_children};
 use crate::api::Stored;
-use crate::codec;
 use crate::rows::Typed;
-
-/// The encoding of one value of each type within a stored type, by the type's name.
-#[derive(Default)]
-struct Candidates(BTreeMap<&'static str, Vec<u8>>);
-
-impl ChildVisitor for &mut Candidates {
-    fn visit_child<T: Serialize + ?Sized>(&mut self, child: &T) {
-        self.0.entry(type_name::<T>()).or_insert_with(|| codec::encode(child));
-    }
-}
 
 /// Traces and samples one stored type.
 #[derive(Clone, Copy)]
 pub(crate) struct TypeTracer {
-    pub trace_layout: fn(&Samples) -> Layout,
+    pub trace_layout: fn(&mut Samples) -> Layout,
     add_candidates: fn(Typed, &mut Candidates),
 }
 
@@ -40,22 +26,10 @@ impl TypeTracer {
             trace_layout: Layout::trace_with_samples::<T>,
             add_candidates: |value, candidates| {
                 if let Ok(value) = value.decode::<T>() {
-                    visit_children(&value, candidates);
+                    candidates.add_value(&value);
                 }
             },
         }
-    }
-
-    /// Returns the layout with `samples`, and removes those that it does not need.
-    pub(super) fn reduce_samples(self, samples: &mut Samples) -> Layout {
-        let layout = (self.trace_layout)(samples);
-        for sample in samples.clone() {
-            samples.remove(&sample);
-            if (self.trace_layout)(samples) != layout {
-                samples.insert(sample);
-            }
-        }
-        layout
     }
 }
 
@@ -116,18 +90,18 @@ impl SampledType {
     /// Returns whether the layout has changed.
     #[cold]
     fn add_value(&mut self, value: Typed) -> bool {
-        let candidate_count = self.candidates.0.len();
+        let candidate_count = self.candidates.encodings.len();
         if !self.layout.is_complete() {
             (self.tracer.add_candidates)(value, &mut self.candidates);
         }
-        if self.candidates.0.len() == candidate_count {
+        if self.candidates.encodings.len() == candidate_count {
             return false;
         }
-        let mut samples = self.candidates.0.values().cloned().collect();
-        let has_changed = (self.tracer.trace_layout)(&samples) != self.layout;
+        let mut samples = self.candidates.encodings.values().cloned().collect();
+        let layout = (self.tracer.trace_layout)(&mut samples);
+        let has_changed = layout != self.layout;
         if has_changed {
-            self.layout = self.tracer.reduce_samples(&mut samples);
-            self.samples = samples;
+            (self.layout, self.samples) = (layout, samples);
         }
         has_changed
     }

@@ -1,7 +1,10 @@
 //! Patches that change a tuple after an element which rejects all of the tracer's own samples.
 
+use std::cell::Cell;
+use std::panic::resume_unwind;
+
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::CompatibilityReport;
 use crate::api::{Component, Context, Game, Message, Result, Stored};
@@ -154,4 +157,53 @@ fn two_executables_share_a_world_only_if_their_layouts_need_no_samples() {
     }
     assert!(can_share_world::<(Rank, u32, Code)>());
     assert!(!can_share_world::<(Code, u32)>());
+}
+
+#[test]
+fn a_change_is_found_after_a_validated_field_whose_type_other_fields_have_too() {
+    fn parse_code<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+        <Code>::deserialize(deserializer).map(|code| code.0)
+    }
+
+    #[derive(Serialize, Deserialize)]
+    enum Reward<N> {
+        Letter(String, u8),
+        Coupon(#[serde(deserialize_with = "parse_code")] String, N),
+    }
+
+    type Mail<N> = (String, Vec<Reward<N>>);
+    let rewards = vec![Reward::Letter("text".into(), 1), Reward::Coupon("C-7".into(), 25)];
+    let shard = &mut store_value::<Mail<u32>>(("title".into(), rewards));
+    assert_eq!(install_build::<Mail<u32>>(shard), "");
+    let failure = install_build::<Mail<i32>>(shard);
+    assert_eq!(failure, "`self.1.element.Coupon.1` was u32 and is now i32");
+}
+
+#[test]
+fn the_samples_that_a_first_write_tries_do_not_grow_with_the_fields_after_the_element() {
+    thread_local!(static PANIC_COUNT: Cell<usize> = const { Cell::new(0) });
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "String")]
+    struct Name(String);
+
+    impl From<String> for Name {
+        fn from(text: String) -> Self {
+            if text != "sword" {
+                PANIC_COUNT.set(PANIC_COUNT.get() + 1);
+                resume_unwind(Box::new("the name is unknown"));
+            }
+            Self(text)
+        }
+    }
+
+    fn count_panics<T: Field + Default>() -> usize {
+        run_shard::<(Name, T)>(|context| {
+            PANIC_COUNT.set(0);
+            context.set((), Coupon((Name("sword".into()), T::default())));
+            Ok(())
+        });
+        PANIC_COUNT.get()
+    }
+    assert_eq!(count_panics::<[u32; 32]>(), count_panics::<[u32; 2]>());
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use signal_hook_registry::register_sigaction;
+use worldcut_core::compatibility::is_tracing_layout;
 use worldcut_core::quarantine::{HandlerFault, HandlerId, HandlerTracker};
 
 use super::fatal_report::{FatalReporter, read_saved_handler};
@@ -108,6 +109,9 @@ pub(crate) fn start_watchdog(
 fn limit_panic_messages(tracker: Arc<HandlerTracker>) {
     let (print_panic, next_times) = (std::panic::take_hook(), Mutex::new(BTreeMap::new()));
     std::panic::set_hook(Box::new(move |info| {
+        if is_tracing_layout() {
+            return;
+        }
         if IS_TICK_THREAD.get()
             && let Some((_, handler)) = tracker.get_running_handler()
         {

@@ -13,6 +13,8 @@ use std::fmt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::tracer::is_tracing_layout;
+
 /// A longer tuple is an array, whose elements all have one type.
 const MAX_TRACED_ELEMENT_COUNT: usize = 64;
 
@@ -51,12 +53,14 @@ enum Format {
 impl Layout {
     #[cfg(test)]
     fn trace_type<T: DeserializeOwned>() -> Self {
-        Self::trace_with_samples::<T>(&Samples::new())
+        Self::trace_with_samples::<T>(&mut Samples::new())
     }
 
-    pub(crate) fn trace_with_samples<T: DeserializeOwned>(samples: &Samples) -> Self {
-        let mut layout = Self(Vec::new());
-        layout.add_node(&|path| tracer::trace_path::<T>(path, samples), &[], &mut BTreeMap::new());
+    /// Removes those of `samples` that it does not need.
+    pub(crate) fn trace_with_samples<T: DeserializeOwned>(samples: &mut Samples) -> Self {
+        let (mut layout, mut search) = (Self(Vec::new()), tracer::Search::new(samples));
+        layout.add_node(&mut |path| search.trace_path::<T>(path), &[], &mut BTreeMap::new());
+        *samples = search.used_samples;
         layout
     }
 
@@ -72,7 +76,7 @@ impl Layout {
     /// Adds the value at `path` and its descendants, unless its type is in `indices`.
     fn add_node(
         &mut self,
-        trace_path: &dyn Fn(&[usize]) -> tracer::Request,
+        trace_path: &mut dyn FnMut(&[usize]) -> tracer::Request,
         path: &[usize],
         indices: &mut BTreeMap<tracer::Request, usize>,
     ) -> usize {

@@ -2,6 +2,7 @@
 //! records what it requests there, and fails. So nested types need no derive of the engine's.
 
 use std::any::type_name;
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -38,6 +39,13 @@ static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     patterns.map(|pattern| pattern.into_iter().cycle().take(SAMPLE_LENGTH).collect()).collect()
 });
 
+thread_local!(static IS_TRACING: Cell<bool> = const { Cell::new(false) });
+
+/// Returns whether this thread is offering a sample to a game's type, so that a panic is expected.
+pub fn is_tracing_layout() -> bool {
+    IS_TRACING.get()
+}
+
 /// What the value at a path requests.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Request {
@@ -46,49 +54,63 @@ pub(super) struct Request {
     pub visitor_name: Option<&'static str>,
 }
 
-/// The state of the attempts at one path. A step of the path is identified by the number after it.
+/// The state of the attempts at one type. A step of a path is identified by the number after it.
 #[derive(Default)]
-struct Search<'de> {
+pub(super) struct Search<'de> {
+    /// Those of `extra_samples` with which a value has been reached.
+    pub used_samples: Samples,
+    path: Vec<usize>,
     request: Option<Request>,
     /// They follow [`SAMPLES`].
     extra_samples: Vec<&'de [u8]>,
     /// The steps whose struct has a handwritten visitor that does not accept fields by name.
     positional_steps: BTreeSet<usize>,
-    /// The index in [`SAMPLES`], by step and position. The default is 0.
-    sample_indices: BTreeMap<(usize, usize), usize>,
+    /// The index in [`SAMPLES`], by the element's path. The default is 0.
+    sample_indices: BTreeMap<Vec<usize>, usize>,
     /// The choice to change if this attempt fails now.
     last_choice: Option<Choice>,
 }
 
 enum Choice {
     FieldName { step: usize },
-    Sample { step: usize, position: usize },
+    Sample { element_path: Vec<usize> },
 }
 
-/// `path` has the position of a field, variant or element for each level of `T`.
-pub(super) fn trace_path<T: DeserializeOwned>(path: &[usize], samples: &Samples) -> Request {
-    let extra_samples = samples.iter().map(Vec::as_slice).collect();
-    let mut search = Search { extra_samples, ..Search::default() };
-    loop {
-        let tracer = Tracer { path, search: &mut search, is_variant: false };
-        // A game's conversion may panic on a sample.
-        _ = catch_unwind(AssertUnwindSafe(|| T::deserialize(tracer)));
-        if let Some(request) = search.request {
-            return request;
-        }
-        if !search.change_last_choice() {
-            return Request { format: Format::Unknown, visitor_name: None };
+impl<'de> Search<'de> {
+    pub(super) fn new(samples: &'de Samples) -> Self {
+        Self { extra_samples: samples.iter().map(Vec::as_slice).collect(), ..Self::default() }
+    }
+
+    /// `path` has the position of a field, variant or element for each level of `T`.
+    pub(super) fn trace_path<T: DeserializeOwned>(&mut self, path: &[usize]) -> Request {
+        self.path = path.to_vec();
+        self.positional_steps.clear();
+        let accepted_indices = self.sample_indices.clone();
+        loop {
+            let tracer = Tracer { path, search: self, is_variant: false };
+            // A game's conversion may panic on a sample.
+            IS_TRACING.set(true);
+            _ = catch_unwind(AssertUnwindSafe(|| T::deserialize(tracer)));
+            IS_TRACING.set(false);
+            if let Some(request) = self.request.take() {
+                let indices = self.sample_indices.values();
+                let indices = indices.filter_map(|index| index.checked_sub(SAMPLES.len()));
+                self.used_samples.extend(indices.map(|index| self.extra_samples[index].to_vec()));
+                return request;
+            }
+            if !self.change_last_choice() {
+                self.sample_indices = accepted_indices;
+                return Request { format: Format::Unknown, visitor_name: None };
+            }
         }
     }
-}
 
-impl Search<'_> {
     /// Returns false if it has no alternative.
     fn change_last_choice(&mut self) -> bool {
         match self.last_choice.take() {
             Some(Choice::FieldName { step }) => self.positional_steps.insert(step),
-            Some(Choice::Sample { step, position }) => {
-                let index = self.sample_indices.entry((step, position)).or_default();
+            Some(Choice::Sample { element_path }) => {
+                let index = self.sample_indices.entry(element_path).or_default();
                 *index += 1;
                 *index < SAMPLES.len() + self.extra_samples.len()
             }
@@ -248,8 +270,10 @@ impl<'de> Step<'_, 'de> {
         self.position += 1;
         match position.cmp(&self.target) {
             Ordering::Less => {
-                self.search.last_choice = Some(Choice::Sample { step, position });
-                let index = self.search.sample_indices.get(&(step, position)).copied().unwrap_or(0);
+                let parent_path = &self.search.path[..self.search.path.len() - step - 1];
+                let element_path = [parent_path, &[position]].concat();
+                let index = self.search.sample_indices.get(&element_path).copied().unwrap_or(0);
+                self.search.last_choice = Some(Choice::Sample { element_path });
                 let sample = match SAMPLES.get(index) {
                     Some(sample) => &sample[..],
                     None => self.search.extra_samples[index - SAMPLES.len()],
