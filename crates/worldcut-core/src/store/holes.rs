@@ -26,6 +26,8 @@ struct Ranges {
     examined: Vec<Range<u64>>,
     /// Those that may contain holes, in ascending order.
     released: Vec<Range<u64>>,
+    /// The file has a record of `released` that has yet to be read.
+    is_record_unread: bool,
 }
 
 /// Returns the whole pages of `range`.
@@ -50,12 +52,17 @@ impl Garbage {
         self.lock_ranges().new.push(range);
     }
 
+    pub(super) fn set_record_unread(&self) {
+        self.lock_ranges().is_record_unread = true;
+    }
+
     pub(super) fn has_new_ranges(&self) -> bool {
         !self.lock_ranges().new.is_empty()
     }
 
     pub(super) fn has_released_ranges(&self) -> bool {
-        !self.lock_ranges().released.is_empty()
+        let ranges = self.lock_ranges();
+        ranges.is_record_unread || !ranges.released.is_empty()
     }
 
     /// Returns whether the block at `offset` may have been overwritten with a hole.
@@ -66,8 +73,10 @@ impl Garbage {
     }
 
     /// Joins adjacent ranges. Returns those with a whole page, which count as released from now on.
-    fn mark_released(&self) -> Vec<Range<u64>> {
-        let Ranges { new, examined, released } = &mut *self.lock_ranges();
+    ///
+    /// No job may call this: it can outlive the store, whose drop makes every block garbage.
+    pub(super) fn mark_released(&self) -> Vec<Range<u64>> {
+        let Ranges { new, examined, released, .. } = &mut *self.lock_ranges();
         examined.append(new);
         examined.sort_unstable_by_key(|range| range.start);
         examined.dedup_by(|next, last| {
@@ -87,23 +96,31 @@ impl File {
         format!("{}{EXTENSION}", self.name)
     }
 
-    /// Reads the record of the file's holes. If that fails, every block has to be verified.
-    pub(super) fn read_holes(&self) {
-        let record = get_record_file(&self.get_holes_name()).read(&*self.disk).ok().flatten();
+    /// Reads the record of the file's holes, if it is unread. If it is damaged, every block has to be
+    /// verified.
+    pub(super) fn read_holes(&self) -> io::Result<()> {
+        if !self.garbage.lock_ranges().is_record_unread {
+            return Ok(());
+        }
+        let name = self.get_holes_name();
+        let record = get_record_file(&name).read(&*self.disk);
+        let record = record.map_err(|error| io::Error::other(format!("{name}: {error}")))?;
+        self.garbage.lock_ranges().is_record_unread = false;
         let ranges = record.and_then(|(_, bytes)| decode_record(&mut &bytes[..]).ok().flatten());
         let Some::<Vec<Range<u64>>>(ranges) = ranges else {
-            return self.is_damaged.store(true, Relaxed);
+            self.is_damaged.store(true, Relaxed);
+            return Ok(());
         };
         self.block_bytes.fetch_add(ranges.iter().map(|it| it.end - it.start).sum(), Relaxed);
         self.hole_bytes.store(sum_page_bytes(&ranges), Relaxed);
         // The process may have stopped before it made the holes, so they are made again.
         *self.garbage.lock_ranges() =
-            Ranges { new: ranges.clone(), examined: Vec::new(), released: ranges };
+            Ranges { new: ranges.clone(), released: ranges, ..Ranges::default() };
+        Ok(())
     }
 
-    /// Frees the whole pages of garbage. This blocks.
-    pub(super) fn release_garbage(&self) -> io::Result<()> {
-        let ranges = self.garbage.mark_released();
+    /// Frees the whole pages of `ranges`, which come from [`Garbage::mark_released`]. This blocks.
+    pub(super) fn release_garbage(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
         if ranges.is_empty() {
             return Ok(());
         }

@@ -67,9 +67,10 @@ impl Store {
             return;
         }
         self.removal_count += 1;
+        let files = Vec::from_iter(files.into_iter().map(|it| (it.garbage.mark_released(), it)));
         effects.spawn(JobClass::Background, move || {
-            for file in files {
-                if let Err(error) = file.release_garbage() {
+            for (ranges, file) in files {
+                if let Err(error) = file.release_garbage(ranges) {
                     tracing::debug!(file = file.name, %error, "cannot free a part of a file");
                 }
             }

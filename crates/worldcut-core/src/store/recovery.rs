@@ -65,7 +65,7 @@ impl Recovery {
                     file.is_damaged.store(true, Relaxed);
                 }
                 if is_listed(file.get_holes_name()) {
-                    file.read_holes();
+                    file.garbage.set_record_unread();
                 }
                 recovery.add_scan(FileScan::read(&file, 0)?);
             }

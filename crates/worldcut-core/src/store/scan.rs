@@ -59,6 +59,10 @@ impl FileScan {
             has_corrupt_frame: false,
             corrupt_layers: Vec::new(),
         };
+        if let Err(error) = file.read_holes() {
+            scan.record_failure(error);
+            return Ok(scan);
+        }
         let (length, mut last_entries) = (file.length.load(Relaxed), Vec::new());
         while offset < length {
             match Frame::read(file, offset, length) {

@@ -165,6 +165,13 @@ impl Cluster {
         self.processes[index] = None;
     }
 
+    /// Drops the store, and then runs its jobs, as a process does that outlives its node.
+    pub(super) fn stop_store(&mut self, index: usize) {
+        let Process { store, jobs, events } = self.processes[index].take().expect("the store runs");
+        drop((store, events));
+        jobs.into_iter().for_each(|(_, job)| drop((job.work)()));
+    }
+
     pub(super) fn get_status(&self, index: usize) -> StoreStatus {
         self.processes[index].as_ref().expect("the store runs").store.build_status()
     }

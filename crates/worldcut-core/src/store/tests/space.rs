@@ -214,9 +214,7 @@ fn a_store_recovers_from_a_full_disk_with_files_from_a_larger_one() {
 
 #[test]
 fn holes_are_no_damage_to_a_scrub_or_a_start() {
-    let mut cluster = build_cluster_with_small_disk(1, 2, Cluster::new(1).settings);
-    fill_store(&mut cluster, 4);
-    cluster.change_placement(|placement| placement.pinned.clear());
+    let mut cluster = build_cluster_with_garbage();
     let mut has_had_holes = false;
     for _ in 0..10 {
         cluster.run_for(SECOND * 3 / 2);
@@ -230,6 +228,51 @@ fn holes_are_no_damage_to_a_scrub_or_a_start() {
     }
     assert!(has_had_holes);
     assert_store_recovers(&mut cluster, 1);
+}
+
+/// Returns a cluster whose store 0 is full, and about to make holes in its files.
+fn build_cluster_with_garbage() -> Cluster {
+    let mut cluster = build_cluster_with_small_disk(1, 2, Cluster::new(1).settings);
+    fill_store(&mut cluster, 4);
+    cluster.change_placement(|placement| placement.pinned.clear());
+    cluster
+}
+
+fn build_cluster_with_holes() -> Cluster {
+    let mut cluster = build_cluster_with_garbage();
+    let has_holes = (0..150).any(|_| {
+        cluster.run_for(SECOND / 10);
+        cluster.list_file_names(0).iter().any(|name| name.ends_with(".holes"))
+    });
+    assert!(has_holes);
+    cluster
+}
+
+#[test]
+fn a_job_that_outlives_its_store_frees_no_live_block() {
+    let mut cluster = build_cluster_with_holes();
+    cluster.job_duration = SECOND / 5;
+    // Each start makes the holes again.
+    for tenth_count in 1..30 {
+        cluster.run_for(SECOND * tenth_count / 10);
+        cluster.stop_store(0);
+        cluster.start_store(0);
+        let epochs = cluster.get_status(0).inventory.unwrap().epochs;
+        let shard_count = epochs.values().filter(|epochs| **epochs != Default::default()).count();
+        assert_eq!(shard_count, cluster.placement.shards.len());
+    }
+}
+
+#[test]
+fn a_file_is_not_scanned_until_the_record_of_its_holes_has_been_read() {
+    let mut cluster = build_cluster_with_holes();
+    cluster.disks[0].set_unreadable(".holes", 0..u64::MAX);
+    cluster.start_store(0);
+    assert!(cluster.get_status(0).read_error.is_some_and(|error| error.contains(".holes")));
+    cluster.disks[0].set_unreadable("", 0..0);
+    cluster.run_for(2 * SECOND);
+    let status = cluster.get_status(0);
+    assert_eq!((status.read_error, status.corrupt_block_count), (None, 0));
 }
 
 #[test]
