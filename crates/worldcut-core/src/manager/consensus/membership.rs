@@ -48,10 +48,13 @@ impl RaftNode {
         self.node.raft.prs().iter().map(|(id, _)| to_node_id(*id)).collect()
     }
 
-    /// Returns the voters, without one whose promotion a restart may not know to be settled.
+    /// Returns the voters, without one whose promotion a restart may not know to be settled, or whose
+    /// demotion it may already find in the log.
     pub(crate) fn list_settled_voters(&self) -> Vec<NodeId> {
         let promoted = self.last_change.and_then(|change| change.promoted);
-        self.list_voters().into_iter().filter(|voter| Some(*voter) != promoted).collect()
+        let proposed = self.node.store().list_voter_sets().pop().unwrap_or_default();
+        let is_settled = |voter: &NodeId| Some(*voter) != promoted && proposed.contains(voter);
+        self.list_voters().into_iter().filter(is_settled).collect()
     }
 
     /// Proposes the next step towards a membership of `managers`, if the leader can propose.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::{Cluster, SECOND, to_manager};
 use crate::ids::{NodeId, Role};
 use crate::manager::NodeAllocator;
+use crate::manager::read_voter_sets;
 use crate::testing::SequentialAllocator;
 use crate::topology::{MachineIndex, Topology};
 
@@ -215,4 +216,17 @@ fn a_cold_start_needs_no_voter_that_was_lost_just_before_the_demotion_of_another
     start_cold_without(&mut cluster, followers[1]);
     cluster.run_for(30 * SECOND);
     assert!(cluster.newest.term > term, "three of four voters elect no leader");
+}
+
+#[test]
+fn the_status_lists_no_voter_whose_demotion_is_in_the_leaders_log() {
+    let mut cluster = Cluster::launch(4, 4);
+    let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+    cluster.kill_node(followers[0]);
+    cluster.disk_delays.insert(followers[1], SECOND / 4);
+    cluster.run_until(5 * SECOND, |cluster| {
+        let sets = read_voter_sets([&*cluster.disks[&leader] as _].into_iter());
+        sets.iter().any(|voters| !voters.contains(&followers[0]))
+    });
+    assert!(!cluster.get_status().voters.contains(&followers[0]));
 }
