@@ -27,7 +27,7 @@ pub(super) type Targets = BTreeMap<ShardId, NodeId>;
 
 #[derive(Default)]
 pub(super) struct Preloads {
-    suspects: BTreeSet<NodeId>,
+    pub suspects: BTreeSet<NodeId>,
     pub targets: Targets,
     next_send_time: Duration,
     /// No further server is suspected before this time.
@@ -47,7 +47,7 @@ impl Preloads {
             suspects.retain(|server| self.suspects.contains(server));
         }
         if suspects != self.suspects {
-            self.targets = choose_targets(context, &suspects, &self.targets);
+            self.targets = choose_targets(context, &suspects, &self.targets, &BTreeSet::new());
             if !suspects.is_subset(&self.suspects) {
                 tracing::info!("preloading the shards of {}", join_names(&suspects));
             }
@@ -79,15 +79,16 @@ fn list_suspects(
     if is_plausible { suspects } else { BTreeSet::new() }
 }
 
-fn choose_targets(
+pub(super) fn choose_targets(
     context: LeaderContext,
     suspects: &BTreeSet<NodeId>,
     previous: &Targets,
+    avoided: &BTreeSet<NodeId>,
 ) -> Targets {
     let mut next = context.placement.clone();
     next.members.retain(|server, _| !suspects.contains(server));
     let survivors = next.members.keys().copied().collect();
-    assign_lost_shards(&mut next, &survivors, previous, context.catalog);
+    assign_lost_shards(&mut next, &survivors, previous, avoided, context.catalog);
     let shards =
         next.topology.map.list_shards().zip(next.shards.iter().zip(&context.placement.shards));
     let moved = shards.filter(|(_, (_, old))| suspects.contains(&old.server));
@@ -97,11 +98,12 @@ fn choose_targets(
 /// Spreads the shards of lost servers evenly, so that many machines load them in parallel, and near
 /// their replicas. If most shards are lost, that gains nothing, and restarted owners keep theirs.
 ///
-/// `survivors` are those of `placement.members` that keep their state.
+/// `survivors` are those of `placement.members` that keep their state. The `avoided` ones come last.
 pub(super) fn assign_lost_shards(
     placement: &mut Placement,
     survivors: &BTreeSet<NodeId>,
     preloaded: &Targets,
+    avoided: &BTreeSet<NodeId>,
     catalog: &Catalog,
 ) {
     let Placement { topology, members, shards, groups, .. } = placement;
@@ -111,7 +113,9 @@ pub(super) fn assign_lost_shards(
     let mut counts: BTreeMap<_, _> = members.keys().map(|server| (*server, (0, 0))).collect();
     let (mut machine_counts, mut unassigned) = (BTreeMap::<_, usize>::new(), Vec::new());
     for (id, shard) in topology.map.list_shards().zip(shards) {
-        let is_usable = |it: &&NodeId| survivors.contains(it) && catalog.is_assignable(**it);
+        let is_usable = |it: &&NodeId| {
+            survivors.contains(it) && catalog.is_assignable(**it) && !avoided.contains(it)
+        };
         if survivors.contains(&shard.server) || keeps_owners && members.contains_key(&shard.server)
         {
             counts.entry(shard.server).or_default().1 += 1;
@@ -139,6 +143,7 @@ pub(super) fn assign_lost_shards(
             let load = (*assigned_count, machine_count);
             (
                 !catalog.is_assignable(**server),
+                avoided.contains(server),
                 is_new,
                 load,
                 !machines.contains(&machine),

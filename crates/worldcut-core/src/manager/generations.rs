@@ -155,10 +155,11 @@ pub(super) fn plan_rollback(
     context: LeaderContext,
     member_plan: &MemberPlan,
     preloaded: &Targets,
+    avoided: &BTreeSet<NodeId>,
     fault: Option<String>,
     repair: Option<String>,
 ) -> Result<Vec<Change>, StartError> {
-    let mut placement = build_next_generation(context, member_plan, preloaded)?;
+    let mut placement = build_next_generation(context, member_plan, preloaded, avoided)?;
     let is_cold_start = member_plan.survivors.is_empty();
     // A leader that began the history knows all of it. Otherwise its catalog may be from old disks.
     let history = context.placement.lineage.get_current();
@@ -199,6 +200,7 @@ pub(super) fn build_next_generation(
     context: LeaderContext,
     member_plan: &MemberPlan,
     preloaded: &Targets,
+    avoided: &BTreeSet<NodeId>,
 ) -> Result<Placement, StartError> {
     check_readiness(context, member_plan)?;
     let LeaderContext { catalog, placement: old, .. } = context;
@@ -221,6 +223,7 @@ pub(super) fn build_next_generation(
         &mut next,
         &member_plan.survivors.keys().copied().collect(),
         preloaded,
+        avoided,
         catalog,
     );
     Ok(next)

@@ -17,7 +17,7 @@
 //! | `branches`, `reconstruction` | Continue from the stores when the catalog is lost or forked. |
 //! | `identity` | Gives the world its id, and lists the nodes of other worlds. |
 //! | `quarantine` | Lists the handlers that must not run. |
-//! | `failover` | Chooses the servers that load a lost server's shards. |
+//! | `failover`, `store_links` | Chooses the servers that load a lost server's shards. |
 //! | `groups` | Chooses the stores that replicate each shard. |
 //! | `lost_chains` | Lets servers save the shards that the stores have lost. |
 //! | `handoff`, `balancer` | Move shards between servers without a rollback. |
@@ -69,6 +69,7 @@ mod snapshot_age;
 mod splitter;
 mod standbys;
 mod status;
+mod store_links;
 #[cfg(test)]
 mod tests;
 mod tickets;

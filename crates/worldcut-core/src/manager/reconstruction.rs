@@ -151,7 +151,13 @@ pub(super) fn plan_generation(
     let mut changes = plan_departures(observed, catalog, &next, &removed_machines);
     let mut updated_catalog = catalog.clone();
     updated_catalog.apply_changes(changes.clone());
-    assign_lost_shards(&mut next, &BTreeSet::new(), &Targets::new(), &updated_catalog);
+    assign_lost_shards(
+        &mut next,
+        &BTreeSet::new(),
+        &Targets::new(),
+        &BTreeSet::new(),
+        &updated_catalog,
+    );
     let description = match cause {
         Cause::Fork => format!("an operator chose history {}", branch.get_id()),
         _ => observed

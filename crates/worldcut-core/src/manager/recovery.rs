@@ -1,7 +1,8 @@
 //! Starts generations: the first one, rollbacks, cold starts and restores. Between them it admits
 //! and removes the members that own no shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::Duration;
 
 use super::catalog::{Catalog, Change, edit_placement};
@@ -17,6 +18,7 @@ use super::links::Link;
 use super::lost_chains::{LostChains, has_needed_spare};
 use super::observations::{LeaderContext, Observations};
 use super::quarantine::Quarantine;
+use super::store_links::StoreLinks;
 use super::{ManagerOptions, builds, reconstruction};
 use crate::ids::NodeId;
 use crate::lineage::Cause;
@@ -35,6 +37,7 @@ pub(super) struct Recovery {
     pub preloads: Preloads,
     pub quarantine: Quarantine,
     lost_chains: LostChains,
+    store_links: StoreLinks,
     /// Present while a new generation is due, whatever the cause and the error.
     exit_check: Option<ExitCheck>,
     /// The probes that the last review has asked for.
@@ -76,7 +79,8 @@ impl Recovery {
     /// Takes a probe that has returned, and returns whether a rollback was waiting only for it.
     pub(super) fn handle_probe(&mut self, probe: &Probe, health: &Health) -> bool {
         self.evictions.handle_probe(probe, health);
-        self.exit_check.as_mut().is_some_and(|check| check.handle_probe(probe))
+        self.store_links.handle_probe(probe)
+            | self.exit_check.as_mut().is_some_and(|check| check.handle_probe(probe))
     }
 
     pub(super) fn plan_changes(
@@ -106,6 +110,10 @@ impl Recovery {
                 }
                 self.due_probes.extend(self.evictions.review(context));
                 let member_plan = self.plan_members(context, false);
+                let lost = member_plan.lost.keys().chain(&self.preloads.suspects).copied();
+                let lost = lost.filter(|server| context.rounds.is_essential(*server)).collect();
+                let probes = self.store_links.review(context, &lost, &self.preloads.targets);
+                self.due_probes.extend(probes);
                 let fault = self.find_fault(context);
                 let repair = self.lost_chains.review(context);
                 let has_other_cause = fault.is_some() || repair.is_some();
@@ -121,11 +129,14 @@ impl Recovery {
                     true => is_another_timeout_near(context, &member_plan),
                     false => self.gather_exits(context),
                 };
+                self.is_gathering |= self.store_links.is_awaited;
                 if self.is_gathering {
                     return None;
                 }
                 let member_plan = self.plan_members(context, true);
-                plan_rollback(context, &member_plan, &self.preloads.targets, fault, repair)
+                let (preloaded, links) = (&self.preloads.targets, mem::take(&mut self.store_links));
+                plan_rollback(context, &member_plan, preloaded, &links.avoided, fault, repair)
+                    .inspect_err(|_| self.store_links = links)
             }
         };
         self.start_error = plan.as_ref().err().cloned();
@@ -152,7 +163,8 @@ impl Recovery {
         base: &SnapshotInfo,
     ) -> Result<Vec<Change>, StartError> {
         let member_plan = self.plan_members(context, true);
-        let mut placement = build_next_generation(context, &member_plan, &Targets::new())?;
+        let mut placement =
+            build_next_generation(context, &member_plan, &Targets::new(), &BTreeSet::new())?;
         placement.base = base.id;
         begin_next_history(context, &mut placement, Cause::Restore);
         let cause = format!("an operator restored snapshot {}", base.id);

@@ -356,10 +356,9 @@ fn servers_that_lose_their_stores_at_different_times_are_removed_in_one_rollback
     assert_eq!(cluster.newest.generation, 2);
 }
 
-/// A server reports only the stores that it uses, so this fault shows after the rollback.
+/// A server reports only the stores that it uses, so only a probe shows this fault in time.
 #[test]
-#[should_panic(expected = "one lost server has cost several rollbacks")]
-fn known_issue_a_rollback_gives_no_shard_to_a_server_that_cannot_reach_its_stores() {
+fn a_rollback_gives_no_shard_to_a_server_that_cannot_reach_its_stores() {
     let mut cluster = Cluster::launch(6, 6);
     let (server, stores) = (to_server(1), [3, 4, 5].map(to_store));
     let shard_count = cluster.count_shards(server);
