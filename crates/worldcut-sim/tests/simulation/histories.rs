@@ -259,3 +259,22 @@ fn a_second_recovery_skips_a_generation_that_only_gateways_know() -> Result {
     simulation.discard_messages();
     simulation.finish().map(drop)
 }
+
+#[test]
+fn a_client_whose_whole_session_is_on_the_other_branch_learns_of_its_loss() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    // The session before the restore has the same connection, and more actions.
+    (0..3).try_for_each(|_| pay_durably(&mut simulation, 0))?;
+    let request = request_retained_snapshot(&mut simulation, false);
+    let (id, history) =
+        (wait_for_snapshot(&mut simulation, request)?.epoch, simulation.get_history());
+    // The restore begins a new session, which no snapshot on these disks has.
+    let request = simulation.send_admin_request(AdminRequest::RestoreSnapshot { id });
+    simulation.run_until("the restore begins", |it| it.get_history() != history)?;
+    let images = simulation.copy_disks();
+    simulation.wait_for_reply(request)?;
+    simulation.run_for(milliseconds(500))?;
+    pay_durably(&mut simulation, 0)?;
+    let [_, second] = prove_fork(&mut simulation, &images)?;
+    choose_and_finish(simulation, second)
+}

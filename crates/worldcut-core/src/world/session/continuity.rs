@@ -53,6 +53,12 @@ impl Context<'_> {
         let lineage = &self.executor.lineage;
         let history = lineage.find_history(resume.get_history(lineage));
         let (continuity, end) = (resume.check_continuity(lineage), history.and_then(|it| it.end));
+        // The session that a restore has ended must not stand in for its successor.
+        let restore = lineage.find_last_restore().filter(|_| end.is_some());
+        let restore = restore.filter(|_| !matches!(continuity, Continuity::Restored(_)));
+        let first_generation = restore.map_or(0, |it| it.first_generation);
+        let ended_count = records.sessions.partition_point(|it| it.1.generation < first_generation);
+        let records = &SessionRecords { sessions: &records.sessions[ended_count..], ..*records };
         let revoke_after = |snapshot| records.build_revocation(resume, snapshot);
         if continuity != Continuity::Intact
             && self.executor.process.defects.contains(Defect::CompareRestoresByNumber)
