@@ -235,6 +235,17 @@ impl Server {
         }
     }
 
+    /// A gateway's request can start the generation before its directive does.
+    fn start_running(&mut self) {
+        if std::mem::replace(&mut self.run.is_running, true) {
+            return;
+        }
+        let base = self.get_placement().map(|placement| placement.base);
+        if let Some((_, directive)) = self.directive.filter(|it| Some(it.1.complete) == base) {
+            self.skip_idle_ticks(directive.idle_tick);
+        }
+    }
+
     /// Acts on the newest directive, once the placement that it names is here.
     fn follow_directive(&mut self, effects: &mut Effects) {
         let (Some((_, directive)), Some(placement)) = (self.directive, self.get_placement()) else {
@@ -245,10 +256,9 @@ impl Server {
         {
             return;
         }
-        if directive.is_running && !self.run.is_running {
-            self.skip_idle_ticks(directive.idle_tick);
+        if directive.is_running {
+            self.start_running();
         }
-        self.run.is_running |= directive.is_running;
         // A late server runs its next ticks back to back. If it first adopted the highest tick, it
         // would overtake the others, they would adopt its tick, and world time would run fast.
         self.executor.tick = self.executor.tick.max(directive.tick.saturating_sub(MAX_LATE_TICKS));

@@ -87,7 +87,7 @@ impl Server {
             return;
         }
         // A gateway sends nothing in a generation until the leader has said that it runs.
-        self.run.is_running = true;
+        self.start_running();
         self.executor.unanswered_checks.record_answer(gateway, self.executor.tick);
         self.advance_epoch(color, effects);
         let max_cost = self.config.settings.server.max_queue_bytes.max(MIN_QUEUE_COST);
