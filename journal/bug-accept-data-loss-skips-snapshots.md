@@ -27,3 +27,6 @@ actions that were reported as lost. And a path that only three or more pieces wo
 
 **A follow-up.** The simulator showed that the fix also joined the pieces of an epoch that had never completed, so that the world waited for a needless
 repair. Such an epoch is now joined only if two stores are silent or damaged.
+
+An independent model tester of the fix showed that the command did not wait for a local store if a quorum was already forced. It now waits until that leader
+hears the store. The test is `accepting_data_loss_waits_for_a_local_store_although_a_quorum_is_forced`.

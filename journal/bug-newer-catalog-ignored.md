@@ -17,3 +17,7 @@
 
 **Cost.** Two new messages between managers, and a second copy of the log in memory until a leader has a catalog as new. That copy is not on disk:
 a manager that joins before any store has started, and then restarts, has lost it, and the world needs `manager recover`.
+
+**A follow-up.** An independent model tester of the fix paused or restarted the manager just after it had forced its quorum. Its log then counted as an empty disk, and the
+stale quorum overwrote it. The manager now offers that log again. If the interruption leaves no stale leader, the world still needs `manager recover`.
+The test is `a_manager_that_is_interrupted_while_it_replaces_the_leader_offers_its_catalog_again`.

@@ -121,6 +121,26 @@ fn accepting_data_loss_waits_for_a_local_store_that_runs() {
 }
 
 #[test]
+fn accepting_data_loss_waits_for_a_local_store_although_a_quorum_is_forced() {
+    let (cluster, _) = start_outdated_machine();
+    cluster.run_command("node start store-0");
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    nodes.signal_node("store-0".parse().unwrap(), Signal::STOP).unwrap();
+    // The forced leader needs contact with half of the servers.
+    for name in ["server-0", "server-1"] {
+        cluster.run_command(&format!("node start {name}"));
+    }
+    cluster.run_command("node stop manager-2");
+    let mut command = cluster.build_command("node run manager-2 --forced-voters=manager-2");
+    let mut child = command.spawn().unwrap();
+    wait_until(|| cluster.run_json("status").to_string().contains("--accept-data-loss"));
+    cluster.expect_error("manager recover --accept-data-loss", "store-0 is running");
+    nodes.signal_node("store-0".parse().unwrap(), Signal::CONT).unwrap();
+    _ = child.kill();
+    child.wait().unwrap();
+}
+
+#[test]
 fn restores_connections_and_the_last_payment_outlive_every_catalog_twice() {
     let cluster = start_cluster();
     let [payer, payee] = cluster.find_characters();

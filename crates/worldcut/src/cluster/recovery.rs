@@ -15,6 +15,7 @@ use crate::admin::AdminClient;
 const QUORUM_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long stores get to read their archives, if they have just been started.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+const STATUS_PERIOD: Duration = Duration::from_millis(200);
 
 impl Cluster {
     /// Restarts the local ones of `survivors` as the only voters, after the quorum is lost for good.
@@ -28,6 +29,8 @@ impl Cluster {
     ) -> Result<()> {
         if needs_forced_quorum(admin).await? {
             self.force_quorum(admin, survivors.to_vec(), choice).await?;
+        } else if choice.is_some_and(|choice| choice.accepts_data_loss) {
+            self.wait_until_leader_hears_local_stores(admin).await?;
         }
         match choice {
             Some(choice) => admin.finish_recovery(choice).await,
@@ -77,6 +80,35 @@ impl Cluster {
         self.start_nodes_with(&local, Some(&survivors))
     }
 
+    /// Describes a local store that runs and fails `has_reported`, if there is one.
+    fn describe_silent_store(
+        &self,
+        has_reported: impl Fn(NodeId) -> bool,
+    ) -> Result<Option<String>> {
+        for store in self.list_role(Role::Store).into_iter().filter(|it| !has_reported(*it)) {
+            if self.get_pid(store)?.is_some() && !self.has_foreign_data(store)? {
+                return Ok(Some(format!(
+                    "{store} is running but has not reported its snapshots; repeat the command \
+                     once it has read its files, or give them up with `node stop {store}`"
+                )));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The leader of a pending recovery has stopped waiting for stores, and would choose at once.
+    async fn wait_until_leader_hears_local_stores(&self, admin: &AdminClient) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            let status = admin.get_status().await?;
+            let is_up = |store| status.nodes.get(&store).is_some_and(|node| node.is_up);
+            let reason = self.describe_silent_store(is_up)?.filter(|_| status.is_recovery_pending);
+            let Some(reason) = reason else { return Ok(()) };
+            ensure!(start.elapsed() <= STORE_TIMEOUT, "nothing was changed: {reason}");
+            tokio::time::sleep(STATUS_PERIOD).await;
+        }
+    }
+
     /// Returns whether the stores that answered the first poll did not suffice.
     async fn wait_for_stores(
         &self,
@@ -95,16 +127,10 @@ impl Cluster {
                 }
             }
             let mut result = check_recovery(&topology, settings, &statuses, choice);
-            for store in missing.iter().filter(|it| !statuses.contains_key(it)) {
-                if choice.is_some_and(|choice| choice.accepts_data_loss)
-                    && self.get_pid(*store)?.is_some()
-                    && !self.has_foreign_data(*store)?
-                {
-                    result = Err(format!(
-                        "{store} is running but has not reported its snapshots; repeat the command \
-                         once it has read its files, or give them up with `node stop {store}`"
-                    ));
-                }
+            if choice.is_some_and(|choice| choice.accepts_data_loss)
+                && let Some(reason) = self.describe_silent_store(|it| statuses.contains_key(&it))?
+            {
+                result = Err(reason);
             }
             if result.is_ok() || missing.is_empty() || start.elapsed() > STORE_TIMEOUT {
                 result.map_err(|reason| anyhow!("nothing was changed: {reason}"))?;

@@ -158,9 +158,8 @@ impl Consensus {
         if is_ignored {
             tracing::warn!("ignoring the log of a `manager recover` that did not finish");
         }
-        let image = image.filter(|_| !is_ignored);
         let offer = image.as_ref().filter(|_| forced.is_none()).map(LogOffer::new);
-        let image = image.unwrap_or_else(|| build_empty_log(&config));
+        let image = image.filter(|_| !is_ignored).unwrap_or_else(|| build_empty_log(&config));
         let restart = Restart::new(config.id, rng.random(), image, Time::ZERO, forced);
         Ok(Self {
             config,
@@ -316,6 +315,7 @@ impl Consensus {
             Phase::Restarted(previous) => previous.recovery_failure.take(),
             Phase::Running(raft_node) => {
                 self.is_writing = raft_node.is_writing();
+                self.offer = Some(LogOffer::new(raft_node.node.store()));
                 Some(format!("{id} was paused, or had no contact with most of the cluster"))
             }
         };
@@ -398,8 +398,7 @@ impl Consensus {
                 && (restart.needs_fence() || restart.find_wait_reason(false).is_none());
             match unread.retry_read(now, &*self.disk) {
                 Some(log) => {
-                    let finished = log.as_ref().filter(|log| !is_recovery_unfinished(log));
-                    self.offer = finished.map(LogOffer::new);
+                    self.offer = log.as_ref().map(LogOffer::new);
                     log.into_iter().for_each(|log| restart.adopt_own_log(log));
                 }
                 None if may_be_replaced && unread.has_timed_out(now) => {

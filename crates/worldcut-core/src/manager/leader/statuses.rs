@@ -112,10 +112,9 @@ impl Leader {
         self.recovery.choice.is_some() || has_contact(Role::Store) || has_contact(Role::Server)
     }
 
-    /// Returns whether the catalog is behind a node, although no other leader has replaced this one.
+    /// Returns whether the catalog is behind a node, although this leader still has its quorum.
     pub(super) fn has_lost_entries(&self, now: Time) -> bool {
-        self.observed.staleness.is_some()
-            && self.superseded_stores.is_empty()
+        self.observed.staleness.as_ref().is_some_and(|(reason, _)| reason != SUPERSEDED_REASON)
             && !is_catalog_unverified(&self.observed, now - self.start_time)
     }
 

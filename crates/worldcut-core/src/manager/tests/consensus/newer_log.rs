@@ -56,3 +56,25 @@ fn the_newer_catalog_counts_although_its_manager_joined_before_the_stores_starte
     cluster.start_all();
     expect_newer_catalog(cluster);
 }
+
+#[test]
+fn a_manager_that_is_interrupted_while_it_replaces_the_leader_offers_its_catalog_again() {
+    for is_paused in [false, true] {
+        let id = to_manager(4);
+        let mut cluster = revert_disks(&[id], 0);
+        cluster.start_all();
+        cluster.kill_node(id);
+        cluster.run_for(5 * SECOND);
+        let term = cluster.newest.term;
+        cluster.start_node(id);
+        cluster.run_until(3 * SECOND, |cluster| cluster.newest.term > term);
+        match is_paused {
+            true => drop(cluster.paused.insert(id)),
+            false => cluster.kill_node(id),
+        }
+        cluster.run_for(12 * SECOND);
+        cluster.paused.clear();
+        cluster.start_all();
+        expect_newer_catalog(cluster);
+    }
+}
