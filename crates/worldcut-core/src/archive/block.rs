@@ -102,7 +102,7 @@ type SkippedTotals = (Skipped<(Currency, i128)>, Tally, Tally);
 pub struct Block {
     pub layer: LayerId,
     pub index: u32,
-    /// The last block, and no other, has the tail.
+    /// The last block has the tail, except for the messages of any earlier [`super::TailParts`].
     pub is_last: bool,
     pub bytes: Bytes,
 }
@@ -261,7 +261,7 @@ impl LayerWriter {
     #[must_use]
     pub fn push_change(&mut self, change: &Change) -> Option<Block> {
         change.encode_into(&mut self.changes);
-        (self.changes.len() >= TARGET_BODY_BYTES).then(|| self.build_block(None))
+        (self.changes.len() >= TARGET_BODY_BYTES).then(|| self.build_block(None, false))
     }
 
     /// Like [`Self::push_change`], in less time and space. A layer must not use both for one row.
@@ -275,15 +275,15 @@ impl LayerWriter {
     ) -> Option<Block> {
         let buffer = &mut self.columns[column as usize];
         push_column_change(buffer, column, self.layer.shard, object, word);
-        (buffer.len() >= TARGET_BODY_BYTES).then(|| self.build_block(None))
+        (buffer.len() >= TARGET_BODY_BYTES).then(|| self.build_block(None, false))
     }
 
-    /// Returns the last block.
+    /// Returns the last block, with all of `tail`.
     pub fn finish(&mut self, tail: &Tail) -> Block {
-        self.build_block(Some(tail))
+        self.build_block(Some(tail), true)
     }
 
-    fn build_block(&mut self, tail: Option<&Tail>) -> Block {
+    pub(super) fn build_block(&mut self, tail: Option<&Tail>, is_last: bool) -> Block {
         self.body.clear();
         codec::encode_into(&tail, &mut self.body);
         self.body.append(&mut self.changes);
@@ -297,7 +297,7 @@ impl LayerWriter {
             true => self.output[5] = 1,
             false => self.output.extend_from_slice(&self.body),
         }
-        let (layer, index, is_last) = (self.layer, self.next_index, tail.is_some());
+        let (layer, index) = (self.layer, self.next_index);
         let checksum = Block::compute_checksum(layer, index, is_last, &self.output[4..]);
         self.output[..4].copy_from_slice(&checksum);
         self.next_index += 1;
@@ -320,9 +320,6 @@ impl LayerWriter {
 
 #[cfg(test)]
 mod tests {
-    use rand::{RngExt, SeedableRng};
-    use rand_pcg::Pcg64Mcg;
-
     use super::*;
     use crate::archive::Operation;
     use crate::ids::ItemId;
@@ -334,20 +331,6 @@ mod tests {
     fn build_change(key: u64, value: &[u8]) -> Change<'_> {
         let operation = Operation::Put(Slice(value));
         Change { object: ObjectId(7), key: RowKey::new(20, key), operation }
-    }
-
-    /// A block travels in one frame of the transport, so a shard cannot save over 1 GiB in flight.
-    #[test]
-    #[should_panic(expected = "one block has every message in flight")]
-    fn known_issue_the_size_of_a_block_does_not_grow_with_the_messages_in_flight() {
-        let mut messages = vec![0_u8; 8 * TARGET_BODY_BYTES];
-        Pcg64Mcg::seed_from_u64(1).fill(&mut messages[..]);
-        let tail = Tail { in_flight: messages.chunks(64 << 10).collect(), ..Tail::default() };
-        let block = LayerWriter::new(LAYER).finish(&tail);
-        assert!(
-            block.bytes.len() <= 2 * TARGET_BODY_BYTES,
-            "one block has every message in flight"
-        );
     }
 
     #[test]

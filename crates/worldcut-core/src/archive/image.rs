@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Block, BlockError, Change, Operation, Tail};
+use super::{Block, BlockError, Change, Operation, Tail, TailParts};
 use crate::codec::{self, DecodeError};
 use crate::ids::{ObjectId, ShardId};
 use crate::rows::{RowKey, tag};
@@ -13,6 +13,8 @@ use crate::world::Location;
 pub struct ShardImage {
     pub rows: BTreeMap<(ObjectId, RowKey), Vec<u8>>,
     pub tail: Tail,
+    /// Empty between two layers.
+    pub tail_parts: TailParts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,7 +32,8 @@ impl ShardImage {
         for change in contents.list_changes() {
             self.apply_change(&change.map_err(BlockError::from)?)?;
         }
-        if let Some(tail) = contents.tail {
+        if let Some(tail) = contents.tail.and_then(|it| self.tail_parts.add_part(it, block.is_last))
+        {
             self.tail = tail;
         }
         Ok(())

@@ -10,6 +10,7 @@ mod change;
 mod fetch;
 mod image;
 mod message_log;
+mod tail_parts;
 
 pub use block::{
     Block, BlockContents, BlockError, FORMAT_VERSION, IdCounters, LayerId, LayerWriter, Summary,
@@ -19,3 +20,4 @@ pub use change::{Change, Operation};
 pub use fetch::{Fetch, FetchEvent};
 pub use image::{ImageError, ShardImage};
 pub use message_log::{MessageLog, Messages};
+pub use tail_parts::TailParts;

@@ -8,7 +8,7 @@ use super::cut::OwnedShard;
 use super::decoding::{DecodeQueue, DecodedStep, LoadStep};
 use super::{Effects, Event, JobResult, Server, free_value};
 use crate::api::Game;
-use crate::archive::{BlockError, Fetch, Tail};
+use crate::archive::{BlockError, Fetch, Tail, TailParts};
 use crate::compatibility::CompatibilityReport;
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::lineage::Cause;
@@ -51,13 +51,15 @@ struct Download {
 struct Image {
     shard: Shard,
     tail: Tail,
+    tail_parts: TailParts,
     /// The snapshot that the rows were last verified to be.
     epoch: Option<Epoch>,
 }
 
 impl Image {
     fn new(shard: ShardId) -> Box<Self> {
-        Box::new(Self { shard: Shard::new(shard), tail: Tail::default(), epoch: None })
+        let (tail, tail_parts) = Default::default();
+        Box::new(Self { shard: Shard::new(shard), tail, tail_parts, epoch: None })
     }
 
     fn apply_blocks(
@@ -68,7 +70,8 @@ impl Image {
             if block.starts_base {
                 self.shard = Shard::new(self.shard.id);
             }
-            if let Some(tail) = self.shard.apply_block(block) {
+            let (is_last, part) = (block.is_last, self.shard.apply_block(block));
+            if let Some(tail) = part.and_then(|part| self.tail_parts.add_part(part, is_last)) {
                 self.tail = tail;
             }
         }
@@ -253,7 +256,7 @@ impl Server {
             Loader { id: self.generate_id(), is_undoing: true, ..Loader::new(shard, base) };
         loader.spawn_job(JobClass::Urgent, effects, move |image| {
             let tail = Tail::clone(&owned.roll_back(base, defects));
-            *image = Image { shard: owned.shard, tail, epoch: Some(base) };
+            (image.shard, image.tail, image.epoch) = (owned.shard, tail, Some(base));
             Ok(())
         });
         self.loaders.insert(shard, loader);

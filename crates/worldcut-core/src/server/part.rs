@@ -141,7 +141,10 @@ impl EncodedPart {
         }
         let tail = Tail { summary: Summary { ledger, ..cut.summary }, held, in_flight };
         tail.add_to_audit(&mut self.report.audit).expect("only the engine writes envelopes");
-        self.blocks.extend(Some(writer.finish(&tail)).filter(|_| layer.from != 0));
+        match layer.from {
+            0 => drop(writer.finish(&tail)),
+            _ => writer.finish_in_parts(&tail, &mut self.blocks),
+        }
         self.tails.push((cut.shard, Arc::new(tail)));
     }
 

@@ -307,7 +307,7 @@ fn encode_rows(
     let state = match tail {
         None => EncoderState::Idle(writer),
         Some(tail) => {
-            blocks.push(writer.finish(tail));
+            writer.finish_in_parts(tail, &mut blocks);
             EncoderState::Finished
         }
     };

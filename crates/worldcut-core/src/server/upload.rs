@@ -17,10 +17,12 @@ use crate::timeouts::{MAX_WRITE_TIMEOUT, MIN_WRITE_TIMEOUT};
 
 /// A write ends with the block that takes it past this size.
 const TARGET_WRITE_BYTES: usize = 512 << 10;
-/// A layer's messages in flight are one block of any size. Timeouts allow a store this rate for it.
+/// One row, message or ledger can make a block large. Timeouts allow a store this rate for it.
 const MIN_LARGE_WRITE_BYTES_PER_S: f64 = (16 << 20) as f64;
 /// The most unacknowledged writes of one upload.
 const WINDOW: usize = 32;
+/// The window ends with the write that takes it past this size, since a full queue would drop more.
+const WINDOW_BYTES: usize = 64 << 20;
 /// The most writes that one timeout repeats. A slow disk causes more timeouts than loss does.
 const RETRANSMISSION_WINDOW: usize = 6;
 /// How long a store with a gap in its chain gets for repair before it is asked again.
@@ -98,6 +100,9 @@ impl Upload {
                 now + self.get_stall(now).min(MAX_WRITE_TIMEOUT) + self.transfer_time;
         }
         for (index, write) in self.writes.iter().enumerate().take(end).skip(first) {
+            if self.writes.range(..index).map(count_bytes).sum::<usize>() >= WINDOW_BYTES {
+                break;
+            }
             // A store evaluates a layer when it gets the last block. If that one overtakes, a delta
             // is only sent again, but a base is encoded again, so its last block waits for the
             // others.
@@ -338,6 +343,13 @@ mod tests {
         let send_counts = [0, 4, 5].map(|s| count_sends(&mut upload, Time::from_secs(s)));
         assert_eq!(send_counts, [1, 0, 1]);
         assert_eq!(upload.get_stall(Time::from_secs(5)), Duration::from_secs(1));
+    }
+
+    #[test]
+    fn large_writes_wait_for_room_in_the_window() {
+        let mut write = build_upload(8, 1).writes.remove(0).unwrap();
+        write.blocks[0].bytes = vec![0; WINDOW_BYTES / 4].into();
+        assert_eq!(count_sends(&mut Upload::new(vec![write; WINDOW]), Time::ZERO), 4);
     }
 
     #[test]

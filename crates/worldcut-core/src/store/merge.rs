@@ -10,7 +10,7 @@ use std::ops::Range;
 use foldhash::fast::FixedState;
 
 use crate::archive::{
-    Block, BlockError, Change, ImageError, LayerId, LayerWriter, Operation, Tail,
+    Block, BlockError, Change, ImageError, LayerId, LayerWriter, Operation, Tail, TailParts,
 };
 use crate::codec::Slice;
 use crate::columns::{Column, Columns};
@@ -66,7 +66,9 @@ impl Span {
 pub(super) struct Merger {
     writer: LayerWriter,
     is_base: bool,
-    tail: Option<Tail>,
+    /// The parts of the newest layer's tail, from the last to the first.
+    tail_parts: Vec<Tail>,
+    is_in_newest_layer: bool,
     rows: HashMap<(ObjectId, RowKey), RowState, FixedState>,
     /// A cache of `rows` with a quarter of its size: the objects whose row in each column has been
     /// written. Most changes are to those.
@@ -83,7 +85,8 @@ impl Merger {
         Self {
             writer: LayerWriter::new(output),
             is_base: output.from == 0,
-            tail: None,
+            tail_parts: Vec::new(),
+            is_in_newest_layer: true,
             rows: HashMap::default(),
             written_objects: Columns::default(),
             patched_rows: Vec::new(),
@@ -100,10 +103,9 @@ impl Merger {
         output: &mut Vec<Block>,
     ) -> Result<(), ImageError> {
         let mut contents =
-            if self.tail.is_none() { block.open()? } else { block.open_changes()? };
-        if let Some(tail) = contents.tail.take() {
-            self.tail = Some(tail);
-        }
+            if self.is_in_newest_layer { block.open()? } else { block.open_changes()? };
+        self.tail_parts.extend(contents.tail.take());
+        self.is_in_newest_layer &= block.index > 0;
         let mut changes = Vec::with_capacity(self.change_capacity);
         let is_needed =
             |column: Column, object| !self.written_objects[column as usize].contains(&object);
@@ -175,7 +177,10 @@ impl Merger {
                 output.extend(self.writer.push_change(&Change { object, key, operation }));
             }
         }
-        output.push(self.writer.finish(&self.tail.unwrap_or_default()));
+        let mut joined = TailParts::default();
+        let mut parts = self.tail_parts.into_iter().enumerate().rev();
+        let tail = parts.find_map(|(index, part)| joined.add_part(part, index == 0));
+        self.writer.finish_in_parts(&tail.unwrap_or_default(), output);
         Ok(())
     }
 }

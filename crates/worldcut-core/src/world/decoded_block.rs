@@ -9,6 +9,7 @@ use crate::rows::RowKey;
 pub(crate) struct DecodedBlock {
     /// It is the first block of a base, which replaces all earlier rows.
     pub starts_base: bool,
+    pub is_last: bool,
     pub(super) changes: Vec<(ObjectId, RowKey, OwnedOperation)>,
     pub(super) tail: Option<Tail>,
 }
@@ -37,6 +38,6 @@ impl DecodedBlock {
             changes.push((object, key, operation));
         }
         let starts_base = (block.layer.from, block.index) == (0, 0);
-        Ok(Self { starts_base, changes, tail: contents.tail })
+        Ok(Self { starts_base, is_last: block.is_last, changes, tail: contents.tail })
     }
 }

@@ -73,6 +73,25 @@ fn a_merged_layer_applies_to_its_origin_and_to_every_epoch_that_it_covers() {
 }
 
 #[test]
+fn the_size_of_a_block_does_not_grow_with_the_messages_in_flight() {
+    let (mut random, mut blocks) = (Pcg64Mcg::seed_from_u64(1), Vec::new());
+    for (from, byte_count) in (0..).zip([8 << 20, 3 << 20, 100, 8 << 20]) {
+        let (mut messages, mut expected) = (vec![0_u8; byte_count], ShardImage::default());
+        random.fill(&mut messages[..]);
+        expected.tail.in_flight = messages.chunks(64 << 10).collect();
+        expected.tail.summary.tick = from + 1;
+        let layer = LayerId { shard: ShardId(0), from, to: from + 1 };
+        LayerWriter::new(layer).finish_in_parts(&expected.tail, &mut blocks);
+        for path in [&blocks, &merge_blocks(&blocks).unwrap()] {
+            assert!(path.iter().all(|block| block.bytes.len() <= 2 << 20), "a block is too large");
+            let mut image = ShardImage::default();
+            path.iter().for_each(|block| image.apply_block(block).unwrap());
+            assert!(image == expected, "the tail of {layer:?} differs");
+        }
+    }
+}
+
+#[test]
 fn a_patch_without_a_matching_row_fails_the_merge() {
     let (object, key) = (ObjectId(1), RowKey::new(tag::FIRST_COMPONENT, 0));
     let patch = Operation::Patch { offset: 2, bytes: Slice(b"ab") };
