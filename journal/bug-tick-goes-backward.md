@@ -11,6 +11,6 @@ The backlog is now the row that a migration uses, so it also migrates and is sav
 Running the backlog inside the system instead could stall a server for seconds.
 
 **Tests.** `the_tick_of_an_object_never_goes_back_while_its_deferred_handler_catches_up`. The same tester's lost tick after a load has
-`an_object_that_leaves_in_the_first_tick_after_a_rollback_misses_no_tick`.
+`an_object_that_leaves_in_the_first_tick_after_a_rollback_misses_no_tick`. `the_backlog_of_a_deferred_tick_handler_migrates_with_its_object` covers the migration.
 
 **Cost.** A lookup in a map, which is normally empty, in `cx.get_tick()`, and a row write for each missed tick of a deferred handler.

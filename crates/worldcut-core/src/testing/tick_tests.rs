@@ -56,6 +56,13 @@ fn no_tick_sees_a_migrating_object_twice() {
     assert!(world.shards[late.to_index()].table.indexes.arrivals.is_empty());
 }
 
+fn create_recording_world() -> TestWorld {
+    TestWorld::new(|game| {
+        game.add_component::<Visits>();
+        game.add_tick_handler("monster", |context| record_visit(context, 0));
+    })
+}
+
 fn create_monster(world: &mut TestWorld, shard: ShardId) -> ObjectId {
     world.create_object(shard, "monster", |context| {
         context.set_ticking(true);
@@ -98,10 +105,7 @@ fn a_tick_handler_sees_each_tick_once_however_its_object_migrates() {
 
 #[test]
 fn an_object_that_leaves_in_the_first_tick_after_a_rollback_misses_no_tick() {
-    let mut world = TestWorld::new(|game| {
-        game.add_component::<Visits>();
-        game.add_tick_handler("monster", |context| record_visit(context, 0));
-    });
+    let mut world = create_recording_world();
     let [source, target] = [ShardId(0), ShardId(1)];
     let monster = create_monster(&mut world, source);
     run_shard_tick(&mut world, source);
@@ -153,6 +157,50 @@ fn an_object_that_migrates_to_an_earlier_shard_misses_no_tick() {
 #[should_panic(expected = "a system has missed the object")]
 fn known_issue_systems_see_an_object_that_migrates_to_an_earlier_shard_in_each_tick() {
     assert_eq!(migrate_to_earlier_shard()[1], [1, 2, 3], "a system has missed the object");
+}
+
+#[test]
+fn the_backlog_of_a_deferred_tick_handler_migrates_with_its_object() {
+    let mut world = create_recording_world();
+    let [source, target] = [ShardId(0), ShardId(1)];
+    let monster = create_monster(&mut world, source);
+    run_shard_tick(&mut world, source);
+    // The server defers the handler in ticks 2 to 5.
+    for _ in 2..=5 {
+        world.shards[0].summary.tick += 1;
+        world.shards[0].record_deferred_tick(monster);
+    }
+    (1..=5).for_each(|_| run_shard_tick(&mut world, target));
+    // Unlike a system's handler, this one does not end the backlog.
+    let migrate = |context: &mut Context| context.migrate_to(target);
+    world.run_system(source, |zone| zone.dispatcher.run_handler(monster, migrate)).unwrap();
+    world.deliver_all_messages();
+    run_shard_tick(&mut world, target);
+    let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
+    assert_eq!(visits, [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+#[should_panic(expected = "the tick handler is still behind")]
+fn known_issue_an_object_that_migrates_in_every_tick_catches_up() {
+    let mut world = TestWorld::new(|game| {
+        game.add_component::<Visits>();
+        game.add_tick_handler("monster", |context| {
+            record_visit(context, 0)?;
+            context.migrate_to(ShardId(context.get_tick() as u16 % 2))
+        });
+    });
+    let monster = create_monster(&mut world, ShardId(0));
+    for tick in 1..=50 {
+        (0..2).for_each(|shard| run_shard_tick(&mut world, ShardId(shard)));
+        // Only the first migration is slow.
+        if tick >= 10 {
+            world.deliver_all_messages();
+        }
+    }
+    let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
+    assert_eq!(visits[..40], Vec::from_iter(1..=40));
+    assert_eq!(visits.last(), Some(&50), "the tick handler is still behind");
 }
 
 #[derive(Serialize, Deserialize, Message)]
