@@ -90,3 +90,17 @@ pub(crate) fn record_layouts(shard: &mut Shard, game: &Game) {
         (!record.samples.is_empty()).then(|| Value::encode(&record.samples, &mut Vec::new()));
     shard.table.write_row(zone_object, SAMPLES_KEY, samples);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn samples_keep_their_stored_form() {
+        let row = [1, 7, 4, 2, 1, 10, 2, 11, 12];
+        let get_row = |key| (key == RowKey::new(tag::BUILD, 3)).then_some(&row[..]);
+        let samples = TypeRecord::from_rows(get_row).unwrap().samples;
+        assert_eq!(samples, [((7, 4), [vec![10], vec![11, 12]].into())].into());
+        assert_eq!(codec::encode(&samples), row);
+    }
+}

@@ -22,9 +22,9 @@ use crate::manager::catalog::Catalog;
 use crate::manager::format1;
 
 /// The version covers [`Catalog`], its changes, and every type that they contain.
-/// Version 3 only appends variants to version 2.
+/// Versions 3 and 4 only append variants to version 2.
 const FILE: RecordFile =
-    RecordFile { name: "catalog.log", temporary_name: "catalog.new", version: 3 };
+    RecordFile { name: "catalog.log", temporary_name: "catalog.new", version: 4 };
 
 /// The term and index of a log's last entry. The greater position is the more complete log.
 pub(super) type LogPosition = (u64, u64);

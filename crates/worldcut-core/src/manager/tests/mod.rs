@@ -6,6 +6,7 @@ mod admin;
 mod builds;
 mod cluster;
 mod consensus;
+mod format;
 mod health;
 mod monitoring;
 mod nodes;

@@ -96,3 +96,15 @@ impl Dispatcher<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_check_count_keeps_its_stored_form() {
+        assert_eq!(CHECK_COUNT_KEY, RowKey::new(tag::LOCATION, 8));
+        let count = CheckCount { period_count: 3, period_start_tick: 300 };
+        assert_eq!(codec::encode(&count), [3, 172, 2]);
+    }
+}

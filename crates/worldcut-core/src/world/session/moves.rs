@@ -38,3 +38,14 @@ impl Context<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_move_keeps_its_stored_form() {
+        assert_eq!(MOVED_FROM_KEY, RowKey::new(tag::LOCATION, 9));
+        assert_eq!(crate::codec::encode(&ConnectionId { term: 3, counter: 300 }), [3, 172, 2]);
+    }
+}

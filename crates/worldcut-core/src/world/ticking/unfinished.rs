@@ -111,3 +111,29 @@ impl TickTask {
         self.get_object().filter(|_| matches!(self, Self::TickHandler(_)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unfinished_tick_keeps_its_stored_form() {
+        assert_eq!(UNFINISHED_TICK_KEY, RowKey::new(tag::LOCATION, 4));
+        for (phase, index) in [(Phase::Timers, 1), (Phase::TickHandlers, 2), (Phase::Systems, 3)] {
+            let row = UnfinishedTick {
+                tick: 30,
+                phase,
+                tasks: vec![
+                    TickTask::Timer(ObjectId(10), 5),
+                    TickTask::MissedTick(ObjectId(11), 29),
+                    TickTask::System(6),
+                ],
+                ticking_objects: vec![ObjectId(12)],
+                deferred_tasks: vec![TickTask::TickHandler(ObjectId(13))],
+                handled_objects: vec![ObjectId(14)],
+            };
+            let expected = [30, index, 3, 0, 10, 5, 2, 11, 29, 3, 6, 1, 12, 1, 1, 13, 1, 14];
+            assert_eq!(codec::encode(&row), expected);
+        }
+    }
+}
