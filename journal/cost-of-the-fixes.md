@@ -20,6 +20,17 @@ With 600,000 objects, for 30 s after 10 s of warm-up, with its crash at 15 s.
 In the first run the host kept the machine's CPUs waiting for 2.5 s, against under 0.8 s in the others. Without it, the fixes cost
 about 5% more CPU time. The likeliest cause, which was not measured alone, is that each value is decoded once more when it is written.
 
+After the later fixes, with the same times and the workload's own number of objects:
+
+| | `e7b341b` | `f2c6140` |
+|---|---|---|
+| Valid | yes / yes / yes | yes / yes / yes |
+| Main number, ms | 156 / 157 / 155 | 167 / 158 / 164 |
+| Cores | 15.5 / 14.6 / 14.4 | 15.2 / 15.2 / 16.1 |
+| Resume, ms | 672 / 605 / 564 | 731 / 644 / 705 |
+| Longest tick gap, ms | 75 / 80 / 89 | 83 / 77 / 94 |
+| Time for which the CPUs waited for the host, s | 2.4 / 0.9 / 0.7 | 0.9 / 1.0 / 4.8 |
+
 ## `slice`
 
 For 40 s, with its crash at 12 s and its loss of a machine at 28 s. The host was busy during the first runs.
