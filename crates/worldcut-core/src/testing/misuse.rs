@@ -209,16 +209,7 @@ fn a_new_session_evicts_results_that_would_keep_it_from_acting() {
     for _ in 0..34 {
         run_action(&mut world, player, &"x".repeat(1_000_000)).unwrap();
     }
-    let (session, principal) = ("new".to_owned(), Principal::Player);
-    let attach = RequestKind::Attach {
-        session,
-        ack_seq: 0,
-        durable_epoch: 0,
-        resume: None,
-        principal,
-        moved_from: None,
-    };
-    assert!(world.send_request(player, attach));
+    assert!(world.attach_session(player, "new".into(), Principal::Player));
     run_action(&mut world, player, "").unwrap();
 }
 

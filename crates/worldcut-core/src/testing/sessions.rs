@@ -144,7 +144,17 @@ impl TestWorld {
     }
 
     fn attach_client(&mut self, actor: ObjectId) -> bool {
-        let (session, principal) = (String::new(), self.get_client(actor).principal);
+        let principal = self.get_client(actor).principal;
+        self.attach_session(actor, String::new(), principal)
+    }
+
+    /// Returns whether `actor` exists.
+    pub(super) fn attach_session(
+        &mut self,
+        actor: ObjectId,
+        session: String,
+        principal: Principal,
+    ) -> bool {
         self.send_request(
             actor,
             RequestKind::Attach {
