@@ -8,7 +8,6 @@ use serde_json::json;
 use super::*;
 use crate::api::{Asset, Blob, Error, Message, Sender, Stored, ZONE_KIND};
 use crate::api::{MAX_EVENT_BYTES, MAX_MESSAGE_BYTES, MAX_OBJECT_BYTES, MAX_TAG};
-use crate::protocol::session::RequestKind;
 use crate::protocol::traffic::Pressure;
 use crate::quarantine::HandlerId;
 use crate::rows::{Meta, RowKey};
