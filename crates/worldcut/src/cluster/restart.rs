@@ -71,6 +71,7 @@ impl Cluster {
         let generation = self.refresh_topology(admin).await?.generation;
         let status = admin.get_status().await?;
         self.check_routing(&status, &nodes)?;
+        self.correct_routing(&status)?;
         write_durably(&progress_path, "")?;
         let restart_nodes = async {
             let build_request = |server| AdminRequest::DrainForRestart { server };

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use worldcut_core::protocol::admin::ClusterStatus;
 use worldcut_core::settings::{Settings, TransportMode};
 
 use super::{Cluster, read_file, remove_if_present, write_durably};
@@ -43,6 +44,20 @@ impl Cluster {
             }
             routing = self.query_routing().unwrap_or(routing);
         }
+        self.write_routing(routing)
+    }
+
+    /// Records the configured routing although local nodes run, if the other hosts use it.
+    pub(super) fn correct_routing(&self, status: &ClusterStatus) -> Result<()> {
+        let routing = self.get_configured_routing();
+        if self.read_routing() != Some(routing) && self.find_remote_routing(status) == Some(routing)
+        {
+            self.write_routing(routing)?;
+        }
+        Ok(())
+    }
+
+    fn write_routing(&self, routing: Routing) -> Result<()> {
         // On a full disk, no record is better than an obsolete one.
         let path = self.directory.join(ROUTING_FILE);
         remove_if_present(&path)?;
@@ -58,8 +73,18 @@ impl Cluster {
             async || self.connect_admin().await?.with_timeout(STATUS_TIMEOUT).get_status().await;
         // The caller may be in a runtime.
         let status = std::thread::scope(|scope| scope.spawn(|| block_on(get_status())).join());
-        let nodes = status.ok()?.ok()?.nodes.into_values();
-        nodes.filter(|node| node.is_up).find_map(|node| node.routing)
+        self.find_remote_routing(&status.ok()?.ok()?)
+    }
+
+    /// Returns the most common routing of other hosts' nodes. The configured one wins a tie.
+    fn find_remote_routing(&self, status: &ClusterStatus) -> Option<Routing> {
+        // A local node that has just stopped still counts as up.
+        let remote = status.nodes.iter().filter(|(id, node)| node.is_up && !self.is_local(**id));
+        let routings = Vec::from_iter(remote.filter_map(|(_, node)| node.routing));
+        routings.iter().copied().max_by_key(|routing| {
+            let node_count = routings.iter().filter(|it| *it == routing).count();
+            (node_count, *routing == self.get_configured_routing())
+        })
     }
 
     fn get_configured_routing(&self) -> Routing {
