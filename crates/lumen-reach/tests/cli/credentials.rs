@@ -1,6 +1,7 @@
 //! Certificates for machines and operators: roles, revocation, rotation and expiry.
 
 mod admin_tokens;
+mod rejections;
 mod revocations;
 mod rotations;
 

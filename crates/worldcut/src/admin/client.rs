@@ -373,6 +373,8 @@ impl AdminClient {
             }
         }
         match (cause, self.connection.find_rejection()) {
+            // A manager that has missed the same rotation knows no leader.
+            (_, Some(rejection)) if rejection.is_directory_outdated => bail!(rejection),
             (Some(cause), _) => bail!(cause),
             (None, Some(rejection)) => bail!(rejection),
             (None, None) => bail!("no manager is reachable"),

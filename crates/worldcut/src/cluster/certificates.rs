@@ -82,14 +82,11 @@ impl Cluster {
         if has_leader && !admin.list_snapshots().await?.is_empty() {
             self.mark_world_created()?;
         }
-        if self.fetch_trust(&admin).await?.is_empty()
-            && let Some(rejection) = admin.find_rejection().filter(|it| it.is_directory_outdated)
-        {
-            bail!(
-                "{rejection}; this directory has missed a rotation or is revoked, so use the one \
-                 in which `credentials rotate` last ran, or copy a host's credentials/trust.json here"
-            );
+        let replies = self.fetch_trust(&admin).await?;
+        if !has_leader {
+            check_rejections(&admin)?;
         }
+        self.credentials.update_inherited_verifier(&replies)?;
         Ok(has_leader)
     }
 
@@ -172,6 +169,8 @@ impl Cluster {
         trust.revoked_serials.insert(holder.into(), serial);
         if !is_machine {
             let verifiers = replies.into_iter().filter_map(|reply| reply.admin_token);
+            // A renewal from another directory could reinstall a token that has been replaced.
+            let verifiers = verifiers.chain(self.credentials.read_inherited_verifier()?);
             trust.revoked_admin_tokens.extend(verifiers.filter(|it| may_have_token(holder, it)));
         }
         self.publish_revocation(&trust, &command).await?;
@@ -353,14 +352,15 @@ impl Cluster {
     /// Like [`Self::fetch_trust`], but fails unless a manager has answered.
     async fn fetch_current_trust(&self, command: &str) -> Result<Vec<Trust>> {
         let admin = self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
-        if !self.is_stopped()? {
-            _ = self.refresh_topology(&admin).await;
-        }
+        let has_leader = !self.is_stopped()? && self.refresh_topology(&admin).await.is_ok();
         let replies = self.fetch_trust(&admin.with_timeout(PUBLICATION_TIMEOUT)).await?;
         ensure!(
             !replies.is_empty(),
             "no manager has confirmed the revocation; run `{command}` when one is reachable"
         );
+        if !has_leader {
+            check_rejections(&admin)?;
+        }
         Ok(replies)
     }
 
@@ -384,6 +384,18 @@ impl Cluster {
         }
         self.credentials.reload()?;
         Ok(replies)
+    }
+}
+
+/// Fails if a manager's rejection shows that this directory is outdated. Only a leader's answer
+/// disproves that, since any other manager may have missed the same rotation.
+fn check_rejections(admin: &AdminClient) -> Result<()> {
+    match admin.find_rejection().filter(|it| it.is_directory_outdated) {
+        Some(rejection) => bail!(
+            "{rejection}; this directory has missed a rotation or is revoked, so use the one in \
+             which `credentials rotate` last ran, or copy a host's credentials/trust.json here"
+        ),
+        None => Ok(()),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Which admin tokens a revocation ends, and which keep working.
 
-use super::revocations::{renew_host, start_one_host};
+use super::revocations::{install_directory, renew_host, start_one_host};
 use super::*;
 
 const TOKEN_PATH: &str = "credentials/admin-token";
@@ -64,4 +64,43 @@ fn tokens_follow_a_rotation_by_another_operator() {
     assert_eq!(tokens.each_ref().map(|token| restore_snapshot(token)), [401, 200, 200]);
     alice.run_command("credentials revoke operator");
     assert_eq!(tokens.each_ref().map(|token| restore_snapshot(token)), [401, 200, 401]);
+}
+
+#[test]
+fn a_renewal_does_not_reinstall_the_token_of_a_revoked_operator() {
+    let (authority, host) = start_one_host();
+    let alice = issue_directory(&authority, "--operator alice");
+    let restore_snapshot = build_restorer(&alice);
+    alice.run_command("credentials rotate");
+    let outdated = issue_directory(&alice, "--machine machine-0");
+    fs::write(alice.get_directory().join(TOKEN_PATH), "operator-second").unwrap();
+    renew_host(&alice, &host);
+    alice.run_command("credentials retire");
+    alice.run_command("credentials revoke operator");
+    for issued in [issue_directory(&alice, "--machine machine-0"), outdated] {
+        alice.run_command("down");
+        expect_success(install_directory(&issued, &host));
+        host.run_command("up --detach --machine machine-0");
+        assert_eq!(restore_snapshot(&read_token(&authority)), 401);
+    }
+    assert_eq!(restore_snapshot(&read_token(&alice)), 200);
+}
+
+#[test]
+fn a_renewal_by_another_operator_does_not_reinstall_a_replaced_token() {
+    let (authority, host) = start_one_host();
+    let alice = issue_directory(&authority, "--operator alice");
+    let restore_snapshot = build_restorer(&alice);
+    let (old_token, new_token) = (read_token(&authority), "operator-second");
+    fs::write(authority.get_directory().join(TOKEN_PATH), new_token).unwrap();
+    for issuer in [&authority, &alice] {
+        issuer.run_command("credentials rotate");
+        renew_host(issuer, &host);
+        issuer.run_command("down");
+        host.run_command("up --detach --machine machine-0");
+        assert_eq!([&old_token, new_token].map(&restore_snapshot), [401, 200]);
+        let [source, target] =
+            [&host, &alice].map(|it| it.get_directory().join("credentials/trust.json"));
+        fs::copy(source, target).unwrap();
+    }
 }

@@ -12,7 +12,7 @@ use subtle::ConstantTimeEq;
 use worldcut_core::codec;
 use worldcut_core::protocol::trust::{CertificateRole, Trust};
 
-use super::files::{ADMIN_TOKEN_FILE, CredentialFiles, read_optional_file};
+use super::files::{ADMIN_TOKEN_FILE, CredentialFiles, OPERATOR_VERIFIER_FILE, read_optional_file};
 use super::signature::{CertifiedSignature, sign_message};
 use super::{Credentials, FIRST_OPERATOR, TlsState};
 use crate::runtime::write_durably;
@@ -63,6 +63,24 @@ impl Credentials {
     pub(crate) fn get_trust_with_verifier(&self) -> Trust {
         let files = &self.get_state().files;
         Trust { admin_token: files.token_verifier.clone(), ..files.trust.clone() }
+    }
+
+    /// Returns the verifier of the cluster's token that an issued operator's directory has received.
+    pub(crate) fn read_inherited_verifier(&self) -> Result<Option<String>> {
+        read_optional_file(&self.shared.directory.join(OPERATOR_VERIFIER_FILE))
+    }
+
+    /// Replaces the inherited verifier if none of the managers' `replies` has it, so that a renewal
+    /// does not reinstall a replaced token.
+    pub(crate) fn update_inherited_verifier(&self, replies: &[Trust]) -> Result<()> {
+        let verifiers = Vec::from_iter(replies.iter().filter_map(|it| it.admin_token.as_ref()));
+        if let Some(current) = verifiers.first()
+            && self.read_inherited_verifier()?.is_some_and(|it| !verifiers.contains(&&it))
+        {
+            write_durably(&self.shared.directory.join(OPERATOR_VERIFIER_FILE), current)?;
+            self.reload()?;
+        }
+        Ok(())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::{fs, io};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use worldcut_core::protocol::trust::{CertificateRole, Trust};
@@ -30,7 +30,7 @@ const PREVIOUS_TRUST_FILE: &str = "trust-previous.json";
 /// What a machine has instead of [`ADMIN_TOKEN_FILE`].
 const TOKEN_VERIFIER_FILE: &str = "admin-token.verifier";
 /// The same beside a personal token, so that the directory can issue machines' directories.
-const OPERATOR_VERIFIER_FILE: &str = "cluster-token.verifier";
+pub(super) const OPERATOR_VERIFIER_FILE: &str = "cluster-token.verifier";
 
 #[derive(Clone, PartialEq)]
 pub(super) struct CredentialFiles {
@@ -59,6 +59,11 @@ impl CredentialFiles {
         let first = CertificateDer::from_pem_slice(first_pem.as_bytes())
             .with_context(|| format!("invalid {}", directory.join(AUTHORITY_FILE).display()))?;
         let first_authority = parse_certificate(&first)?.authority;
+        ensure!(
+            trust.authorities.is_empty() || trust.authorities.contains_key(&first_authority),
+            "{} belongs to another cluster than {AUTHORITY_FILE}, since it lacks {first_authority}",
+            directory.join(TRUST_FILE).display()
+        );
         trust.authorities.entry(first_authority.clone()).or_insert(first_pem);
         // `install-directory` does not validate this file, and a renewal must repair a damaged one.
         if let Ok(previous) = read_trust_copy(&directory.join(PREVIOUS_TRUST_FILE), &trust) {

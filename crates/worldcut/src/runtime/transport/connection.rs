@@ -12,7 +12,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixStream, lookup_host};
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{TlsAcceptor, TlsStream};
 use worldcut_core::codec;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::lineage::WorldId;
@@ -23,11 +23,11 @@ use worldcut_core::topology::Topology;
 use super::access::may_act_as;
 use super::link::{Endpoint, LinkId};
 use super::local::{LocalStream, end_encryption, is_same_user};
-use super::rejection::{CertificateRejection, explain_tls_error};
+use super::rejection::{CertificateRejection, connect_tls, explain_tls_error};
 use super::ring::RingPair;
+use crate::runtime::credentials::Credentials;
 use crate::runtime::credentials::admin_token::TokenProof;
 use crate::runtime::credentials::authority::parse_certificate;
-use crate::runtime::credentials::{Credentials, MEMBER_NAME};
 
 /// Generous, since a manager may have a thousand handshakes queued.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -141,10 +141,7 @@ async fn send_hello<S: Socket>(
     from: Endpoint,
     link: LinkId,
 ) -> io::Result<(Peer, TlsStream<S>)> {
-    let name = MEMBER_NAME.try_into().expect("MEMBER_NAME is a DNS name");
-    let stream =
-        TlsConnector::from(credentials.get_state().client.clone()).connect(name, socket).await;
-    let mut stream = TlsStream::from(stream.map_err(explain_tls_error)?);
+    let mut stream = connect_tls(socket, credentials).await?;
     let world = credentials.identity.get_world();
     let certificate = check_certificate(&stream, credentials)
         .map_err(|reason| CertificateRejection { reason, is_directory_outdated: false })?;
