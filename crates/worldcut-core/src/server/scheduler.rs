@@ -88,6 +88,7 @@ impl Server {
             // The driver first delivers what has arrived during the tick's step.
             max_cost => self.run.scheduler.next_max_cost = max_cost,
         }
+        self.defer_late_arrivals();
         let (scheduler, duration) = (&mut self.run.scheduler, step.now - now);
         scheduler.has_stalled = duration > TICK_PERIOD;
         if let Some(excess) = duration.checked_sub(2 * TICK_PERIOD) {

@@ -104,6 +104,21 @@ impl TickQueue {
 }
 
 impl Server {
+    /// Queues the tick handlers of the objects that have arrived behind their shards.
+    pub(super) fn defer_late_arrivals(&mut self) {
+        for (id, object) in std::mem::take(&mut self.executor.late_arrivals) {
+            let owned = self.shards.get_mut(&id).filter(|_| self.executor.owns_shard(id));
+            if let Some(owned) = owned.filter(|owned| owned.shard.is_late_arrival(object)) {
+                let (game, executor) = (&*self.game, &mut self.executor);
+                let dispatcher = Dispatcher { game, shard: &mut owned.shard, executor };
+                let (queue, task) = (&mut self.run.tick_queue, TickTask::TickHandler(object));
+                // An earlier run in this tick can have found the object absent.
+                queue.seen_ticks.remove(&(id, task));
+                queue.defer_task(&dispatcher, task, true);
+            }
+        }
+    }
+
     pub(super) fn run_deferred_task(&mut self, flow: Flow, step: &mut Step) {
         let cost = match self.run.tick_queue.pop_task(flow) {
             Some((shard, mut task)) if self.runs_shard(shard) => {

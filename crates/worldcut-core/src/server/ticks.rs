@@ -359,15 +359,22 @@ mod tests {
 
     /// Returns a running server with one shard.
     pub(super) fn start_server(game: Game) -> Server {
-        let (machines, map) =
-            (vec![Machine { host: "localhost".into(), rack: 0 }], WorldMap::new(1, 1));
+        start_server_with_map(game, WorldMap::new(1, 1))
+    }
+
+    /// Returns a running server that has every shard of `map`.
+    fn start_server_with_map(game: Game, map: WorldMap) -> Server {
+        let machines = vec![Machine { host: "localhost".into(), rack: 0 }];
         let topology = Arc::new(Topology::new(machines, map, |_| 0));
         let (id, settings, defects) =
             (NodeId::new(Role::Server, 0), Default::default(), Default::default());
-        let (shard, tail) = Shard::create(ShardId(0), &game, Executor::new(id, map, 0, defects));
         let config = NodeConfig { id, incarnation: 0, topology, settings, defects };
         let mut server = Server::new(config, Arc::new(game));
-        server.shards.insert(ShardId(0), OwnedShard::new(shard, 0, tail));
+        for shard_id in map.list_shards() {
+            let executor = Executor::new(id, map, 0, defects);
+            let (shard, tail) = Shard::create(shard_id, &server.game, executor);
+            server.shards.insert(shard_id, OwnedShard::new(shard, 0, tail));
+        }
         server.run.is_running = true;
         server
     }
@@ -434,6 +441,37 @@ mod tests {
                 assert_eq!(ticks, expected, "with a preemption in tick {stalled_tick}");
             }
         }
+    }
+
+    #[test]
+    fn a_tick_handler_that_migrates_in_every_run_catches_up_after_a_slow_migration() {
+        let (mut game, ticks) = (Game::new(Default::default()), Arc::new(Mutex::new(Vec::new())));
+        game.set_genesis(|zone| {
+            if zone.get_shard() == ShardId(0) {
+                let initialize = |cx: &mut crate::api::Context| {
+                    cx.set_ticking(true);
+                    Ok(())
+                };
+                zone.create_object("monster", initialize).unwrap();
+            }
+        });
+        let seen = ticks.clone();
+        game.add_tick_handler("monster", move |cx| {
+            seen.lock().unwrap().push(cx.get_tick());
+            cx.migrate_to(ShardId(cx.get_tick() as u16 % 2))
+        });
+        let mut server = start_server_with_map(game, WorldMap::new(2, 1));
+        server.executor.owners = vec![server.config.id; 2];
+        let time_us = Arc::new(AtomicU64::new(0));
+        let clock_time_us = time_us.clone();
+        server.set_clock(Arc::new(move || Duration::from_micros(clock_time_us.load(Relaxed))));
+        while time_us.fetch_add(500, Relaxed) < 2_475_000 {
+            server.run_world((server.clock)());
+            if server.executor.tick >= 10 {
+                server.flush_outputs(&mut Default::default());
+            }
+        }
+        assert_eq!(*ticks.lock().unwrap(), Vec::from_iter(1..=50));
     }
 
     #[test]

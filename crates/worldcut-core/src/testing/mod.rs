@@ -178,6 +178,9 @@ impl TestWorld {
         let index = self.executor.process.random.random_range(0..self.in_flight.len());
         let message = self.in_flight.swap_remove(index);
         self.run_system(peek_shard(&message), |zone| zone.dispatcher.apply_message(&message));
+        for (shard, object) in std::mem::take(&mut self.executor.late_arrivals) {
+            self.run_system(shard, |zone| zone.dispatcher.catch_up_late_arrival(object));
+        }
         true
     }
 

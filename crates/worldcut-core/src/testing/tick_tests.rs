@@ -181,8 +181,7 @@ fn the_backlog_of_a_deferred_tick_handler_migrates_with_its_object() {
 }
 
 #[test]
-#[should_panic(expected = "the tick handler is still behind")]
-fn known_issue_an_object_that_migrates_in_every_tick_catches_up() {
+fn an_object_that_migrates_in_every_tick_catches_up() {
     let mut world = TestWorld::new(|game| {
         game.add_component::<Visits>();
         game.add_tick_handler("monster", |context| {

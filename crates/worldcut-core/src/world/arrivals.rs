@@ -53,7 +53,7 @@ pub(super) fn decode_arrival(row: &[u8]) -> Arrival {
 }
 
 impl Dispatcher<'_> {
-    /// Returns whether the running tick handler or system must treat `id` as not yet here.
+    /// Returns whether the running system must treat `id` as not yet here.
     #[inline]
     pub(crate) fn has_had_tick(&self, id: ObjectId) -> bool {
         self.executor.is_in_tick_function && self.shard.has_had_tick(id)

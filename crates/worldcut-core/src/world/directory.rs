@@ -97,6 +97,9 @@ impl Dispatcher<'_> {
         if let Some(row) = self.shard.table.get_row(id, ARRIVAL_KEY) {
             self.record_immigrant(id, decode_arrival(row).source);
         }
+        if self.shard.is_late_arrival(id) {
+            self.executor.late_arrivals.push((self.shard.id, id));
+        }
         self.check_connection(id);
         if id.get_home() == self.shard.id {
             return self.set_location(id, None);

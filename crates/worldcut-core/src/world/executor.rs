@@ -16,7 +16,7 @@ use super::session::UnansweredChecks;
 use super::staging::Staging;
 use crate::api::{Error, Game, Result};
 use crate::defect::Defects;
-use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
+use crate::ids::{Epoch, Generation, NodeId, ObjectId, ShardId, Tick};
 use crate::lineage::Lineage;
 use crate::placement::Placement;
 use crate::protocol::session::SessionEvent;
@@ -66,7 +66,7 @@ pub(crate) struct Executor {
     pub low_budget_epoch: Option<Epoch>,
     /// The tick up to which the shards run. Each has its own in its summary.
     pub tick: Tick,
-    /// A tick handler or a system is running.
+    /// A system is running.
     pub is_in_tick_function: bool,
     /// While a tick handler runs for a missed tick, how far that is behind its shard's.
     pub tick_lag: u64,
@@ -92,6 +92,8 @@ pub(crate) struct Executor {
     pub events: Vec<(NodeId, SessionEvent)>,
     /// Mirrors for adjacent zones that the server has yet to send.
     pub border_sets: Vec<BorderSet>,
+    /// The objects that have arrived with a tick handler that is behind, and that the server has yet to queue.
+    pub late_arrivals: Vec<(ShardId, ObjectId)>,
 }
 
 impl Executor {
@@ -136,6 +138,7 @@ impl Executor {
             outbox: Outbox::default(),
             events: Vec::new(),
             border_sets: Vec::new(),
+            late_arrivals: Vec::new(),
         }
     }
 

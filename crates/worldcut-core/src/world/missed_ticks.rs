@@ -45,6 +45,15 @@ impl Shard {
         next_tick.filter(|next| *next < tick && tick - next <= MAX_MISSED_TICKS).unwrap_or(tick)
     }
 
+    /// Returns whether the tick handler of `id` is behind both this shard and the one that it came from.
+    ///
+    /// It must then run before the next tick. Otherwise one that migrates in every run would never catch up.
+    pub(crate) fn is_late_arrival(&self, id: ObjectId) -> bool {
+        let indexes = &self.table.indexes;
+        let ticks = indexes.handled_ticks.get(&id).zip(indexes.arrivals.get(&id));
+        ticks.is_some_and(|(handled, source_tick)| *handled < self.summary.tick.min(*source_tick))
+    }
+
     /// Records that the tick handler of `id` has yet to run for the current tick.
     pub(crate) fn record_deferred_tick(&mut self, id: ObjectId) {
         let stamp = get_tick_stamp(self.summary.tick);
@@ -99,11 +108,13 @@ impl Shard {
 
     /// Records that the handler of `id` is about to see `tick`. Returns false if it already has.
     fn advance_handled_tick(&mut self, id: ObjectId, tick: Tick) -> bool {
+        let is_hidden = self.has_had_tick(id);
         match self.table.indexes.handled_ticks.get(&id) {
-            Some(handled_tick) if *handled_tick >= tick || self.has_had_tick(id) => return false,
-            Some(_) if tick < self.summary.tick => self.write_handled_tick(id, tick),
+            Some(&handled) if handled >= tick || is_hidden && handled + 1 < tick => return false,
+            // Regular ticks omit a hidden object, so its row has to last.
+            Some(_) if tick < self.summary.tick || is_hidden => self.write_handled_tick(id, tick),
             Some(_) => self.table.write_row(id, HANDLED_TICK_KEY, None),
-            None => return tick == self.summary.tick,
+            None => return tick == self.summary.tick && !is_hidden,
         }
         true
     }
@@ -114,6 +125,18 @@ impl Shard {
 }
 
 impl Dispatcher<'_> {
+    /// Runs the tick handler of `id` up to the current tick, if it is a late arrival.
+    pub(crate) fn catch_up_late_arrival(&mut self, id: ObjectId) {
+        if self.shard.is_late_arrival(id) {
+            let ticks = self.shard.get_object_tick(id)..=self.shard.summary.tick;
+            ticks.for_each(|tick| self.run_tick_handler(id, tick));
+            // The current tick may have yet to list the object.
+            if self.shard.table.get_object(id).is_some() {
+                self.shard.record_handled_tick(id);
+            }
+        }
+    }
+
     /// Runs the tick handler of `id` for `tick`, which is at most the shard's.
     #[inline]
     pub(super) fn run_tick_handler(&mut self, id: ObjectId, tick: Tick) {

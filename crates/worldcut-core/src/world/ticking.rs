@@ -161,7 +161,7 @@ impl Dispatcher<'_> {
 
     pub(crate) fn run_tick_task(&mut self, task: TickTask) {
         let game = self.game;
-        self.executor.is_in_tick_function = true;
+        self.executor.is_in_tick_function = matches!(task, TickTask::System(_));
         match task {
             TickTask::Timer(object, id) => self.fire_timer(object, id),
             TickTask::TickHandler(object) => self.run_tick_handler(object, self.shard.summary.tick),
