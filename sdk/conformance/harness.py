@@ -14,6 +14,8 @@ its standard input as an action, numbered from 0. It prints one JSON object a li
 The C# driver also takes `frame_period_ms`, with which it runs a game engine's synchronization
 context; the lines `pause` and `resume` control that. For any other line that is not JSON, it prints
 `{"event": "rejected", "id": 0}`. Its callback throws after an update that has `throw_exception`.
+With `record_delay_ms`, a thread blocks on each outcome, prints `{"event": "read", "id": 0}`, and
+prints the outcome after that delay.
 """
 
 import json

@@ -36,7 +36,13 @@ def confirm_action(socket: ServerConnection, seq: int, **fields: object) -> None
     send_frame(socket, "durable", snapshot=9, seqs=[seq])
 
 
-def start_driver(language: str, cleanup: ExitStack, *scripts: Script, **options: Any) -> Driver:
+def start_driver(
+    language: str,
+    cleanup: ExitStack,
+    *scripts: Script,
+    driver_options: dict[str, Any] | None = None,
+    **options: Any,
+) -> Driver:
     """Starts a driver whose connections each get a `sync`, and then the next of `scripts`."""
     remaining = list(scripts)
 
@@ -48,7 +54,8 @@ def start_driver(language: str, cleanup: ExitStack, *scripts: Script, **options:
         receive_actions(socket, 1_000)
 
     gateways = [start_mock_gateway(serve_connection, cleanup, **options)]
-    driver = Driver(language, {"gateways": gateways, "token": "t", "resubmit_lost": False})
+    config = {"gateways": gateways, "token": "t", "resubmit_lost": False}
+    driver = Driver(language, config | (driver_options or {}))
     cleanup.callback(driver.kill_process)
     driver.wait_for_event("sync")
     return driver

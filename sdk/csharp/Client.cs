@@ -331,7 +331,7 @@ namespace Worldcut
             }
             if (sync != null)
             {
-                if (sync.RevokesActions) session.Completions.WaitForContinuations();
+                if (sync.RevokesActions) session.Completions.WaitForReaders(sync);
                 callbacks.PostSync(sync);
                 started.TrySetResult(true);
             }

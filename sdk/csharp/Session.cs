@@ -131,7 +131,9 @@ namespace Worldcut
 
         public void HandleDurable(JObject frame)
         {
-            earliestEpoch = Math.Max(earliestEpoch, (long)frame["snapshot"]! + 1);
+            var snapshot = (long)frame["snapshot"]!;
+            earliestEpoch = Math.Max(earliestEpoch, snapshot + 1);
+            Completions.MaxDurableEpoch = Math.Max(Completions.MaxDurableEpoch, snapshot);
             foreach (var seq in frame["seqs"]!.Values<long>())
             {
                 if (sent.TryGetValue(seq, out var action)) action.Finish(Status.Durable);

@@ -32,6 +32,8 @@ mod client;
 mod events;
 pub mod protocol;
 #[cfg(feature = "async")]
+mod readers;
+#[cfg(feature = "async")]
 mod revocations;
 mod session;
 #[cfg(feature = "async")]

@@ -1,33 +1,53 @@
-//! Applies a notice of revoked actions to the durable outcomes that the game reads after it.
+//! Orders a notice of revoked actions after the outcomes that the game has read, and applies it to
+//! those that the game reads later.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::Outcome;
+use crate::readers::Readers;
 
-/// The snapshot of each restore so far, or `None` for a lost history.
+#[derive(Default)]
+struct State {
+    /// The snapshot of each restore so far, or `None` for a lost history.
+    notices: Vec<Option<u64>>,
+    readers: Readers,
+}
+
 #[derive(Clone, Default)]
-pub(crate) struct Revocations(Arc<Mutex<Vec<Option<u64>>>>);
+pub(crate) struct Revocations(Arc<Mutex<State>>);
 
 impl Revocations {
-    pub(crate) fn add_notice(&self, restored: Option<u64>) {
-        self.lock_notices().push(restored);
+    /// Returns once the notice may be passed to the game.
+    pub(crate) async fn add_notice(&self, restored: Option<u64>) {
+        let wait = {
+            let mut state = self.lock_state();
+            state.notices.push(restored);
+            state.readers.start_wait(restored)
+        };
+        if let Some(wait) = wait {
+            wait.await;
+        }
     }
 
     pub(crate) fn count_notices(&self) -> usize {
-        self.lock_notices().len()
+        self.lock_state().notices.len()
     }
 
     /// Returns what has become of an `outcome` that followed the first `notice_count` notices.
     pub(crate) fn revise_outcome(&self, outcome: &Outcome, notice_count: usize) -> Outcome {
         let Outcome::Durable(result) = outcome else { return outcome.clone() };
-        match self.lock_notices()[notice_count..].iter().min() {
+        let State { notices, readers } = &mut *self.lock_state();
+        match notices[notice_count..].iter().min() {
             Some(&Some(restored)) if result.start_epoch > restored => Outcome::Revoked,
             Some(&restored) if Some(result.epoch) > restored => Outcome::Unknown,
-            _ => outcome.clone(),
+            _ => {
+                readers.add_reader(result.epoch);
+                outcome.clone()
+            }
         }
     }
 
-    fn lock_notices(&self) -> MutexGuard<'_, Vec<Option<u64>>> {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("no holder of the lock panics")
     }
 }

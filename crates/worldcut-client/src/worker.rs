@@ -130,7 +130,7 @@ impl Worker {
     pub(crate) async fn run(mut self) {
         let error = self.reconnect_until_stopped().await;
         if let ClientError::Protocol(_) = error {
-            self.revocations.add_notice(None);
+            self.revocations.add_notice(None).await;
         }
         self.status.send_replace(Status::Failed(error));
         self.submissions.close();
@@ -138,7 +138,7 @@ impl Worker {
             self.add_submission(submission);
         }
         self.session.close();
-        _ = self.dispatch_events();
+        _ = self.dispatch_events().await;
     }
 
     async fn reconnect_until_stopped(&mut self) -> ClientError {
@@ -183,7 +183,7 @@ impl Worker {
                 // The gateway may have said why it closed, and a reconnect may then be wrong.
                 let deadline = Instant::now() + LAST_FRAME_TIMEOUT;
                 while let Ok(Ok(frame)) = timeout_at(deadline, receive_frame(&mut socket)).await {
-                    self.handle_frame(frame)?;
+                    self.handle_frame(frame).await?;
                 }
                 return Err(interruption);
             }
@@ -206,7 +206,7 @@ impl Worker {
                     {
                         move_handshake.set(handshake.fuse());
                     }
-                    self.handle_frame(frame)?;
+                    self.handle_frame(frame).await?;
                 }
                 () = &mut timer => {
                     if std::mem::replace(&mut is_ping_unanswered, true) {
@@ -269,7 +269,7 @@ impl Worker {
         }
         *socket = target;
         self.update_silence_factor(&answer);
-        self.handle_frame(answer)?;
+        self.handle_frame(answer).await?;
         self.next_move_at = Instant::now() + MOVE_INTERVAL;
         Ok(())
     }
@@ -315,13 +315,13 @@ impl Worker {
         self.actions.insert(self.session.submit_action(action), (progress, permit));
     }
 
-    fn handle_frame(&mut self, frame: GatewayFrame) -> Result<(), Interruption> {
+    async fn handle_frame(&mut self, frame: GatewayFrame) -> Result<(), Interruption> {
         let result = self.session.handle_frame(frame);
         result.map_err(|error| Interruption::Stop(ClientError::Protocol(error)))?;
-        self.dispatch_events()
+        self.dispatch_events().await
     }
 
-    fn dispatch_events(&mut self) -> Result<(), Interruption> {
+    async fn dispatch_events(&mut self) -> Result<(), Interruption> {
         let mut interruption = None;
         while let Some(event) = self.session.poll_event() {
             match event {
@@ -337,7 +337,7 @@ impl Worker {
                 }
                 Event::Synced { restored, .. } => {
                     if restored.is_some() {
-                        self.revocations.add_notice(restored);
+                        self.revocations.add_notice(restored).await;
                     }
                     self.reconnect_delay = FIRST_RECONNECT_DELAY;
                     self.status.send_replace(Status::Started);
@@ -345,7 +345,7 @@ impl Worker {
                 }
                 Event::Error(ref error) => {
                     if error.history_lost {
-                        self.revocations.add_notice(None);
+                        self.revocations.add_notice(None).await;
                     }
                     interruption = Some(match error.code.is_fatal() {
                         true => Interruption::Stop(ClientError::Refused(error.clone())),

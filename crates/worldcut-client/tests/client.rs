@@ -1,10 +1,13 @@
 //! The asynchronous client, with the test as its gateway.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
 use tokio_tungstenite::{WebSocketStream, accept_async};
 use worldcut_client::{Client, ClientError, ClientOptions, ErrorCode, Event, Outcome};
 
@@ -126,4 +129,54 @@ async fn an_outcome_that_is_read_after_the_notice_of_a_restore_accounts_for_it()
     assert_eq!(actions[1].wait_for_outcome().await, Outcome::Unknown);
     assert_eq!(actions[2].wait_for_outcome().await, Outcome::Revoked);
     assert!(matches!(actions[3].wait_for_outcome().await, Outcome::Durable(_)));
+}
+
+/// Returns the order in which a game records an outcome and the notice that revokes it, if
+/// `spawn_reader` runs the code that stalls for `stall_time` between reading and recording the outcome.
+async fn record_outcome_and_notice(
+    stall_time: Duration,
+    spawn_reader: impl FnOnce(BoxFuture<'static, ()>) -> JoinHandle<()>,
+) -> Vec<&'static str> {
+    let (client, _listener, mut socket) = connect_client().await;
+    let mut action = client.submit(&0).await.unwrap();
+    socket.next().await.unwrap().unwrap();
+    let result = json!({"type": "result", "seq": 1, "epoch": 9, "ok": true, "value": 0});
+    send_frame(&mut socket, result).await;
+    send_frame(&mut socket, json!({"type": "durable", "snapshot": 9, "seqs": [1]})).await;
+    let (records, (read_sender, read_receiver)) =
+        (Arc::new(Mutex::new(Vec::new())), std::sync::mpsc::channel());
+    let reader_records = records.clone();
+    let reader = spawn_reader(Box::pin(async move {
+        assert!(matches!(action.wait_for_outcome().await, Outcome::Durable(_)));
+        drop(action);
+        read_sender.send(()).unwrap();
+        std::thread::sleep(stall_time);
+        reader_records.lock().unwrap().push("durable");
+    }));
+    tokio::task::spawn_blocking(move || read_receiver.recv()).await.unwrap().unwrap();
+    let mut sync = build_sync(2);
+    sync["restored"] = json!(8);
+    send_frame(&mut socket, sync).await;
+    let notice = Event::Synced { generation: 2, restored: Some(8) };
+    while client.receive_event().await.unwrap() != notice {}
+    records.lock().unwrap().push("notice");
+    reader.await.unwrap();
+    records.lock().unwrap().clone()
+}
+
+#[test]
+fn a_notice_waits_for_a_task_that_has_read_an_outcome_until_it_yields() {
+    let game_runtime = tokio::runtime::Runtime::new().unwrap();
+    let records =
+        record_outcome_and_notice(Duration::from_secs(3), |reader| game_runtime.spawn(reader));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    assert_eq!(runtime.block_on(records), ["durable", "notice"]);
+}
+
+#[tokio::test]
+async fn a_notice_waits_for_a_thread_that_has_just_read_an_outcome() {
+    let runtime = tokio::runtime::Handle::current();
+    let spawn_reader = |reader| tokio::task::spawn_blocking(move || runtime.block_on(reader));
+    let records = record_outcome_and_notice(Duration::from_millis(100), spawn_reader).await;
+    assert_eq!(records, ["durable", "notice"]);
 }

@@ -11,6 +11,7 @@ using Worldcut;
 
 var config = JsonNode.Parse(args[0])!;
 var framePeriodMs = (int?)config["frame_period_ms"];
+var recordDelayMs = (int?)config["record_delay_ms"];
 var options = new ClientOptions
 {
     Gateways = config["gateways"]!.AsArray().Select(url => new Uri((string)url!)).ToList(),
@@ -44,13 +45,14 @@ async Task RunClientAsync()
     }
 }
 
-static void SubmitLines(Client client)
+void SubmitLines(Client client)
 {
     for (var id = 0; Console.ReadLine() is string line; id++)
     {
         try
         {
             if (line is "pause" or "resume") FrameContext.IsPaused = line == "pause";
+            else if (recordDelayMs is { } delayMs) RecordOutcome(id, client.Submit(line), delayMs);
             else _ = FollowActionAsync(id, client.Submit(line));
         }
         catch (ArgumentException)
@@ -80,6 +82,14 @@ static void ReportClosure(ClientException error)
 static object? DescribeResult(ActionResult? result) => result == null
     ? null
     : new { value = JsonNode.Parse(result.ValueJson ?? "null"), error = result.ErrorCode };
+
+static void RecordOutcome(int id, ActionHandle handle, int delayMs)
+{
+    var status = handle.Outcome.Result.Status.ToString().ToLowerInvariant();
+    Report(new { @event = "read", id });
+    Thread.Sleep(delayMs);
+    Report(new { @event = "outcome", id, status });
+}
 
 static async Task FollowActionAsync(int id, ActionHandle handle)
 {
