@@ -157,3 +157,21 @@ def test_a_keyframe_has_no_size_limit(language: str, cleanup: ExitStack) -> None
     driver = start_driver(language, cleanup, *[send_large_keyframe] * 6, compression=None)
     [plot] = driver.wait_for_event("update")["update"]["objects"]
     assert plot["kind"] == "plot"
+
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_a_component_may_have_the_name_of_a_builtin_property(
+    language: str, cleanup: ExitStack
+) -> None:
+    names = ["constructor", "__proto__", "toString"]
+
+    def send_keyframe(socket: ServerConnection) -> None:
+        edits = b"".join(
+            encode_values(INSERT, 0, name, key, "1") for name in names for key in (1, 2)
+        )
+        record = encode_record(0, ENTERED | EDITED, 9, "plot", 2 * len(names), edits)
+        socket.send(encode_keyframe(1, 1, 0) + record)
+
+    driver = start_driver(language, cleanup, send_keyframe)
+    [plot] = driver.wait_for_event("update")["update"]["objects"]
+    assert plot["components"] == {name: {"1": 1, "2": 1} for name in names}

@@ -100,9 +100,13 @@ class VisibleObject {
       y: this.y.decimal,
     };
     if (this.#rows.length === 0) return entry;
-    const components: Record<string, Record<string, unknown>> = {};
-    for (const { name, key, json } of this.#rows) (components[name] ??= {})[key] = JSON.parse(json);
-    return { ...entry, components };
+    // A plain object would already have a value for a name such as `constructor`.
+    const components = new Map<string, Record<string, unknown>>();
+    for (const { name, key, json } of this.#rows) {
+      if (!components.has(name)) components.set(name, {});
+      components.get(name)![key] = JSON.parse(json);
+    }
+    return { ...entry, components: Object.fromEntries(components) };
   }
 }
 
