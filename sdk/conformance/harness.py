@@ -11,6 +11,9 @@ its standard input as an action, numbered from 0. It prints one JSON object a li
     {"event": "history_lost"}
     {"event": "closed", "code": "replaced"}
 
+For the line `reread`, it waits for the outcome of the last action again, and prints
+`{"event": "reread", "status": "revoked"}`.
+
 The C# driver also takes `frame_period_ms`, with which it runs a game engine's synchronization
 context; the lines `pause` and `resume` control that. For any other line that is not JSON, it prints
 `{"event": "rejected", "id": 0}`. Its callback throws after an update that has `throw_exception`.

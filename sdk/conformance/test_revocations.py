@@ -1,13 +1,14 @@
 """What every SDK tells the game about actions that the world lacks."""
 
 import json
+import threading
 from contextlib import ExitStack
 
 import pytest
 from websockets.frames import Frame, Opcode
 from websockets.sync.server import ServerConnection
 
-from harness import DRIVER_COMMANDS
+from harness import DRIVER_COMMANDS, Driver, start_mock_gateway
 from scripted_gateway import confirm_action, receive_actions, send_frame, send_sync, start_driver
 
 pytestmark = pytest.mark.parametrize("language", DRIVER_COMMANDS)
@@ -66,3 +67,52 @@ def test_no_revoked_action_is_durable_after_the_notice(language: str, cleanup: E
     earlier_count = driver.count_events("outcome")
     statuses = [driver.wait_for_event("outcome")["status"] for _ in action_ids]
     assert set(statuses[earlier_count:]) <= {"revoked"}
+
+
+@pytest.mark.parametrize("is_durable", [True, False])
+def test_a_revoked_action_is_unknown_after_a_restore_that_may_undo_the_first(
+    language: str, is_durable: bool, cleanup: ExitStack
+) -> None:
+    may_undo = threading.Event()
+    cleanup.callback(may_undo.set)
+
+    def run_script(socket: ServerConnection) -> None:
+        receive_actions(socket, 1)
+        if is_durable:
+            confirm_action(socket, 1)
+        send_sync(socket, 2, restored=8, revoked_seq=1)
+        while not may_undo.wait(0.1):
+            send_frame(socket, "pong")
+        send_sync(socket, 3, restored=15)
+
+    driver = start_driver(language, cleanup, run_script)
+    driver.submit_action(kind="pay")
+    for restored, expected in [(8, "revoked"), (15, "unknown")]:
+        driver.wait_for_event("sync", restored=restored)
+        driver.submit_line("reread")
+        assert driver.wait_for_event("reread")["status"] == expected
+        may_undo.set()
+
+
+def test_a_client_that_is_refused_after_a_lost_history_reports_that_first(
+    language: str, cleanup: ExitStack
+) -> None:
+    errors: list[dict[str, object]] = [
+        {"code": "session_expired", "history_lost": True},
+        {"code": "unauthorized"},
+    ]
+
+    def serve_connection(socket: ServerConnection) -> None:
+        socket.recv()
+        if len(errors) == 2:
+            send_sync(socket, 1)
+            receive_actions(socket, 1)
+            confirm_action(socket, 1)
+        send_frame(socket, "error", message="", **errors.pop(0))
+
+    gateways = [start_mock_gateway(serve_connection, cleanup)]
+    driver = Driver(language, {"gateways": gateways, "token": "t", "resubmit_lost": False})
+    cleanup.callback(driver.kill_process)
+    driver.submit_action(kind="pay")
+    driver.wait_for_event("closed", code="unauthorized")
+    assert driver.count_events("history_lost") == 1

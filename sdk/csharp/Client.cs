@@ -306,6 +306,7 @@ namespace Worldcut
             var frame = Json.ParseFrame(isUpdate ? View.UpdatePrefix + "}" : text);
             var type = (string?)frame["type"];
             Sync? sync = null;
+            ClientException? error = null;
             lock (session)
             {
                 if (stopReason != null) throw stopReason;
@@ -326,7 +327,9 @@ namespace Worldcut
                     case "error":
                         var code = (string)frame["code"]!;
                         if (code == "session_expired") session.Restart((bool?)frame["history_lost"] == true);
-                        throw new ClientException(code, (string)frame["message"]!);
+                        error = new ClientException(code, (string)frame["message"]!);
+                        if (!IsTransient(error)) sync = session.TakePendingNotice();
+                        break;
                 }
             }
             if (sync != null)
@@ -335,6 +338,7 @@ namespace Worldcut
                 callbacks.PostSync(sync);
                 started.TrySetResult(true);
             }
+            if (error != null) throw error;
             if (type == "update") callbacks.PostUpdate(text);
             if (type == "affinity") FollowHint((string)frame["url"]!, (int)frame["location"]!, token);
             return type;

@@ -22,6 +22,7 @@ namespace Worldcut
         private readonly Dictionary<long, ActionHandle> sent = new();
         private readonly LinkedList<ActionHandle> unsent = new();
         private readonly List<Sync> notices = new();
+        private Sync? lastSync;
         private Guid id = Guid.NewGuid();
         private string? resume;
         /// <summary>The generation of the last sync, while its connection is usable.</summary>
@@ -107,7 +108,17 @@ namespace Worldcut
             var sync = new Sync { Generation = generation.Value, Actor = actor, Restored = restored };
             (sync.IsHistoryLost, isHistoryLost) = (isHistoryLost, false);
             if (sync.RevokesActions) lock (notices) notices.Add(sync);
-            return sync;
+            return lastSync = sync;
+        }
+
+        /// <summary>Returns the notice of a lost history that the next sync would have carried.</summary>
+        public Sync? TakePendingNotice()
+        {
+            if (!isHistoryLost || lastSync == null) return null;
+            isHistoryLost = false;
+            var notice = new Sync { Generation = lastSync.Generation, Actor = lastSync.Actor, IsHistoryLost = true };
+            lock (notices) notices.Add(notice);
+            return notice;
         }
 
         public void HandleResult(JObject frame)

@@ -140,16 +140,24 @@ namespace Worldcut
             completions.CompleteSource(outcomeSource, ReviseOutcome);
         }
 
-        /// <summary>Applies the later notices, which the game may have handled already.</summary>
+        /// <summary>
+        /// Applies the later notices, which the game may have handled already. Only the newest can
+        /// revoke the action, since a later restore may undo an earlier one.
+        /// </summary>
         private Outcome ReviseOutcome()
         {
             var first = outcome!;
-            if (first.Result is not { } result) return first;
             lock (notices)
             {
+                var isUndoPossible = first.Status == Status.Revoked && notices.Count > noticeCount + 1;
+                if (isUndoPossible) return new Outcome { Status = Status.Unknown };
+                if (first.Result is not { } result) return first;
                 foreach (var notice in notices.GetRange(noticeCount, notices.Count - noticeCount))
                 {
-                    if (result.StartEpoch > notice.Restored) return new Outcome { Status = Status.Revoked };
+                    if (result.StartEpoch > notice.Restored && notice == notices[notices.Count - 1])
+                    {
+                        return new Outcome { Status = Status.Revoked };
+                    }
                     if (notice.IsHistoryLost || result.Epoch > notice.Restored)
                     {
                         return new Outcome { Status = Status.Unknown };

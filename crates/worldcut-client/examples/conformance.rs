@@ -5,6 +5,7 @@ use std::error::Error;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::task::JoinHandle;
 use worldcut_client::{
     ActionHandle, ActionResult, Client, ClientError, ClientOptions, Event, Outcome,
 };
@@ -29,23 +30,35 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
 async fn submit_actions(client: &Client) -> Result<(), Box<dyn Error>> {
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
+    let mut last_task: Option<JoinHandle<ActionHandle>> = None;
     for id in 0.. {
         let line = lines.next_line().await?.ok_or("standard input was closed")?;
+        if line == "reread" {
+            let mut handle = last_task.ok_or("no action precedes `reread`")?.await?;
+            let (status, _) = wait_for_status(&mut handle).await;
+            println!("{}", json!({"event": "reread", "status": status}));
+            last_task = Some(tokio::spawn(async { handle }));
+            continue;
+        }
         let handle = client.submit(&serde_json::from_str::<Value>(&line)?).await?;
-        tokio::spawn(follow_action(id, handle));
+        last_task = Some(tokio::spawn(follow_action(id, handle)));
     }
     Ok(())
 }
 
-async fn follow_action(id: u64, mut handle: ActionHandle) {
-    let result = handle.wait_for_result().await.map(describe_result);
-    println!("{}", json!({"event": "result", "id": id, "result": result}));
-    let (status, result) = match handle.wait_for_outcome().await {
+async fn wait_for_status(handle: &mut ActionHandle) -> (&'static str, Option<ActionResult>) {
+    match handle.wait_for_outcome().await {
         Outcome::Durable(result) => ("durable", Some(result)),
         Outcome::Lost => ("lost", None),
         Outcome::Revoked => ("revoked", None),
         Outcome::Unknown => ("unknown", None),
-    };
+    }
+}
+
+async fn follow_action(id: u64, mut handle: ActionHandle) -> ActionHandle {
+    let result = handle.wait_for_result().await.map(describe_result);
+    println!("{}", json!({"event": "result", "id": id, "result": result}));
+    let (status, result) = wait_for_status(&mut handle).await;
     let described = result.clone().map(describe_result);
     println!("{}", json!({"event": "outcome", "id": id, "status": status, "result": described}));
     if let Some(ActionResult { start_epoch, value_error, .. }) = result {
@@ -54,6 +67,7 @@ async fn follow_action(id: u64, mut handle: ActionHandle) {
             json!({"event": "details", "id": id, "start_epoch": start_epoch, "value_error": code});
         println!("{details}");
     }
+    handle
 }
 
 fn describe_result(ActionResult { value, .. }: ActionResult) -> Value {

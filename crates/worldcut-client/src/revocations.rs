@@ -34,16 +34,24 @@ impl Revocations {
     }
 
     /// Returns what has become of an `outcome` that followed the first `notice_count` notices.
+    /// Only the newest notice can revoke it, since a later restore may undo an earlier one.
     pub(crate) fn revise_outcome(&self, outcome: &Outcome, notice_count: usize) -> Outcome {
-        let Outcome::Durable(result) = outcome else { return outcome.clone() };
         let State { notices, readers } = &mut *self.lock_state();
-        match notices[notice_count..].iter().min() {
-            Some(&Some(restored)) if result.start_epoch > restored => Outcome::Revoked,
-            Some(&restored) if Some(result.epoch) > restored => Outcome::Unknown,
-            _ => {
+        let notices = &notices[notice_count..];
+        let result = match outcome {
+            Outcome::Durable(result) => result,
+            // The first of `notices` has revoked it.
+            Outcome::Revoked if notices.len() > 1 => return Outcome::Unknown,
+            _ => return outcome.clone(),
+        };
+        let kept_count = notices.iter().take_while(|it| Some(result.epoch) <= **it).count();
+        match notices[kept_count..] {
+            [] => {
                 readers.add_reader(result.epoch);
                 outcome.clone()
             }
+            [Some(restored)] if result.start_epoch > restored => Outcome::Revoked,
+            _ => Outcome::Unknown,
         }
     }
 

@@ -30,9 +30,11 @@ try {
     onUpdate: (update) => report("update", { update }),
   });
   client.closed.then(({ code }) => report("closed", { code }));
-  let id = 0;
+  let [id, last] = [0, undefined];
   for await (const line of createInterface({ input: process.stdin })) {
-    followAction(id++, client.submit(JSON.parse(line)));
+    if (line === "reread") report("reread", { status: (await last.outcome).status });
+    else followAction(id, (last = client.submit(JSON.parse(line))));
+    id += 1;
   }
   client.close();
 } catch (error) {

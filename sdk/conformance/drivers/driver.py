@@ -47,8 +47,12 @@ async def main() -> None:
                 tasks.create_task(report_closure(client))
                 action_ids = itertools.count()
                 while line := await asyncio.to_thread(sys.stdin.readline):
-                    handle = client.submit(json.loads(line))
-                    tasks.create_task(follow_action(next(action_ids), handle))
+                    action_id = next(action_ids)
+                    if line.strip() != "reread":
+                        handle = client.submit(json.loads(line))
+                        tasks.create_task(follow_action(action_id, handle))
+                    else:
+                        report("reread", status=(await handle.wait_for_outcome()).status)
         except ClientError as error:
             report("closed", code=error.code)
 

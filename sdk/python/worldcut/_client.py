@@ -304,4 +304,7 @@ class Client:
             case "error":
                 if frame["code"] == "session_expired":
                     self._session.restart(frame.get("history_lost", False))
+                notice = frame["code"] in FATAL_CODES and self._session.take_pending_notice()
+                if notice and self._on_sync:
+                    call_soon(self._on_sync, notice)
                 raise ClientError(frame["code"], frame["message"])

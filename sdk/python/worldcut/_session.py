@@ -7,7 +7,7 @@ import math
 import uuid
 from collections import deque
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 # The most actions sent ahead of the acknowledgement: half the gateway's limit.
@@ -93,12 +93,18 @@ class _Action:
             self.outcome.set_result(Outcome(status, self.provisional))
 
     def revise_outcome(self, outcome: Outcome) -> Outcome:
-        """Applies the later notices, which the game may have handled already."""
+        """Applies the later notices, which the game may have handled already.
+
+        Only the newest can revoke the action, since a later restore may undo an earlier one.
+        """
+        notices = self._notices[self._notice_count :]
+        if outcome.status is Status.REVOKED and len(notices) > 1:
+            return Outcome(Status.UNKNOWN)
         if (result := outcome.result) is None:
             return outcome
-        for notice in self._notices[self._notice_count :]:
+        for notice in notices:
             restored = math.inf if notice.restored is None else notice.restored
-            if result.start_epoch > restored:
+            if result.start_epoch > restored and notice is notices[-1]:
                 return Outcome(Status.REVOKED)
             if notice.history_lost or result.epoch > restored:
                 return Outcome(Status.UNKNOWN)
@@ -135,6 +141,7 @@ class Session:
         self._ack_seq = 0
         self._history_lost = False
         self._notices: list[Sync] = []
+        self._last_sync: Sync | None = None
         # The lowest epoch that the cluster can be in, given the frames so far.
         self._earliest_epoch = 0
         # By `seq`, from `_ack_seq + 1` on.
@@ -194,10 +201,18 @@ class Session:
             for action in lost:
                 action.finish(Status.LOST)
         self._generation, self._resume = frame["generation"], frame["resume"]
-        sync = Sync(frame["generation"], frame["actor"], restored, history_lost)
+        sync = self._last_sync = Sync(frame["generation"], frame["actor"], restored, history_lost)
         if restored is not None or history_lost:
             self._notices.append(sync)
         return sync
+
+    def take_pending_notice(self) -> Sync | None:
+        """Returns the notice of a lost history that the next `sync` would have carried."""
+        if not self._history_lost or self._last_sync is None:
+            return None
+        self._history_lost = False
+        self._notices.append(replace(self._last_sync, restored=None, history_lost=True))
+        return self._notices[-1]
 
     def handle_result(self, frame: Mapping[str, Any]) -> None:
         self._earliest_epoch = max(self._earliest_epoch, frame["epoch"])

@@ -198,7 +198,11 @@ export class Client {
       case "affinity":
         return this.#followHint(frame.url, frame.location);
       case "error":
-        if (FATAL_CODES.includes(frame.code)) return this.#stop(frame.code, frame.message);
+        if (FATAL_CODES.includes(frame.code)) {
+          const notice = this.#session.takePendingNotice();
+          if (notice) runCallback(() => this.#options.onSync?.(notice));
+          return this.#stop(frame.code, frame.message);
+        }
         if (frame.code === "session_expired") this.#session.restart(frame.history_lost);
         return this.#reconnect();
     }

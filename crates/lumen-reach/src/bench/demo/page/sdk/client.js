@@ -163,8 +163,12 @@ export class Client {
             case "affinity":
                 return this.#followHint(frame.url, frame.location);
             case "error":
-                if (FATAL_CODES.includes(frame.code))
+                if (FATAL_CODES.includes(frame.code)) {
+                    const notice = this.#session.takePendingNotice();
+                    if (notice)
+                        runCallback(() => this.#options.onSync?.(notice));
                     return this.#stop(frame.code, frame.message);
+                }
                 if (frame.code === "session_expired")
                     this.#session.restart(frame.history_lost);
                 return this.#reconnect();

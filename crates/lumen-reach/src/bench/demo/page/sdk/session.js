@@ -13,30 +13,38 @@ class Action {
     #resolveOutcome;
     result;
     #outcome;
-    /** How many of `notices` preceded the outcome, or have been applied to `#outcome`. */
+    #firstOutcome;
+    /** How many of `notices` preceded the outcome, and how many `#outcome` accounts for. */
     #noticeCount = 0;
+    #appliedCount = 0;
     /** `notices` has the session's notices of revoked actions. */
     constructor(json, notices) {
         this.json = json;
         this.notices = notices;
         this.result = new Promise((resolve) => (this.resolveResult = resolve));
-        const first = new Promise((resolve) => (this.#resolveOutcome = resolve));
-        this.#outcome = first.then((outcome) => this.#reviseOutcome(outcome));
+        this.#firstOutcome = new Promise((resolve) => (this.#resolveOutcome = resolve));
+        this.#outcome = this.#firstOutcome.then((outcome) => this.#reviseOutcome(outcome));
     }
     get outcome() {
-        if (this.isFinished && this.#noticeCount < this.notices.length) {
-            this.#outcome = this.#outcome.then((outcome) => this.#reviseOutcome(outcome));
+        if (this.isFinished && this.#appliedCount < this.notices.length) {
+            this.#outcome = this.#firstOutcome.then((outcome) => this.#reviseOutcome(outcome));
         }
         return this.#outcome;
     }
-    /** Applies the later notices, which the game may have handled already. */
+    /**
+     * Applies the later notices, which the game may have handled already. Only the newest can revoke
+     * the action, since a later restore may undo an earlier one.
+     */
     #reviseOutcome(outcome) {
         const notices = this.notices.slice(this.#noticeCount);
-        this.#noticeCount = this.notices.length;
+        this.#appliedCount = this.notices.length;
+        if (outcome.status === "revoked" && notices.length > 1)
+            return { status: "unknown" };
         if (outcome.status !== "durable")
             return outcome;
-        for (const { restored = Infinity, history_lost } of notices) {
-            if (outcome.result.start_epoch > restored)
+        for (const [index, { restored = Infinity, history_lost }] of notices.entries()) {
+            const isNewest = index === notices.length - 1;
+            if (outcome.result.start_epoch > restored && isNewest)
                 return { status: "revoked" };
             if (history_lost || outcome.result.epoch > restored)
                 return { status: "unknown" };
@@ -65,6 +73,7 @@ export class Session {
     #ackSeq = 0;
     #isHistoryLost = false;
     #notices = [];
+    #lastSync;
     /** The lowest epoch that the cluster can be in, given the frames so far. */
     #earliestEpoch = 0;
     /** The actions from `ackSeq + 1` on. */
@@ -132,9 +141,18 @@ export class Session {
                 action.finish({ status: "lost" });
         this.#generation = generation;
         this.#resume = resume;
+        this.#lastSync = { generation, next_seq, actor: frame.actor, resume };
         if (restored !== undefined || history_lost)
             this.#notices.push({ ...frame, history_lost });
         return { ...frame, history_lost };
+    }
+    /** Returns the notice of a lost history that the next `sync` would have carried. */
+    takePendingNotice() {
+        if (!this.#isHistoryLost || this.#lastSync === undefined)
+            return undefined;
+        this.#isHistoryLost = false;
+        this.#notices.push({ ...this.#lastSync, history_lost: true });
+        return { ...this.#lastSync, history_lost: true };
     }
     handleResult(seq, result) {
         this.#earliestEpoch = Math.max(this.#earliestEpoch, result.epoch);
