@@ -32,6 +32,10 @@ fn create_monster(world: &mut TestWorld, position: Position) -> ObjectId {
 /// Runs a round in every zone, and returns the packets without delivering them.
 fn run_round(world: &mut TestWorld) -> Vec<BorderSet> {
     world.run_ticks(2);
+    refresh_all_mirrors(world)
+}
+
+fn refresh_all_mirrors(world: &mut TestWorld) -> Vec<BorderSet> {
     for shard in &mut world.shards {
         Dispatcher { game: &world.game, shard, executor: &mut world.executor }
             .refresh_mirrors(RADIUS);
@@ -256,6 +260,18 @@ fn an_emigrant_stays_in_sight_while_its_old_shard_moves() {
     world.run_handler(walker, |context| context.destroy_object()).unwrap();
     run_reliable_rounds(&mut world, 3);
     assert_eq!(list_seen(&mut world, observer), []);
+}
+
+#[test]
+fn an_object_that_emigrates_before_the_first_round_after_a_load_stays_in_sight() {
+    let mut world = create_world(16, 0);
+    let [observer, walker] =
+        [(95.0, 105.0), (99.0, 95.0)].map(|(x, y)| create_monster(&mut world, Position { x, y }));
+    world.run_handler(walker, |cx| cx.set_position(Position { x: 105.0, y: 95.0 })).unwrap();
+    let sets = refresh_all_mirrors(&mut world);
+    deliver_sets(&mut world, sets);
+    assert!(world.shards.iter().all(|shard| shard.table.find_object(walker).is_none()));
+    assert_eq!(list_seen(&mut world, observer).len(), 1);
 }
 
 #[test]

@@ -84,6 +84,8 @@ enum Operation {
 pub(crate) struct Mirrors {
     pub(super) store: MirrorStore,
     pub(crate) round_count: u64,
+    /// The ticks that have started since the shard was loaded.
+    tick_count: u64,
     /// Each neighbor's first set has arrived, or is overdue. Until then a view could have a gap.
     pub(super) is_complete: bool,
     /// The shard has come from another server, without its `departures`. Its neighbors therefore keep
@@ -398,6 +400,7 @@ impl Dispatcher<'_> {
     /// object from the others of its zone.
     pub(super) fn refresh_cell_mirrors(&mut self) {
         let shard = &mut *self.shard;
+        shard.mirrors.tick_count += 1;
         let is_due = shard.is_period_due(2, 0) || shard.mirrors.round_count == 0;
         let is_idle = shard.mirrors.round_count == 0 && shard.is_whole_zone();
         if self.executor.process.has_views
@@ -483,7 +486,10 @@ impl Dispatcher<'_> {
         self.limit_migration_records();
         let (shard, tick) = (&mut *self.shard, self.executor.tick);
         let has_rounds = self.executor.process.has_views && shard.mirrors.round_count > 0;
-        if (has_rounds || shard.mirrors.subscribers.contains_key(&target))
+        // Just after a load, the first round may be yet to come.
+        let is_starting =
+            shard.mirrors.round_count == 0 && shard.mirrors.tick_count < DEPARTURE_TICKS;
+        if (has_rounds || is_starting || shard.mirrors.subscribers.contains_key(&target))
             && let Some(position) = shard.table.get_position(id)
             && let Some(object) = shard.table.get_object(id)
         {
