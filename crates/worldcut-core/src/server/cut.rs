@@ -146,8 +146,9 @@ impl Server {
     }
 
     /// Ends the current epoch. The cost depends on the numbers of shards, of deferred messages,
-    /// and of the tasks that remain in the current tick.
+    /// and of the tasks that remain in the current tick, and on one shard's remaining systems.
     fn cut(&mut self, effects: &mut Effects) {
+        self.finish_systems();
         self.flush_outbox(effects);
         let epoch = self.executor.epoch;
         if !self.is_loaded() {

@@ -112,6 +112,23 @@ impl Server {
         }
     }
 
+    /// Runs the remaining systems of a shard that has started them, just before a cut.
+    ///
+    /// A system has no identity across builds, so a patch could not resume them. After
+    /// [`MAX_PLANNED_GAP`] the server must serve the network again, and the snapshot gets the rest.
+    pub(super) fn finish_systems(&mut self) {
+        let shard = self.run.ticker.pending_shards.last().copied();
+        let Some(shard) = shard.filter(|shard| self.runs_shard(*shard)) else { return };
+        let mut step = Step::new(self.clock.clone(), Time::ZERO);
+        while step.now < MAX_PLANNED_GAP
+            && let Some(progress) = self.run.ticker.progress.get_mut(&shard)
+            && let Some(task) = progress.take_remaining_system()
+        {
+            self.run_tick_work(shard, &mut step, |dispatcher| dispatcher.run_tick_task(task));
+        }
+        self.run.ticker.work_time += step.now;
+    }
+
     /// Writes the rest of each shard's tick into the shard, just before a cut.
     pub(super) fn save_unfinished_ticks(&mut self) {
         let get_tick = |id| self.shards.get(&id).map(|owned| owned.shard.summary.tick);

@@ -86,6 +86,10 @@ fn create_game(recorder: &Arc<Recorder>, cost_us: u64) -> Game {
 fn resume_from_cut(server: &mut Server) {
     let epoch = server.executor.epoch;
     server.advance_epoch(epoch + 1, &mut Effects::default());
+    activate_last_cut(server, epoch);
+}
+
+fn activate_last_cut(server: &mut Server, epoch: u64) {
     assert!(!server.has_changes(), "the cut has left a change for the next epoch");
     let shard = server.shards.pop().unwrap().1.shard;
     let tail = Tail { summary: shard.summary.clone(), ..Tail::default() };
@@ -127,6 +131,62 @@ fn a_second_cut_keeps_a_tick_that_has_yet_to_resume() {
 #[test]
 fn a_resumed_shard_runs_the_tick_handlers_that_were_deferred_at_its_cut() {
     check_resumed_ticks(600, 1);
+}
+
+/// Returns the ticks that four systems of `cost_us` see, if a patch inserts another one before them
+/// after a cut that follows `step_count` steps.
+fn record_patched_systems(cost_us: u64, step_count: usize) -> BTreeMap<String, Vec<Tick>> {
+    let recorder = Arc::new(Recorder::default());
+    let create_game = |is_patched: bool| {
+        let mut game = Game::new(Default::default());
+        if is_patched {
+            game.add_system(|_| {});
+        }
+        for index in 0..4 {
+            let recorder = recorder.clone();
+            game.add_system(move |zone| {
+                recorder.record_run(format!("system {index}"), zone.get_tick(), cost_us);
+            });
+        }
+        game
+    };
+    let mut server = recorder.start_server(create_game(false));
+    (0..step_count).for_each(|_| recorder.run_step(&mut server));
+    let epoch = server.executor.epoch;
+    server.advance_epoch(epoch + 1, &mut Effects::default());
+    server.game = Arc::new(create_game(true));
+    activate_last_cut(&mut server, epoch);
+    (0..50).for_each(|_| recorder.run_step(&mut server));
+    recorder.ticks.lock().unwrap().clone()
+}
+
+fn check_patched_systems(cost_us: u64) {
+    for step_count in 0..20 {
+        for (name, ticks) in record_patched_systems(cost_us, step_count) {
+            let expected = Vec::from_iter(1..=ticks.len().max(3) as u64);
+            assert_eq!(ticks, expected, "{name} has the wrong ticks after {step_count} steps");
+        }
+    }
+}
+
+#[test]
+fn a_patch_that_adds_a_system_makes_no_other_miss_or_repeat_a_tick() {
+    check_patched_systems(2_000);
+}
+
+#[test]
+#[should_panic(expected = "system 2 has the wrong ticks")]
+fn known_issue_a_patch_omits_no_system_that_was_too_slow_for_the_cut() {
+    check_patched_systems(80_000);
+}
+
+#[test]
+fn a_patch_repeats_no_system_that_was_too_slow_for_the_cut() {
+    for step_count in 0..20 {
+        for (name, ticks) in record_patched_systems(80_000, step_count) {
+            assert!(ticks.is_sorted_by(|a, b| a < b), "{name} after {step_count} steps: {ticks:?}");
+        }
+    }
 }
 
 #[test]

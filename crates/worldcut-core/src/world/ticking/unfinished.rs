@@ -39,6 +39,11 @@ impl TickProgress {
     pub(crate) fn is_in_tick(&self) -> bool {
         self.phase != Phase::Finished
     }
+
+    /// Returns the next system, if the tick has run some of them and not all.
+    pub(crate) fn take_remaining_system(&mut self) -> Option<TickTask> {
+        self.tasks.pop_if(|task| matches!(task, TickTask::System(_)))
+    }
 }
 
 impl Shard {
@@ -89,8 +94,10 @@ impl Shard {
 
     fn build_progress(&mut self, row: UnfinishedTick, system_count: usize) -> TickProgress {
         let UnfinishedTick { phase, mut tasks, mut deferred_tasks, .. } = row;
-        // A patch can have removed a system.
-        tasks.retain(|task| !matches!(task, TickTask::System(index) if *index >= system_count));
+        // The indexes name other systems if a patch has changed their number, and none may run twice.
+        if matches!(tasks.first(), Some(TickTask::System(last)) if last + 1 != system_count) {
+            tasks.retain(|task| !matches!(task, TickTask::System(_)));
+        }
         let deferred_objects = deferred_tasks.iter().filter_map(TickTask::get_ticking_object);
         let mut excluded_objects = BTreeSet::from_iter(deferred_objects.chain(row.handled_objects));
         tasks.append(&mut deferred_tasks);
