@@ -11,7 +11,7 @@ use crate::ids::{Currency, Epoch, ShardId};
 use crate::node::JobClass;
 use crate::protocol::control::PartReport;
 use crate::rows::{tag, visit_row_holdings};
-use crate::world::{Journal, JournalEntry, UNFINISHED_TICK_KEY, peek_shard};
+use crate::world::{CUT_ROW_KEYS, Journal, JournalEntry, peek_shard};
 
 /// Up to this size a part takes less time to encode than a thread takes to wake and answer.
 const MAX_INLINE_BYTES: usize = 2 << 20;
@@ -154,7 +154,7 @@ impl EncodedPart {
             self.changed_bytes += bytes.0.len() as u64;
         }
         // Cuts write that row themselves, so it would keep an idle world from pausing them.
-        self.report.change_count += u64::from(change.key != UNFINISHED_TICK_KEY);
+        self.report.change_count += u64::from(!CUT_ROW_KEYS.contains(&change.key));
         self.blocks.extend(writer.push_change(&change));
     }
 }

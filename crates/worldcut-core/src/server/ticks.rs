@@ -156,7 +156,7 @@ impl Server {
         self.executor.tick = self.executor.tick.max(idle_tick);
         for (id, owned) in &mut self.shards {
             if owned.shard.summary.tick < idle_tick {
-                owned.shard.summary.tick = idle_tick;
+                (owned.shard.summary.tick, owned.shard.skipped_tick_count) = (idle_tick, 0);
                 owned.shard.reset_tick_stamps(|_| false);
                 self.run.ticker.progress.remove(id);
             }
@@ -222,7 +222,7 @@ impl Server {
         (ticker.is_catching_up, ticker.handler_time) = (true, Duration::ZERO);
         for (&id, owned) in self.shards.iter_mut().filter(|_| has_time) {
             if owned.shard.summary.tick < self.executor.tick && self.executor.owns_shard(id) {
-                (owned.shard.is_catching_up, owned.shard.skipped_tick_count) = (true, 0);
+                owned.shard.is_catching_up = true;
                 ticker.pending_shards.push(id);
             }
         }
@@ -265,9 +265,9 @@ impl Server {
         for (id, owned) in self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id)) {
             let is_resumed = self.run.ticker.progress.get(id).is_some_and(TickProgress::is_in_tick);
             let shard = &mut owned.shard;
-            shard.skipped_tick_count =
-                if is_resumed { 0 } else { first_tick.saturating_sub(shard.summary.tick) };
-            shard.summary.tick += shard.skipped_tick_count;
+            let count = if is_resumed { 0 } else { first_tick.saturating_sub(shard.summary.tick) };
+            shard.skipped_tick_count += count;
+            shard.summary.tick += count;
             shard.is_catching_up = false;
         }
         self.run.ticker.is_catching_up = false;

@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::unfinished::{DeferredHandlers, UNFINISHED_TICK_KEY};
+pub(crate) use self::unfinished::{CUT_ROW_KEYS, DeferredHandlers};
 use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Invocation, PREFETCH_COUNT};
@@ -124,6 +124,7 @@ impl Dispatcher<'_> {
                 }
                 Phase::Systems => {
                     *phase = Phase::Finished;
+                    self.shard.skipped_tick_count = 0;
                     return None;
                 }
             }

@@ -190,6 +190,37 @@ fn a_patch_repeats_no_system_that_was_too_slow_for_the_cut() {
 }
 
 #[test]
+fn a_resumed_tick_reports_the_ticks_that_were_skipped_before_it() {
+    for step_count in 0..40 {
+        let recorder = Arc::new(Recorder::default());
+        let mut game = Game::new(Default::default());
+        // The systems are too slow for a cut to finish them.
+        for (index, cost_us) in [80_000, 80_000, 1_000].into_iter().enumerate() {
+            let recorder = recorder.clone();
+            game.add_system(move |zone| {
+                for tick in zone.get_tick() - zone.get_skipped_tick_count()..=zone.get_tick() {
+                    let cost_us = if tick == zone.get_tick() { cost_us } else { 0 };
+                    recorder.record_run(format!("system {index}"), tick, cost_us);
+                }
+            });
+        }
+        let mut server = recorder.start_server(game);
+        for index in 0..80 {
+            if index == step_count {
+                resume_from_cut(&mut server);
+            }
+            // A directive carries the tick of the other servers.
+            server.executor.tick += u64::from(!server.run.ticker.is_in_tick());
+            recorder.run_step(&mut server);
+        }
+        for (name, ticks) in recorder.ticks.lock().unwrap().iter() {
+            let expected = Vec::from_iter(1..=ticks.len().max(10) as u64);
+            assert_eq!(*ticks, expected, "{name} after {step_count} steps");
+        }
+    }
+}
+
+#[test]
 fn the_tick_of_an_object_never_goes_back_while_its_deferred_handler_catches_up() {
     let recorder = Arc::new(Recorder::default());
     // The handler falls behind only if it takes longer than the systems.

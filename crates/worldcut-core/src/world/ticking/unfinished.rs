@@ -1,6 +1,6 @@
 //! Saves the rest of the tick that a cut interrupts, for whichever server resumes from that snapshot.
 //!
-//! Only a cut writes the row, and it becomes part of the epoch that the cut ends.
+//! Only a cut writes the rows, and they become part of the epoch that the cut ends.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +13,13 @@ use crate::rows::{RowKey, tag};
 use crate::world::{Shard, Value};
 
 /// The key of an [`UnfinishedTick`], in a zone object.
-pub(crate) const UNFINISHED_TICK_KEY: RowKey = RowKey::new(tag::LOCATION, 4);
+const UNFINISHED_TICK_KEY: RowKey = RowKey::new(tag::LOCATION, 4);
+
+/// The key of [`Shard::skipped_tick_count`] in a zone object, if that is not 0.
+const SKIPPED_TICKS_KEY: RowKey = RowKey::new(tag::LOCATION, 20);
+
+/// The rows that a cut writes. They are no change of the world.
+pub(crate) const CUT_ROW_KEYS: [RowKey; 2] = [UNFINISHED_TICK_KEY, SKIPPED_TICKS_KEY];
 
 /// The tick handlers that a server has taken out of a shard's tick.
 #[derive(Default)]
@@ -54,6 +60,12 @@ impl Shard {
         DeferredHandlers { tasks: deferred_tasks, mut handled_objects }: DeferredHandlers,
     ) {
         let id = ObjectId::from_zone(self.id);
+        let has_ended = progress.phase == Phase::Systems && progress.tasks.is_empty();
+        let count = if has_ended { 0 } else { self.skipped_tick_count };
+        if count != self.read_skipped_tick_count() {
+            let row = (count > 0).then(|| Value::encode(&count, &mut Vec::new()));
+            self.table.write_row(id, SKIPPED_TICKS_KEY, row);
+        }
         let is_before_systems = matches!(progress.phase, Phase::Timers | Phase::TickHandlers);
         if !is_before_systems && progress.tasks.is_empty() && deferred_tasks.is_empty() {
             if self.table.get_row(id, UNFINISHED_TICK_KEY).is_some() {
@@ -74,8 +86,14 @@ impl Shard {
         self.table.write_row(id, UNFINISHED_TICK_KEY, Some(Value::encode(&row, &mut Vec::new())));
     }
 
+    fn read_skipped_tick_count(&self) -> u64 {
+        let row = self.table.get_row(ObjectId::from_zone(self.id), SKIPPED_TICKS_KEY);
+        row.map_or(0, |row| codec::decode(row).expect("only the engine writes skipped ticks"))
+    }
+
     /// Returns the progress at the cut of the snapshot that the shard is at.
     pub(crate) fn load_unfinished_tick(&mut self, system_count: usize) -> TickProgress {
+        self.skipped_tick_count = self.read_skipped_tick_count();
         let row = self.table.get_row(ObjectId::from_zone(self.id), UNFINISHED_TICK_KEY);
         let row = row.map(|row| {
             codec::decode::<UnfinishedTick>(row).expect("only the engine writes unfinished ticks")
@@ -125,7 +143,7 @@ mod tests {
 
     #[test]
     fn an_unfinished_tick_keeps_its_stored_form() {
-        assert_eq!(UNFINISHED_TICK_KEY, RowKey::new(tag::LOCATION, 4));
+        assert_eq!(CUT_ROW_KEYS, [4, 20].map(|key| RowKey::new(tag::LOCATION, key)));
         for (phase, index) in [(Phase::Timers, 1), (Phase::TickHandlers, 2), (Phase::Systems, 3)] {
             let row = UnfinishedTick {
                 tick: 30,
