@@ -15,5 +15,5 @@ history is attributed by its generation, and only a restore that the world desce
 
 **Cost.** A restore reads those claims.
 
-**Open.** A cluster that was restored from a separate copy of the backup has no claim here, so its clients can still get too high a `restored`. Their `resume` does not say where
-their history branched. `known_issue_a_restore_revokes_the_actions_of_a_cluster_from_a_separate_backup` is expected to fail.
+**Later.** [The client's ancestors](bug-restore-misplaces-unknown-history.md) replaced the claims and the attribution by generation.
+`clients_of_both_clusters_get_true_outcomes_after_a_take_over_is_undone` runs the case on real processes.

@@ -15,10 +15,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::codec;
 use crate::ids::{Epoch, Generation, impl_id_serde};
 
+mod ancestors;
 mod overlaps;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::ancestors::MAX_ANCESTOR_COUNT;
 pub(crate) use self::overlaps::MAX_EPOCH_LAG;
 
 /// Every history but the first begins at least this many epochs after the earlier ones.
@@ -294,43 +296,20 @@ impl Lineage {
 
     /// Compares the current history with what a client saw up to `generation` of history `id`.
     pub fn check_continuity(&self, id: HistoryId, generation: Generation) -> Continuity {
-        let Some(history) = self.find_history(id) else {
-            return self
-                .find_backup_epoch(generation)
-                .map_or(Continuity::Unknown, Continuity::Restored);
-        };
+        let Some(history) = self.find_history(id) else { return Continuity::Unknown };
+        let last = SnapshotRef { history: id, epoch: history.end.map_or(Epoch::MAX, |it| it.1) };
         match self.find_last_restore().filter(|it| it.first_epoch > history.first_epoch) {
-            Some(restore) => Continuity::Restored(self.find_surviving_epoch(history, restore)),
+            Some(restore) => Continuity::Restored(self.find_surviving_epoch(last, restore)),
             None if history.end.is_some_and(|(last, _)| last < generation) => Continuity::Unknown,
             None => Continuity::Intact,
         }
     }
 
-    /// Returns what survives for a client whose history began after the last push to a backup, if
-    /// the world was restored from one after `generation`.
-    fn find_backup_epoch(&self, generation: Generation) -> Option<Epoch> {
-        let current = SnapshotRef { history: self.get_current().id, epoch: Epoch::MAX };
-        let is_ancestor =
-            |it: &&History| self.list_ancestry(current).any(|last| last.history == it.id);
-        // No leader begins the history of a restored backup.
-        let origins = self.0.iter().filter(|it| it.cause == Cause::Restore && it.first_term == 0);
-        let origin =
-            origins.clone().filter(is_ancestor).find(|it| it.first_generation > generation)?;
-        let restore = self.find_last_restore()?;
-        // The client may be one of a cluster that was restored from the backup and then abandoned.
-        let earlier = origins.filter(|it| it.first_generation <= generation);
-        match earlier.max_by_key(|it| it.first_generation).filter(|it| !is_ancestor(it)) {
-            Some(abandoned) => Some(self.find_surviving_epoch(abandoned, restore)),
-            None => Some(origin.base.epoch.min(self.find_surviving_epoch(origin, restore))),
-        }
-    }
-
-    /// Returns an epoch that separates the snapshots of `history` and its ancestors that survive
-    /// `restore` from those that do not. That is the restored snapshot itself where possible.
-    fn find_surviving_epoch(&self, history: &History, restore: &History) -> Epoch {
-        let epoch = history.end.map_or(Epoch::MAX, |(_, end)| end);
+    /// Returns an epoch that separates the ancestors of `snapshot` that survive `restore` from
+    /// those that do not. That is the restored snapshot itself where possible.
+    fn find_surviving_epoch(&self, snapshot: SnapshotRef, restore: &History) -> Epoch {
         let mut first_revoked = Epoch::MAX;
-        for last in self.list_ancestry(SnapshotRef { history: history.id, epoch }) {
+        for last in self.list_ancestry(snapshot) {
             let shared = self.list_ancestry(restore.base).find(|it| it.history == last.history);
             match shared {
                 Some(shared) if shared.epoch < last.epoch => return shared.epoch,

@@ -8,6 +8,7 @@ mod known_issues;
 mod later_changes;
 mod leader_changes;
 mod omissions;
+mod outcomes;
 mod read_errors;
 
 use std::collections::BTreeSet;

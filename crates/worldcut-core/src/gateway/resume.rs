@@ -1,29 +1,40 @@
 //! The text form of [`Resume`]. It needs no signature: a client that alters it affects only the
 //! sessions of its own actor.
 
+use crate::lineage::{MAX_ANCESTOR_COUNT, SnapshotRef};
 use crate::protocol::session::{ConnectionId, Resume};
 
-pub(super) fn encode_resume(resume: Resume) -> String {
+pub(super) fn encode_resume(resume: Resume, ancestors: &[SnapshotRef]) -> String {
     let Resume { created, connection, generation, history } = resume;
     let [created, connection] =
         [created, connection].map(|id| format!("{}.{}", id.term, id.counter));
     let history = history.map(|id| format!("-{id}")).unwrap_or_default();
-    format!("{created}.{connection}.{generation}{history}")
+    let ancestors = ancestors.iter().map(|it| format!("-{}.{:x}", it.history, it.epoch));
+    format!("{created}.{connection}.{generation}{history}{}", String::from_iter(ancestors))
 }
 
-pub(super) fn decode_resume(text: &str) -> Option<Resume> {
-    let (text, history) = match text.split_once('-') {
-        Some((text, history)) => (text, Some(history.parse().ok()?)),
-        None => (text, None),
-    };
+/// Returns the value, and the ancestors of its history.
+pub(super) fn decode_resume(text: &str) -> Option<(Resume, Vec<SnapshotRef>)> {
+    let mut fields = text.splitn(2 + MAX_ANCESTOR_COUNT, '-');
+    let (text, history) = (fields.next()?, fields.next().map(str::parse).transpose().ok()?);
+    let ancestors = fields.map(decode_ancestor).collect::<Option<_>>()?;
     let numbers: Vec<u64> = text.splitn(5, '.').map(|n| n.parse().ok()).collect::<Option<_>>()?;
     let [created_term, created_counter, term, counter, generation] = numbers[..] else {
         return None;
     };
-    Some(Resume {
+    let resume = Resume {
         created: ConnectionId { term: created_term, counter: created_counter },
         connection: ConnectionId { term, counter },
         generation: generation.try_into().ok()?,
         history,
+    };
+    Some((resume, ancestors))
+}
+
+fn decode_ancestor(text: &str) -> Option<SnapshotRef> {
+    let (history, epoch) = text.split_once('.')?;
+    Some(SnapshotRef {
+        history: history.parse().ok()?,
+        epoch: u64::from_str_radix(epoch, 16).ok()?,
     })
 }

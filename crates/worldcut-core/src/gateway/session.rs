@@ -17,6 +17,7 @@ use super::retry::RetryTimer;
 use super::view_relay::ViewRelay;
 use super::window::{Slot, Window};
 use crate::ids::ShardId;
+use crate::lineage::SnapshotRef;
 use crate::node::Time;
 use crate::protocol::session::{
     ConnectionId, EventKind, MAX_SESSION_ID_BYTES, MAX_UNACKNOWLEDGED_ACTIONS, Refusal,
@@ -59,6 +60,8 @@ pub(super) struct Session {
     name: String,
     /// The newest value that the client sent or was sent.
     pub resume: Option<Resume>,
+    /// Those of the history of `resume`.
+    ancestors: Vec<SnapshotRef>,
     /// See [`RequestKind::Attach`].
     moved_from: Option<ConnectionId>,
     /// The client's acknowledgement at the time when `window` became `None`.
@@ -104,12 +107,13 @@ impl Session {
             decode_resume(&text)
                 .ok_or_else(|| build_malformed_error("`resume` is not from a `sync`"))
         });
-        let resume = resume.transpose()?;
+        let (resume, ancestors) = resume.transpose()?.unzip();
         let hinted_shard = hello.location.map(ShardId).filter(|shard| cluster.has_shard(*shard));
         Ok(Self {
             identity,
             name: hello.session,
             resume,
+            ancestors: ancestors.unwrap_or_default(),
             moved_from: hello.location.and(resume).map(|resume| resume.connection),
             ack_seq: hello.ack_seq,
             shard: hinted_shard.unwrap_or(shard),
@@ -144,6 +148,7 @@ impl Session {
             ack_seq: self.window.as_ref().map_or(self.ack_seq, Window::get_ack_seq),
             durable_epoch: self.durable_results.iter().map(|it| it.1.epoch).max().unwrap_or(0),
             resume: self.resume,
+            ancestors: self.ancestors.clone(),
             principal: self.identity.principal,
             moved_from: self.moved_from,
         })
@@ -269,13 +274,14 @@ impl Session {
                 self.window = Some(Window::new(ack_seq, next_seq));
                 self.repeated_seqs.clear();
                 (self.resume, self.is_attach_due) = (Some(resume), false);
+                self.ancestors = context.cluster.list_ancestors();
                 self.timer.record_progress(context.now, context.answer_delay);
                 self.timer = RetryTimer::default();
                 context.send_frame(GatewayFrame::Sync(SyncFrame {
                     generation: context.cluster.get_generation(),
                     next_seq,
                     actor: self.identity.actor.to_string(),
-                    resume: encode_resume(resume),
+                    resume: encode_resume(resume, &self.ancestors),
                     restored: restored.map(|it| it.snapshot),
                     revoked_seq: restored.and_then(|it| it.first_seq),
                 }));

@@ -99,7 +99,10 @@ impl Fixture {
 
     /// Opens [`SOCKET`], and sends `hello` without waiting for the ticket.
     fn open_socket(&mut self, resume: Option<Resume>) {
-        self.send_hello(SOCKET, Hello { resume: resume.map(encode_resume), ..Hello::default() });
+        self.send_hello(
+            SOCKET,
+            Hello { resume: resume.map(|it| encode_resume(it, &[])), ..Hello::default() },
+        );
         assert_eq!(self.take_requests(), ["1 tickets"]);
     }
 

@@ -73,6 +73,31 @@ fn a_client_of_any_history_learns_exactly_which_of_its_snapshots_survive() {
 }
 
 #[test]
+fn a_client_of_an_unknown_history_learns_exactly_which_of_its_snapshots_survive() {
+    let mut checked_count = 0;
+    for seed in 0..500 {
+        let (lineage, _, ends) = build_random_tree(seed);
+        let Some(restore) = lineage.find_last_restore() else { continue };
+        // Every history that the world does not descend from ran in another cluster.
+        let mut known = lineage.clone();
+        known.0.retain(|it| lineage.descends_from(it.id) || it.first_epoch >= restore.first_epoch);
+        for (history, seen) in lineage.list_histories().iter().zip(&ends) {
+            if known.find_history(history.id).is_some() {
+                continue;
+            }
+            let continuity = known.check_ancestors(&lineage.list_ancestors(history.id));
+            let Continuity::Restored(limit) = continuity else {
+                panic!("seed {seed}: {history:?}")
+            };
+            let surviving = seen.intersection(ends.last().unwrap());
+            assert!(seen.range(..=limit).eq(surviving), "seed {seed}: {history:?} gets {limit}");
+            checked_count += 1;
+        }
+    }
+    assert!(checked_count > 500, "{checked_count}");
+}
+
+#[test]
 fn what_a_stale_catalog_lacks_is_unknown() {
     let mut lineage = Lineage::new(HistoryId(7));
     lineage.set_end(HistoryId(7), Some((3, 50)));
@@ -97,14 +122,16 @@ fn a_client_that_missed_two_restores_of_format_1_learns_what_survived_both() {
 #[test]
 fn a_history_that_began_after_the_last_push_is_revoked_by_the_restored_backup() {
     let (unrecorded, mut lineage) = (HistoryId(8), Lineage::new(HistoryId(7)));
+    let ancestors = [SnapshotRef { history: unrecorded, epoch: 1 << 30 }, lineage.locate(60)];
     let origin = Restore { snapshot: 50, generation: 2_000, first_epoch: 1 << 32 };
     lineage.add_restore(HistoryId(9), origin);
-    assert_eq!(lineage.check_continuity(unrecorded, 3), Continuity::Restored(50));
-    assert_eq!(lineage.check_continuity(unrecorded, 2_001), Continuity::Unknown);
+    assert_eq!(lineage.check_ancestors(&ancestors), Continuity::Restored(50));
+    assert_eq!(lineage.check_ancestors(&ancestors[..1]), Continuity::Unknown);
+    assert_eq!(lineage.check_ancestors(&[lineage.locate(1 << 32)]), Continuity::Unknown);
     for (snapshot, expected) in [((1 << 32) + 5, 50), (40, 40)] {
         let mut lineage = lineage.clone();
         let restore = Restore { snapshot, generation: 2_001, first_epoch: 1 << 33 };
         lineage.add_restore(HistoryId(10), restore);
-        assert_eq!(lineage.check_continuity(unrecorded, 3), Continuity::Restored(expected));
+        assert_eq!(lineage.check_ancestors(&ancestors), Continuity::Restored(expected));
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, Generation, ObjectId, ShardId};
-use crate::lineage::{Continuity, HistoryId, Lineage};
+use crate::lineage::{Continuity, HistoryId, Lineage, SnapshotRef};
 
 /// The most actions of one session that may be unacknowledged by the client.
 pub const MAX_UNACKNOWLEDGED_ACTIONS: u64 = 16_384;
@@ -99,6 +99,8 @@ pub enum RequestKind {
         /// The newest epoch of a result above `ack_seq` that the gateway has reported as durable.
         durable_epoch: Epoch,
         resume: Option<Resume>,
+        /// The [ancestors](Lineage::list_ancestors) of the history of a `resume` from the client.
+        ancestors: Vec<SnapshotRef>,
         principal: Principal,
         /// The connection that this one continues, if it follows an affinity hint.
         moved_from: Option<ConnectionId>,

@@ -6,7 +6,7 @@ use serde_json::json;
 use super::*;
 use crate::api::Message;
 use crate::ids::Epoch;
-use crate::lineage::{Cause, History, HistoryId};
+use crate::lineage::{Cause, History, HistoryId, SnapshotRef};
 use crate::protocol::session::{ConnectionId, EventKind, Refusal, RequestKind, Resume};
 use crate::protocol::session::{Revocation, SessionRequest};
 
@@ -30,6 +30,7 @@ struct Fixture {
     actor: ObjectId,
     connection: ConnectionId,
     moved_from: Option<ConnectionId>,
+    ancestors: Vec<SnapshotRef>,
 }
 
 /// The `next_seq`, `resume` and `restored` of a `sync`.
@@ -44,7 +45,8 @@ impl Fixture {
         });
         let actor = world.create_object(HOME, "player", |_| Ok(()));
         world.take_snapshot();
-        Self { world, actor, connection: ConnectionId { term: 1, counter: 1 }, moved_from: None }
+        let connection = ConnectionId { term: 1, counter: 1 };
+        Self { world, actor, connection, moved_from: None, ancestors: Vec::new() }
     }
 
     fn send_request(&mut self, kind: RequestKind) -> Vec<EventKind> {
@@ -69,6 +71,7 @@ impl Fixture {
             ack_seq,
             durable_epoch: 0,
             resume,
+            ancestors: self.ancestors.clone(),
             principal,
             moved_from: self.moved_from,
         };
@@ -191,6 +194,21 @@ fn an_unrecorded_history_is_not_reported_as_an_eviction() {
     let (_, resume, _) = fixture.attach("a", 0, None).unwrap();
     let resume = Resume { history: Some(HistoryId(7)), ..resume };
     assert_eq!(fixture.reconnect("a", 0, Some(resume)), Err(Refusal::HistoryLost));
+}
+
+#[test]
+fn a_client_that_returns_from_another_cluster_does_not_continue_its_earlier_session() {
+    let mut fixture = Fixture::new();
+    let (_, resume, _) = fixture.attach("a", 0, None).unwrap();
+    let snapshot = fixture.begin_history(Cause::Restore);
+    fixture.ancestors = vec![fixture.world.executor.lineage.locate(snapshot)];
+    let resume = Some(Resume { history: Some(HistoryId(7)), ..resume });
+    let (_, _, restored) = fixture.reconnect("a", 0, resume).unwrap();
+    assert_eq!(restored.map(|it| it.snapshot), Some(snapshot));
+    fixture.read_bytes(1, 0);
+    // A delayed repeat of the first request.
+    fixture.attach("a", 0, resume).unwrap();
+    assert_eq!(fixture.reconnect("a", 0, resume), Err(Refusal::HistoryLost));
 }
 
 #[test]

@@ -162,6 +162,7 @@ impl TestWorld {
                 ack_seq: 0,
                 durable_epoch: 0,
                 resume: None,
+                ancestors: Vec::new(),
                 principal,
                 moved_from: None,
             },

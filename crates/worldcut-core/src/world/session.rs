@@ -27,6 +27,7 @@ use crate::api::{
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
+use crate::lineage::SnapshotRef;
 use crate::protocol::session::{ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal};
 use crate::protocol::session::{Refusal, RequestKind, ResultKind, Resume, SavedResult};
 use crate::protocol::session::{SessionEvent, SessionRequest};
@@ -176,12 +177,13 @@ impl Context<'_> {
                     ack_seq,
                     durable_epoch,
                     resume,
+                    ref ancestors,
                     principal,
                     moved_from,
                 },
                 _,
             ) => {
-                let hello = Hello { session, ack_seq, durable_epoch, resume, principal };
+                let hello = Hello { session, ack_seq, durable_epoch, resume, ancestors, principal };
                 let answer = self.attach_connection(caller, current, hello)?;
                 if let EventKind::Attached { .. } = answer {
                     self.record_move(moved_from);
@@ -230,6 +232,8 @@ impl Context<'_> {
             Divergence::Unknown => return Ok(EventKind::Refused(Refusal::HistoryLost)),
         };
         let first_generation = lineage.find_last_restore().map_or(0, |it| it.first_generation);
+        let is_from_other_branch = restored.is_some()
+            && hello.resume.is_some_and(|it| !lineage.descends_from(it.get_history(lineage)));
         // What the client knew before a restore no longer applies.
         let (resume, ack_seq) =
             if restored.is_some() { (None, 0) } else { (hello.resume, hello.ack_seq) };
@@ -261,6 +265,14 @@ impl Context<'_> {
             Some((_, session))
                 if ack_seq >= session.next_seq
                     && resume.is_some_and(|it| it.history != history) =>
+            {
+                return Ok(EventKind::Refused(Refusal::HistoryLost));
+            }
+            // The client has acted here and then in another branch, so the session cannot restart.
+            Some((_, session))
+                if is_from_other_branch
+                    && session.next_seq > 1
+                    && session.confirmed != caller.connection =>
             {
                 return Ok(EventKind::Refused(Refusal::HistoryLost));
             }
@@ -481,5 +493,6 @@ struct Hello<'a> {
     ack_seq: u64,
     durable_epoch: Epoch,
     resume: Option<Resume>,
+    ancestors: &'a [SnapshotRef],
     principal: Principal,
 }

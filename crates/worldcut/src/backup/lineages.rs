@@ -1,51 +1,32 @@
 //! The histories that a restored cluster must know, to tell each client which actions it has lost.
 
-use anyhow::Result;
-use worldcut_core::lineage::{HistoryId, Lineage};
+use worldcut_core::lineage::Lineage;
 
-use super::{Backup, Manifest, ORIGINS_PREFIX};
+use super::Manifest;
 
-impl Backup {
-    /// Returns the histories of `newest` and of `restored`, which differ after a take-over, and those
-    /// of other restores whose epochs are below `restored`. Returns `None` for format 1.
-    pub(super) async fn collect_histories(
-        &self,
-        newest: &Manifest,
-        restored: &Manifest,
-    ) -> Result<Option<Lineage>> {
-        let (Some(mut lineage), Some(own)) = (newest.lineage.clone(), &restored.lineage) else {
-            return Ok(newest.lineage.clone());
-        };
-        lineage.merge(own);
-        let mut generations = self.list_numbers(ORIGINS_PREFIX).await?;
-        generations.retain(|generation| *generation > restored.snapshot.generation.into());
-        for generation in generations {
-            let Some(origin) = self.find_origin(generation).await? else { continue };
-            let first_epoch = origin.restore.first_epoch;
-            if first_epoch > restored.snapshot.id {
-                break;
-            }
-            // A cluster that has never pushed has an unknown id, so only its generation identifies it.
-            if lineage.list_histories().iter().all(|history| history.first_epoch != first_epoch) {
-                lineage.merge(&origin.build_lineage(HistoryId(rand::random())));
-            }
-        }
-        lineage.remove_overlapping(own.locate(restored.snapshot.id));
-        Ok(Some(lineage))
-    }
+/// Returns the histories of `newest` and of `restored`, which differ after a take-over. Returns
+/// `None` for format 1.
+pub(super) fn collect_histories(newest: &Manifest, restored: &Manifest) -> Option<Lineage> {
+    let (Some(mut lineage), Some(own)) = (newest.lineage.clone(), &restored.lineage) else {
+        return newest.lineage.clone();
+    };
+    lineage.merge(own);
+    lineage.remove_overlapping(own.locate(restored.snapshot.id));
+    Some(lineage)
 }
 
 #[cfg(test)]
 mod tests {
+    use anyhow::Result;
     use serde_json::json;
     use worldcut_core::ids::Epoch;
-    use worldcut_core::lineage::{Cause, Continuity, History};
+    use worldcut_core::lineage::{Cause, Continuity, History, HistoryId, Restore};
     use worldcut_core::protocol::admin::SnapshotInfo;
     use worldcut_core::topology::WorldMap;
 
     use super::*;
     use crate::backup::manifest::FORMAT_VERSION;
-    use crate::backup::{Location, SNAPSHOTS_PREFIX, get_json_path};
+    use crate::backup::{Backup, Location, SNAPSHOTS_PREFIX, get_json_path};
 
     const BASE_ID: Epoch = 4;
 
@@ -63,6 +44,15 @@ mod tests {
         }))?;
         backup.write_object(&get_json_path(SNAPSHOTS_PREFIX, id), manifest.encode()).await?;
         Ok(manifest)
+    }
+
+    /// Returns what `lineage` tells a client whose last `sync` was in the current history of `seen`.
+    fn check_client(lineage: &Lineage, seen: &Lineage) -> Continuity {
+        let History { id, first_generation, .. } = *seen.get_current();
+        match lineage.find_history(id) {
+            Some(_) => lineage.check_continuity(id, first_generation),
+            None => lineage.check_ancestors(&seen.list_ancestors(id)),
+        }
     }
 
     /// After a restore, the old cluster starts cold and pushes. That copy is then restored too.
@@ -93,11 +83,13 @@ mod tests {
         }
 
         let lineage = backup.claim_origin(&restored).await?.build_lineage(last_id);
-        for (id, generation) in [(cold_id, 2), (unpushed_id, 3)] {
-            let expected = Continuity::Restored(restored.snapshot.id);
-            assert_eq!(lineage.check_continuity(id, generation), expected);
+        let mut unpushed = old.clone();
+        let (snapshot, first_epoch) = (first_epoch + 7, first_epoch + (1 << 30));
+        unpushed.add_restore(unpushed_id, Restore { snapshot, generation: 3, first_epoch });
+        for seen in [&old, &unpushed] {
+            assert_eq!(check_client(&lineage, seen), Continuity::Restored(restored.snapshot.id));
         }
-        let continuity = lineage.check_continuity(new_id, origin.restore.generation);
+        let continuity = check_client(&lineage, &new);
         assert!(matches!(continuity, Continuity::Restored(id) if id < new_epoch), "{continuity:?}");
         Ok(())
     }
@@ -116,22 +108,18 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "an action that the world lacks stays durable")]
-    async fn known_issue_a_restore_revokes_the_actions_of_a_cluster_from_a_separate_backup() {
-        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    async fn a_restore_revokes_the_actions_of_a_cluster_from_a_separate_backup() -> Result<()> {
+        let directories = [tempfile::tempdir()?, tempfile::tempdir()?];
         let [backup, mirror] = directories
             .each_ref()
             .map(|it| Location::Directory(it.path().into()).open_backup().unwrap());
         let lineage = Lineage::new(HistoryId(1));
-        let base = write_manifest(&mirror, BASE_ID, &lineage).await.unwrap();
-        let other = mirror.claim_origin(&base).await.unwrap().restore;
-        // The original's cold starts have taken its ids past the other cluster's.
-        let restored = write_manifest(&backup, other.first_epoch + 9, &lineage).await.unwrap();
-        let lineage = backup.claim_origin(&restored).await.unwrap().build_lineage(HistoryId(2));
-        // Both generations are random, and the other cluster's is the lower one in half of the cases.
-        let generation = lineage.get_current().first_generation - 1;
-        let continuity = lineage.check_continuity(HistoryId(3), generation);
-        let is_durable = matches!(continuity, Continuity::Restored(id) if id >= other.first_epoch);
-        assert!(!is_durable, "an action that the world lacks stays durable");
+        let other = mirror.claim_origin(&write_manifest(&mirror, BASE_ID, &lineage).await?).await?;
+        // The original's ids have passed the other cluster's.
+        let restored = write_manifest(&backup, other.restore.first_epoch + 9, &lineage).await?;
+        let lineage = backup.claim_origin(&restored).await?.build_lineage(HistoryId(2));
+        let continuity = check_client(&lineage, &other.build_lineage(HistoryId(3)));
+        assert_eq!(continuity, Continuity::Restored(BASE_ID));
+        Ok(())
     }
 }

@@ -12,6 +12,7 @@ use worldcut_core::ids::{Epoch, Generation, MAX_GENERATION, ShardId};
 use worldcut_core::lineage::Restore;
 use worldcut_core::origin::Origin;
 
+use super::lineages::collect_histories;
 use super::objects::{catch_damage, get_json_path};
 use super::{
     Backup, DISPLACED_PREFIX, MAX_CONCURRENT_REQUESTS, Manifest, ORIGINS_PREFIX, SNAPSHOTS_PREFIX,
@@ -116,7 +117,7 @@ impl Backup {
         let restore = Restore { snapshot: restored.snapshot.id, generation, first_epoch };
         let origin = Origin {
             restore,
-            earlier_lineage: self.collect_histories(&newest, restored).await?,
+            earlier_lineage: collect_histories(&newest, restored),
             earlier_restores: newest.restores,
             quarantined_tags: newest.quarantined_tags,
         };

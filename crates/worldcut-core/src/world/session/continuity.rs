@@ -52,7 +52,11 @@ impl Context<'_> {
         let Some(resume) = hello.resume else { return Ok(Divergence::None) };
         let lineage = &self.executor.lineage;
         let history = lineage.find_history(resume.get_history(lineage));
-        let (continuity, end) = (resume.check_continuity(lineage), history.and_then(|it| it.end));
+        let continuity = match history {
+            Some(_) => resume.check_continuity(lineage),
+            None => lineage.check_ancestors(hello.ancestors),
+        };
+        let end = history.and_then(|it| it.end);
         // The session that a restore has ended must not stand in for its successor.
         let restore = lineage.find_last_restore().filter(|_| end.is_some());
         let restore = restore.filter(|_| !matches!(continuity, Continuity::Restored(_)));
