@@ -16,8 +16,12 @@ Binding the location to the directory that pushes had been rejected, since any o
 **Cost.** An optional field in manifests, which earlier builds ignore. A cluster that moves to other disks while it is down needs `--take-over` once. So does each cold start
 on a file system whose inode numbers change at a mount. A location is protected from the first push of this release on.
 
-**Open: clones of volumes.** Compare two runs: the original restarts and pushes; or a block-level clone of it starts and pushes while the original
-is still down. The backup, and every byte that the pushing cluster can read, are the same in both. A rule that refuses the second refuses the first,
-which would stop unattended backups after each power cut. Keeping both histories does not help, because nothing says which one a restore should load or a prune may expire.
-The second cluster's pushes fail and raise the alert on the backup's age, and the manual says how to return the location.
+**Clones of volumes: lost copies.** Such a clone keeps the inodes, so it took the location, and prunes then expired every copy of the original. Now a prune keeps the last copy
+that was pushed before each cold start or recovery, which covers an original that stays down. A cluster that is refused because a sibling history continues its last copy writes `forks/ID.json`.
+Prunes then apply their rules to the copies up to `ID` separately, and `list` and `restore` warn.
+`a_clone_of_the_volumes_that_pushes_first_does_not_expire_the_originals_copies` shows both. The cost is one copy for each cold start, and one more set of copies for each marker, until the operator deletes them.
+
+**Open: the original's pushes fail.** Compare two runs: the original restarts and pushes, and then a clone does; or the clone is first. The backup, and every byte that the
+pushing clusters can read, are the same in both. A rule that refuses the first push would stop unattended backups after each power cut. A rule that accepts the second would let every stale image
+displace production. The second cluster's pushes therefore fail and raise the alert on the backup's age, and the manual says how to return the location.
 `known_issue_a_clone_of_the_volumes_that_pushes_first_does_not_displace_the_original` is expected to fail.

@@ -7,6 +7,7 @@
 //! | `displaced/ID.json` | A replaced cluster's manifest, whose id would hide the new cluster's. |
 //! | `pending/ID.NONCE` | An empty marker of a push that is about to write the manifest `ID`. |
 //! | `pending/ID.json` | A second manifest of a copy that a push has named recently. |
+//! | `forks/ID.json` | A marker: a second cluster continues the copy `ID`, and has been refused. |
 //! | `origins/GENERATION.json` | The numbers that a restored cluster has claimed. |
 //!
 //! An object is only replaced by an equivalent one, so an interrupted command damages nothing.
@@ -15,6 +16,7 @@ mod check;
 mod clones;
 mod config;
 mod directory;
+mod forks;
 mod lineages;
 mod location;
 mod manifest;
@@ -44,6 +46,7 @@ use worldcut_core::protocol::admin::SnapshotInfo;
 const SNAPSHOTS_PREFIX: &str = "snapshots";
 const ORIGINS_PREFIX: &str = "origins";
 const DISPLACED_PREFIX: &str = "displaced";
+const FORKS_PREFIX: &str = "forks";
 const PENDING_PREFIX: &str = "pending";
 const LAYERS_PREFIX: &str = "layers";
 const MAX_CONCURRENT_REQUESTS: usize = 8;
@@ -64,6 +67,10 @@ pub(crate) struct Listing {
     pub copies: Vec<(SnapshotInfo, u64)>,
     /// The id and the error of each damaged or unreadable manifest.
     pub damaged: Vec<(Epoch, String)>,
+    /// The copies after which a cluster started from its disks, or from a [clone](forks) of them.
+    pre_start_ids: Vec<Epoch>,
+    /// The ids of the markers of [`forks`].
+    fork_ids: Vec<Epoch>,
 }
 
 impl Backup {
@@ -82,16 +89,23 @@ impl Backup {
         };
         let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
         let mut results = stream::iter(ids).map(spawn_read).buffered(MAX_CONCURRENT_REQUESTS);
-        let mut listing = Listing::default();
+        let (mut listing, mut previous_start) = (Listing::default(), None);
         while let Some((id, result)) = results.next().await.transpose()? {
             match catch_unreadable(result)? {
-                Ok(copy) => listing.copies.push((copy.snapshot.clone(), copy.get_byte_count())),
+                Ok(copy) => {
+                    let start = forks::find_last_start(&copy);
+                    if std::mem::replace(&mut previous_start, start) != start {
+                        listing.pre_start_ids.extend(listing.copies.last().map(|it| it.0.id));
+                    }
+                    listing.copies.push((copy.snapshot.clone(), copy.get_byte_count()));
+                }
                 Err(error) => listing.damaged.push((id, error)),
             }
         }
         // A manifest that a concurrent prune has deleted is not damaged.
         let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
         listing.damaged.retain(|(id, _)| ids.binary_search(id).is_ok());
+        listing.fork_ids = self.list_numbers(FORKS_PREFIX).await?;
         Ok(listing)
     }
 

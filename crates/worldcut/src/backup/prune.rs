@@ -29,8 +29,9 @@ pub(crate) struct PruneReport {
 
 impl Backup {
     /// Keeps the named snapshots, the newest `recent_count`, and the last one of each of the
-    /// newest `day_count` days that have any. Deletes the others, and the layers that only they
-    /// use. Fails instead of deleting a snapshot while the newest one is not restorable.
+    /// newest `day_count` days that have any, and those of [forks](super::forks). Deletes the
+    /// others, and the layers that only they use. Fails instead of deleting a snapshot while the
+    /// newest one is not restorable.
     pub(crate) async fn prune_snapshots(
         &self,
         recent_count: NonZeroUsize,
@@ -107,14 +108,19 @@ impl Backup {
 
 /// Returns the intact copies that [`Backup::prune_snapshots`] does not keep, newest first.
 fn list_expired_ids(listing: &Listing, recent_count: NonZeroUsize, day_count: usize) -> Vec<Epoch> {
-    let (mut days, mut expired_ids) = (BTreeSet::new(), Vec::new());
-    for (rank, (snapshot, _)) in listing.copies.iter().rev().enumerate() {
-        let is_daily = days.len() < day_count && days.insert(snapshot.unix_time_ms / DAY_MS);
-        if !is_daily && rank >= recent_count.get() && snapshot.name.is_none() {
-            expired_ids.push(snapshot.id);
+    let mut kept_ids = BTreeSet::from_iter(listing.pre_start_ids.iter().copied());
+    let snapshots = || listing.copies.iter().rev().map(|(snapshot, _)| snapshot);
+    // A refused cluster keeps the copies that it would keep without the other's pushes.
+    for max_id in listing.fork_ids.iter().chain([&Epoch::MAX]) {
+        let mut days = BTreeSet::new();
+        for (rank, snapshot) in snapshots().filter(|it| it.id <= *max_id).enumerate() {
+            let is_daily = days.len() < day_count && days.insert(snapshot.unix_time_ms / DAY_MS);
+            if is_daily || rank < recent_count.get() || snapshot.name.is_some() {
+                kept_ids.insert(snapshot.id);
+            }
         }
     }
-    expired_ids
+    snapshots().map(|snapshot| snapshot.id).filter(|id| !kept_ids.contains(id)).collect()
 }
 
 /// Returns those of one shard's `((from, to), value)` layers that lead neither to one of `kept_ids`

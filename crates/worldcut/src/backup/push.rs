@@ -228,10 +228,14 @@ impl Push<'_> {
                 .map_or(newest.cluster_id == self.cluster_id, |it| Some(it) == placement.world),
             "the backup's newest snapshot, {id}, is another cluster's; use another location"
         );
-        ensure!(
-            lineage.contains(newest.locate_snapshot(lineage)),
-            "the backup's newest snapshot, {id}, is not in this cluster's history; {FORK_HINT}"
-        );
+        if !lineage.contains(newest.locate_snapshot(lineage)) {
+            let error = format!(
+                "the backup's newest snapshot, {id}, is not in this cluster's history; {FORK_HINT}"
+            );
+            let result = self.backup.record_fork(&self.known_ids, newest, lineage).await;
+            result.with_context(|| error.clone())?;
+            bail!(error);
+        }
         // The name of a damaged manifest still tells another history's snapshot.
         let mut damaged_ids = self.known_ids.iter().filter(|damaged_id| **damaged_id > id);
         if let Some(id) = damaged_ids.rfind(|id| !lineage.contains(lineage.locate(**id))) {

@@ -60,7 +60,7 @@ pub(super) enum BackupCommand {
         #[arg(long = "compare")]
         is_compared: bool,
     },
-    /// Delete old snapshots, except named ones
+    /// Delete old snapshots, except named ones and the last before each cold start
     Prune {
         #[command(flatten)]
         location: LocationArguments,
@@ -139,7 +139,9 @@ pub(super) async fn run_command(
             printed
         }
         BackupCommand::List(location) => {
-            let listing = location.open_backup()?.list_copies().await?;
+            let backup = location.open_backup()?;
+            let listing = backup.list_copies().await?;
+            print_warnings(&backup.describe_forks().await?);
             print_warnings(listing.damaged.iter().map(|(_, error)| error));
             let header = ["ID", "TIME", "OBJECTS", "GOLD", "SIZE", "NAME"];
             let table = format_table(header, listing.copies.iter().map(format_copy));
@@ -179,6 +181,7 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     let location = location.parse_location()?;
     let backup = location.open_backup()?;
     let manifest = backup.find_manifest(snapshot).await?;
+    print_warnings(&backup.describe_forks().await?);
 
     let next_step = if hosts.is_empty() { "up" } else { "up --machine NAME" };
     overrides.extend((!hosts.is_empty()).then(|| format!("cluster.machines={}", hosts.len())));

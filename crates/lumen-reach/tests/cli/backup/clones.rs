@@ -1,9 +1,64 @@
 //! Clusters that start from a copy of another's files.
 
+use std::process::Command;
+
 use worldcut::cluster::{Cluster, Signal};
 
 use super::{IDLE_OPTIONS, TestBackup};
-use crate::support::{TestCluster, copy_directory};
+use crate::support::{TestCluster, copy_directory, expect_success};
+
+/// Gives the stopped `cluster` the files of `image`. Like a clone of a volume, that keeps the inode
+/// of each directory.
+pub(super) fn load_volume_image(cluster: &TestCluster, image: &TestCluster) {
+    let directory = cluster.get_directory();
+    let mut delete_files = Command::new("find");
+    delete_files.arg(&directory).args(["!", "-type", "d", "-delete"]);
+    expect_success(delete_files.output().unwrap());
+    copy_directory(&image.get_directory().join("."), &directory);
+}
+
+/// The clone and the original run in the same directories, in turn.
+#[test]
+fn a_clone_of_the_volumes_that_pushes_first_does_not_expire_the_originals_copies() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let (original_image, clone_image) = (TestCluster::new(), TestCluster::new());
+    let list_shared_ids = || {
+        let ids = backup.verify_all_copies().into_iter().map(|it| it["id"].as_u64().unwrap());
+        Vec::from_iter(ids.filter(|id| *id < 1 << 30))
+    };
+    let push_snapshots = |count| {
+        (0..count).for_each(|_| drop(cluster.run_command("snapshot create")));
+        backup.push_from(&cluster);
+    };
+    let prune_copies =
+        || cluster.run_command(&format!("backup prune {backup} --keep 3 --keep-daily 0"));
+    let switch_volumes = |saved: &TestCluster, loaded: &TestCluster| {
+        cluster.run_command("down");
+        _ = std::fs::remove_dir_all(saved.get_directory());
+        copy_directory(&cluster.get_directory(), &saved.get_directory());
+        load_volume_image(&cluster, loaded);
+        cluster.run_command("up --detach");
+    };
+    push_snapshots(3);
+    let last_id = list_shared_ids().pop().unwrap();
+    switch_volumes(&original_image, &original_image);
+    push_snapshots(1);
+
+    switch_volumes(&clone_image, &original_image);
+    cluster.expect_error(&format!("backup push {backup}"), "not in this cluster's history");
+    let mut expected = list_shared_ids();
+    expected.drain(..expected.len() - 3);
+
+    switch_volumes(&original_image, &clone_image);
+    push_snapshots(3);
+    prune_copies();
+    assert_eq!(list_shared_ids(), expected);
+
+    // Without the marker, as while the original is down, its last copy stays.
+    std::fs::remove_dir_all(backup.0.path().join("forks")).unwrap();
+    prune_copies();
+    assert_eq!(list_shared_ids(), [last_id]);
+}
 
 #[test]
 fn a_clone_that_pushes_first_displaces_the_original_only_on_request() {

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::process::Command;
 
 use serde_json::Value;
 
+use super::clones::load_volume_image;
 use super::{IDLE_OPTIONS, TestBackup};
-use crate::support::{TestCluster, copy_directory, expect_success};
+use crate::support::{TestCluster, copy_directory};
 
 /// A clone of a volume keeps every inode, so both clusters run in the same directories, in turn.
 #[test]
@@ -17,8 +17,7 @@ fn known_issue_a_clone_of_the_volumes_that_pushes_first_does_not_displace_the_or
         (TestCluster::start(IDLE_OPTIONS), TestCluster::new(), TestBackup::new());
     backup.push_from(&cluster);
     cluster.run_command("down");
-    let directory = cluster.get_directory();
-    copy_directory(&directory, &image.get_directory());
+    copy_directory(&cluster.get_directory(), &image.get_directory());
     let try_push = || {
         cluster.run_command("up --detach");
         cluster.run_command("snapshot create");
@@ -27,10 +26,7 @@ fn known_issue_a_clone_of_the_volumes_that_pushes_first_does_not_displace_the_or
         output.status.success()
     };
     try_push();
-    let mut delete_files = Command::new("find");
-    delete_files.arg(&directory).args(["!", "-type", "d", "-delete"]);
-    expect_success(delete_files.output().unwrap());
-    copy_directory(&image.get_directory().join("."), &directory);
+    load_volume_image(&cluster, &image);
     assert!(try_push(), "the clone has taken over the location");
 }
 
