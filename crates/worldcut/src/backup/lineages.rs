@@ -5,18 +5,18 @@ use worldcut_core::lineage::Lineage;
 use super::Manifest;
 
 /// Returns the histories of `newest` and of `restored`, which differ after a take-over. Returns
-/// `None` for format 1.
+/// `None` if both have format 1.
 pub(super) fn collect_histories(newest: &Manifest, restored: &Manifest) -> Option<Lineage> {
-    let (Some(mut lineage), Some(own)) = (newest.lineage.clone(), &restored.lineage) else {
-        return newest.lineage.clone();
-    };
-    lineage.merge(own);
+    newest.lineage.as_ref().or(restored.lineage.as_ref())?;
+    let [mut lineage, own] = [newest, restored]
+        .map(|it| it.lineage.clone().unwrap_or_else(|| Lineage::from_restores(&it.restores)));
+    lineage.merge(&own);
     lineage.remove_overlapping(own.locate(restored.snapshot.id));
     Some(lineage)
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use anyhow::Result;
     use serde_json::json;
     use worldcut_core::ids::Epoch;
@@ -30,7 +30,11 @@ mod tests {
 
     const BASE_ID: Epoch = 4;
 
-    async fn write_manifest(backup: &Backup, id: Epoch, lineage: &Lineage) -> Result<Manifest> {
+    pub(in crate::backup) async fn write_manifest(
+        backup: &Backup,
+        id: Epoch,
+        lineage: &Lineage,
+    ) -> Result<Manifest> {
         let generation = lineage.get_current().first_generation;
         let manifest: Manifest = serde_json::from_value(json!({
             "format_version": FORMAT_VERSION,
