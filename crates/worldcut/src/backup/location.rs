@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Backup;
 
 /// How long an S3 server may be silent. A request that is safe to repeat gets two attempts.
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The file that `--s3-credentials` names. Nothing is taken from the environment or the host.
 #[derive(Clone, Serialize, Deserialize)]

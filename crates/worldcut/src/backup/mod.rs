@@ -25,6 +25,7 @@ mod pending;
 mod prune;
 mod push;
 mod restore;
+mod retry;
 mod staging;
 mod upload;
 

@@ -1,6 +1,6 @@
 //! Requests to the bucket or directory.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -54,7 +54,7 @@ impl Backup {
         path: &Path,
         decode: impl FnOnce(Bytes) -> Result<T>,
     ) -> Result<T> {
-        match async { self.store.get(path).await?.bytes().await }.await {
+        match self.retry_request(|| async { self.store.get(path).await?.bytes().await }).await {
             Ok(bytes) => decode(bytes).with_context(|| Damage(path.clone())),
             Err(error @ Error::NotFound { .. }) => Err(error).context(Damage(path.clone())),
             Err(error) if self.directory.is_some() => Err(error).context(ReadFailure(path.clone())),
@@ -69,26 +69,43 @@ impl Backup {
                 let _permit = self.reserve_upload(&bytes).await;
                 return self.store.put(path, bytes.into()).await;
             }
-            let mut upload = self.store.put_multipart(path).await?;
-            let result = self.upload_parts(&mut *upload, bytes).await;
-            if result.is_err() {
-                let _ = tokio::time::timeout(ABORT_TIMEOUT, upload.abort()).await;
-            }
-            result
+            self.upload_object(path, &bytes).await
         };
         Ok(write.await.with_context(|| format!("cannot write {path} to the backup"))?.e_tag)
+    }
+
+    /// Starts again if the completion fails, because one that has taken effect cannot be repeated.
+    async fn upload_object(&self, path: &Path, bytes: &Bytes) -> Result<PutResult, Error> {
+        let mut attempt_count = 1;
+        loop {
+            let mut upload = self.retry_request(|| self.store.put_multipart(path)).await?;
+            let (error, completion_start) = match self.upload_parts(&mut *upload, bytes).await {
+                Ok(()) => match (Instant::now(), upload.complete().await) {
+                    (_, Ok(result)) => return Ok(result),
+                    (start, Err(error)) => (error, Some(start)),
+                },
+                Err(error) => (error, None),
+            };
+            let _ = tokio::time::timeout(ABORT_TIMEOUT, upload.abort()).await;
+            match completion_start {
+                Some(start) if self.wait_for_retry(attempt_count, start).await => {
+                    attempt_count += 1
+                }
+                _ => return Err(error),
+            }
+        }
     }
 
     async fn upload_parts(
         &self,
         upload: &mut dyn MultipartUpload,
-        bytes: Bytes,
-    ) -> Result<PutResult, Error> {
+        bytes: &Bytes,
+    ) -> Result<(), Error> {
         for part in bytes.chunks(PART_BYTES) {
             let _permit = self.reserve_upload(part).await;
             upload.put_part(bytes.slice_ref(part).into()).await?;
         }
-        upload.complete().await
+        Ok(())
     }
 
     async fn reserve_upload(&self, body: &[u8]) -> SemaphorePermit<'_> {
@@ -106,13 +123,16 @@ impl Backup {
 
     /// Ignores objects that a concurrent command has deleted.
     pub(super) async fn delete_objects(&self, paths: Vec<Path>) -> Result<()> {
-        let mut results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
-        while let Some(result) = results.next().await {
-            if !matches!(result, Err(Error::NotFound { .. })) {
-                result.context("cannot delete from the backup")?;
+        let delete = || async {
+            let mut results = self.store.delete_stream(stream::iter(paths.clone()).map(Ok).boxed());
+            while let Some(result) = results.next().await {
+                if !matches!(result, Err(Error::NotFound { .. })) {
+                    result?;
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        self.retry_request(delete).await.context("cannot delete from the backup")
     }
 
     /// Returns once the deletions are durable, so that a crash restores no manifest whose layers
@@ -130,7 +150,7 @@ impl Backup {
         if let Some(directory) = &self.directory {
             return Ok(directory.list_entries(prefix).await?.0);
         }
-        let objects = self.store.list(Some(prefix)).try_collect().await;
+        let objects = self.retry_request(|| self.store.list(Some(prefix)).try_collect()).await;
         objects.with_context(|| format!("cannot list {prefix} in the backup"))
     }
 
@@ -139,7 +159,7 @@ impl Backup {
         if let Some(directory) = &self.directory {
             return Ok(directory.list_entries(prefix).await?.1);
         }
-        let listing = self.store.list_with_delimiter(Some(prefix)).await;
+        let listing = self.retry_request(|| self.store.list_with_delimiter(Some(prefix))).await;
         Ok(listing.with_context(|| format!("cannot list {prefix} in the backup"))?.common_prefixes)
     }
 
