@@ -1,4 +1,4 @@
-# A refused upgrade converts the world's files (open)
+# A refused upgrade converts the world's files (partly fixed)
 
 **Found by** an independent model tester of the operator's tools.
 
@@ -6,9 +6,15 @@
 
 **Cause.** Managers and stores write the new formats when they start. The game's check runs later, on servers that need them to choose and serve a snapshot.
 
-**Fixed so far.** The error and the manual no longer send the operator to the old binary. No handler has run, so the old game still opens the world if it is built with the new engine.
+**Fix.** Each store records its engine's version in `run/`. If a local store has not run this one, `up` first reads its files, and checks the newest snapshot of each shard as a server would.
+After a refusal no node has started. It goes on if the game can read the snapshot of `--restore`, or if a leader answers, because a machine that missed the upgrade has outdated snapshots.
+The version of the files was tried first as the trigger. It misses a release that changes only an optional file.
 
-**Open.** Two fixes were considered, and neither was built. A check of the local files before any node starts sees only that machine's shards, so the other machines would
-still convert theirs. Putting the old files back after a refusal would erase Raft votes and entries on which machines with another binary may have acted.
+**Test.** `a_refused_upgrade_keeps_the_old_format`.
 
-**Test.** `known_issue_a_refused_upgrade_keeps_the_old_format` fails once the catalog stays unchanged.
+**Cost.** The first `up` with a new engine reads and checks the machine's shards once more, on one thread. A refusal waits 3 s for a leader.
+
+**Open.** Every shard records all layouts, so every machine refuses a type that changed without a version. A value that cannot be read is only on the three machines with its shard.
+The others start, and convert their files once their managers have a leader. They cannot wait for every machine's check, because a cluster must start with one missing.
+Putting the old files back after a refusal would erase Raft votes and entries on which machines with another binary may have acted.
+`known_issue_a_refused_upgrade_keeps_the_old_format_on_other_machines` fails once their catalog stays unchanged.

@@ -3,6 +3,7 @@
 //! This binary is both the test and the game. A copy of it runs the release that its file name
 //! gives, and has that name appended, so that each release is a distinct executable.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -403,8 +404,8 @@ fn check_reused_version(root: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Succeeds while a refused `up` converts a directory of format 1, whose game this is not.
-fn check_refused_upgrade(root: &Path) -> Result<()> {
+/// Installs a directory of format 1, whose game this is not. Also returns the lock on its addresses.
+fn install_old_world(root: &Path) -> Result<(Release, std::fs::File)> {
     const FIXTURE: &str =
         concat!(env!("CARGO_MANIFEST_DIR"), "/../lumen-reach/tests/cli/format-1/cluster/.");
     // Every test of this fixture listens on the addresses in its catalog.
@@ -418,11 +419,48 @@ fn check_refused_upgrade(root: &Path) -> Result<()> {
     let mut config: toml::Table = std::fs::read_to_string(&config_path)?.parse()?;
     config.retain(|key, _| key == "cluster");
     std::fs::write(config_path, config.to_string())?;
+    Ok((new, lock))
+}
+
+/// Returns the path and the contents of each file of the managers and stores.
+fn read_data_files(release: &Release) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    let mut files = BTreeMap::new();
+    for node in release.directory.join("data").read_dir()? {
+        for file in node?.path().read_dir()? {
+            let path = file?.path();
+            files.insert(path.clone(), std::fs::read(path)?);
+        }
+    }
+    Ok(files)
+}
+
+fn check_refused_upgrade(root: &Path) -> Result<()> {
+    let (new, _lock) = install_old_world(root)?;
+    let expected = read_data_files(&new)?;
+    for options in
+        ["--detach --no-restart", "--detach --no-wait --machine machine-1", "--no-restart"]
+    {
+        new.expect_error(&format!("up {options}"), "cannot read the stored world")?;
+        ensure!(read_data_files(&new)? == expected, "`up {options}` has changed the data");
+    }
+    Ok(())
+}
+
+/// Succeeds while the machines that store none of the unreadable shards convert their files.
+fn check_partly_refused_upgrade(root: &Path) -> Result<()> {
+    let (new, _lock) = install_old_world(root)?;
     let catalog_path = new.directory.join("data/manager-0/catalog.log");
     let old_catalog = std::fs::read(&catalog_path)?;
-    new.expect_error("up --detach --no-restart", "cannot read the stored world")?;
-    ensure!(std::fs::read(catalog_path)? != old_catalog, "the known issue is fixed");
-    Ok(())
+    new.expect_error("up --detach --machine machine-2", "cannot read the stored world")?;
+    for index in 0..2 {
+        std::fs::remove_dir_all(new.directory.join(format!("data/store-{index}")))?;
+        let up = format!("up --detach --no-wait --no-restart --machine machine-{index}");
+        ensure!(new.run_command(&up)?.1.is_none(), "the known issue is fixed");
+    }
+    // It stands for a third voter whose machine does not store those shards either.
+    new.run_json("node start manager-2")?;
+    wait_until("the catalog is converted", || Ok(std::fs::read(&catalog_path)? != old_catalog))?;
+    Cluster::open(&new.directory)?.stop_all()
 }
 
 fn run_test(check: fn(&Path) -> Result<()>) -> Result<()> {
@@ -454,9 +492,10 @@ fn main() -> ExitCode {
                     check_unreadable_values,
                 ),
                 build_trial(
-                    "known_issue_a_refused_upgrade_keeps_the_old_format",
-                    check_refused_upgrade,
+                    "known_issue_a_refused_upgrade_keeps_the_old_format_on_other_machines",
+                    check_partly_refused_upgrade,
                 ),
+                build_trial("a_refused_upgrade_keeps_the_old_format", check_refused_upgrade),
                 build_trial("a_rolling_patch_replaces_every_node", check_rolling_patch),
                 build_trial(
                     "a_row_of_another_layout_is_not_repaired_or_shown",

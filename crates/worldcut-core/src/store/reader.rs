@@ -10,18 +10,33 @@ use crate::disk::Disk;
 use crate::ids::{Epoch, ShardId};
 
 /// What a store would find on a disk if it started now. It never writes.
-pub struct ArchiveReader(Index);
+pub struct ArchiveReader {
+    index: Index,
+    complete: Epoch,
+}
 
 impl ArchiveReader {
     /// Reads the frame directories of `disk`. It fails as [`super::Store::open`] does.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        Ok(Self(Recovery::read(disk)?.index))
+        let Recovery { index, watermark, .. } = Recovery::read(disk)?;
+        Ok(Self { index, complete: watermark.complete })
+    }
+
+    /// Returns the newest snapshot that the store knows to be complete.
+    pub fn get_complete_epoch(&self) -> Epoch {
+        self.complete
+    }
+
+    /// Lists each shard, and the newest epoch to which the disk has a path.
+    pub fn list_newest_epochs(&self) -> impl Iterator<Item = (ShardId, Epoch)> {
+        let graphs = self.index.graphs.iter();
+        graphs.filter_map(|(shard, graph)| Some((*shard, graph.list_reachable(Epoch::MAX).next()?)))
     }
 
     /// Returns the verified blocks that lead `shard` from epoch `from` to epoch `to`, in the order
     /// in which they apply, or `None` if the disk has no intact path.
     pub fn read_path(&mut self, shard: ShardId, from: Epoch, to: Epoch) -> Option<Vec<Block>> {
-        let graph = self.0.graphs.get_mut(&shard)?;
+        let graph = self.index.graphs.get_mut(&shard)?;
         loop {
             let steps = graph.find_paths(&[from], |layer| layer.byte_count.into()).build_path(to);
             let blocks = steps.iter().flat_map(|step| {

@@ -10,6 +10,7 @@ mod output;
 mod repair;
 mod snapshots;
 mod up;
+mod upgrade_check;
 mod zones;
 
 use std::io::{self, IsTerminal, Write};

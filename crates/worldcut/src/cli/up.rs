@@ -12,6 +12,7 @@ use worldcut_core::topology::MachineIndex;
 
 use super::arguments::{InitArguments, UpArguments, WorkloadArguments, parse_machine};
 use super::output::{format_table, print_result, start_progress};
+use super::upgrade_check::check_upgrade;
 use super::{Cli, Options, block_on, nodes};
 use crate::admin::AdminClient;
 use crate::cluster::supervisor::{CHECK_PERIOD, RELEASE_SIGNAL, Supervisor};
@@ -80,6 +81,8 @@ pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Re
     if machine.is_some() {
         cluster.check_can_listen(&cluster.list_nodes(machine)?)?;
     }
+    let (game, nodes) = (cli.build_game(cluster.get_config())?, cluster.list_nodes(machine)?);
+    block_on(check_upgrade(&cluster, &game, &nodes, arguments.restore))?;
     cluster.directory.disable_demo_controls()?;
     let up = UpOptions { machine, restarts_nodes: !arguments.no_restart };
     match arguments.detach {

@@ -9,6 +9,7 @@ pub(crate) mod config_file;
 mod config_keys;
 mod creation;
 mod directory;
+mod engine_version;
 mod handlers;
 mod identity;
 mod lifecycle;

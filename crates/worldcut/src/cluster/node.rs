@@ -149,7 +149,9 @@ impl NodeProcess {
             }
             Role::Store => {
                 let store = Store::open(config.clone(), self.open_disk()?);
-                self.run_store(store.context("cannot open the archive")?)?;
+                let store = store.context("cannot open the archive")?;
+                self.cluster.record_engine_version(config.id);
+                self.run_store(store)?;
             }
             Role::Manager => {
                 let manager = self.open_manager(options)?;
