@@ -230,6 +230,15 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "have used up")]
+    async fn known_issue_a_backup_allows_any_number_of_restores() {
+        let (_directory, backup, manifest) = create_backup().await.unwrap();
+        for _ in 0..=MAX_GENERATION / SKIPPED_GENERATIONS.start {
+            backup.claim_origin(&manifest).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
     async fn a_displaced_copy_is_restored_if_no_other_is_left() -> Result<()> {
         let (_directory, backup, manifest) = create_backup().await?;
         backup.displace_manifests(&[4]).await?;
