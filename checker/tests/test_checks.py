@@ -206,6 +206,20 @@ def add_warning(run: Run, text: str) -> None:
     run.events["status"]["output"]["warnings"].append(text)
 
 
+def warn_after_failed_reads(run: Run, store: str, block_count: int) -> None:
+    """Two reads of store-0 fail, which only a status after the fault shows. `store` warns later."""
+    status = build_status(1, 0)
+    status["output"]["warnings"].append("store-0 has found 2 unreadable or corrupt blocks")
+    run.insert_events(
+        "pay",
+        {"event": "fault_start", "name": "failing_reads"},
+        {"event": "damage", "kind": "fail_reads", "name": "store-0"},
+        {"event": "fault_end"},
+        status,
+    )
+    add_warning(run, f"{store} has found {block_count} unreadable or corrupt blocks")
+
+
 def block_cluster(run: Run, reason: str) -> None:
     run.events["status"] = build_status(1, 3)
     run.events["status"]["output"].update(state="blocked", reason=reason)
@@ -383,6 +397,8 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("explains the warning", lambda run: quarantine_handler(run, "16384", "fatal_request")),
     ("explains the warning", lambda run: quarantine_handler(run, "16384", "handler_failure")),
     ("explains the warning", lambda run: exit_after_quarantine(run, 3)),
+    ("explains the warning", lambda run: warn_after_failed_reads(run, "store-0", 3)),
+    ("explains the warning", lambda run: warn_after_failed_reads(run, "store-1", 2)),
     ("fewer than two failures", lambda run: start_probation(run, "server-1", "server-2")),
     ("has generation 0, after 3", lambda run: restore_backup(run, "running", 2000)),
     ("had 5 rollbacks for 2 causes", lambda run: restore_backup(run, "starting", 6)),
@@ -411,6 +427,7 @@ VARIATIONS: list[Callable[[Run], object]] = [
     lambda run: publish_events(run, EVENTS[:1], EVENTS),
     lambda run: quarantine_handler(run, "16384"),
     lambda run: exit_after_quarantine(run, 2),
+    lambda run: warn_after_failed_reads(run, "store-0", 2),
     lambda run: send_marked_gold(run, "C"),
     lambda run: start_probation(run, "server-1", "server-1"),
 ]

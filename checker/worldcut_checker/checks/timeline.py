@@ -19,6 +19,8 @@ DISCONNECTING_COMMANDS = [["down"], ["machine"]]
 # `manager recover` skips this many generations, which the lost managers may have used.
 RECOVERY_SKIPPED_GENERATIONS = [15]
 BACKUP_SKIPPED_GENERATIONS = range(1_000, 5_120)
+# A store's count of failed reads reaches the leader within this time.
+MAX_REPORT_DELAY_S = 1
 # Starts the name of a fault that an earlier release handles. The first release may roll back once
 # for each server of a killed machine.
 EARLIER_RELEASE_PREFIX = "earlier_"
@@ -169,16 +171,32 @@ def check_warnings(events: list[Json], report: Report) -> None:
     # Each pattern of a warning, with the time from which it has a cause.
     causes: dict[str, float] = {}
     unexplained: set[str] = set()
+    # A store counts its failed reads as corrupt blocks. The first status that starts after
+    # the store's deadline has the final count.
+    read_deadlines: dict[str, float] = {}
+    read_warnings: set[str] = set()
     for event in events:
-        if event["event"] == "damage" and event["kind"] in ("corrupt", "fail_reads"):
+        if event["event"] == "damage" and event["kind"] == "corrupt":
             causes["corrupt blocks"] = 0
+        elif event["event"] == "damage" and event["kind"] == "fail_reads":
+            read_deadlines[event["name"]] = math.inf
+        elif event["event"] == "fault_end":
+            deadline = event["time"] + MAX_REPORT_DELAY_S
+            read_deadlines = {store: min(time, deadline) for store, time in read_deadlines.items()}
         elif event["event"] == "fatal_request":
             exit_time = first_exit_times.get(event["object"], math.inf)
             causes[rf"quarantined.*\b{event['object']}\b"] = exit_time - MAX_EXIT_DELAY_S
-        for text in get_status_output(event).get("warnings", []):
+        status = get_status_output(event)
+        for text in status.get("warnings", []):
+            if "corrupt blocks" in text and text.split()[0] in read_deadlines:
+                read_warnings.add(text)
+            if text in read_warnings:
+                continue
             patterns = (pattern for pattern, time in causes.items() if time <= event["time"])
             if SUSPECT_WARNING.search(text) and not any(re.search(p, text) for p in patterns):
                 unexplained.add(text)
+        if status.get("state") == "running":
+            read_deadlines = {s: t for s, t in read_deadlines.items() if t > event["start_time"]}
     for text in sorted(unexplained):
         report.require(False, "P6", f"no fault explains the warning {text!r}")
 

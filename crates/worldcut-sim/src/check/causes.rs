@@ -32,6 +32,8 @@ pub(crate) struct Causes {
     /// By the index of a replica group, its stores that were wiped since the cluster last recovered.
     wiped_stores: BTreeMap<usize, BTreeSet<NodeId>>,
     unused_restore_count: u32,
+    /// The snapshots that a `RestoreSnapshotOnce` request has named. Each explains one restore.
+    restore_once_ids: BTreeSet<Epoch>,
     is_recovery_expected: bool,
     /// When a store last reported that it is ahead in a history that the catalog lacks. The leader may
     /// then start a recovery by itself, unless the cluster has since proved that it needs none.
@@ -57,6 +59,7 @@ impl Causes {
             proving_epoch: None,
             wiped_stores: BTreeMap::new(),
             unused_restore_count: 0,
+            restore_once_ids: BTreeSet::new(),
             is_recovery_expected: false,
             store_ahead_time: None,
             has_choice: false,
@@ -88,6 +91,12 @@ impl Causes {
 
     pub fn record_restore(&mut self) {
         self.unused_restore_count += 1;
+    }
+
+    pub fn record_restore_once(&mut self, id: Epoch) {
+        if self.restore_once_ids.insert(id) {
+            self.record_restore();
+        }
     }
 
     pub fn record_choice(&mut self) {

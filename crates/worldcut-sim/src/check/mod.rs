@@ -128,9 +128,8 @@ impl Checker {
 
     pub fn record_request(&mut self, request: &AdminRequest) {
         match request {
-            AdminRequest::RestoreSnapshot { .. } | AdminRequest::RestoreSnapshotOnce { .. } => {
-                self.causes.record_restore()
-            }
+            AdminRequest::RestoreSnapshot { .. } => self.causes.record_restore(),
+            AdminRequest::RestoreSnapshotOnce { id } => self.causes.record_restore_once(*id),
             AdminRequest::FinishRecovery(_) => self.causes.record_choice(),
             _ => {}
         }

@@ -9,7 +9,7 @@ use worldcut_core::ids::{ObjectId, Role};
 use worldcut_core::inventory::Inventory;
 use worldcut_core::lineage::{History, HistoryId, Lineage};
 use worldcut_core::placement::ReplicaGroup;
-use worldcut_core::protocol::admin::{RollbackInfo, SHARDS_NEED_REWRITE};
+use worldcut_core::protocol::admin::{AdminReply, RollbackInfo, SHARDS_NEED_REWRITE};
 use worldcut_core::rows::{RowKey, tag};
 
 use super::*;
@@ -207,4 +207,22 @@ fn an_unrequested_recovery_needs_a_store_that_is_ahead_in_an_unknown_history() {
     simulation.run_for(3 * simulation.plan.get_failure_timeout()).unwrap();
     simulation.finish().unwrap();
     assert!(!is_explained(&mut simulation, Cause::Recovery), "the cluster has run without one");
+}
+
+#[test]
+fn repeated_requests_to_restore_a_snapshot_once_explain_one_restore() {
+    let mut simulation = run_payment();
+    let request = simulation.send_admin_request(AdminRequest::PinSnapshot { id: None });
+    let AdminReply::Pinned { snapshot, .. } = simulation.wait_for_reply(request).unwrap() else {
+        panic!("expected a pinned snapshot");
+    };
+    for _ in 0..2 {
+        let restore = AdminRequest::RestoreSnapshotOnce { id: snapshot.id };
+        let request = simulation.send_admin_request(restore);
+        simulation.wait_for_reply(request).unwrap();
+    }
+    let placement = simulation.get_placement().clone();
+    assert_eq!(placement.base, snapshot.id);
+    let result = simulation.checker.causes.record_generation(&placement);
+    assert_eq!(get_check(result), Check::RollbackCause);
 }
