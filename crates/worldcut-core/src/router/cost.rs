@@ -41,6 +41,11 @@ pub(super) fn is_mesh_affordable(topology: &Topology) -> bool {
     topology.count_hosts() == 1 && topology.count_colocated_servers() <= MAX_MESH_SERVER_COUNT
 }
 
+/// Returns whether direct connections add too little load to make an overload worse.
+pub(super) fn is_mesh_small(topology: &Topology) -> bool {
+    topology.list_nodes(Role::Server).count() <= MAX_MESH_SERVER_COUNT
+}
+
 /// Returns whether direct connections can replace the routers when none is left.
 pub(super) fn is_mesh_possible(topology: &Topology) -> bool {
     let server_count = topology.list_nodes(Role::Server).count();

@@ -69,6 +69,7 @@ pub(super) struct Pong {
     pub ping_time: Time,
     pub queue_delay: Duration,
     pub has_recent_stall: bool,
+    pub has_repeated_stalls: bool,
     /// For another router: the index of each neighbor's gateway that answers, and its round trip
     /// in microseconds.
     pub round_trips_us: Vec<(u32, u32)>,

@@ -328,6 +328,7 @@ impl Router {
             ping_time,
             queue_delay,
             has_recent_stall,
+            has_repeated_stalls: self.stalls.are_repeated(),
             round_trips_us,
             unreachable,
             unroutable_nodes,

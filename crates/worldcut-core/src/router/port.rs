@@ -40,6 +40,9 @@ pub struct Port {
     queue_delay: Duration,
     /// The current router's [`Pong::unroutable_nodes`].
     unroutable_nodes: Vec<NodeId>,
+    /// The only router has stalled repeatedly, and the cluster is small enough to do without it.
+    is_router_stalling: bool,
+    is_router_dispensable: bool,
     /// Frames for the current router, and the time at which the first was added.
     frames: Vec<u8>,
     first_frame_time: Time,
@@ -71,6 +74,8 @@ impl Port {
             placements: Placements::default(),
             queue_delay: Duration::ZERO,
             unroutable_nodes: Vec::new(),
+            is_router_stalling: false,
+            is_router_dispensable: grid.list_routers().len() == 1 && cost::is_mesh_small(topology),
             frames: Vec::new(),
             first_frame_time: Time::ZERO,
             message_buffer: Vec::new(),
@@ -91,7 +96,7 @@ impl Port {
     }
 
     fn is_routing(&self) -> bool {
-        self.uplink.has_router() || !self.is_mesh_possible
+        self.uplink.has_router() && !self.is_router_stalling || !self.is_mesh_possible
     }
 
     /// Returns how long messages wait in the node's router. See
@@ -146,7 +151,10 @@ impl Port {
 
     /// Queues a server's counts for the markers of its own router.
     pub fn send_counts(&mut self, now: Time, counts: &(Generation, BatchCounts)) {
-        self.append_value(now, Kind::Counts, self.uplink.get_home(), counts);
+        // Without markers, servers get their totals from the leader.
+        if !self.is_router_stalling {
+            self.append_value(now, Kind::Counts, self.uplink.get_home(), counts);
+        }
     }
 
     /// Queues one frame for the `copies` of a control message. It omits receivers without a key,
@@ -228,6 +236,8 @@ impl Port {
                     if from == self.uplink.get_router() {
                         let pong: Pong = codec::decode(payload)?;
                         self.queue_delay = pong.queue_delay;
+                        self.is_router_stalling =
+                            self.is_router_dispensable && pong.has_repeated_stalls;
                         if self.is_mesh_possible {
                             self.unroutable_nodes = pong.unroutable_nodes;
                         }

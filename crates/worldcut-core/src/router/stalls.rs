@@ -1,7 +1,8 @@
 //! Detects that a router's own process stalls again and again.
 //!
 //! Probation empties a slow machine, but other machines may share its router. Such a router stops
-//! answering pings, so that its nodes and neighbors bypass it as if it had stopped.
+//! answering pings, so that its nodes and neighbors bypass it as if it had stopped. The only router of a
+//! small cluster reports its stalls instead, and the nodes connect directly.
 
 use std::collections::VecDeque;
 use std::time::Duration;

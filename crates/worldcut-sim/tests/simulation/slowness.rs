@@ -170,8 +170,7 @@ fn machines_leave_a_shared_router_that_stalls() {
 }
 
 #[test]
-#[should_panic(expected = "payments wait for the shared router")]
-fn known_issue_machines_bypass_the_only_router_while_it_stalls() {
+fn machines_bypass_the_only_router_while_it_stalls() {
     check_stalling_router(1);
 }
 
