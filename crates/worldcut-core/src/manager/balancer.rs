@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::observations::LeaderContext;
+use super::starvation::list_starved_servers;
 use crate::ids::{Incarnation, NodeId, ShardId};
 
 /// Servers measure their load about once a second.
@@ -140,7 +141,7 @@ impl Layout {
     fn new(context: LeaderContext) -> Self {
         let LeaderContext { placement, health, .. } = context;
         let mut measured = vec![None; placement.shards.len()];
-        let mut servers = BTreeMap::new();
+        let (mut servers, starved) = (BTreeMap::new(), list_starved_servers(context));
         for id in placement.members.keys().copied() {
             let load = health.servers.get(&id).and_then(|record| record.load.as_ref());
             for shard in load.iter().flat_map(|load| &load.shards) {
@@ -153,6 +154,7 @@ impl Layout {
             // A server that crashes soon after each start would cause a rollback each time.
             // A new leader knows no uptimes, but the crash of an owner causes one in any case.
             let is_stable = health.is_responsive(id)
+                && !starved.contains(&id)
                 && (context.rounds.is_essential(id) || health.get_uptime(id) > health.timeout / 2);
             servers.insert(
                 id,

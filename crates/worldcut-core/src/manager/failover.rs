@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::catalog::Catalog;
 use super::observations::LeaderContext;
+use super::starvation::list_starved_servers;
 use super::{Event, join_names};
 use crate::ids::{NodeId, Role, ShardId};
 use crate::node::Effects;
@@ -88,7 +89,8 @@ pub(super) fn choose_targets(
     let mut next = context.placement.clone();
     next.members.retain(|server, _| !suspects.contains(server));
     let survivors = next.members.keys().copied().collect();
-    assign_lost_shards(&mut next, &survivors, previous, avoided, context.catalog);
+    let avoided = avoided | &list_starved_servers(context);
+    assign_lost_shards(&mut next, &survivors, previous, &avoided, context.catalog);
     let shards =
         next.topology.map.list_shards().zip(next.shards.iter().zip(&context.placement.shards));
     let moved = shards.filter(|(_, (_, old))| suspects.contains(&old.server));

@@ -9,6 +9,7 @@ use super::catalog::{Catalog, Change, Fault, Operation, SUPERSEDED_RESTORE};
 use super::failover::{Targets, assign_lost_shards};
 use super::health::Health;
 use super::observations::{LeaderContext, Observations};
+use super::starvation::list_starved_servers;
 use super::{builds, groups, join_names, lost_chains};
 use crate::defect::Defect;
 use crate::ids::{NodeId, Role, ShardId};
@@ -223,7 +224,7 @@ pub(super) fn build_next_generation(
         &mut next,
         &member_plan.survivors.keys().copied().collect(),
         preloaded,
-        avoided,
+        &(avoided | &list_starved_servers(context)),
         catalog,
     );
     Ok(next)

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::starvation::{MIN_STALL_DURATION, Stalls};
 use crate::ids::{Epoch, Incarnation, NodeId, Role};
 use crate::inventory;
 use crate::node::Time;
@@ -45,6 +46,7 @@ struct Contact {
 pub(super) struct ServerRecord {
     pub status: ServerStatus,
     pub load: Option<ServerLoad>,
+    pub stalls: Stalls,
     /// Incarnations have no order, so a delayed status is recognized by having been replaced.
     retired: VecDeque<Incarnation>,
 }
@@ -157,6 +159,8 @@ impl Health {
     /// Records a status, unless it is older than the last one. Returns whether it was recorded.
     pub(super) fn record_server(&mut self, server: NodeId, mut status: ServerStatus) -> bool {
         let is_lost = self.is_lost(server);
+        let max_silence = self.settings.get_heartbeat_period() + MIN_STALL_DURATION;
+        let has_stalled = self.get_silence(server) > max_silence;
         let record = self.servers.entry(server).or_default();
         let known = self.contacts.get(&server).and_then(|contact| contact.incarnation);
         match known {
@@ -165,13 +169,17 @@ impl Health {
             {
                 return false;
             }
-            Some(known) if known == status.incarnation => {}
+            Some(known) if known == status.incarnation => {
+                if has_stalled {
+                    record.stalls.record_stall(self.clock);
+                }
+            }
             // A retired incarnation that outlives its successor was the newer of the two.
             Some(_) if record.retired.contains(&status.incarnation) && !is_lost => return false,
             Some(known) => {
                 record.retired.push_front(known);
                 record.retired.truncate(MAX_RETIRED_INCARNATIONS);
-                record.load = None;
+                (record.load, record.stalls) = (None, Stalls::default());
             }
             None => self.last_new_server_time = self.clock,
         }

@@ -68,6 +68,7 @@ mod self_test;
 mod snapshot_age;
 mod splitter;
 mod standbys;
+mod starvation;
 mod status;
 mod store_links;
 #[cfg(test)]

@@ -17,7 +17,7 @@ use crate::node::{Effects, Time};
 
 /// A probation is a repeat if it starts within this time of the last one's end. A server keeps
 /// failing if it causes two rollbacks within this time.
-const REPEAT_WINDOW_MS: u64 = 10 * 60 * 1000;
+pub(super) const REPEAT_WINDOW_MS: u64 = 10 * 60 * 1000;
 
 /// One in this many machines, rounded up, may have servers on probation for slowness.
 const MACHINES_PER_SLOW_MACHINE: usize = 8;
