@@ -11,6 +11,15 @@ recovery keeps such a pin on purpose, since the other disks may return. The chec
 **Fix.** At the moment of the replacement, the checker notes the abandoned branch's pins of which no disk has some shard. It skips exactly those, and never a
 pin that the old disks' branch knows, or a generation's base.
 
-**Test.** The three seeds pass.
+**A follow-up.** An independent model tester of the core found by reading that this excused too much. Now:
+
+| It excused | It checks |
+|---|---|
+| A pin that the stores had lost before the replacement | Every pin is whole just before it. |
+| Every shard of such a pin | The shards that remain must reach every replica. |
+| The pin for the rest of the run | The excuse ends when the pin is released. |
+| Restores, which never chose such a pin | They may choose it, and no generation may start from it. |
+
+**Tests.** The three seeds, and `a_pin_that_was_lost_before_a_start_from_old_disks_is_not_excused`.
 
 **Cost.** None in the product.

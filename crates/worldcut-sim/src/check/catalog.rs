@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use worldcut_core::ids::{Epoch, Generation};
+use worldcut_core::ids::{Epoch, Generation, ShardId};
 use worldcut_core::lineage::{Cause, History};
 use worldcut_core::placement::Placement;
 
@@ -21,9 +21,9 @@ pub(crate) struct Catalog {
     recovered_cuts: BTreeSet<Epoch>,
     /// Their contents, and the snapshots of other branches.
     other_snapshots: BTreeMap<Epoch, Snapshot>,
-    /// The pinned snapshots of other branches of which a scenario has taken away every disk of a shard.
-    /// A recovery keeps their pins, since those disks could return.
-    pub(super) destroyed_pins: BTreeSet<Epoch>,
+    /// For pinned snapshots of other branches, the shards of which a scenario has taken away every
+    /// disk. A recovery keeps their pins, since those disks could return.
+    pub(super) destroyed_pins: BTreeMap<Epoch, BTreeSet<ShardId>>,
     /// The snapshot of another cluster from which this one starts, or 0.
     origin: Epoch,
     recovery_count: u64,
@@ -97,7 +97,23 @@ impl Catalog {
 
     /// Lists the pins of `placement` that are not in `destroyed_pins`.
     pub fn list_pins(&self, placement: &Placement) -> Vec<Epoch> {
-        placement.pinned.difference(&self.destroyed_pins).copied().collect()
+        placement
+            .pinned
+            .iter()
+            .copied()
+            .filter(|it| !self.destroyed_pins.contains_key(it))
+            .collect()
+    }
+
+    /// Lists the remaining shards of the current pins that are in `destroyed_pins`.
+    pub(super) fn list_remaining_shards(&self) -> Vec<(ShardId, Epoch)> {
+        let Some(placement) = self.get_placement() else { return Vec::new() };
+        let pins = self.destroyed_pins.iter().filter(|(pin, _)| placement.pinned.contains(pin));
+        let shards = pins.flat_map(|(pin, destroyed)| {
+            let shards = placement.topology.map.list_shards();
+            shards.filter(|shard| !destroyed.contains(shard)).map(|shard| (shard, *pin))
+        });
+        shards.collect()
     }
 
     /// Returns the snapshots that stores must keep.
@@ -184,6 +200,11 @@ impl Catalog {
             Some(history) => history.base.epoch,
             None => self.find_head(self.get_generation()).map_or(0, |head| head.epoch),
         };
+        let previous =
+            self.placements.values().next_back().filter(|it| it.version < placement.version);
+        for released in previous.iter().flat_map(|it| it.pinned.difference(&placement.pinned)) {
+            self.destroyed_pins.remove(released);
+        }
         self.placements.insert(placement.version, Arc::clone(placement));
         if !is_new_generation {
             return Ok(false);

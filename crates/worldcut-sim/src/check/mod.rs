@@ -185,14 +185,28 @@ impl Checker {
         Ok(())
     }
 
-    /// Records which pins of the current branch have just lost a shard with the disks that were
-    /// replaced. Those that `next_branch` knows must be on its own disks.
+    /// Fails unless the disks have every pin. A scenario calls it before it replaces disks, so that
+    /// [`Self::record_destroyed_pins`] excuses no earlier loss.
+    pub fn check_pins(&mut self, cluster: &Cluster) -> Result<(), Violation> {
+        self.replicas.read_disks(cluster);
+        for pin in self.catalog.get_placement().iter().flat_map(|it| &it.pinned) {
+            let mut shards = self.replicas.list_lost_shards(*pin, cluster);
+            let destroyed = self.catalog.destroyed_pins.get(pin);
+            shards.retain(|shard| destroyed.is_none_or(|it| !it.contains(shard)));
+            ensure!(shards.is_empty(), Replication, "no store has shards {shards:?} of pin {pin}");
+        }
+        Ok(())
+    }
+
+    /// Records which shards of the current branch's pins were only on the disks that have just been
+    /// replaced. The pins that `next_branch` knows must be on its own disks.
     pub fn record_destroyed_pins(&mut self, next_branch: &Catalog, cluster: &Cluster) {
-        let mut pins = self.catalog.get_placement().map(|it| it.pinned.clone()).unwrap_or_default();
-        pins.retain(|it| {
-            !next_branch.is_known(*it) && self.replicas.read_snapshot(*it, cluster).is_err()
-        });
-        self.catalog.destroyed_pins.extend(pins);
+        self.replicas.read_disks(cluster);
+        let pins = self.catalog.get_placement().map(|it| it.pinned.clone()).unwrap_or_default();
+        for pin in pins.into_iter().filter(|pin| !next_branch.is_known(*pin)) {
+            let shards = self.replicas.list_lost_shards(pin, cluster);
+            self.catalog.destroyed_pins.extend((!shards.is_empty()).then_some((pin, shards)));
+        }
     }
 
     fn check_placement(
@@ -214,6 +228,13 @@ impl Checker {
             return Ok(());
         }
         tracing::info!(?placement, "new placement");
+        let base = placement.base;
+        let is_destroyed = self.catalog.destroyed_pins.contains_key(&base);
+        ensure!(
+            !is_destroyed,
+            Replication,
+            "the world continues snapshot {base}, which is destroyed"
+        );
         let pins = self.catalog.list_pins(placement);
         for &epoch in pins.iter().chain([&placement.base]) {
             if epoch <= placement.base && !is_recovery {
@@ -341,7 +362,8 @@ impl Checker {
     /// Describes a store that lacks an intact copy of the newest snapshot or of a pinned one.
     pub fn find_missing_replica(&mut self, cluster: &Cluster) -> Option<String> {
         let (placement, epochs) = (self.catalog.get_placement()?, self.catalog.list_kept_epochs());
-        self.replicas.find_missing_replica(placement, &epochs, cluster)
+        let remaining_shards = self.catalog.list_remaining_shards();
+        self.replicas.find_missing_replica(placement, &epochs, &remaining_shards, cluster)
     }
 
     /// Checks what holds only when everything has finished.

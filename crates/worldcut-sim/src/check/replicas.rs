@@ -8,7 +8,7 @@ use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_core::placement::Placement;
 use worldcut_core::topology::Topology;
 
-use super::disk_index::{Corruption, DiskIndex};
+use super::disk_index::{Corruption, DiskIndex, Vertex};
 use super::recount::compute_digest;
 use super::{Check, Snapshot, Violation, ensure};
 use crate::cluster::Cluster;
@@ -119,17 +119,32 @@ impl Replicas {
         shards.ok_or_else(|| Check::Replication.fail(format!("snapshot {epoch} lacks a shard")))
     }
 
-    /// Describes a store that lacks an intact copy of one of `epochs`.
+    /// Lists the shards of snapshot `epoch` that no disk has, as of the last [`Self::read_disks`].
+    pub(super) fn list_lost_shards(
+        &mut self,
+        epoch: Epoch,
+        cluster: &Cluster,
+    ) -> BTreeSet<ShardId> {
+        let mut shards = BTreeSet::from_iter(cluster.topology.map.list_shards());
+        shards.retain(|shard| !self.disks.values_mut().any(|it| it.has_chain((*shard, epoch))));
+        shards
+    }
+
+    /// Describes a store that lacks an intact copy of one of `epochs`, or of `other_vertices`.
     pub(super) fn find_missing_replica(
         &mut self,
         placement: &Placement,
         epochs: &BTreeSet<Epoch>,
+        other_vertices: &[Vertex],
         cluster: &Cluster,
     ) -> Option<String> {
         self.read_disks(cluster);
         for (shard, store) in list_replicas(placement, cluster) {
             let index = self.disks.entry(store).or_default();
-            if let Some(epoch) = epochs.iter().find(|epoch| !index.has_chain((shard, **epoch))) {
+            let others = other_vertices.iter().filter(|it| it.0 == shard).map(|(_, epoch)| epoch);
+            if let Some(epoch) =
+                epochs.iter().chain(others).find(|epoch| !index.has_chain((shard, **epoch)))
+            {
                 return Some(format!("{store} lacks shard {shard} of snapshot {epoch}"));
             }
         }

@@ -226,3 +226,18 @@ fn repeated_requests_to_restore_a_snapshot_once_explain_one_restore() {
     let result = simulation.checker.causes.record_generation(&placement);
     assert_eq!(get_check(result), Check::RollbackCause);
 }
+
+#[test]
+fn a_pin_that_was_lost_before_a_start_from_old_disks_is_not_excused() {
+    let mut simulation = run_payment();
+    let images = simulation.copy_disks();
+    let (is_full, is_retained, name) = (false, true, None);
+    let request = AdminRequest::CreateSnapshot { is_full, is_retained, name };
+    let request = simulation.send_admin_request(request);
+    simulation.wait_for_reply(request).unwrap();
+    simulation.run_for(Duration::from_millis(200)).unwrap();
+    let stores = Vec::from_iter(simulation.cluster.topology.list_nodes(Role::Store));
+    simulation.power_off(&stores);
+    simulation.replace_disks(&stores, Some(&images));
+    assert_eq!(get_check(simulation.start_from_stale_disks(&images, &[])), Check::Replication);
+}

@@ -98,6 +98,7 @@ impl Simulation {
         self.power_off(&nodes);
         self.run_for(FRAME_LIFETIME)?;
         nodes.retain(|node| !late_stores.contains(node));
+        self.checker.check_pins(&self.cluster)?;
         self.replace_disks(&nodes, Some(images));
         for store in late_stores {
             self.checker.replicas.add_old_disk(*store, &images.disks[store]);

@@ -275,7 +275,7 @@ impl FaultGenerator {
     }
 
     pub fn choose_pinned_snapshot(&mut self, checker: &Checker) -> Option<Epoch> {
-        let pinned = checker.catalog.list_pins(checker.catalog.get_placement()?);
+        let pinned = Vec::from_iter(checker.catalog.get_placement()?.pinned.iter().copied());
         (!pinned.is_empty()).then(|| self.random.choose_one(&pinned))
     }
 
