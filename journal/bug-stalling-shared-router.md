@@ -15,4 +15,7 @@ The router does so only while every neighbor answers and reports no stall. Peers
 
 **Cost.** A byte in each pong. The other routers carry its traffic meanwhile.
 
-**Open.** A cluster's only router has no neighbor to compare with, and its bypass is a full mesh. `known_issue_machines_bypass_the_only_router_while_it_stalls` is expected to fail.
+**The only router.** It has no neighbor to compare with, and its bypass is a full mesh. In a cluster of up to 24 servers that mesh is cheap, so its pongs report
+repeated stalls, and the nodes connect directly until 30 s have had fewer than three. On real processes, with the same pauses, notices took 429 to 457 ms before the fix, and
+at most 33 ms from the fourth pause on after it, in one run each. That costs another byte in each pong. A larger cluster has an only router only with
+`transport.relay_count = 1`, and keeps using it. The test is `machines_bypass_the_only_router_while_it_stalls`.
