@@ -8,7 +8,7 @@ use std::time::Duration;
 pub use procedures::{Backup, DiskImages};
 use worldcut_core::ids::{Epoch, NodeId, Role};
 use worldcut_core::lineage::{Cause, HistoryId};
-use worldcut_core::protocol::admin::{AdminRequest, ClusterState, RecoveryChoice};
+use worldcut_core::protocol::admin::{AdminReply, AdminRequest, ClusterState, RecoveryChoice};
 
 use crate::check::{Check, Violation, ensure};
 use crate::simulation::{LIVENESS_TIMEOUT, Simulation};
@@ -188,7 +188,13 @@ impl Simulation {
             // A restart may take the store's proof of the fork.
             return Ok(());
         }
-        self.request_snapshot();
+        let request = self.request_snapshot();
+        // The leader has not heard the servers yet if their isolation has only just ended.
+        if matches!(self.wait_for_reply(request)?, AdminReply::Failed(it) if it.ends_with("no server is up"))
+        {
+            self.run_for(self.plan.get_failure_timeout())?;
+            self.request_snapshot();
+        }
         self.run_until("the world goes on", |it| {
             it.get_newest_snapshot().epoch > last_shared_epoch
         })?;
