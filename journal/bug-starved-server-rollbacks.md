@@ -1,12 +1,23 @@
-# A starved server costs a rollback after each probation (open)
+# A starved server cost a rollback after each probation (partly open)
 
-**How it shows.** A server has the CPU time for heartbeats while it is empty, and falls silent once it has shards. Each refill costs a rollback. From the second on,
-probation delays the next by 10 s, and four times as long after each repeat, up to an hour.
+**Found by** an independent model tester of the core under faults.
 
-**Cause.** An empty server gives the leader no evidence of what it can carry.
+**How it showed.** Five of twelve servers shared one core with busy loops. Each fell silent once it had shards, and each refill cost a rollback.
 
-**Why no rule of the leader fixes it.** In the test, the leader sees a server fall silent for 3 s, return empty, and answer on time. It sees the same in
-`a_server_that_was_declared_lost_rejoins_empty_and_gets_its_shards_back`, which requires a refill within 3 s. A fix needs new evidence, such as a trial run of a
-copy of a shard before each refill. That was not built.
+**Cause.** A server that returned from a silence was refilled at once, and a probation ended unless the server's whole machine was later than the median one. Every machine
+had a starved server, so none was. The leader ignored that the empty servers still missed heartbeats.
 
-**Test.** `known_issue_each_starved_server_costs_at_most_one_rollback`, expected to fail.
+**Fix.** `manager/starvation.rs` lists the servers that have caused a rollback and still stall. The balancer gives them no shards, and a failover chooses them last.
+
+| Five starved servers, 70 s, six runs each on a busy host | Rollbacks |
+|---|---|
+| Before | 12, 1, 4, 7, 10, 3 |
+| After, in a debug build | 2, 2, 3, 1, 3, 3 |
+
+**Test.** `a_server_that_keeps_missing_heartbeats_gets_no_shards_after_its_rollback`.
+
+**Cost.** A server that returns from one long pause is refilled `T` / 2 later.
+
+**Still open** for a server that is on time whenever it is empty. The leader sees the same in `a_server_that_was_declared_lost_rejoins_empty_and_gets_its_shards_back`, which
+requires a refill within 3 s. A fix needs new evidence, such as a trial run of a copy of a shard, which was not built. The test is
+`known_issue_each_starved_server_costs_at_most_one_rollback`.
