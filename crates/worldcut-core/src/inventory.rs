@@ -65,12 +65,23 @@ pub fn list_unavailable_snapshots(statuses: &BTreeMap<NodeId, &StoreStatus>) -> 
 }
 
 /// Returns whether `status` confirms that its store has `group`'s part of snapshot `id`, which is
-/// pinned or the newest.
+/// pinned or the newest. The store may still lag behind a recent one; see [`is_up_to_date`].
 pub(crate) fn has_snapshot(status: &StoreStatus, group: u32, id: Epoch) -> bool {
     match status.unavailable_pins.get(&group) {
         Some(pins) => !pins.snapshots.contains(&id),
         None => status.whole_groups.contains(&group) || status.other_pins.contains(&(group, id)),
     }
+}
+
+/// Returns whether [`has_snapshot`] is exact for `group`, every pin of `placement` and snapshot `newest`.
+pub(crate) fn is_up_to_date(
+    status: &StoreStatus,
+    group: u32,
+    placement: &Placement,
+    newest: Epoch,
+) -> bool {
+    (status.placement_version, status.newest_known.1) == (placement.version, newest)
+        && !status.lagging_groups.contains(&group)
 }
 
 /// How one node's knowledge relates to another lineage.

@@ -82,6 +82,8 @@ pub(super) struct Admin {
     pub needs_evaluation: bool,
     /// The highest epoch for whose snapshot a request without an order has waited.
     pub awaited_epoch: Epoch,
+    /// A restore waits for the stores to confirm the newest snapshot, so no other may complete.
+    pub are_completions_paused: bool,
 }
 
 impl Admin {
@@ -136,6 +138,7 @@ impl Admin {
         retention: &mut Retention,
         effects: &mut Effects<Event>,
     ) -> Option<Vec<Change>> {
+        self.are_completions_paused &= !self.waiting.is_empty();
         if !std::mem::take(&mut self.needs_evaluation) || self.waiting.is_empty() {
             return None;
         }
@@ -150,6 +153,7 @@ impl Admin {
             retention,
             blocked_reason: &blocked_reason,
             claimed_zones: BTreeSet::new(),
+            are_completions_paused: false,
             ordered_versions: &mut self.ordered_versions,
         });
         let mut proposal = None;
@@ -173,6 +177,7 @@ impl Admin {
             }
             observed.health.clock < waiting.repeat_time + REPEAT_TIMEOUT
         });
+        self.are_completions_paused = evaluator.is_some_and(|it| it.are_completions_paused);
         proposal
     }
 }
@@ -203,6 +208,8 @@ struct Evaluator<'a> {
     blocked_reason: &'a Option<String>,
     /// The zones of the requests evaluated so far. Two for one zone could undo each other forever.
     claimed_zones: BTreeSet<ShardId>,
+    /// See [`Admin::are_completions_paused`].
+    are_completions_paused: bool,
     ordered_versions: &'a mut OrderedVersions,
 }
 

@@ -270,6 +270,9 @@ pub struct StoreStatus {
     /// complete one, for every shard. While a group has a retiring store, that is `newest_known`.
     /// A pinned snapshot that every holder lacks is not required.
     pub whole_groups: Vec<u32>,
+    /// Those of `whole_groups` and `unavailable_pins` of which the store may lack snapshot
+    /// `newest_known`, or a pin that is new in `placement_version`.
+    pub lagging_groups: BTreeSet<u32>,
     /// By group index, if the store lacks nothing else of the group.
     pub unavailable_pins: BTreeMap<u32, UnavailablePins>,
     /// The pinned snapshots that the store has of its other groups, each with the group's index.

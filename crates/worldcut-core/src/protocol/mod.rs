@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::placement::Placement;
 
 /// Nodes with different protocol versions refuse each other's connections.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {

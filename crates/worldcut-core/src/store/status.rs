@@ -15,6 +15,7 @@ impl Store {
         let whole_groups = groups.iter().filter(|(_, pins)| pins.possible_sources.is_empty());
         let whole_groups = whole_groups.map(|(index, _)| *index).collect();
         let other_pins = self.list_other_pins(&groups);
+        let lagging_groups = self.list_lagging_groups(&groups);
         groups.retain(|_, pins| !pins.snapshots.is_empty());
         StoreStatus {
             incarnation: self.config.incarnation,
@@ -24,6 +25,7 @@ impl Store {
             inventory: self.get_directive().is_none().then(|| self.build_inventory()),
             disk_bytes: self.files.get_disk_bytes() + self.catalog.byte_count,
             whole_groups,
+            lagging_groups,
             unavailable_pins: groups,
             other_pins,
             free_bytes: self.files.space.get_free_bytes(),
@@ -52,6 +54,19 @@ impl Store {
         let layer =
             suspects.chain(damage.corrupt_layers.iter().copied()).find(|it| !is_superseded(it))?;
         Some(format!("shard {} of snapshot {} is corrupt or unreadable", layer.shard, layer.to))
+    }
+
+    /// See [`StoreStatus::lagging_groups`].
+    fn list_lagging_groups(&self, repaired: &BTreeMap<u32, UnavailablePins>) -> BTreeSet<u32> {
+        let (Some(requirements), Some(placement)) = (&self.requirements, &self.placement) else {
+            return BTreeSet::new();
+        };
+        let shards = requirements.assigned_shards.iter().filter(|shard| {
+            requirements.placement.version != placement.version
+                || !self.index.get_graph(**shard).is_reachable(self.watermark.complete)
+        });
+        let groups = shards.filter_map(|shard| Some(placement.shards.get(shard.to_index())?.group));
+        groups.filter(|group| repaired.contains_key(group)).collect()
     }
 
     /// See [`StoreStatus::other_pins`].

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Evaluator, NOT_STARTED, Step, StepResult, WaitingRequest};
 use crate::ids::Epoch;
-use crate::inventory::has_snapshot;
+use crate::inventory::{has_snapshot, is_up_to_date};
 use crate::lineage::Cause;
 use crate::manager::catalog::{
     Change, Hold, KeptSnapshot, Operation, OrderStage, SUPERSEDED_RESTORE, SnapshotOrder,
@@ -15,6 +15,8 @@ use crate::manager::lost_chains::find_live_holder;
 use crate::manager::observations::LeaderContext;
 use crate::manager::{join_names, retention};
 use crate::protocol::admin::AdminReply;
+use crate::protocol::control::StoreStatus;
+use crate::timeouts::MAX_REPLICA_LAG;
 
 /// How long a restore waits for a snapshot of the running world, beyond [`SAVE_DURATION_FACTOR`] times
 /// the duration of the slowest recent one. A world that cannot save any more may need the restore.
@@ -28,6 +30,8 @@ pub(super) struct RestoreProgress {
     /// The first epoch that was cut after the request, and when the wait for it ends.
     save_epoch: Option<Epoch>,
     save_deadline: Option<Duration>,
+    /// Until when no snapshot completes, so that the stores can confirm the newest one.
+    pause_deadline: Option<Duration>,
     /// The request has waited for another request's restore of the same snapshot.
     is_following: bool,
 }
@@ -43,8 +47,9 @@ impl Evaluator<'_> {
         if health.list_unavailable_snapshots().contains(&id) {
             return Err(format!("cannot restore: no running store has all of snapshot {id}"));
         }
+        let is_repeated = health.clock < waiting.repeat_time + START_TIMEOUT;
         let step = match self.save_replaced_world(&mut waiting.restore) {
-            None => self.await_stored_copies(&waiting.restore, id)?,
+            None => self.await_stored_copies(&mut waiting.restore, id, is_repeated)?,
             step => step,
         };
         if let Some(step) = step {
@@ -58,7 +63,7 @@ impl Evaluator<'_> {
             });
         }
         let mut changes = match self.recovery.plan_restore(self.context, base) {
-            Ok(changes) if health.clock < waiting.repeat_time + START_TIMEOUT => changes,
+            Ok(changes) if is_repeated => changes,
             Ok(_) | Err(StartError::Waiting(_)) => return Ok(NOT_STARTED),
             Err(StartError::Blocked(reason)) => {
                 return Err(format!("cannot restore now: {reason}"));
@@ -99,14 +104,33 @@ impl Evaluator<'_> {
 
     /// Returns the wait for the stores' confirmations that the restore of snapshot `id` needs, or the
     /// refusal at its end.
+    ///
+    /// In a busy world every status is a few snapshots old. So once the stores have recent snapshots,
+    /// completions pause until the stores have either confirmed the newest or reported a gap.
     fn await_stored_copies(
-        &self,
-        progress: &RestoreProgress,
+        &mut self,
+        progress: &mut RestoreProgress,
         id: Epoch,
+        is_repeated: bool,
     ) -> Result<Option<Step>, String> {
-        match self.check_stored_copies(id) {
+        let LeaderContext { placement, catalog, health, .. } = self.context;
+        let is_exact = |status: &StoreStatus, group, id| {
+            status.other_pins.contains(&(group, id))
+                || has_snapshot(status, group, id)
+                    && is_up_to_date(status, group, placement, catalog.newest.id)
+        };
+        let pause_deadline = progress.pause_deadline.take();
+        let result = self.check_stored_copies(id, has_snapshot).and_then(|()| {
+            let result = self.check_stored_copies(id, is_exact);
+            let deadline = health.clock + MAX_REPLICA_LAG + health.timeout;
+            progress.pause_deadline =
+                (result.is_err() && is_repeated).then(|| pause_deadline.unwrap_or(deadline));
+            result
+        });
+        self.are_completions_paused |= Some(health.clock) < progress.pause_deadline;
+        match result {
             Ok(()) => Ok(None),
-            Err(_) if Some(self.context.health.clock) < progress.save_deadline => {
+            Err(_) if Some(health.clock) < progress.pause_deadline.or(progress.save_deadline) => {
                 Ok(Some(NOT_STARTED))
             }
             Err(reason) => Err(format!("cannot restore now: {reason}")),
@@ -115,14 +139,18 @@ impl Evaluator<'_> {
 
     /// Checks that the restore of snapshot `id` neither blocks a world that runs, nor frees the only
     /// copy of a shard. A stopped store confirms nothing, since its disk may be lost.
-    fn check_stored_copies(&self, id: Epoch) -> Result<(), String> {
+    fn check_stored_copies(
+        &self,
+        id: Epoch,
+        is_confirmed: impl Fn(&StoreStatus, u32, Epoch) -> bool,
+    ) -> Result<(), String> {
         let context @ LeaderContext { placement, catalog, health, .. } = self.context;
         let list_unconfirmed = |id: Epoch| {
             Vec::from_iter(placement.topology.map.list_shards().filter(|shard| {
                 let group = placement.shards[shard.to_index()].group;
                 let stores = placement.get_group(*shard).list_holders();
                 let mut running = stores.filter(|store| health.is_up(*store));
-                !running.any(|store| has_snapshot(&health.stores[&store].status, group, id))
+                !running.any(|store| is_confirmed(&health.stores[&store].status, group, id))
             }))
         };
         let unsaved = list_unconfirmed(catalog.newest.id);

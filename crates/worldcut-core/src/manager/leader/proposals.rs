@@ -149,9 +149,9 @@ impl Leader {
     }
 
     fn plan_completion(&mut self, catalog: &Catalog) -> Option<Vec<Change>> {
-        let is_authoritative = self.observed.is_authoritative(catalog);
-        let mut info =
-            self.observed.rounds.as_mut().filter(|_| is_authoritative)?.take_audited()?;
+        let is_allowed =
+            self.observed.is_authoritative(catalog) && !self.admin.are_completions_paused;
+        let mut info = self.observed.rounds.as_mut().filter(|_| is_allowed)?.take_audited()?;
         info.unix_time_ms = self.observed.unix_time_ms;
         let context = self.observed.get_context(catalog)?;
         let mut changes = vec![Change::Complete(info.clone())];

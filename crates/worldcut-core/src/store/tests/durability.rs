@@ -89,6 +89,21 @@ fn a_replica_that_trails_the_quorum_briefly_fetches_nothing() {
 }
 
 #[test]
+fn a_whole_replica_reports_that_it_lacks_the_newest_snapshot() {
+    let mut cluster = build_cluster(1, 2);
+    cluster.run_for(SECOND);
+    let blocks = cluster.build_snapshot(false);
+    cluster.send_write(&[0, 1], &blocks);
+    cluster.complete += 1;
+    cluster.run_for(SECOND / 10);
+    let [current, lagging] = [0, 2].map(|store| cluster.get_status(store));
+    assert_eq!((current.whole_groups, current.lagging_groups), (vec![0], [].into()));
+    assert_eq!((lagging.whole_groups, lagging.lagging_groups), (vec![0], [0].into()));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_status(2).lagging_groups, [].into());
+}
+
+#[test]
 fn the_deltas_of_one_snapshot_share_one_sync() {
     let mut cluster = build_cluster(1, 2);
     let blocks = cluster.build_snapshot(false);

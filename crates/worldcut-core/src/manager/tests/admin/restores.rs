@@ -4,6 +4,7 @@ use super::{build_create_request, expect_failure, expect_snapshot, list_named};
 use crate::ids::Epoch;
 use crate::manager::tests::{Cluster, SECOND, to_server, to_store};
 use crate::protocol::admin::{AdminReply, AdminRequest};
+use crate::protocol::control::StoreStatus;
 
 fn create_named(cluster: &mut Cluster, name: &str) -> Epoch {
     expect_snapshot(cluster.run_request(build_create_request(false, name))).id
@@ -189,6 +190,24 @@ fn a_restore_frees_no_shard_whose_only_running_store_lacks_it() {
     lose_newest_snapshot(&mut cluster, &[1], &[id]);
     [1, 2].into_iter().for_each(|index| cluster.kill_node(to_store(index)));
     expect_refusal(&mut cluster, id, "stop server-2 to give those shards up");
+}
+
+#[test]
+fn a_store_that_lags_does_not_confirm_the_replaced_world() {
+    let edits: [fn(&mut StoreStatus); 3] = [
+        |status| status.lagging_groups = [1].into(),
+        |status| status.newest_known.1 -= 1,
+        |status| status.placement_version -= 1,
+    ];
+    for edit in edits {
+        let mut cluster = Cluster::launch(3, 3);
+        let id = create_named(&mut cluster, "old");
+        lose_newest_snapshot(&mut cluster, &[1], &[id]);
+        cluster.edit_store_status(to_store(0), edit);
+        cluster.run_for(SECOND);
+        expect_refusal(&mut cluster, id, "stop server-2 to give those shards up");
+        cluster.expect_progress(4 * SECOND);
+    }
 }
 
 #[test]
