@@ -154,6 +154,7 @@ impl Admin {
             blocked_reason: &blocked_reason,
             claimed_zones: BTreeSet::new(),
             are_completions_paused: false,
+            is_restore_saving: false,
             ordered_versions: &mut self.ordered_versions,
         });
         let mut proposal = None;
@@ -210,6 +211,8 @@ struct Evaluator<'a> {
     claimed_zones: BTreeSet<ShardId>,
     /// See [`Admin::are_completions_paused`].
     are_completions_paused: bool,
+    /// An earlier request to restore waits for a snapshot that no operator has retained.
+    is_restore_saving: bool,
     ordered_versions: &'a mut OrderedVersions,
 }
 
@@ -347,6 +350,7 @@ impl<'a> Evaluator<'a> {
         if !rounds.is_cut_known
             || self.recovery.is_pending()
             || is_full && !can_rewrite
+            || hold.is_some() && self.is_restore_saving
             || catalog.list_orders().count() >= MAX_PENDING_ORDERS
         {
             return Ok(NOT_STARTED);

@@ -50,7 +50,10 @@ impl Evaluator<'_> {
         let is_repeated = health.clock < waiting.repeat_time + START_TIMEOUT;
         let step = match self.save_replaced_world(&mut waiting.restore) {
             None => self.await_stored_copies(&mut waiting.restore, id, is_repeated)?,
-            step => step,
+            step => {
+                self.is_restore_saving = true;
+                step
+            }
         };
         if let Some(step) = step {
             // Snapshot `id` may be the newest, which the next one supersedes.

@@ -59,6 +59,28 @@ fn a_snapshot_that_is_created_during_a_restore_is_not_the_one_of_the_replaced_wo
 }
 
 #[test]
+fn repeated_requests_for_snapshots_do_not_delay_a_restore() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.settings.snapshot.interval_ms = 300_000;
+    cluster.start_all();
+    cluster.run_for(2 * SECOND);
+    let id = create_named(&mut cluster, "old");
+    // Two requests arrive in each round, so they soon wait for every snapshot that can be open.
+    let has_started = (100..250).any(|request_id| {
+        cluster.edit_server_status(to_server(0), move |status| {
+            status.parts.retain(|part| part.epoch <= id + (request_id - 100) / 2);
+        });
+        cluster.ask_managers(request_id, &build_create_request(false, "new"));
+        if request_id >= 140 {
+            cluster.ask_managers(1, &AdminRequest::RestoreSnapshot { id });
+        }
+        cluster.run_for(SECOND / 20);
+        cluster.get_placement().base == id
+    });
+    assert!(has_started, "the restore has not started");
+}
+
+#[test]
 fn a_world_that_cannot_save_is_restored_after_a_timeout_unless_the_command_was_interrupted() {
     for is_interrupted in [false, true] {
         let mut cluster = Cluster::launch(3, 3);
