@@ -215,7 +215,8 @@ impl MemoryDisk {
     /// Returns `None` if the disk holds no bytes.
     pub fn corrupt_random_byte(&self) -> Option<(String, u64)> {
         let mut files = self.list_files().ok()?;
-        files.retain(|(_, length)| *length > 0);
+        // Nothing reads the bytes of a sync marker.
+        files.retain(|(name, length)| *length > 0 && !name.ends_with(".synced"));
         let last_index = files.len().checked_sub(1)?;
         let (name, length) = files.remove(self.lock_state().random.random_range(0..=last_index));
         let offset = self.lock_state().random.random_range(0..length);

@@ -13,6 +13,7 @@ use std::time::Duration;
 use super::frame::Entry;
 use super::holes::Garbage;
 use super::space::Space;
+use super::sync_marker::FrameCounts;
 use crate::archive::Block;
 use crate::disk::Disk;
 use crate::node::Time;
@@ -72,6 +73,7 @@ pub(super) struct File {
     /// The part of `length` that takes no space any more.
     pub hole_bytes: AtomicU64,
     pub garbage: Garbage,
+    pub frame_counts: FrameCounts,
     /// Shared by every file of the store.
     written_bytes: Arc<AtomicU64>,
     pub space: Arc<Space>,
@@ -121,7 +123,8 @@ impl File {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         };
-        let mut result = remove_file(&self.name);
+        let mut result =
+            remove_file(&self.name).and_then(|()| remove_file(&self.get_sync_marker_name()));
         if self.is_damaged.load(Relaxed) || self.garbage.has_released_ranges() {
             // The file must not come back without its marker, or the record of its holes.
             result = result.and_then(|()| self.disk.sync_directory());
@@ -216,8 +219,8 @@ impl FileTable {
         }
     }
 
-    pub(super) fn add_file(&mut self, number: u64, name: String, kind: FileKind) -> Arc<File> {
-        let file = Arc::new(File {
+    fn build_file(&self, number: u64, name: String, kind: FileKind) -> Arc<File> {
+        Arc::new(File {
             disk: self.disk.clone(),
             number,
             name,
@@ -232,12 +235,24 @@ impl FileTable {
             live_bytes: AtomicU64::default(),
             hole_bytes: AtomicU64::default(),
             garbage: Garbage::default(),
+            frame_counts: FrameCounts::default(),
             written_bytes: self.written_bytes.clone(),
             space: self.space.clone(),
-        });
+        })
+    }
+
+    pub(super) fn add_file(&mut self, number: u64, name: String, kind: FileKind) -> Arc<File> {
+        let file = self.build_file(number, name, kind);
         self.reserve_numbers(number);
         self.files.insert(number, file.clone());
         file
+    }
+
+    /// Schedules the removal of the markers that remain of file `name`. Another may have its `number`.
+    pub(super) fn add_orphan(&mut self, number: u64, name: String, kind: FileKind) {
+        let file = self.build_file(number, name, kind);
+        self.reserve_numbers(number);
+        self.failed_removals.push((Time::ZERO, file));
     }
 
     /// Makes every later file's number higher than `last_number`.

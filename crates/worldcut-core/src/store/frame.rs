@@ -110,7 +110,7 @@ fn encode_prefix(directory: &Directory) -> Vec<u8> {
     prefix
 }
 
-/// Appends and syncs one frame. After an error, nothing more may be appended to `file`.
+/// Appends, syncs and counts one frame. After an error, nothing more may be appended to `file`.
 pub(super) fn write_frame(
     file: &Arc<File>,
     watermark: Watermark,
@@ -126,9 +126,7 @@ pub(super) fn write_frame(
     if !defects.contains(Defect::SkipFsync) {
         file.disk.sync_file(&file.name)?;
     }
-    if start == 0 {
-        file.disk.sync_directory()?;
-    }
+    file.mark_frame_synced(start)?;
     let frame = Frame::new(directory, start + prefix.len() as u64);
     file.synced_length.store(frame.end, Relaxed);
     Ok(frame.locate_blocks(file))

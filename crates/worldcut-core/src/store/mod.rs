@@ -36,6 +36,7 @@ mod scrub;
 mod space;
 mod status;
 mod streams;
+mod sync_marker;
 #[cfg(test)]
 mod tests;
 mod urgency;

@@ -7,11 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::{File, FileTable, StoredBlock, parse_file_name};
 use super::frame::{Record, Watermark};
-use super::holes;
 use super::index::Index;
 use super::read_retry::UnreadFile;
 use super::scan::FileScan;
 use super::void_epochs::VoidEpochs;
+use super::{holes, sync_marker};
 use crate::archive::LayerId;
 use crate::disk::Disk;
 use crate::node::Time;
@@ -50,6 +50,12 @@ impl Recovery {
             recovery.files.reserve_numbers(void.last_file_number);
             recovery.index.add_void_epochs(void);
         }
+        let find_length = |name: &str| {
+            listing
+                .binary_search_by(|it| it.0.as_str().cmp(name))
+                .ok()
+                .map(|index| listing[index].1)
+        };
         // Names sort by number, so a block that was copied is indexed at its newest location.
         for (name, length) in listing.iter().cloned() {
             // The record of a removed file's holes must not apply to a new one.
@@ -57,10 +63,20 @@ impl Recovery {
             {
                 recovery.files.reserve_numbers(number);
             }
+            // A power loss can undo the removal of a marker alone.
+            if let Some(name) = name.strip_suffix(sync_marker::EXTENSION)
+                && let Some((number, kind)) = parse_file_name(name)
+                && find_length(name).is_none()
+            {
+                recovery.files.add_orphan(number, name.into(), kind);
+            }
             if let Some((number, kind)) = parse_file_name(&name) {
                 let file = recovery.files.add_file(number, name, kind);
                 file.length.store(length, Relaxed);
-                let is_listed = |name| listing.binary_search_by(|it| it.0.cmp(&name)).is_ok();
+                let is_listed = |name: String| find_length(&name).is_some();
+                if let Some(marker_length) = find_length(&file.get_sync_marker_name()) {
+                    file.frame_counts.set_marker_length(marker_length);
+                }
                 if is_listed(file.get_marker_name()) {
                     file.is_damaged.store(true, Relaxed);
                 }

@@ -42,9 +42,24 @@ impl FileScan {
     /// If a frame has a format version that this build cannot read.
     pub(super) fn read(file: &Arc<File>, offset: u64) -> io::Result<Self> {
         match Self::read_once(file, offset)? {
-            Self { invalid_offset: Some(_), .. } => Self::read_once(file, offset),
+            Self { invalid_offset: Some(_), .. } => {
+                Self::read_once(file, offset).map(Self::ignore_torn_write)
+            }
             scan => Ok(scan),
         }
+    }
+
+    /// Forgets the invalid bytes, if the file's marker proves that nothing has relied on them. The file
+    /// would otherwise stay until the store is whole, for which a full store may need its space.
+    fn ignore_torn_write(mut self) -> Self {
+        let is_torn = self.file.frame_counts.has_marker()
+            && self.failure.is_none()
+            && !self.has_corrupt_frame
+            && self.corrupt_layers.is_empty();
+        if self.invalid_offset.take_if(|_| is_torn).is_some() {
+            tracing::info!(file = self.file.name, "ignoring a torn write");
+        }
+        self
     }
 
     fn read_once(file: &Arc<File>, mut offset: u64) -> io::Result<Self> {
@@ -64,11 +79,13 @@ impl FileScan {
             return Ok(scan);
         }
         let (length, mut last_entries) = (file.length.load(Relaxed), Vec::new());
+        let mut is_last_synced = false;
         while offset < length {
             match Frame::read(file, offset, length) {
                 Ok(mut frame) => {
                     frame.entries.retain(|(offset, _)| !file.garbage.is_released(*offset));
                     scan.add_synced_blocks(std::mem::replace(&mut last_entries, frame.entries));
+                    is_last_synced = file.frame_counts.record_frame(frame.end);
                     scan.watermark = scan.watermark.max(Some(frame.watermark));
                     scan.last_offset = std::mem::replace(&mut offset, frame.end);
                     continue;
@@ -88,9 +105,13 @@ impl FileScan {
             }
             break;
         }
-        let is_marked = file.is_damaged.load(Relaxed);
+        if scan.failure.is_none() && file.frame_counts.has_missing_frames() {
+            scan.invalid_offset.get_or_insert(scan.last_offset);
+            scan.has_corrupt_frame = true;
+        }
+        is_last_synced |= file.is_damaged.load(Relaxed);
         for (offset, entry) in last_entries {
-            let record = scan.read_record(offset, entry, is_marked);
+            let record = scan.read_record(offset, entry, is_last_synced);
             scan.last_blocks.extend(record.map(|record| (offset, record)));
         }
         Ok(scan)

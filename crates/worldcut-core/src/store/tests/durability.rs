@@ -111,7 +111,7 @@ fn the_deltas_of_one_snapshot_share_one_sync() {
     cluster.post_write(&[0], &blocks[..1]);
     cluster.run_for(SECOND / 100);
     assert_eq!(cluster.send_write(&[0], &blocks[1..])[&0].incomplete, []);
-    assert_eq!(cluster.disks[0].get_sync_count(), sync_count + 1);
+    assert_eq!(cluster.disks[0].get_sync_count(), sync_count + 2, "one frame and its marker");
 }
 
 #[test]

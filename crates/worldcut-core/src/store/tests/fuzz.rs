@@ -11,6 +11,7 @@ use super::cluster::SHARDS;
 use super::{SECOND, build_cluster};
 use crate::archive::{LayerId, ShardImage};
 use crate::disk::{Disk, MemoryDisk};
+use crate::store::file::parse_file_name;
 use crate::store::{ArchiveReader, Store};
 
 fn mutate_bytes(random: &mut Pcg64Mcg, bytes: &mut Vec<u8>) {
@@ -41,7 +42,7 @@ fn copy_disk(
     change: impl FnOnce(&mut Vec<u8>),
 ) -> Arc<MemoryDisk> {
     let (copy, mut files) = (disk.clone(), disk.list_files().unwrap());
-    files.retain(|(name, _)| name != "pins");
+    files.retain(|(name, _)| parse_file_name(name).is_some());
     let (name, length) = &files[index % files.len()];
     let mut bytes = disk.read_at(name, 0, *length as usize).unwrap();
     change(&mut bytes);

@@ -264,16 +264,78 @@ fn no_power_loss_during_a_write_is_reported_as_corruption() {
     }
 }
 
-/// A power loss during the write can leave the same bytes.
+/// Replaces the contents of store 0's file `name` with what `edit` makes of them.
+fn edit_file(cluster: &Cluster, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+    let disk = &cluster.disks[0];
+    let (_, length) = disk.list_files().unwrap().into_iter().find(|file| file.0 == name).unwrap();
+    let mut bytes = disk.read_at(name, 0, length as usize).unwrap();
+    edit(&mut bytes);
+    disk.remove_file(name).and_then(|()| disk.append(name, &[&bytes])).unwrap();
+}
+
+/// A power loss during the write can leave the same bytes in the file.
 #[test]
-#[should_panic(expected = "the store reports no loss")]
-fn known_issue_a_last_frame_whose_sectors_were_erased_is_reported() {
+fn a_last_frame_whose_sectors_were_erased_is_reported() {
+    let edits: [fn(&mut Vec<u8>, usize); 6] = [
+        |bytes, start| bytes[start..].fill(0),
+        |bytes, start| bytes[start..].fill(0x55),
+        |bytes, start| bytes[(start + 512).next_multiple_of(512)..][..512].fill(0),
+        |bytes, start| bytes.truncate(start),
+        |bytes, _| bytes.truncate(bytes.len() - 1),
+        |bytes, _| bytes.fill(0),
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let mut cluster = Cluster::new(1);
+        cluster.max_row_bytes = 1_000;
+        let (name, offsets) = write_last_frame(&mut cluster);
+        cluster.disks[0].lose_power();
+        edit_file(&cluster, &name, |bytes| edit(bytes, offsets.start as usize));
+        (0..3).for_each(|store| cluster.start_store(store));
+        let read_error = cluster.get_status(0).read_error;
+        assert!(read_error.is_some(), "the store reports no loss after edit {index}");
+        cluster.run_for(15 * SECOND);
+        cluster.assert_replicas_converge();
+        assert_eq!(cluster.get_status(0).read_error, None, "edit {index}");
+    }
+}
+
+#[test]
+fn a_power_loss_before_the_acknowledgement_of_a_write_is_no_loss() {
     let mut cluster = Cluster::new(1);
     let (name, offsets) = write_last_frame(&mut cluster);
-    let mut bytes = cluster.disks[0].read_at(&name, 0, offsets.end as usize).unwrap();
-    bytes[offsets.start as usize..].fill(0);
-    let disk = MemoryDisk::new(0);
-    disk.set_sector_bytes(512);
-    disk.append(&name, &[&bytes]).unwrap();
-    assert!(has_scanned_corruption(disk), "the store reports no loss");
+    let length = (offsets.end - offsets.start) as usize;
+    let frame = cluster.disks[0].read_at(&name, offsets.start, length).unwrap();
+    let intact_disk = MemoryDisk::clone(&cluster.disks[0]);
+    for length in 1..=frame.len() {
+        let disk = intact_disk.clone();
+        disk.append(&name, &[&frame[..length]]).unwrap();
+        assert!(!has_scanned_corruption(disk), "length = {length}");
+    }
+}
+
+#[test]
+fn a_store_that_is_behind_removes_an_emptied_file_with_a_torn_write() {
+    let mut cluster = Cluster::new(1);
+    let (name, _) = write_last_frame(&mut cluster);
+    cluster.disks[0].append(&name, &[&[0; 40]]).unwrap();
+    cluster.kill_store(0);
+    cluster.start_store(2);
+    cluster.complete_snapshots(1);
+    (1..3).for_each(|store| cluster.kill_store(store));
+    cluster.start_store(0);
+    cluster.run_for(60 * SECOND);
+    assert!(cluster.get_status(0).whole_groups.is_empty());
+    let names = cluster.list_file_names(0);
+    assert!(!names.iter().any(|other| other.starts_with(&name)), "{name} is in {names:?}");
+}
+
+#[test]
+fn the_marker_of_a_removed_file_is_no_loss_and_is_removed() {
+    let mut cluster = build_cluster(1, 5);
+    let name = "0000000900.log.synced".to_owned();
+    cluster.disks[0].append(&name, &[&[0; 3]]).unwrap();
+    cluster.start_store(0);
+    assert_eq!(cluster.get_status(0).read_error, None);
+    cluster.run_for(SECOND);
+    assert!(!cluster.list_file_names(0).contains(&name));
 }
