@@ -20,5 +20,5 @@ reports `read_error`.
 
 **Cost.** On a file system that exposes stale data after a power loss, a torn write counts as corrupt until the store has the newest snapshot.
 
-**What remains.** Damage that looks exactly like a tear: a sector of zeros, a truncation, or a header that is overwritten beyond recognition
-(`known_issue_a_last_frame_whose_sectors_were_erased_is_reported`). Only the synced mark can tell those apart.
+**What remains.** Damage that looks exactly like a tear: a sector of zeros, a truncation, or a header that is overwritten beyond recognition.
+Only the synced mark can tell those apart, and [a later fix](bug-lost-write-taken-for-torn.md) added it.

@@ -2,7 +2,7 @@
 
 **Found by** a model's review of [the earlier fix](bug-restore-shares-created-snapshot.md).
 
-**How it showed.** In a test of the manager, a restore did not start while named snapshots were requested without a break.
+**How it showed.** In a test of the manager, a restore did not start while named snapshots were requested faster than they completed.
 
 **Cause.** The restore waits, for up to 20 s, for a snapshot that no operator has retained. Each new request took the next one.
 

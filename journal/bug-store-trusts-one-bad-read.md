@@ -16,5 +16,5 @@ again in the background until the store is whole without them. `ENOENT` counts a
 
 **Cost.** A start scans a torn file twice.
 
-**Open.** While the end of a file keeps reading as zeros, or as no frame at all, and `pins` reads correctly, the store takes that for a
+**Left open, and [fixed later](bug-lost-write-taken-for-torn.md).** While the end of a file keeps reading as zeros, or as no frame at all, and `pins` reads correctly, the store takes that for a
 [torn write](bug-corrupt-last-write.md). A power loss leaves the same bytes.
