@@ -364,7 +364,24 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Starts to move one replica to the least loaded store, such as a new or returned one.
+    /// Chooses a store from another rack for `group`, if two of its stores share one. That store may
+    /// exceed the mean of `group_count` groups by one, so a small rack does not join every group.
+    fn choose_rack_successor(&self, group: &ReplicaGroup, group_count: usize) -> Option<NodeId> {
+        let ReplicaGroup { stores, .. } = group;
+        if !stores.iter().any(|store| self.shares_rack(*store, stores)) {
+            return None;
+        }
+        let health = self.context.health;
+        self.choose_store(stores, &[]).filter(|store| {
+            !self.shares_rack(*store, stores)
+                && self.loads[store] <= (group_count * self.group_size).div_ceil(self.loads.len())
+                && self.has_space(*store, self.estimate_group_bytes(stores))
+                && health.get_uptime(*store) >= health.timeout
+        })
+    }
+
+    /// Starts to move one replica to a rack that its group lacks, or else to the least loaded store,
+    /// such as a new or returned one.
     fn balance_stores(&mut self, groups: &mut [ReplicaGroup]) {
         let LeaderContext { health, placement, .. } = self.context;
         let is_steady = |(index, group): (usize, &ReplicaGroup)| {
@@ -381,6 +398,12 @@ impl<'a> Planner<'a> {
         let Some((&idle, &idle_load)) = candidates.min_by_key(|(_, load)| **load) else { return };
         if !groups.iter().enumerate().all(is_steady) || health.get_uptime(idle) < health.timeout {
             return;
+        }
+        let group_count = groups.len();
+        for group in groups.iter_mut() {
+            if let Some(store) = self.choose_rack_successor(group, group_count) {
+                return self.add_store(group, store);
+            }
         }
         let machine = placement.topology.get_machine(idle);
         let is_improvement = |group: &&mut ReplicaGroup| {

@@ -3,6 +3,7 @@
 mod store_space;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::{Cluster, SECOND, to_server, to_store};
 use crate::ids::{NodeId, Role};
@@ -285,4 +286,38 @@ fn a_retiring_store_on_an_empty_disk_stays_until_a_lost_snapshot_is_found() {
     }
     cluster.run_for(30 * SECOND);
     assert!(cluster.get_placement().groups[0].retiring.is_empty());
+}
+
+/// Returns a running cluster of `machine_count` machines, with `rack_size` in each rack.
+fn launch_with_racks(machine_count: u32, rack_size: u32) -> Cluster {
+    let mut cluster = Cluster::new(1, machine_count, machine_count);
+    let machines = &mut Arc::make_mut(&mut cluster.topology).machines;
+    (0..).zip(machines.values_mut()).for_each(|(index, machine)| machine.rack = index / rack_size);
+    cluster.create_world()
+}
+
+#[test]
+fn every_group_spans_three_racks_again_after_the_outage_of_a_rack() {
+    for (machine_count, rack_size) in [(15, 5), (18, 6), (12, 3)] {
+        let mut cluster = launch_with_racks(machine_count, rack_size);
+        let stores = (2 * rack_size..3 * rack_size).map(to_store);
+        stores.clone().for_each(|store| cluster.kill_node(store));
+        cluster.run_for(20 * SECOND);
+        stores.for_each(|store| cluster.start_node(store));
+        cluster.run_for(200 * SECOND);
+        let placement = cluster.get_placement();
+        for group in &placement.groups {
+            let racks = BTreeSet::from_iter(group.stores.iter().map(|it| it.index / rack_size));
+            assert_eq!(racks.len(), 3, "machine_count = {machine_count}: {group:?}");
+        }
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.get_placement().groups, placement.groups);
+    }
+}
+
+#[test]
+fn the_only_store_of_a_rack_takes_at_most_one_group_above_the_mean() {
+    let mut cluster = launch_with_racks(11, 5);
+    cluster.run_for(100 * SECOND);
+    assert_eq!(count_groups(&cluster, to_store(10)), 4);
 }
