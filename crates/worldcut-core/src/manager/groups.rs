@@ -83,6 +83,8 @@ pub(super) struct GroupMaintenance {
     pub replicated_until: Duration,
     /// The stores whose disks have filled within [`FULL_STORE_BACKOFF`], and when they last were full.
     full_times: BTreeMap<NodeId, Duration>,
+    /// The stores that have reported a disk error within the failure timeout, and when they last did.
+    error_times: BTreeMap<NodeId, Duration>,
     /// No later snapshot can have counted a store that the last change retired.
     last_affected_epoch: Option<Epoch>,
     /// Must be cut whatever the interval, and in an idle world too, since only a write tells servers
@@ -104,12 +106,16 @@ impl GroupMaintenance {
         let is_replicated = is_replicated(context);
         self.replicated_until = health.clock + health.timeout / 2 * u32::from(is_replicated);
         self.full_times.retain(|_, time| health.clock < *time + FULL_STORE_BACKOFF);
+        self.error_times.retain(|_, time| health.clock < *time + health.timeout);
         for (store, record) in health.stores.iter().filter(|(store, _)| health.is_up(**store)) {
-            if record.status.disk_error.is_some() && record.status.is_low_on_space() {
-                self.full_times.insert(*store, health.clock);
+            if record.status.disk_error.is_some() {
+                self.error_times.insert(*store, health.clock);
+                if record.status.is_low_on_space() {
+                    self.full_times.insert(*store, health.clock);
+                }
             }
         }
-        let mut planner = Planner::new(context, self.full_times.keys().copied().collect());
+        let mut planner = Planner::new(context, self);
         let mut groups = context.placement.groups.clone();
         for (index, group) in groups.iter_mut().enumerate() {
             planner.replace_failed_stores(group, index);
@@ -160,10 +166,11 @@ struct Planner<'a> {
     loads: BTreeMap<NodeId, usize>,
     group_size: usize,
     recently_full_stores: BTreeSet<NodeId>,
+    recently_failing_stores: BTreeSet<NodeId>,
 }
 
 impl<'a> Planner<'a> {
-    fn new(context: LeaderContext<'a>, recently_full_stores: BTreeSet<NodeId>) -> Self {
+    fn new(context: LeaderContext<'a>, maintenance: &GroupMaintenance) -> Self {
         let topology = &context.placement.topology;
         let stores = || {
             topology.list_nodes(Role::Store).filter(|store| !context.catalog.is_departing(*store))
@@ -174,7 +181,13 @@ impl<'a> Planner<'a> {
         for store in context.placement.groups.iter().flat_map(|group| &group.stores) {
             loads.entry(*store).and_modify(|load| *load += 1);
         }
-        Self { context, loads, group_size: machines.len().min(REPLICA_COUNT), recently_full_stores }
+        Self {
+            context,
+            loads,
+            group_size: machines.len().min(REPLICA_COUNT),
+            recently_full_stores: maintenance.full_times.keys().copied().collect(),
+            recently_failing_stores: maintenance.error_times.keys().copied().collect(),
+        }
     }
 
     /// Estimates the size of the group that has `stores`, from the smallest share of one's archive.
@@ -219,6 +232,7 @@ impl<'a> Planner<'a> {
         let best = candidates.min_by_key(|(store, load)| {
             (
                 !self.has_space(**store, group_bytes),
+                self.recently_failing_stores.contains(store),
                 self.shares_rack(**store, stores),
                 self.is_slow(**store),
                 !retiring.contains(store),
@@ -273,6 +287,10 @@ impl<'a> Planner<'a> {
             if others.len() >= self.group_size {
                 self.retire_store(group, failed);
             } else if let Some(successor) = self.choose_store(&others, &group.retiring) {
+                // After a fault that both disks had, `failed` is probably about to recover too.
+                if health.is_up(failed) && self.recently_failing_stores.contains(&successor) {
+                    continue;
+                }
                 self.retire_store(group, failed);
                 self.add_store(group, successor);
             }

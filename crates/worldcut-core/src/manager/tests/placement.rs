@@ -321,3 +321,19 @@ fn the_only_store_of_a_rack_takes_at_most_one_group_above_the_mean() {
     cluster.run_for(100 * SECOND);
     assert_eq!(count_groups(&cluster, to_store(10)), 4);
 }
+
+#[test]
+fn no_store_is_replaced_after_a_disk_error_that_all_stores_had() {
+    let mut cluster = Cluster::launch(6, 6);
+    let expected_groups = cluster.get_placement().groups.clone();
+    for store in (0..6).map(to_store) {
+        cluster.edit_store_status(store, |status| status.disk_error = Some("EIO".into()));
+    }
+    cluster.run_for(30 * SECOND);
+    for store in (0..6).map(to_store) {
+        cluster.edit_store_status(store, |_| {});
+        cluster.run_for(SECOND / 5);
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_placement().groups, expected_groups);
+}
