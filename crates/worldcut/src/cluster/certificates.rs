@@ -20,7 +20,7 @@ use super::{
 };
 use crate::admin::AdminClient;
 use crate::runtime::credentials::FIRST_OPERATOR;
-use crate::runtime::credentials::admin_token::may_have_token;
+use crate::runtime::credentials::admin_token::{is_machine_name, may_have_token};
 use crate::runtime::credentials::authority::{
     Authority, DEFAULT_CERTIFICATE_LIFETIME, SHARED_HOLDER, choose_revoked_serial, get_unix_time,
 };
@@ -161,21 +161,17 @@ impl Cluster {
             "{holder} is the holder of this directory's certificate; use `credentials rotate`"
         );
         let command = format!("credentials revoke {holder}");
-        let is_machine =
-            holder.strip_prefix("machine-").is_some_and(|it| it.parse::<MachineIndex>().is_ok());
         let replies = self.fetch_current_trust(&command).await?;
         let mut trust = self.credentials.get_trust();
         let serial = choose_revoked_serial(holder, &trust, get_unix_time());
         trust.revoked_serials.insert(holder.into(), serial);
-        if !is_machine {
-            let verifiers = replies.into_iter().filter_map(|reply| reply.admin_token);
-            // A renewal from another directory could reinstall a token that has been replaced.
-            let verifiers = verifiers.chain(self.credentials.read_inherited_verifier()?);
-            trust.revoked_admin_tokens.extend(verifiers.filter(|it| may_have_token(holder, it)));
-        }
+        let verifiers = replies.into_iter().filter_map(|reply| reply.admin_token);
+        // A renewal from another directory could reinstall a token that has been replaced.
+        let verifiers = verifiers.chain(self.credentials.read_inherited_verifier()?);
+        trust.revoked_admin_tokens.extend(verifiers.filter(|it| may_have_token(holder, it)));
         self.publish_revocation(&trust, &command).await?;
         self.retire_owned_authorities(holder, &command).await?;
-        if is_machine { Ok(()) } else { self.check_authority_owners(holder) }
+        if is_machine_name(holder) { Ok(()) } else { self.check_authority_owners(holder) }
     }
 
     /// Fails if `holder` may have started a current authority under an earlier release, whose

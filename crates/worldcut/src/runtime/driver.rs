@@ -167,7 +167,8 @@ impl<N: Node> Driver<N> {
                 self.telemetry.record_report(from, *report);
             }
             Delivery::Message { from, message: Message::Trust { request_id, trust } } => {
-                if let (true, Some(request_id)) = (self.credentials.merge_trust(&trust), request_id)
+                if let (true, Some(request_id)) =
+                    (self.credentials.merge_received_trust(*trust), request_id)
                 {
                     let reply =
                         AdminReply::Trust(self.credentials.get_trust_with_verifier().into());

@@ -1,5 +1,8 @@
 //! Which admin tokens a revocation ends, and which keep working.
 
+use worldcut::cluster::Cluster;
+use worldcut_core::ids::{NodeId, Role};
+
 use super::revocations::{install_directory, renew_host, start_one_host};
 use super::*;
 
@@ -103,4 +106,31 @@ fn a_renewal_by_another_operator_does_not_reinstall_a_replaced_token() {
             [&host, &alice].map(|it| it.get_directory().join("credentials/trust.json"));
         fs::copy(source, target).unwrap();
     }
+}
+
+#[test]
+fn a_manager_that_missed_a_revocation_revokes_its_own_older_token() {
+    let (operator, old_token) = (initialize_cluster(), "shared-first");
+    let issue_host = |index| issue_directory(&operator, &format!("--machine machine-{index}"));
+    fs::write(operator.get_directory().join(TOKEN_PATH), old_token).unwrap();
+    let hosts = [0, 1, 2, 3, 4].map(issue_host);
+    start_hosts(&hosts);
+    let topology = Cluster::open(operator.get_directory()).unwrap().get_topology();
+    let get_status_code = |index, token| {
+        let port = topology.nodes[&NodeId::new(Role::Manager, index)].public_port.unwrap();
+        send_request("GET", &format!("http://127.0.0.1:{port}/api/snapshots"), token, "").0
+    };
+    assert_eq!(get_status_code(0, old_token), 200);
+
+    hosts[0].run_command("down --machine machine-0");
+    fs::write(operator.get_directory().join(TOKEN_PATH), "shared-second").unwrap();
+    for (index, host) in hosts.iter().enumerate().skip(1) {
+        expect_success(install_directory(&issue_host(index), host));
+    }
+    for index in 1..4 {
+        wait_until(|| get_status_code(index, "shared-second") == 200);
+    }
+    operator.run_command("credentials revoke bob");
+    hosts[0].run_command("up --detach --machine machine-0");
+    wait_until(|| get_status_code(0, old_token) == 401);
 }

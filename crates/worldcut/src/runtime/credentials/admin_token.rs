@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use worldcut_core::codec;
 use worldcut_core::protocol::trust::{CertificateRole, Trust};
+use worldcut_core::topology::MachineIndex;
 
 use super::files::{ADMIN_TOKEN_FILE, CredentialFiles, OPERATOR_VERIFIER_FILE, read_optional_file};
 use super::signature::{CertifiedSignature, sign_message};
@@ -65,6 +66,20 @@ impl Credentials {
         Trust { admin_token: files.token_verifier.clone(), ..files.trust.clone() }
     }
 
+    /// Like [`Self::merge_trust`]. If `trust` has a new revocation of an operator who may have this
+    /// host's token, it also revokes that token, which the revoking command may not have seen.
+    pub(crate) fn merge_received_trust(&self, mut trust: Trust) -> bool {
+        let CredentialFiles { token_verifier, trust: known, .. } = &self.get_state().files;
+        let is_newly_revoked = |verifier: &&String| {
+            trust.revoked_serials.iter().any(|(holder, serial)| {
+                known.revoked_serials.get(holder) < Some(serial) && may_have_token(holder, verifier)
+            })
+        };
+        let revoked = token_verifier.as_ref().filter(is_newly_revoked).cloned();
+        trust.revoked_admin_tokens.extend(revoked);
+        self.merge_trust(&trust)
+    }
+
     /// Returns the verifier of the cluster's token that an issued operator's directory has received.
     pub(crate) fn read_inherited_verifier(&self) -> Result<Option<String>> {
         read_optional_file(&self.shared.directory.join(OPERATOR_VERIFIER_FILE))
@@ -88,9 +103,14 @@ pub(crate) fn generate_cluster_token() -> String {
     format!("{UNSHARED_PREFIX}{:032x}", rand::random::<u128>())
 }
 
-/// Returns whether the operator `holder` may have the cluster's token that has `verifier`.
+pub(crate) fn is_machine_name(holder: &str) -> bool {
+    holder.strip_prefix("machine-").is_some_and(|index| index.parse::<MachineIndex>().is_ok())
+}
+
+/// Returns whether `holder` is an operator who may have the cluster's token that has `verifier`.
 pub(crate) fn may_have_token(holder: &str, verifier: &str) -> bool {
-    holder == FIRST_OPERATOR.0 || !verifier.starts_with(UNSHARED_PREFIX)
+    !is_machine_name(holder)
+        && (holder == FIRST_OPERATOR.0 || !verifier.starts_with(UNSHARED_PREFIX))
 }
 
 /// Returns what a host stores of `token`, or `None` if that is a personal one.
