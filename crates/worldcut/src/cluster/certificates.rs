@@ -246,7 +246,11 @@ impl Cluster {
     /// the nodes that have not confirmed that they accept the authority.
     pub async fn rotate_authority(&self) -> Result<Vec<NodeId>> {
         self.check_operator("credentials rotate")?;
-        self.refresh_trust().await?;
+        let admin = self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
+        self.fetch_trust(&admin).await?;
+        if admin.find_rejection().is_some() && admin.get_status().await.is_err() {
+            check_rejections(&admin)?;
+        }
         let (authority, mut trust) = (Authority::generate()?, self.credentials.get_trust());
         // The holder keeps its name, so that a revocation of that name still applies.
         let old = self.get_certificate();
@@ -319,12 +323,22 @@ impl Cluster {
         }
     }
 
-    /// Fails unless a manager has saved `trust`. Managers pass it on to each other and to all nodes.
+    /// Fails unless the leader or a majority of the managers has saved `trust`. They pass it on to all
+    /// nodes, whereas fewer managers may have been excluded by a rotation that this directory missed.
     async fn publish_revocation(&self, trust: &Trust, command: &str) -> Result<()> {
         let unconfirmed = self.publish_trust(trust).await?;
+        let (missing, confirmed): (Vec<_>, Vec<_>) =
+            self.list_role(Role::Manager).into_iter().partition(|it| unconfirmed.contains(it));
+        if confirmed.len() > missing.len() {
+            return Ok(());
+        }
+        let status =
+            self.connect_admin().await?.with_timeout(PUBLICATION_TIMEOUT).get_status().await;
         ensure!(
-            self.list_role(Role::Manager).iter().any(|manager| !unconfirmed.contains(manager)),
-            "no manager has confirmed the revocation; run `{command}` when one is reachable"
+            status.is_ok_and(|status| confirmed.contains(&status.leader)),
+            "the revocation applies on the reachable nodes, but neither a leader nor a majority of \
+             the managers has confirmed it; repeat `{command}` when these are reachable: {}",
+            join_names(missing)
         );
         Ok(())
     }

@@ -46,8 +46,7 @@ fn another_cluster_at_the_same_addresses_is_not_a_missed_rotation() {
 }
 
 #[test]
-#[should_panic(expected = "only an excluded manager has confirmed the revocation")]
-fn known_issue_a_revocation_fails_if_only_an_excluded_manager_is_reachable() {
+fn a_revocation_fails_if_only_an_excluded_manager_is_reachable() {
     let ([outdated, _alice], hosts) = start_with_outdated_host();
     for (index, host) in hosts.iter().enumerate().skip(1) {
         let cluster = worldcut::cluster::Cluster::open(host.get_directory()).unwrap();
@@ -58,4 +57,17 @@ fn known_issue_a_revocation_fails_if_only_an_excluded_manager_is_reachable() {
     }
     let output = outdated.build_command("credentials revoke bob").output().unwrap();
     assert!(!output.status.success(), "only an excluded manager has confirmed the revocation");
+}
+
+#[test]
+fn a_revoked_operator_cannot_rotate_through_the_manager_of_a_revoked_machine() {
+    let operator = initialize_cluster();
+    let hosts = [0, 1, 2, 3, 4]
+        .map(|index| issue_directory(&operator, &format!("--machine machine-{index}")));
+    start_hosts(&hosts);
+    let bob = issue_directory(&operator, "--operator bob");
+    operator.run_command("credentials revoke machine-0");
+    operator.run_command("credentials revoke bob");
+    bob.expect_error("credentials rotate", "is revoked");
+    assert!(!bob.get_directory().join("credentials/authority.key").exists());
 }
