@@ -11,6 +11,3 @@
 **Tests.** `a_host_with_a_corrected_transport_mode_restarts_with_that_of_the_majority`.
 
 **Cost.** None.
-
-**Open.** A host that starts for the first time, or finds no leader, uses its file:
-`known_issue_a_host_that_first_starts_after_an_edit_keeps_the_transport_mode_of_the_others`.

@@ -11,7 +11,7 @@
 
 A node that crashed between the edit and `down` still restarted with the new mode, and was cut off. Nodes now take both settings from `run/routing.json`, which a start
 replaces only if no node of the directory runs. If the settings have been edited and the cluster has other hosts, that start first asks the leader what they use.
-A host that has never run, or that gets no answer in 3 s, uses its file.
+A host that had never run, or that got no answer in 3 s, used its file, until [this fix](bug-new-host-uses-edited-transport-mode.md).
 
 **Tests.** `a_rolling_restart_refuses_another_transport_mode`, `a_node_that_crashes_after_an_edit_keeps_the_transport_mode_of_the_others` and
 `a_host_that_restarts_after_an_edit_keeps_the_transport_mode_of_the_others`.

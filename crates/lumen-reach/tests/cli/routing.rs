@@ -17,6 +17,17 @@ fn wait_for_mode(cluster: &TestCluster, node: NodeId) -> TransportMode {
     routing.unwrap().0
 }
 
+fn wait_until_listening(cluster: &TestCluster, node: &str) {
+    let topology = Cluster::open(cluster.get_directory()).unwrap().get_topology();
+    let port = topology.nodes[&node.parse().unwrap()].port;
+    wait_until(|| std::net::TcpStream::connect(("127.0.0.1", port)).is_ok());
+}
+
+/// A node that is cut off reports nothing, so only this record shows its mode.
+fn read_routing(host: &TestCluster) -> String {
+    std::fs::read_to_string(host.get_directory().join("run/routing.json")).unwrap()
+}
+
 /// Returns the directory of the running machines, and that of machine-3.
 fn start_three_of_four_hosts() -> (TestCluster, TestCluster) {
     let (cluster, host) = (TestCluster::new(), TestCluster::new());
@@ -65,14 +76,35 @@ fn a_host_that_restarts_after_an_edit_keeps_the_transport_mode_of_the_others() {
 }
 
 #[test]
-#[should_panic(expected = "the new host runs with another transport mode")]
-fn known_issue_a_host_that_first_starts_after_an_edit_keeps_the_transport_mode_of_the_others() {
+fn a_host_that_first_starts_after_an_edit_keeps_the_transport_mode_of_the_others() {
     let (cluster, host) = start_three_of_four_hosts();
+    wait_until_listening(&cluster, "store-0");
     host.run_command("up --detach --no-wait --machine machine-3 --set transport.mode=relay");
-    // A node that is cut off reports nothing, so only the record shows its mode.
-    let [actual, expected] = [&host, &cluster]
-        .map(|it| std::fs::read_to_string(it.get_directory().join("run/routing.json")).unwrap());
-    assert_eq!(actual, expected, "the new host runs with another transport mode");
+    assert_eq!(read_routing(&host), read_routing(&cluster));
+}
+
+#[test]
+fn a_host_that_restarts_after_an_edit_without_a_leader_keeps_the_transport_mode_of_the_others() {
+    let (cluster, host) = start_three_of_four_hosts();
+    host.run_command("up --detach --machine machine-3");
+    host.run_command("down --machine machine-3");
+    for index in 0..3 {
+        cluster.run_command(&format!("node stop manager-{index}"));
+    }
+    host.run_command("up --detach --no-wait --machine machine-3 --set transport.mode=relay");
+    assert_eq!(read_routing(&host), read_routing(&cluster));
+}
+
+#[test]
+fn a_host_that_missed_an_edit_and_starts_first_does_not_undo_it_for_the_others() {
+    let (cluster, host) = start_three_of_four_hosts();
+    host.run_command("up --detach --machine machine-3");
+    cluster.run_command("down");
+    host.run_command("down --machine machine-3");
+    host.run_command("up --detach --no-wait --machine machine-3");
+    wait_until_listening(&host, "store-3");
+    cluster.run_command("up --detach --no-wait --machine machine-0 --set transport.mode=relay");
+    assert!(read_routing(&cluster).contains("relay"), "{}", read_routing(&cluster));
 }
 
 #[test]
@@ -84,17 +116,17 @@ fn a_host_with_a_corrected_transport_mode_restarts_with_that_of_the_majority() {
         copy_directory(&cluster.get_directory(), &host.get_directory());
         let options = format!("--machine machine-{index} --set transport.mode=direct");
         host.run_command(&format!("up --detach --no-wait {options}"));
+        host.run_command(&format!("down --machine machine-{index}"));
     }
-    for index in 1..3 {
+    for index in 1..4 {
         cluster.run_command(&format!("up --detach --no-wait --machine machine-{index}"));
     }
-    cluster.run_command("up --detach --machine machine-3");
+    first.run_command("up --detach --no-wait --machine machine-0");
+    last.run_command("up --detach --machine machine-4");
+    assert_ne!(read_routing(&first), read_routing(&cluster));
     for index in 0..5 {
         wait_for_mode(&cluster, format!("store-{index}").parse().unwrap());
     }
-    let read_routing = |host: &TestCluster| {
-        std::fs::read_to_string(host.get_directory().join("run/routing.json")).unwrap()
-    };
 
     last.run_command("down --machine machine-4");
     last.run_command("up --detach --machine machine-4 --set transport.mode=auto");

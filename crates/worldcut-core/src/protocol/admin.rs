@@ -36,7 +36,8 @@ pub const TOPOLOGY_CHANGED: &str = "the topology has changed since it was read; 
 pub enum AdminRequest {
     /// Answered by `Status`.
     GetStatus,
-    /// Answered by `Topology`, by any manager, for a tool that lacks the leader's address.
+    /// Answered by `Topology`, by any manager, for a tool that lacks the leader's address. The driver
+    /// of any other node answers with `Routing`, so this also shows whether a node runs.
     GetTopology,
     /// Answered by `Snapshot` when a snapshot cut after the request is complete. With `is_full`,
     /// every server first rewrites all its state.
@@ -137,6 +138,12 @@ pub enum AdminReply {
     Suspended(Suspension),
     /// A node's answer to `Trust`: all that it has saved.
     Trust(Box<super::trust::Trust>),
+    /// The `transport.mode` and `transport.relay_count` of a process, and whether it has ever
+    /// received a leader's directive.
+    Routing {
+        routing: (TransportMode, u32),
+        has_followed_leader: bool,
+    },
 }
 
 /// Identifies a period in which one process of a gateway has served no client.

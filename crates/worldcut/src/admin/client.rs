@@ -247,13 +247,20 @@ impl AdminClient {
         gateways.into_iter().map(|gateway| (gateway, get_state(gateway))).collect()
     }
 
-    /// Returns those of `nodes`, which are managers or stores, that answer in the timeout, in the
-    /// order of their names.
+    /// Returns those of `nodes` that answer in the timeout, in the order of their names.
     pub(crate) async fn list_answering(&self, nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let replies = self.probe_nodes(nodes).await.into_iter();
+        replies.filter_map(|(node, reply)| reply.map(|_| node)).collect()
+    }
+
+    /// Like [`Self::collect_replies`], with a request that nodes of every role answer.
+    pub(crate) async fn probe_nodes(
+        &self,
+        nodes: Vec<NodeId>,
+    ) -> BTreeMap<NodeId, Option<AdminReply>> {
         let build =
             |request_id| Message::AdminRequest { request_id, request: AdminRequest::GetTopology };
-        let replies = self.collect_replies(nodes, build).await.into_iter();
-        replies.filter_map(|(node, reply)| reply.map(|_| node)).collect()
+        self.collect_replies(nodes, build).await
     }
 
     /// Repeats a request to each of `nodes`, and returns the first reply of each, or `None` for one

@@ -83,7 +83,7 @@ impl Cluster {
         self.processes.reap_children();
         nodes.iter().try_for_each(|node| self.check_node_exists(*node))?;
         // A full disk must not keep a node from starting.
-        self.record_routing().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        self.record_routing(nodes).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         // Servers that find no router connect to each other directly, so gateways start first.
         let mut nodes = nodes.to_vec();
         nodes.sort_by_key(|node| node.role != Role::Gateway);

@@ -6,15 +6,19 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use worldcut_core::protocol::admin::ClusterStatus;
+use rand::seq::SliceRandom;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::admin::{AdminReply, ClusterStatus};
 use worldcut_core::settings::{Settings, TransportMode};
 
 use super::{Cluster, read_file, remove_if_present, write_durably};
 use crate::runtime::block_on;
 
 const ROUTING_FILE: &str = "run/routing.json";
-/// How long a start with edited settings waits for a leader, which a stopped cluster lacks.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a first start, or one with edited settings, waits for a host that does not answer.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most hosts that such a start asks, since all hosts of a large cluster may start at once.
+const SAMPLE_SIZE: usize = 16;
 
 type Routing = (TransportMode, u32);
 
@@ -35,16 +39,17 @@ impl Cluster {
     }
 
     /// Records the configured routing for the nodes that start from now on, unless nodes run with another.
-    pub(super) fn record_routing(&self) -> Result<()> {
-        let mut routing = self.get_configured_routing();
-        if let Some(recorded) = self.read_routing() {
-            let is_running = |node| self.directory.get_lock(node).is_held().unwrap_or(true);
-            if recorded == routing || self.list_nodes(None)?.into_iter().any(is_running) {
-                return Ok(());
-            }
-            routing = self.query_routing().unwrap_or(routing);
+    pub(super) fn record_routing(&self, starting_nodes: &[NodeId]) -> Result<()> {
+        let (configured, recorded) = (self.get_configured_routing(), self.read_routing());
+        let is_running = |node| self.directory.get_lock(node).is_held().unwrap_or(true);
+        if recorded == Some(configured)
+            || recorded.is_some() && self.list_nodes(None)?.into_iter().any(is_running)
+        {
+            return Ok(());
         }
-        self.write_routing(routing)
+        let mut stores = self.list_role(Role::Store);
+        stores.retain(|store| !self.is_local(*store) && !starting_nodes.contains(store));
+        self.write_routing(self.query_routing(stores, recorded.is_none()).unwrap_or(configured))
     }
 
     /// Records the configured routing although local nodes run, if the other hosts use it.
@@ -64,23 +69,40 @@ impl Cluster {
         write_durably(&path, &serde_json::to_string(&routing)?)
     }
 
-    /// Returns the routing that nodes on other hosts report to a leader, if there is one.
-    fn query_routing(&self) -> Option<Routing> {
-        if self.is_stopped().ok()? {
+    /// Returns the most common routing of a sample of the running `stores`.
+    ///
+    /// A store that has never followed a leader counts only if `is_first_start`. Otherwise it may be on
+    /// a host that has missed the edit, and has started first after `down`.
+    fn query_routing(&self, mut stores: Vec<NodeId>, is_first_start: bool) -> Option<Routing> {
+        if stores.is_empty() {
             return None;
         }
-        let get_status =
-            async || self.connect_admin().await?.with_timeout(STATUS_TIMEOUT).get_status().await;
+        stores.shuffle(&mut rand::rng());
+        stores.truncate(SAMPLE_SIZE);
+        let probe_stores = async || {
+            anyhow::Ok(
+                self.connect_admin().await?.with_timeout(QUERY_TIMEOUT).probe_nodes(stores).await,
+            )
+        };
         // The caller may be in a runtime.
-        let status = std::thread::scope(|scope| scope.spawn(|| block_on(get_status())).join());
-        self.find_remote_routing(&status.ok()?.ok()?)
+        let replies = std::thread::scope(|scope| scope.spawn(|| block_on(probe_stores())).join());
+        let routings = replies.ok()?.ok()?.into_values().filter_map(|reply| match reply? {
+            AdminReply::Routing { routing, has_followed_leader } => {
+                (has_followed_leader || is_first_start).then_some(routing)
+            }
+            _ => None,
+        });
+        self.find_most_common(routings.collect())
     }
 
-    /// Returns the most common routing of other hosts' nodes. The configured one wins a tie.
+    /// Returns the most common routing of other hosts' nodes.
     fn find_remote_routing(&self, status: &ClusterStatus) -> Option<Routing> {
-        // A local node that has just stopped still counts as up.
         let remote = status.nodes.iter().filter(|(id, node)| node.is_up && !self.is_local(**id));
-        let routings = Vec::from_iter(remote.filter_map(|(_, node)| node.routing));
+        self.find_most_common(remote.filter_map(|(_, node)| node.routing).collect())
+    }
+
+    /// The configured routing wins a tie.
+    fn find_most_common(&self, routings: Vec<Routing>) -> Option<Routing> {
         routings.iter().copied().max_by_key(|routing| {
             let node_count = routings.iter().filter(|it| *it == routing).count();
             (node_count, *routing == self.get_configured_routing())

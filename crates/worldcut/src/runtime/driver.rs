@@ -11,9 +11,10 @@ use tokio::time::{Instant, sleep_until};
 use worldcut_core::ids::Role;
 use worldcut_core::node::{Effects, Job, JobClass, Node, NodeConfig};
 use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminReply;
+use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_core::protocol::telemetry::Telemetry;
 use worldcut_core::protocol::trust::Trust;
+use worldcut_core::settings::TransportMode;
 
 use super::builds::hash_executable;
 use super::expiry::read_public_expiry;
@@ -50,6 +51,9 @@ pub fn run_node<N: Node + 'static>(
 /// Drives a node inside [`block_on`], where other tasks can share its thread.
 pub struct Driver<N: Node> {
     node: N,
+    role: Role,
+    routing: (TransportMode, u32),
+    has_followed_leader: bool,
     start: Instant,
     transport: Transport,
     telemetry: TelemetryExchange,
@@ -75,15 +79,28 @@ impl<N: Node> Driver<N> {
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let (start, effects) = (Instant::now(), Effects::default());
         let credentials = credentials.clone();
+        let routing = (settings.transport.mode, settings.transport.relay_count);
         let report = Telemetry {
             incarnation: config.incarnation,
             build: hash_executable()?,
-            routing: Some((settings.transport.mode, settings.transport.relay_count)),
+            routing: Some(routing),
             public_expiry_unix_time_s: read_public_expiry(config),
             ..Telemetry::default()
         };
         let telemetry = TelemetryExchange::new(config.id, report);
-        Ok(Self { node, start, transport, telemetry, credentials, effects, event_sender, events })
+        Ok(Self {
+            node,
+            role: config.id.role,
+            routing,
+            has_followed_leader: false,
+            start,
+            transport,
+            telemetry,
+            credentials,
+            effects,
+            event_sender,
+            events,
+        })
     }
 
     /// See [`Telemetry::disk_id`].
@@ -175,7 +192,16 @@ impl<N: Node> Driver<N> {
                     self.effects.send(from, Message::AdminReply { request_id, reply });
                 }
             }
+            Delivery::Message {
+                from,
+                message: Message::AdminRequest { request_id, request: AdminRequest::GetTopology },
+            } if self.role != Role::Manager => {
+                let (routing, has_followed_leader) = (self.routing, self.has_followed_leader);
+                let reply = AdminReply::Routing { routing, has_followed_leader };
+                self.effects.send(from, Message::AdminReply { request_id, reply });
+            }
             Delivery::Message { from, message } => {
+                self.has_followed_leader |= matches!(message, Message::Directive(_));
                 self.node.handle_message(time, from, message, &mut self.effects);
             }
             Delivery::Refusal(peer) => self.node.handle_refusal(time, peer),
