@@ -12,6 +12,17 @@ use worldcut_core::topology::{MachineIndex, NodeAddress};
 use super::lock::{ProcessLock, terminate_holders};
 use super::{Cluster, format_machine, is_present, remove_if_present};
 
+/// How a start treats the marker of a node that an operator has stopped.
+#[derive(Clone, Copy)]
+pub(super) enum StartMode<'a> {
+    /// It removes the marker.
+    Always,
+    /// It leaves the marker, and the node exits if it finds one.
+    UnlessStopped,
+    /// The node starts with these voters, and removes the marker once it has its lock.
+    ForcedVoters(&'a [NodeId]),
+}
+
 impl Cluster {
     /// Makes the nodes that are started from now on exit when this process exits, however it
     /// does, or when the last clone of this value is dropped.
@@ -70,15 +81,10 @@ impl Cluster {
 
     /// Starts those of `nodes` that are not running, and returns when each has a pid.
     pub fn start_nodes(&self, nodes: &[NodeId]) -> Result<()> {
-        self.start_nodes_with(nodes, None)
+        self.start_nodes_with(nodes, StartMode::Always)
     }
 
-    /// With `forced_voters`, each of `nodes` removes its own stop marker once it has its lock.
-    pub(super) fn start_nodes_with(
-        &self,
-        nodes: &[NodeId],
-        forced_voters: Option<&[NodeId]>,
-    ) -> Result<()> {
+    pub(super) fn start_nodes_with(&self, nodes: &[NodeId], mode: StartMode) -> Result<()> {
         self.config.check_misplaced_settings()?;
         self.processes.reap_children();
         nodes.iter().try_for_each(|node| self.check_node_exists(*node))?;
@@ -90,7 +96,7 @@ impl Cluster {
         // One node's error must not keep the others down.
         let (mut started, mut result) = (Vec::new(), Ok(()));
         for node in nodes {
-            match self.spawn_unless_running(node, forced_voters) {
+            match self.spawn_unless_running(node, mode) {
                 Ok(child) => started.extend(child.map(|child| (node.to_string(), child))),
                 Err(error) => result = result.and(Err(error)),
             }
@@ -98,17 +104,18 @@ impl Cluster {
         result.and(self.processes.wait_for_locks(started))
     }
 
-    fn spawn_unless_running(
-        &self,
-        node: NodeId,
-        forced_voters: Option<&[NodeId]>,
-    ) -> Result<Option<Child>> {
+    fn spawn_unless_running(&self, node: NodeId, mode: StartMode) -> Result<Option<Child>> {
         let is_running = self.directory.get_lock(node).is_held()?;
         // A full disk must not keep a node from starting.
         if !is_running && let Err(error) = self.processes.link_executable(node) {
             tracing::warn!("{error:#}");
         }
-        if is_running || forced_voters.is_none() {
+        let (removes_marker, forced_voters) = match mode {
+            StartMode::Always => (true, None),
+            StartMode::UnlessStopped => (false, None),
+            StartMode::ForcedVoters(voters) => (is_running, Some(voters)),
+        };
+        if removes_marker {
             remove_if_present(&self.directory.get_stop_marker(node))?;
         }
         let names = forced_voters.map(|it| Vec::from_iter(it.iter().map(NodeId::to_string)));
@@ -139,6 +146,15 @@ impl Cluster {
         // A full disk must not keep a node from being stopped.
         let marked = nodes.iter().try_for_each(|node| self.directory.mark_stopped(*node));
         self.kill_nodes(&nodes).and(marked)
+    }
+
+    /// Returns those of `nodes` that have a stop marker.
+    pub(super) fn list_stopped_nodes(&self, nodes: &[NodeId]) -> Result<Vec<NodeId>> {
+        let mut stopped = Vec::new();
+        for node in nodes {
+            stopped.extend(is_present(&self.directory.get_stop_marker(node))?.then_some(*node));
+        }
+        Ok(stopped)
     }
 
     /// Stops the supervisors and every local node, without a final snapshot.

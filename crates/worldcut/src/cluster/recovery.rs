@@ -10,6 +10,7 @@ use worldcut_core::names::join_names;
 use worldcut_core::protocol::admin::{AdminReply, RecoveryChoice};
 
 use super::Cluster;
+use super::local_nodes::StartMode;
 use crate::admin::AdminClient;
 
 const QUORUM_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -77,7 +78,7 @@ impl Cluster {
             return Ok(());
         }
         self.stop_nodes(&managers)?;
-        self.start_nodes_with(&local, Some(&survivors))
+        self.start_nodes_with(&local, StartMode::ForcedVoters(&survivors))
     }
 
     /// Describes a local store that runs and fails `has_reported`, if there is one.

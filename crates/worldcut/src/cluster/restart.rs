@@ -59,13 +59,14 @@ impl Cluster {
         timeout: Duration,
     ) -> Result<()> {
         self.config.check_misplaced_settings()?;
+        let mut stopped = self.list_stopped_nodes(&self.list_nodes(None)?)?;
         self.refresh_topology(admin).await?;
         let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
         ensure!(nodes.iter().all(|node| self.is_local(*node)), "run this command on {name}");
         // It marks an interrupted restart, which may have left a node stopped.
         let progress_path = self.directory.join(format!("run/{name}.restarting"));
         if is_present(&progress_path)? {
-            self.start_supervised_nodes(&nodes).await?;
+            self.resume_nodes(&nodes, &mut stopped).await?;
         }
         self.wait_until_healthy(admin, timeout).await.context("nothing was restarted")?;
         let generation = self.refresh_topology(admin).await?.generation;
@@ -79,7 +80,7 @@ impl Cluster {
             // A small cluster can have several voters on one machine, so each restarts by itself.
             let is_same_step = |a: &NodeId, b: &NodeId| a.role == b.role && a.role != Role::Manager;
             for step in nodes.chunk_by(is_same_step) {
-                self.replace_processes(step).await?;
+                self.replace_processes(step, &mut stopped).await?;
                 self.wait_until_healthy(admin, timeout).await?;
                 self.wait_for_build(admin, step, timeout).await?;
             }
@@ -115,10 +116,26 @@ impl Cluster {
         Ok(())
     }
 
-    async fn replace_processes(&self, nodes: &[NodeId]) -> Result<()> {
+    /// Starts `nodes`, and removes them from `stopped`, which has the nodes that were stopped before
+    /// this command. Fails if another command, such as `down`, has stopped one of them since.
+    async fn resume_nodes(&self, nodes: &[NodeId], stopped: &mut Vec<NodeId>) -> Result<()> {
+        for node in stopped.extract_if(.., |node| nodes.contains(node)) {
+            remove_if_present(&self.directory.get_stop_marker(node))?;
+        }
+        self.start_unless_stopped(nodes).await?;
+        let newly_stopped = self.list_stopped_nodes(nodes)?;
+        ensure!(
+            newly_stopped.is_empty(),
+            "another command has stopped {}",
+            join_names(newly_stopped)
+        );
+        Ok(())
+    }
+
+    async fn replace_processes(&self, nodes: &[NodeId], stopped: &mut Vec<NodeId>) -> Result<()> {
         nodes.iter().try_for_each(|node| self.processes.link_executable(*node))?;
         self.kill_nodes(nodes)?;
-        self.start_supervised_nodes(nodes).await?;
+        self.resume_nodes(nodes, stopped).await?;
         if nodes[0].role == Role::Manager {
             // A status does not name a manager's process, so the old one's contact must expire.
             sleep(self.config.get_settings().failure.get_timeout()).await;

@@ -17,6 +17,7 @@ use worldcut_core::topology::MachineIndex;
 
 use self::trackers::Trackers;
 pub(super) use self::trackers::share_tracker;
+use super::local_nodes::StartMode;
 use super::lock::terminate_holders;
 use super::{Cluster, is_present, remove_if_present};
 use crate::runtime::block_on;
@@ -173,8 +174,13 @@ impl Cluster {
         nodes
             .iter()
             .try_for_each(|node| remove_if_present(&self.directory.get_stop_marker(node)))?;
+        self.start_unless_stopped(nodes).await
+    }
+
+    /// Like [`Self::start_supervised_nodes`], but a node that has a stop marker stays stopped.
+    pub(super) async fn start_unless_stopped(&self, nodes: &[NodeId]) -> Result<()> {
         tokio::time::sleep(START_DELAY).await;
-        self.start_nodes(nodes)
+        self.start_nodes_with(nodes, StartMode::UnlessStopped)
     }
 
     /// Ends the supervisor of `machine`, or all supervisors. Their nodes keep running.
