@@ -6,14 +6,22 @@
 
 **Cause.** Only a running node can receive `Stop` and mark its machine as stopped. A refused connection counted as a stop.
 
-**Fix.** `down` first asks the stores and managers of the remote machines. To a machine on which none answers, it repeats `Stop` for the supervisor's longest restart delay and 2 s more.
-The first node that restarts then stops the machine. A listener in the supervisor would need no wait, but a new port on every host.
+**First fix.** `down` repeated `Stop` to a machine on which no store or manager answered, for the supervisor's longest restart delay and 2 s more. The first node that restarts then stops the machine.
+A machine whose nodes started later still looked stopped, and a longer wait only moves that limit.
 
-**Test.** `down_stops_a_machine_on_which_every_node_waits_for_its_restart`.
+**Fix.** `down` probes every node of the remote machines, and counts a machine as stopped only if one of its nodes answered just before the `Stop`. It waits for a restart as before, and then
+exits with 1 and names the machine.
 
-**Cost.** `down` takes 12 s longer if a remote machine is already stopped, or does not answer within 1 s. A machine whose nodes cannot start listening in that time still looks stopped, like one whose
-service manager restarts the supervisor later.
+| Option | Why not |
+|---|---|
+| A listener in the supervisor | It needs a new port on every host, and misses a supervisor that a service manager is about to restart. |
+| A record of each clean stop, in the catalog or the leader | A later `up` whose nodes never report leaves the record in place, so it proves nothing. |
 
-**Open.** From outside, such a machine and a stopped one both refuse every connection, so a longer wait only moves the limit. A fix needs a port for the supervisor, or a record
-of each clean stop in the catalog, without which `down` would fail. Neither was built.
-`known_issue_down_does_not_succeed_for_a_machine_whose_nodes_restart_after_its_wait` is expected to fail.
+`machine remove` did not wait at all, and so left no stop marker on such a machine, whose revoked nodes then ran on. It now waits too if no node answered before the removal. It only warns if none
+restarts, since it must remove dead machines.
+
+**Tests.** `down_stops_a_machine_on_which_every_node_waits_for_its_restart`, `down_does_not_succeed_for_a_machine_whose_nodes_restart_after_its_wait`,
+`down_names_a_machine_that_does_not_confirm_its_stop_and_stops_the_others`, `a_removal_stops_a_machine_on_which_every_node_waits_for_its_restart`.
+
+**Cost.** From outside, a remote machine that was stopped cleanly looks the same. `down` then takes 12 s longer and exits with 1, although it says that the snapshot has every accepted action, and
+`machine remove` takes 12 s longer. An unreachable remote node delays `down` by a probe of 5 s, and `machine remove` by two of 3 s.

@@ -133,8 +133,7 @@ fn down_stops_a_machine_on_which_every_node_waits_for_its_restart() {
 }
 
 #[test]
-#[should_panic(expected = "a node runs although `down` has succeeded")]
-fn known_issue_down_does_not_succeed_for_a_machine_whose_nodes_restart_after_its_wait() {
+fn down_does_not_succeed_for_a_machine_whose_nodes_restart_after_its_wait() {
     let hosts = Hosts::start(3, "--no-restart");
     hosts.signal_machine(2, Signal::KILL);
     wait_until(|| !hosts.is_running(2));
@@ -145,6 +144,71 @@ fn known_issue_down_does_not_succeed_for_a_machine_whose_nodes_restart_after_its
     supervisor.kill().unwrap();
     supervisor.wait().unwrap();
     assert!(!(down.status.success() && is_running), "a node runs although `down` has succeeded");
+}
+
+#[test]
+fn down_names_a_machine_that_does_not_confirm_its_stop_and_stops_the_others() {
+    let hosts = Hosts::start(4, "--no-restart");
+    hosts.operator.run_command("machine drain machine-3");
+    hosts.signal_machine(3, Signal::KILL);
+    hosts.operator.run_command("snapshot create");
+    let output = hosts.operator.build_command("down").output().unwrap();
+    for expected in ["has every accepted action", "no node of machine-3 has answered"] {
+        expect_failure(output.clone(), expected);
+    }
+    hosts.wait_until_stopped();
+}
+
+#[test]
+fn down_stops_a_remote_machine_on_which_only_a_server_runs() {
+    let hosts = Hosts::start(3, "--no-restart");
+    let nodes = ["manager-2", "store-2", "gateway-2"].map(|name| name.parse().unwrap());
+    Cluster::open(hosts.machines[2].get_directory()).unwrap().kill_nodes(&nodes).unwrap();
+    hosts.operator.run_command("down --machine machine-2");
+    wait_until(|| !hosts.is_running(2));
+}
+
+#[test]
+fn a_machine_restart_starts_no_node_after_down() {
+    let cluster = TestCluster::start("--no-restart");
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    let is_running = |node: &NodeId| nodes.get_pid(*node).unwrap().is_some();
+    let mut command = cluster.build_command("machine restart machine-1");
+    let mut restart = command.stderr(Stdio::piped()).spawn().unwrap();
+    wait_until(|| !is_running(&"store-1".parse().unwrap()));
+    cluster.run_command("down --machine machine-1");
+    let machine_nodes = nodes.list_nodes(Some(1)).unwrap();
+    wait_until(|| restart.try_wait().unwrap().is_some() || machine_nodes.iter().any(is_running));
+    restart.kill().unwrap();
+    let output = restart.wait_with_output().unwrap();
+    assert!(!machine_nodes.iter().any(is_running), "a node runs although `down` has succeeded");
+    expect_failure(output, "another command has stopped");
+}
+
+#[test]
+fn a_machine_restart_starts_a_drained_server_that_was_stopped_before_it() {
+    let cluster = TestCluster::start("");
+    cluster.run_command("server drain server-1");
+    cluster.run_command("node stop server-1");
+    cluster.run_command("machine restart machine-1");
+    assert_eq!(cluster.get_node("server-1")["up"], true);
+}
+
+#[test]
+fn a_removal_stops_a_machine_on_which_every_node_waits_for_its_restart() {
+    let hosts = Hosts::start(4, "--no-restart");
+    hosts.signal_machine(3, Signal::KILL);
+    let mut removal = hosts.operator.build_command("machine remove machine-3").spawn().unwrap();
+    wait_until(|| hosts.operator.list_nodes().iter().all(|node| node["name"] != "store-3"));
+    // This is the supervisor's restart delay.
+    std::thread::sleep(Duration::from_secs(2));
+    let mut supervisor = hosts.machines[3].build_command("supervise --machine=3").spawn().unwrap();
+    assert!(removal.wait().unwrap().success());
+    wait_until(|| supervisor.try_wait().unwrap().is_some() || hosts.is_running(3));
+    let has_marker = hosts.machines[3].get_directory().join("run/store-3.stopped").exists();
+    supervisor.kill().unwrap();
+    supervisor.wait().unwrap();
+    assert!(has_marker, "the supervisor has restarted the nodes of a removed machine");
 }
 
 #[test]

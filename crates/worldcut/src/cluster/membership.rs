@@ -16,6 +16,7 @@ use worldcut_core::protocol::trust::CertificateRole;
 use worldcut_core::topology::{Machine, MachineIndex, NodeAddress, Topology};
 
 use super::ports::PortAllocator;
+use super::shutdown::MachineStop;
 use super::{Cluster, LOOPBACK_HOST, check_host, format_machine};
 use crate::admin::AdminClient;
 
@@ -182,7 +183,12 @@ impl Cluster {
     /// certificates. The data directories stay. A repeat finishes what an interrupted call has left.
     pub async fn remove_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
         let topology = self.refresh_topology(admin).await?.topology.clone();
+        let mut is_down = false;
         if topology.machines.contains_key(&machine) {
+            let (prober, nodes) =
+                (admin.with_timeout(STOP_TIMEOUT), self.list_nodes(Some(machine))?);
+            is_down =
+                !self.has_local_node(machine) && prober.list_answering(nodes).await.is_empty();
             self.warn_of_operator_certificate(admin, machine).await?;
             let remove = |topology: &mut Topology| {
                 topology.machines.remove(&machine);
@@ -203,13 +209,13 @@ impl Cluster {
         }
         let (name, removed) = (format_machine(machine), admin.list_removed_nodes().await?);
         ensure!(removed.machines.contains_key(&machine), "the cluster has no {name}");
-        let nodes = removed.nodes.iter().filter(|(_, address)| address.machine == machine);
-        let nodes = nodes.map(|(node, _)| *node).collect();
-        let old_admin = AdminClient::new(removed, &self.credentials).with_timeout(STOP_TIMEOUT);
-        let nodes = self.stop_everywhere(&old_admin, nodes).await?;
-        if !nodes.is_empty() {
-            tracing::warn!("removed, but not reachable and so not stopped: {}", join_names(nodes));
-        }
+        let old_admin =
+            AdminClient::new(removed.clone(), &self.credentials).with_timeout(STOP_TIMEOUT);
+        let mut stop = MachineStop::prepare(self, &old_admin, removed, Some(machine)).await?;
+        stop.stop_nodes(|_| true).await?;
+        // The leader has stopped a machine that was up, so none of its nodes answers any more.
+        let result = if is_down { stop.finish().await } else { stop.check_reachable() };
+        result.unwrap_or_else(|error| tracing::warn!("{name} is removed; {error}"));
         self.revoke_certificates(&name).await
     }
 

@@ -1,6 +1,8 @@
 //! Shuts a world down without losing an accepted action, and stops machines.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod machine_stop;
+
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -11,18 +13,14 @@ use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, SnapshotInfo};
 use worldcut_core::settings::HEARTBEAT_PERIOD;
 use worldcut_core::topology::MachineIndex;
 
+pub(super) use self::machine_stop::MachineStop;
 use super::Cluster;
-use super::supervisor::{CHECK_PERIOD, MAX_RESTART_DELAY};
 use crate::admin::{AdminClient, GatewayState};
 
 /// How long `down` waits for a cluster that is blocked, or for a remote node to exit.
 const SHUTDOWN_BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long `down --machine` waits for the leader's topology. There may be no leader.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a node has to show that it runs, before it is asked to stop.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A node that waits for its restart listens again within this time.
-const RESTART_TIMEOUT: Duration = MAX_RESTART_DELAY.saturating_add(Duration::from_secs(2));
 
 type GatewayStates = BTreeMap<NodeId, GatewayState>;
 
@@ -44,8 +42,8 @@ impl Cluster {
         let saved = tokio::time::timeout(timeout, self.take_final_snapshot(admin, timeout)).await;
         let saved = saved.unwrap_or_else(|_| bail!("no snapshot completed in {timeout:?}"));
 
-        let unanswered = self.list_nodes_of_silent_machines(admin, self.list_nodes(None)?).await?;
-        let mut unreachable = self.stop_everywhere(admin, self.list_role(Role::Manager)).await?;
+        let mut stop = MachineStop::prepare(self, admin, self.get_topology(), None).await?;
+        stop.stop_nodes(|node| node.role == Role::Manager).await?;
         // No client can connect without a leader, so this last check is conclusive.
         let saved = match saved {
             Ok((snapshot, states)) => {
@@ -53,14 +51,11 @@ impl Cluster {
             }
             Err(error) => Err(error),
         };
-        let mut others = self.list_nodes(None)?;
-        others.retain(|node| node.role != Role::Manager);
-        unreachable.extend(self.stop_everywhere(admin, others).await?);
+        stop.stop_nodes(|node| node.role != Role::Manager).await?;
         self.stop_supervisors()?;
         self.stop_remaining_nodes(None)?;
-        let unreachable = stop_restarting_nodes(admin, unanswered, unreachable).await;
         let loss = "actions that were not yet durable may be lost";
-        match (saved, check_all_stopped(unreachable)) {
+        match (saved, stop.finish().await) {
             (Ok(snapshot), Ok(())) => Ok(Some(snapshot)),
             (Ok(snapshot), Err(error)) => {
                 Err(error.context(format!("snapshot {} has every accepted action", snapshot.id)))
@@ -163,13 +158,15 @@ impl Cluster {
         if !self.has_local_node(machine) {
             _ = self.refresh_topology(&admin.with_timeout(REFRESH_TIMEOUT)).await;
         }
-        let nodes = self.list_nodes(Some(machine))?;
+        // This fails for an unknown machine.
+        self.list_nodes(Some(machine))?;
         self.stop_supervisor(Some(machine))?;
         let admin = admin.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT);
-        let unanswered = self.list_nodes_of_silent_machines(&admin, nodes.clone()).await?;
-        let unreachable = self.stop_everywhere(&admin, nodes).await?;
+        let mut stop =
+            MachineStop::prepare(self, &admin, self.get_topology(), Some(machine)).await?;
+        stop.stop_nodes(|_| true).await?;
         self.stop_remaining_nodes(Some(machine))?;
-        check_all_stopped(stop_restarting_nodes(&admin, unanswered, unreachable).await)
+        stop.finish().await
     }
 
     /// Stops the local nodes of `machine` that have started since this process read the topology. A
@@ -184,29 +181,9 @@ impl Cluster {
         Ok(())
     }
 
-    /// Returns those of `nodes` whose machine is remote and has no store or manager that answers.
-    async fn list_nodes_of_silent_machines(
-        &self,
-        admin: &AdminClient,
-        mut nodes: Vec<NodeId>,
-    ) -> Result<Vec<NodeId>> {
-        let topology = self.get_topology();
-        let mut excluded = BTreeSet::new();
-        for node in &nodes {
-            excluded.extend(self.can_signal(*node)?.then(|| topology.get_machine(*node)));
-        }
-        nodes.retain(|node| !excluded.contains(&topology.get_machine(*node)));
-        let probed = nodes.iter().filter(|node| matches!(node.role, Role::Store | Role::Manager));
-        let probed = probed.copied().collect();
-        let answering = admin.with_timeout(PROBE_TIMEOUT).list_answering(probed).await;
-        excluded.extend(answering.into_iter().map(|node| topology.get_machine(node)));
-        nodes.retain(|node| !excluded.contains(&topology.get_machine(*node)));
-        Ok(nodes)
-    }
-
     /// Stops the nodes of this directory and PID namespace with a signal, and others with a
     /// message. Returns those that do not react.
-    pub(super) async fn stop_everywhere(
+    async fn stop_everywhere(
         &self,
         admin: &AdminClient,
         nodes: Vec<NodeId>,
@@ -227,23 +204,6 @@ impl Cluster {
     }
 }
 
-/// Repeats the request to stop `nodes` for as long as a supervisor may delay a restart, since a
-/// machine on which no node listens has not received it. Returns `unreachable`, with those of `nodes`
-/// that cease to react.
-async fn stop_restarting_nodes(
-    admin: &AdminClient,
-    nodes: Vec<NodeId>,
-    mut unreachable: Vec<NodeId>,
-) -> Vec<NodeId> {
-    let start = Instant::now();
-    // With an unreachable node the command fails, and has to be repeated.
-    while !nodes.is_empty() && unreachable.is_empty() && start.elapsed() < RESTART_TIMEOUT {
-        sleep(CHECK_PERIOD).await;
-        unreachable = admin.stop_nodes(nodes.clone()).await;
-    }
-    unreachable
-}
-
 /// Returns the generation of `status`, unless a rollback is under way or began within `delay`.
 fn find_running_generation(status: &ClusterStatus, delay: Duration) -> Option<Generation> {
     let newest = status.recent_snapshots.iter().find(|it| it.id == status.newest_complete_snapshot);
@@ -256,9 +216,4 @@ fn find_running_generation(status: &ClusterStatus, delay: Duration) -> Option<Ge
     let is_loading = status.state == ClusterState::Recovering
         && status.newest_complete_snapshot < placement.first_epoch;
     (!is_recent && !is_loading).then_some(placement.generation)
-}
-
-fn check_all_stopped(unreachable: Vec<NodeId>) -> Result<()> {
-    ensure!(unreachable.is_empty(), "not reachable, so not stopped: {}", join_names(unreachable));
-    Ok(())
 }
