@@ -15,6 +15,9 @@ leader's standbys skip the removed names, and a repeated command finds the nodes
 **Cost.** A node accepts `Stop` from a manager.
 
 **Removals without a record.** An earlier release kept none, and a lost catalog loses it. Machines' indexes only grow, so the leader also revokes every index that is missing below the highest
-(`the_leader_revokes_a_machine_that_left_the_topology_without_a_record`). The removal of the highest index leaves a cluster that cannot be told from one that never had that machine. It keeps
-its certificate, and its name can be used once more (`known_issue_a_name_stays_unused_after_a_removal_that_left_no_record`). Revoking the indexes above the highest was rejected: `manager recover` may
-resume from a topology that lacks a machine which was just added.
+(`the_leader_revokes_a_machine_that_left_the_topology_without_a_record`). The removal of the highest index leaves a cluster that cannot be told from one that never had that machine. But the directory
+that issued its certificate, or ran its nodes, knows the name. `machine add` there skips it, and the leader then revokes the gap (`a_name_stays_unused_after_a_removal_that_left_no_record`).
+
+**Open.** Until then the machine keeps its certificate, and another directory can use its name once more (`known_issue_the_leader_revokes_the_highest_machine_that_left_without_a_record`).
+Revoking the indexes above the highest was rejected, also for only the machines that connect: `manager recover`, or a start from old disks, may resume from a topology that lacks a machine which was
+just added. That machine may have the newest data, and its revocation would hide the fork for good.

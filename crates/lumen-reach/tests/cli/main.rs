@@ -8,7 +8,6 @@ mod hosts;
 mod http;
 mod identity;
 mod interruptions;
-mod known_issues;
 mod lifecycle;
 mod machine_changes;
 mod membership;

@@ -1,7 +1,7 @@
 //! The files that name a world: the cluster directory's marker, and one in each data directory.
 
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
@@ -67,7 +67,7 @@ impl Cluster {
     /// Records that `directory` was issued for the machine `holder`. If an earlier one was, a world
     /// may have run from that, although this directory has never heard of it.
     pub(super) fn record_issued_machine(&self, holder: &str, directory: &Path) -> Result<()> {
-        let issued_path = self.directory.join(format!("run/{holder}.issued"));
+        let issued_path = self.get_issued_path(holder);
         let marker_path = directory.join(WORLD_MARKER_FILE);
         if is_present(&issued_path)? && !is_present(&marker_path)? {
             write_durably(&marker_path, &format!("{MARKER_TEXT}\n"))?;
@@ -78,6 +78,14 @@ impl Cluster {
             );
         }
         write_durably(&issued_path, "")
+    }
+
+    pub(super) fn has_issued_machine(&self, holder: &str) -> bool {
+        self.get_issued_path(holder).exists()
+    }
+
+    fn get_issued_path(&self, holder: &str) -> PathBuf {
+        self.directory.join(format!("run/{holder}.issued"))
     }
 
     /// The data directories that are present at the upgrade from format 1 are this world's, also if

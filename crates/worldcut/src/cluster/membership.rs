@@ -95,14 +95,19 @@ impl Cluster {
     }
 
     /// Returns an index above those of `known`. A catalog that an earlier release or `manager recover`
-    /// wrote may lack a removed machine, which this directory has then revoked.
+    /// wrote may lack a removed machine, which this directory may have revoked, issued or run. The
+    /// leader revokes the indexes that are skipped.
     pub(super) fn choose_machine_index(&self, known: &Topology) -> MachineIndex {
         let first = known.machines.keys().max().map_or(0, |last| last + 1);
         let revoked = self.credentials.get_trust().revoked_serials;
-        let mut indexes = first..;
-        indexes
-            .find(|index| !revoked.contains_key(&format_machine(*index)))
-            .expect("it is unbounded")
+        let was_used = |index: &MachineIndex| {
+            // A machine's store has the machine's index, unless a name has been reused before.
+            let (name, store) = (format_machine(*index), NodeId::new(Role::Store, *index));
+            revoked.contains_key(&name)
+                || self.has_issued_machine(&name)
+                || self.is_local(store) && !known.nodes.contains_key(&store)
+        };
+        (first..).find(|index| !was_used(index)).expect("it is unbounded")
     }
 
     /// Commits `edit` to the current topology. Other commands change that too, and so does the leader,

@@ -168,12 +168,11 @@ fn no_log_level_writes_a_token() {
     }
 }
 
-/// An interrupted removal of an earlier release left neither a record nor a revocation.
-#[test]
-fn the_leader_revokes_a_machine_that_left_the_topology_without_a_record() {
+/// Adds `added_count` machines, and removes machine-3 as an interrupted command of an earlier release
+/// did: without a record or a revocation. Returns the directories of the cluster and of that machine.
+fn remove_machine_without_record(added_count: usize) -> (TestCluster, TestCluster) {
     let cluster = TestCluster::start("--set cluster.machines=3");
-    cluster.run_command("machine add");
-    cluster.run_command("machine add");
+    (0..added_count).for_each(|_| _ = cluster.run_command("machine add"));
     let host = issue_directory(&cluster, "--machine machine-3");
     cluster.run_command("machine remove machine-3");
     cluster.run_command("down");
@@ -188,8 +187,38 @@ fn the_leader_revokes_a_machine_that_left_the_topology_without_a_record() {
     }
     cluster.run_command("up --detach --no-wait");
     cluster.run_command("manager recover");
-    wait_until(|| !host.build_command("snapshot list").output().unwrap().status.success());
+    (cluster, host)
+}
+
+fn is_accepted(host: &TestCluster) -> bool {
+    host.build_command("snapshot list").output().unwrap().status.success()
+}
+
+#[test]
+fn the_leader_revokes_a_machine_that_left_the_topology_without_a_record() {
+    let (_cluster, host) = remove_machine_without_record(2);
+    wait_until(|| !is_accepted(&host));
     assert_revoked(&host);
+}
+
+#[test]
+fn a_name_stays_unused_after_a_removal_that_left_no_record() {
+    // A directory has either issued the machine's certificate, or run its nodes.
+    for absent_file in ["run/store-3.lock", "run/machine-3.issued"] {
+        let (cluster, host) = remove_machine_without_record(1);
+        fs::remove_file(cluster.get_directory().join(absent_file)).unwrap();
+        assert_eq!(cluster.run_json("machine add")["name"], "machine-4", "without {absent_file}");
+        wait_until(|| !is_accepted(&host));
+        assert_revoked(&host);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the removed machine keeps its certificate")]
+fn known_issue_the_leader_revokes_the_highest_machine_that_left_without_a_record() {
+    let (cluster, host) = remove_machine_without_record(1);
+    cluster.run_command("snapshot create");
+    assert!(!is_accepted(&host), "the removed machine keeps its certificate");
 }
 
 #[test]
