@@ -99,6 +99,25 @@ fn handshakes_exclude_foreign_data_when_the_cluster_directory_names_no_world() {
 }
 
 #[test]
+fn an_empty_manager_joins_the_world_of_the_stores_although_a_foreign_manager_starts_first() {
+    let (cluster, _) = create_two_worlds();
+    let world = cluster.run_json("status")["world"].take();
+    cluster.run_command("down");
+    replace_data_directories(&cluster);
+    let directory = cluster.get_directory();
+    fs::remove_dir_all(directory.join("data/manager-3")).unwrap();
+    fs::write(directory.join("world-created"), "").unwrap();
+    // Each of these waits 3 s for a leader.
+    for node in ["store-0", "store-2", "manager-3", "manager-0"] {
+        cluster.run_command(&format!("node start {node}"));
+    }
+    cluster.run_command("up --detach --no-wait --no-restart");
+    let read_id = || fs::read_to_string(directory.join("data/manager-3/world-id"));
+    wait_until(|| read_id().is_ok());
+    assert!(read_id().unwrap().contains(world.as_str().unwrap()), "{:?}", read_id());
+}
+
+#[test]
 fn manager_recover_takes_the_id_from_the_stores_when_nothing_else_has_it() {
     let cluster = TestCluster::start("--no-restart");
     let world = cluster.run_json("status")["world"].take();

@@ -16,7 +16,7 @@ use worldcut_core::protocol::admin::ClusterStatus;
 
 use super::{Cluster, WORLD_MARKER_FILE, is_present, write_durably};
 use crate::admin::AdminClient;
-use crate::runtime::Credentials;
+use crate::runtime::{Credentials, block_on};
 
 const WORLD_ID_FILE: &str = "world-id";
 /// Stands for the world of a data directory of format 1, which has no id.
@@ -28,6 +28,8 @@ const MARKER_TEXT: &str =
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PERIOD: Duration = Duration::from_secs(1);
 const READ_ATTEMPT_COUNT: u32 = 5;
+const PROBED_STORE_COUNT: usize = 16;
+const STORE_PROBE_PERIOD: Duration = Duration::from_millis(250);
 
 impl Cluster {
     /// Returns the id of the world, once this directory or the leader has named it.
@@ -45,6 +47,18 @@ impl Cluster {
             _ => return Ok(()),
         };
         write_durably(&self.directory.join(WORLD_MARKER_FILE), &format!("{line}{MARKER_TEXT}\n"))
+    }
+
+    /// Connects to some stores until this process has a world, so that their handshakes can outnumber
+    /// that of a foreign manager. A store itself connects only to a leader.
+    async fn probe_store_worlds(self) {
+        let admin = AdminClient::new(self.get_topology(), &self.credentials);
+        while self.get_world_id().is_none() {
+            let mut stores = self.list_role(Role::Store);
+            stores.truncate(PROBED_STORE_COUNT);
+            admin.with_timeout(STORE_PROBE_PERIOD).probe_nodes(stores).await;
+            tokio::time::sleep(STORE_PROBE_PERIOD).await;
+        }
     }
 
     /// Writes the marker in a directory that runs no manager, if a leader has a complete snapshot. The
@@ -127,6 +141,11 @@ impl Cluster {
         let path = self.get_data_directory(node).join(WORLD_ID_FILE);
         let identity = self.credentials.identity.clone();
         let Some(world) = self.read_data_world(node)? else {
+            if node.role == Role::Manager && identity.get_world().is_none() {
+                let cluster = self.clone();
+                let builder = std::thread::Builder::new().name("store-probe".into());
+                builder.spawn(|| block_on(cluster.probe_store_worlds()))?;
+            }
             std::thread::Builder::new().name("world-id".into()).spawn(move || {
                 let world = identity.wait_for_world();
                 if record_world_id(&path, world) != world {

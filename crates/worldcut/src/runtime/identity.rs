@@ -1,6 +1,7 @@
 //! The world that a process belongs to, and the worlds that its peers' handshakes have named.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ pub(crate) struct WorldIdentity {
     adoption: Notify,
     /// The roles from whose hello messages this process adopts a world.
     source_roles: OnceLock<&'static [Role]>,
-    /// The worlds that nodes of those roles named before this process had one.
+    /// The worlds that managers and stores named before this process had one.
     offered_worlds: Mutex<BTreeMap<NodeId, WorldId>>,
     /// The world in each node's latest hello.
     peer_worlds: Mutex<BTreeMap<NodeId, WorldId>>,
@@ -50,16 +51,14 @@ impl WorldIdentity {
         *self.world.wait()
     }
 
-    /// Records the hello of `peer`, and fails if it names another world.
-    pub(crate) async fn check_hello(
-        &self,
-        peer: NodeId,
-        world: Option<WorldId>,
-    ) -> Result<(), ForeignPeer> {
+    /// Records the hello of `peer`. Fails with a [`ForeignPeer`] if it names another world, and with
+    /// another error if this process cannot tell yet.
+    pub(crate) async fn check_hello(&self, peer: NodeId, world: Option<WorldId>) -> io::Result<()> {
+        self.record_offer(peer, world);
         if self.source_roles.get().is_some_and(|roles| roles.contains(&peer.role))
             && let Some(world) = world
         {
-            self.wait_for_confirmation(peer, world).await;
+            self.wait_for_confirmation(peer, world).await?;
             self.adopt_world(Some(world));
         }
         let mut peer_worlds = self.peer_worlds.lock().unwrap();
@@ -75,25 +74,46 @@ impl WorldIdentity {
         if previous != recorded {
             log_refusal(foreign);
         }
-        Err(foreign)
+        Err(io::Error::other(foreign))
+    }
+
+    fn record_offer(&self, peer: NodeId, world: Option<WorldId>) {
+        if self.get_world().is_none() && matches!(peer.role, Role::Manager | Role::Store) {
+            let mut offered_worlds = self.offered_worlds.lock().unwrap();
+            match world {
+                Some(world) => offered_worlds.insert(peer, world),
+                None => offered_worlds.remove(&peer),
+            };
+        }
     }
 
     /// Waits until this process has a world, or for [`CONFIRMATION_TIMEOUT`], unless another node with
-    /// the role of `peer` has also named `world`. A single peer may have another world's directory.
-    async fn wait_for_confirmation(&self, peer: NodeId, world: WorldId) {
+    /// the role of `peer` has also named `world`. A single peer may have another world's directory,
+    /// so it then fails unless more nodes have named `world` than any other world.
+    async fn wait_for_confirmation(&self, peer: NodeId, world: WorldId) -> io::Result<()> {
         let adoption = self.adoption.notified();
-        if self.get_world().is_some() {
-            return;
+        if self.get_world().is_some()
+            || self.list_offers(world).iter().any(|it| *it != peer && it.role == peer.role)
+            || tokio::time::timeout(CONFIRMATION_TIMEOUT, adoption).await.is_ok()
+        {
+            return Ok(());
         }
-        let is_confirmed = {
-            let mut offered_worlds = self.offered_worlds.lock().unwrap();
-            offered_worlds.insert(peer, world);
-            let mut others = offered_worlds.iter().filter(|(other, _)| **other != peer);
-            others.any(|(other, offered)| (other.role, *offered) == (peer.role, world))
-        };
-        if !is_confirmed {
-            _ = tokio::time::timeout(CONFIRMATION_TIMEOUT, adoption).await;
+        let mut rivals = BTreeSet::from_iter(self.offered_worlds.lock().unwrap().values().copied());
+        rivals.remove(&world);
+        let offer_count = self.list_offers(world).len();
+        match rivals.into_iter().find(|it| self.list_offers(*it).len() >= offer_count) {
+            None => Ok(()),
+            Some(rival) => Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("the world of {peer} is {world}, but at least as many nodes have {rival}"),
+            )),
         }
+    }
+
+    /// Returns the nodes that have named `world` before this process had one.
+    fn list_offers(&self, world: WorldId) -> Vec<NodeId> {
+        let offered_worlds = self.offered_worlds.lock().unwrap();
+        offered_worlds.iter().filter(|(_, it)| **it == world).map(|(node, _)| *node).collect()
     }
 
     /// Adopts the world of the placement in `message`, if it has one, and returns whether to
@@ -170,10 +190,31 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_empty_manager_joins_neither_of_two_managers_with_different_worlds() {
+        assert_eq!(adopt_from_managers(&[2, 1]).await, None);
+    }
+
+    /// Returns the world that an empty manager adopts from a foreign manager, which comes first, and
+    /// then from one of its own world. `stores` connect before both.
+    async fn adopt_after_foreign_manager(stores: &[u32]) -> Option<WorldId> {
+        let identity = WorldIdentity::default();
+        identity.set_source_roles(&[Role::Manager]);
+        let stores = stores.iter().map(|index| (Role::Store, *index, 1));
+        for (role, index, world) in stores.chain([(Role::Manager, 0, 2), (Role::Manager, 1, 1)]) {
+            _ = identity.check_hello(NodeId::new(role, index), Some(WorldId(world))).await;
+        }
+        identity.get_world()
+    }
+
+    #[tokio::test]
+    async fn the_stores_keep_an_empty_manager_from_joining_a_foreign_one() {
+        assert_eq!(adopt_after_foreign_manager(&[0]).await, Some(WorldId(1)));
+    }
+
+    #[tokio::test]
     #[should_panic(expected = "the empty manager has adopted the foreign world")]
-    async fn known_issue_an_empty_manager_tells_one_foreign_manager_from_one_of_its_world() {
-        let worlds = [adopt_from_managers(&[2, 1]).await, adopt_from_managers(&[1, 2]).await];
-        let is_correct = !worlds.contains(&Some(WorldId(2)));
-        assert!(is_correct, "the empty manager has adopted the foreign world");
+    async fn known_issue_an_empty_manager_does_not_join_a_foreign_one_that_is_its_only_peer() {
+        let world = adopt_after_foreign_manager(&[]).await;
+        assert_eq!(world, Some(WorldId(1)), "the empty manager has adopted the foreign world");
     }
 }

@@ -153,7 +153,7 @@ async fn send_hello<S: Socket>(
     let (peer, peer_world) =
         reply.map_err(|reason| CertificateRejection { reason, is_directory_outdated: true })?;
     check_node(link.peer.get_node(), peer)?;
-    credentials.identity.check_hello(peer, peer_world).await.map_err(io::Error::other)?;
+    credentials.identity.check_hello(peer, peer_world).await?;
     Ok((Peer { is_operator: certificate.role == CertificateRole::Operator, certificate }, stream))
 }
 
@@ -188,7 +188,7 @@ async fn receive_hello<S: Socket>(
     let certificate = certificate.map_err(create_rejection)?;
     check_node(hello.to.get_node(), node)?;
     let peer = hello.from.get_node();
-    credentials.identity.check_hello(peer, hello.world).await.map_err(io::Error::other)?;
+    credentials.identity.check_hello(peer, hello.world).await?;
     let has_token = hello.token_proof.as_ref().is_some_and(|it| credentials.is_valid_proof(it));
     let required_role =
         if has_token { CertificateRole::Manager } else { CertificateRole::Operator };
