@@ -24,5 +24,6 @@ secret, so the removed host's token and the login service's are the same bytes, 
 | Accept the old secret for a while | The removed host keeps its rights for that time, and players are locked out after it. |
 | Tokens with a public-key signature | It ends the bug, but only for a studio that changes its login service, and every cluster that accepts HS256 keeps it. |
 | Only managers verify, or hosts keep only shares of the secret | Up to six machines all have a manager. A host that verifies has had the secret in memory, and existing ones have it on disk. |
+| Give operators' directories no secret | `token` and `issue` need it there, and every existing operator has it. |
 
-These were rejected by reasoning; none was built.
+These were rejected by reasoning; none was built. The replacement itself [could be undone](bug-renewal-reinstalls-token-secret.md), which is fixed.

@@ -132,3 +132,19 @@ fn a_revocation_fails_while_an_authority_of_an_earlier_release_has_no_owner() {
     authority.run_command("credentials retire");
     authority.run_command("credentials revoke alice");
 }
+
+#[test]
+fn a_renewal_does_not_reinstall_a_replaced_token_secret() {
+    let operator = initialize_cluster();
+    let [host, outdated] = [(); 2].map(|()| issue_directory(&operator, "--machine machine-0"));
+    let get_secret_path = |it: &TestCluster| it.get_directory().join("credentials/token.secret");
+    let new_secret = "0123456789abcdef".repeat(4);
+    fs::write(get_secret_path(&operator), &new_secret).unwrap();
+    renew_host(&operator, &host);
+    expect_failure(
+        install_directory(&outdated, &host),
+        "a token.secret that this host has replaced",
+    );
+    assert_eq!(fs::read_to_string(get_secret_path(&host)).unwrap(), new_secret);
+    renew_host(&operator, &host);
+}
