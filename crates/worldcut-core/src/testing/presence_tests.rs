@@ -206,3 +206,58 @@ fn a_player_that_keeps_changing_servers_goes_offline_only_if_its_gateway_is_sile
         assert_eq!(is_online(&mut world, player), is_gateway_running);
     }
 }
+
+/// Runs the check of connections in the next tick of shard 0, which skips `skipped_count` before it.
+fn run_check_after_skip(world: &mut TestWorld, skipped_count: u64) -> Vec<ShardId> {
+    world.executor.tick += skipped_count + 1;
+    capture_checks(world, ShardId(0), |it| {
+        it.shard.skipped_tick_count = skipped_count;
+        it.shard.summary.tick += skipped_count + 1;
+        it.check_connections();
+    })
+}
+
+#[test]
+fn a_server_that_skips_ticks_checks_its_connections() {
+    let (mut world, [player, _]) = create_world();
+    // The shard runs only ticks that are odd, and the gateway answers nothing.
+    world.run_ticks(1);
+    for _ in 0..202 {
+        run_check_after_skip(&mut world, 1);
+    }
+    assert!(!is_online(&mut world, player));
+}
+
+#[test]
+fn a_late_check_does_not_shorten_the_time_to_return_after_a_rollback() {
+    let (mut world, [player, _]) = create_world();
+    world.take_snapshot();
+    world.disconnect_client(player);
+    world.roll_back();
+    run_check_after_skip(&mut world, 190);
+    for _ in 0..99 {
+        run_check_after_skip(&mut world, 0);
+    }
+    let is_open =
+        |world: &TestWorld| world.shards[0].table.indexes.connections.contains_key(&player);
+    assert!(is_open(&world));
+    run_check_after_skip(&mut world, 0);
+    assert!(!is_open(&world));
+}
+
+#[test]
+fn a_second_rollback_to_one_snapshot_leaves_the_same_time_to_return() {
+    let (mut world, [player, _]) = create_world();
+    world.run_ticks(90);
+    world.take_snapshot();
+    world.roll_back();
+    world.run_ticks(300);
+    world.disconnect_client(player);
+    world.roll_back();
+    start_migration(&mut world, player, ShardId(1));
+    world.deliver_all_messages();
+    world.run_ticks(99);
+    assert_eq!(get_history(&mut world, player), "+");
+    world.run_ticks(101);
+    assert_eq!(get_history(&mut world, player), "+-");
+}

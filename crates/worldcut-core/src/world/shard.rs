@@ -35,9 +35,10 @@ pub(crate) struct Shard {
     pub skipped_tick_count: u64,
     /// The server's tick at the last round of views or mirrors.
     pub last_round_tick: Tick,
-    /// The generation of the last [`Dispatcher::check_connections`].
+    /// The tick and the generation of the last [`Dispatcher::check_connections`].
+    pub last_check_tick: Tick,
     pub checked_generation: Generation,
-    /// That of the one before. Connections of earlier generations have had time to attach again.
+    /// That of the one before. If it is current, every connection has had time to attach again.
     pub min_connection_generation: Generation,
     pub missed_detaches: super::session::MissedDetaches,
     /// The revision of the game's [`crate::compatibility::Sampler`] whose samples the shard has recorded.
@@ -62,6 +63,7 @@ impl Shard {
             is_catching_up: false,
             skipped_tick_count: 0,
             last_round_tick: 0,
+            last_check_tick: 0,
             checked_generation: 0,
             min_connection_generation: 0,
             missed_detaches: Default::default(),

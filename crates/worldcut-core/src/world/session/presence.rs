@@ -22,9 +22,15 @@ impl Dispatcher<'_> {
     pub(crate) fn check_connections(&mut self) {
         let shard = &mut *self.shard;
         let tick = shard.summary.tick;
-        if !(tick + u64::from(shard.id.0)).is_multiple_of(CHECK_PERIOD_TICKS) {
+        // A check that skipped ticks have delayed does not shorten the next period.
+        let is_due = match shard.checked_generation == self.executor.generation {
+            true => tick >= shard.last_check_tick + CHECK_PERIOD_TICKS,
+            false => shard.is_period_due(CHECK_PERIOD_TICKS, shard.id.0.into()),
+        };
+        if !is_due {
             return;
         }
+        shard.last_check_tick = tick;
         shard.missed_detaches.0.retain(|_, detach_tick| tick < *detach_tick + CHECK_PERIOD_TICKS);
         shard.min_connection_generation =
             std::mem::replace(&mut shard.checked_generation, self.executor.generation);
@@ -42,8 +48,10 @@ impl Dispatcher<'_> {
             return;
         };
         let is_detached = self.shard.missed_detaches.0.remove(&connection.id).is_some();
+        // A later rollback may have undone the attachments of an earlier generation.
+        let has_had_period = self.shard.min_connection_generation == self.executor.generation;
         let mut has_ended =
-            is_detached || connection.generation < self.shard.min_connection_generation;
+            is_detached || has_had_period && connection.generation < self.executor.generation;
         if !has_ended && connection.generation == self.executor.generation {
             has_ended = self.record_check(actor, connection.gateway);
             let kind = match has_ended {
