@@ -13,7 +13,7 @@ mod output;
 mod presence;
 mod progress;
 mod refunds;
-mod repair;
+pub(crate) mod repair;
 mod space;
 mod stored;
 mod view_names;

@@ -142,7 +142,11 @@ fn accept_assets(context: &mut Context, request: AcceptAssets) -> Outcome<Accept
     context.reply(())
 }
 
-fn replace_component(context: &mut Context, type_tag: u32, rows: &[(u64, Vec<u8>)]) -> Result<()> {
+pub(crate) fn replace_component(
+    context: &mut Context,
+    type_tag: u32,
+    rows: &[(u64, Vec<u8>)],
+) -> Result<()> {
     let entry = context.game.types.get(&type_tag).filter(|_| type_tag <= MAX_TAG);
     let entry = entry.ok_or_else(|| {
         Error::new(Error::INVALID_ACTION, format!("the game has no type with tag {type_tag}"))
@@ -158,7 +162,9 @@ fn replace_component(context: &mut Context, type_tag: u32, rows: &[(u64, Vec<u8>
     old_keys.into_iter().for_each(|key| context.remove_row(RowKey::new(row_tag, key)));
     for (key, row) in rows {
         context.game.check_key(type_tag, *key)?;
-        (entry.check_value)(Typed::from_row(type_tag, row)?)?;
+        let typed = Typed::from_row(type_tag, row)?;
+        (entry.check_value)(typed)?;
+        context.game.sampler.observe_value(typed);
         let value = Value::from(&row[..]);
         context.executor.staging.rows.write_row(RowKey::new(row_tag, *key), value);
     }

@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::CompatibilityReport;
+use crate::api::repair::replace_component;
 use crate::api::{Component, Context, Game, Message, Result, Stored};
 use crate::archive::MessageLog;
 use crate::ids::{NodeId, ObjectId, Role, ShardId};
@@ -206,4 +207,13 @@ fn the_samples_that_a_first_write_tries_do_not_grow_with_the_fields_after_the_el
         PANIC_COUNT.get()
     }
     assert_eq!(count_panics::<[u32; 32]>(), count_panics::<[u32; 2]>());
+}
+
+#[test]
+fn a_change_is_found_if_a_repair_has_written_the_only_value() {
+    let row_key = RowKey::new(tag::FIRST_COMPONENT + 1, 0);
+    let written = store_value::<(Code, u32)>((create_code(), 25));
+    let rows = [(0, written.table.get_row(ZONE, row_key).unwrap().to_vec())];
+    let shard = &mut run_shard::<(Code, u32)>(|context| replace_component(context, 1, &rows));
+    assert_eq!(install_build::<(Code, i32)>(shard), "`self.1` was u32 and is now i32");
 }
