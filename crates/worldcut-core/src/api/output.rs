@@ -6,6 +6,7 @@
 
 use std::any::type_name;
 
+use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 
@@ -24,6 +25,9 @@ pub const MAX_OUTBOX_BYTES: usize = 1 << 20;
 
 /// The most events in one result of `read_events`. At any event size, they fit in a reply.
 const MAX_READ_COUNT: usize = 60;
+
+/// A longer path of a type would not fit in that reply, and is stored without its modules.
+const MAX_PATH_BYTES: usize = 1_000;
 
 /// JSON text. It is stored as a string, so a patch of the game cannot make it unreadable.
 #[derive(Deserialize)]
@@ -45,27 +49,61 @@ impl Serialize for JsonText {
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = MAX_TAG + 110, crate = super)]
 struct Notification {
-    /// The name of the value's type.
+    /// The path of the value's type. Earlier releases stored it without its modules.
     name: String,
     value: JsonText,
 }
 
 #[derive(Serialize)]
 #[serde(tag = "type", rename = "update")]
-struct NotificationFrame {
+struct NotificationFrame<'a> {
     generation: Generation,
     tick: Tick,
-    event: Notification,
+    event: NamedValue<'a>,
+}
+
+/// The JSON form of a value. Two types can share a `name`, and `path` tells them apart.
+#[derive(Serialize)]
+struct NamedValue<'a> {
+    name: String,
+    path: &'a str,
+    value: &'a JsonText,
+}
+
+impl<'a> NamedValue<'a> {
+    fn new(path: &'a str, value: &'a JsonText) -> Self {
+        Self { name: format_event_name(path), path: path.trim_start_matches('&'), value }
+    }
 }
 
 /// The value of a [`tag::EVENT`] row, whose key is `id`.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Event {
     id: UniqueId,
     epoch: Epoch,
     object: ObjectId,
+    /// See [`Notification::name`].
     name: String,
     value: JsonText,
+}
+
+impl Serialize for Event {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let is_json = serializer.is_human_readable();
+        let mut fields = serializer.serialize_struct("Event", 5 + usize::from(is_json))?;
+        fields.serialize_field("id", &self.id)?;
+        fields.serialize_field("epoch", &self.epoch)?;
+        fields.serialize_field("object", &self.object)?;
+        if is_json {
+            let NamedValue { name, path, .. } = NamedValue::new(&self.name, &self.value);
+            fields.serialize_field("name", &name)?;
+            fields.serialize_field("path", path)?;
+        } else {
+            fields.serialize_field("name", &self.name)?;
+        }
+        fields.serialize_field("value", &self.value)?;
+        fields.end()
+    }
 }
 
 /// Removes a zone's events up to `acknowledged`, if its outbox has that event, and returns the
@@ -132,6 +170,7 @@ impl Context<'_> {
     fn stage_notification(&mut self, event: Notification) {
         let Some(connection) = self.shard.table.indexes.connections.get(&self.id) else { return };
         let (generation, tick) = (self.executor.generation, self.get_tick());
+        let event = NamedValue::new(&event.name, &event.value);
         let json = serde_json::to_vec(&NotificationFrame { generation, tick, event });
         let json = json.expect("the event is valid JSON").into();
         let kind = EventKind::Update { actor: self.id, json };
@@ -155,12 +194,13 @@ pub(crate) fn check_json(json: &[u8]) -> Result<()> {
 }
 
 /// Removes the module path of a type, and those of its arguments.
-pub(super) fn format_event_name(path: &'static str) -> String {
+pub(super) fn format_event_name(path: &str) -> String {
     path.split_inclusive(['<', '(', '[', ' ']).map(super::shorten_type_name).collect()
 }
 
 fn encode_event<E: Serialize>(event: &E) -> Result<Notification> {
-    let name = format_event_name(type_name::<E>());
+    let path = type_name::<E>();
+    let name = if path.len() > MAX_PATH_BYTES { format_event_name(path) } else { path.into() };
     let json = serde_json::to_string(event)
         .map_err(|error| Error::new(Error::INTERNAL, format!("cannot encode {name}: {error}")))?;
     check_json(json.as_bytes())?;
@@ -201,9 +241,13 @@ mod tests {
 
     #[test]
     fn an_event_has_the_name_of_its_type_and_of_its_arguments() {
-        assert_eq!(encode_event(&Order).unwrap().name, "Order");
-        assert_eq!(encode_event(&&Order).unwrap().name, "Order");
-        assert_eq!(encode_event(&Granted((Order, 1u8))).unwrap().name, "Granted<(Order, u8)>");
+        let get_name = |event: Result<Notification>| {
+            let Notification { name, value } = event.unwrap();
+            NamedValue::new(&name, &value).name
+        };
+        assert_eq!(get_name(encode_event(&Order)), "Order");
+        assert_eq!(get_name(encode_event(&&Order)), "Order");
+        assert_eq!(get_name(encode_event(&Granted((Order, 1u8)))), "Granted<(Order, u8)>");
     }
 
     #[test]

@@ -39,7 +39,7 @@ pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 }
 
 /// Removes the module path from the result of [`type_name`].
-pub(crate) fn shorten_type_name(path: &'static str) -> &'static str {
+pub(crate) fn shorten_type_name(path: &str) -> &str {
     path.rsplit("::").next().unwrap_or(path)
 }
 

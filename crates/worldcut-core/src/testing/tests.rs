@@ -1,5 +1,7 @@
 //! Tests of actions, space and the outbox, which run on a [`TestWorld`] as a game's tests do.
 
+use std::any::type_name;
+
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -198,7 +200,7 @@ fn a_notification_follows_its_player_and_is_discarded_with_a_failed_handler() {
     });
     assert_eq!(failure.unwrap_err().code, "failed");
     world.deliver_all_messages();
-    let event = json!({"name": "Health", "value": 1});
+    let event = json!({"name": "Health", "path": type_name::<Health>(), "value": 1});
     let expected = json!({"type": "update", "generation": 1, "tick": 0, "event": event});
     assert_eq!(world.take_updates(player), [expected]);
 }
@@ -356,4 +358,29 @@ fn an_unregistered_type_cannot_act_as_another_with_its_tag() {
         assert_eq!(world.run_handler(player, misuse).unwrap_err().code, Error::INTERNAL);
     }
     assert_eq!(world.run_handler(player, |context| context.get(())).ok(), Some(Health(7)));
+}
+
+#[test]
+fn events_of_two_types_with_one_name_have_different_paths() {
+    mod auction {
+        #[derive(serde::Serialize)]
+        pub(super) struct Health;
+    }
+    let (mut world, player) = create_outbox_world();
+    world.connect_client(player, Principal::Player);
+    let send_events = |context: &mut Context| {
+        context.notify_player(player, Health(1))?;
+        context.notify_player(player, auction::Health)?;
+        context.publish_event(Health(1))?;
+        context.publish_event(auction::Health)
+    };
+    world.run_handler(player, send_events).unwrap();
+    let notifications = world.take_updates(player).into_iter().map(|it| it["event"].clone());
+    world.take_snapshot();
+    let expected = [type_name::<Health>(), type_name::<auction::Health>()];
+    let expected = expected.map(|path| (json!("Health"), json!(path)));
+    for events in [Vec::from_iter(notifications), read_events(&mut world, &Json::Null)] {
+        let names = events.iter().map(|event| (event["name"].clone(), event["path"].clone()));
+        assert_eq!(Vec::from_iter(names), expected);
+    }
 }
