@@ -38,3 +38,15 @@ fn decode_ancestor(text: &str) -> Option<SnapshotRef> {
         epoch: u64::from_str_radix(epoch, 16).ok()?,
     })
 }
+
+/// The `resume` of a move ends with its `moved_from`, which the next move takes over.
+pub(super) fn append_order(text: String, moved_from: Option<ConnectionId>) -> String {
+    text + &moved_from.map(|id| format!("~{}.{}", id.term, id.counter)).unwrap_or_default()
+}
+
+/// Returns the arguments of [`append_order`].
+pub(super) fn split_order(text: &str) -> Option<(&str, Option<ConnectionId>)> {
+    let Some((text, suffix)) = text.split_once('~') else { return Some((text, None)) };
+    let (term, counter) = suffix.split_once('.')?;
+    Some((text, Some(ConnectionId { term: term.parse().ok()?, counter: counter.parse().ok()? })))
+}

@@ -12,7 +12,7 @@ use super::Identity;
 use super::affinity::HintTimer;
 use super::cluster_state::ClusterState;
 use super::context::Context;
-use super::resume::{decode_resume, encode_resume};
+use super::resume::{append_order, decode_resume, encode_resume, split_order};
 use super::retry::RetryTimer;
 use super::view_relay::ViewRelay;
 use super::window::{Slot, Window};
@@ -104,17 +104,20 @@ impl Session {
             return Err(build_malformed_error(message));
         }
         let resume = hello.resume.map(|text| {
-            decode_resume(&text)
+            split_order(&text)
+                .and_then(|(text, order)| Some((decode_resume(text)?, order)))
                 .ok_or_else(|| build_malformed_error("`resume` is not from a `sync`"))
         });
-        let (resume, ancestors) = resume.transpose()?.unzip();
+        let (resume, order) = resume.transpose()?.unzip();
+        let (resume, ancestors) = resume.unzip();
+        let order = order.flatten().or(resume.map(|resume| resume.connection));
         let hinted_shard = hello.location.map(ShardId).filter(|shard| cluster.has_shard(*shard));
         Ok(Self {
             identity,
             name: hello.session,
             resume,
             ancestors: ancestors.unwrap_or_default(),
-            moved_from: hello.location.and(resume).map(|resume| resume.connection),
+            moved_from: hello.location.and(order),
             ack_seq: hello.ack_seq,
             shard: hinted_shard.unwrap_or(shard),
             destination_attempt_count: 0,
@@ -281,7 +284,7 @@ impl Session {
                     generation: context.cluster.get_generation(),
                     next_seq,
                     actor: self.identity.actor.to_string(),
-                    resume: encode_resume(resume, &self.ancestors),
+                    resume: append_order(encode_resume(resume, &self.ancestors), self.moved_from),
                     restored: restored.map(|it| it.snapshot),
                     revoked_seq: restored.and_then(|it| it.first_seq),
                 }));

@@ -78,8 +78,19 @@ impl Fixture {
     }
 
     fn start_generation(&mut self, generation: Generation, base: Epoch, first_epoch: Epoch) {
+        let placement = self.build_placement(generation, base, first_epoch);
+        self.deliver_message(Message::Placement(Arc::new(placement)));
+        self.announce_completion(generation, base);
+    }
+
+    fn build_placement(
+        &self,
+        generation: Generation,
+        base: Epoch,
+        first_epoch: Epoch,
+    ) -> Placement {
         let shards = (0..2).map(|index| NodeId::new(Role::Server, index));
-        self.deliver_message(Message::Placement(Arc::new(Placement {
+        Placement {
             version: generation.into(),
             generation,
             base,
@@ -93,8 +104,7 @@ impl Fixture {
             handoff: None,
             pinned: Default::default(),
             quarantined: Default::default(),
-        })));
-        self.announce_completion(generation, base);
+        }
     }
 
     /// Opens [`SOCKET`], and sends `hello` without waiting for the ticket.
@@ -242,6 +252,8 @@ fn describe_output(output: Output) -> String {
     }
 }
 
+mod missing_actors;
+mod moves;
 mod results;
 mod siblings;
 
