@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::defect::{Defect, Defects};
 use crate::follower::Follower;
 use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
-use crate::lineage::{HistoryId, SnapshotRef};
+use crate::lineage::{HistoryId, Lineage, SnapshotRef};
 use crate::node::{Effects, NodeConfig};
 use crate::placement::Placement;
 use crate::protocol::Message;
@@ -123,14 +123,17 @@ impl ClusterState {
             && ticket.generation >= self.generation
     }
 
+    pub(super) fn get_lineage(&self) -> Option<&Lineage> {
+        self.placement.as_ref().map(|placement| &placement.lineage)
+    }
+
     pub(super) fn get_history(&self) -> Option<HistoryId> {
-        self.placement.as_ref().map(|placement| placement.lineage.get_current().id)
+        self.get_lineage().map(|lineage| lineage.get_current().id)
     }
 
     /// Lists the ancestors of the current history.
     pub(super) fn list_ancestors(&self) -> Vec<SnapshotRef> {
-        let lineage = self.placement.as_ref().map(|placement| &placement.lineage);
-        lineage.map(|it| it.list_ancestors(it.get_current().id)).unwrap_or_default()
+        self.get_lineage().map(|it| it.list_ancestors(it.get_current().id)).unwrap_or_default()
     }
 
     pub(super) fn get_generation(&self) -> Generation {

@@ -17,6 +17,7 @@ mod affinity;
 mod cluster_state;
 mod connection;
 mod context;
+mod missing_actor;
 mod outbox;
 mod resume;
 mod retry;

@@ -16,7 +16,7 @@ use super::resume::{append_order, decode_resume, encode_resume, split_order};
 use super::retry::RetryTimer;
 use super::view_relay::ViewRelay;
 use super::window::{Slot, Window};
-use crate::ids::ShardId;
+use crate::ids::{Epoch, ShardId};
 use crate::lineage::SnapshotRef;
 use crate::node::Time;
 use crate::protocol::session::{
@@ -56,12 +56,12 @@ const MAX_EVENT_INTERVAL: Duration = Duration::from_secs(12);
 pub(super) const DESTINATION_ATTEMPT_COUNT: u8 = 4;
 
 pub(super) struct Session {
-    identity: Identity,
+    pub identity: Identity,
     name: String,
     /// The newest value that the client sent or was sent.
     pub resume: Option<Resume>,
     /// Those of the history of `resume`.
-    ancestors: Vec<SnapshotRef>,
+    pub ancestors: Vec<SnapshotRef>,
     /// See [`RequestKind::Attach`].
     moved_from: Option<ConnectionId>,
     /// The client's acknowledgement at the time when `window` became `None`.
@@ -149,12 +149,17 @@ impl Session {
         Some(RequestKind::Attach {
             session: self.name.clone(),
             ack_seq: self.window.as_ref().map_or(self.ack_seq, Window::get_ack_seq),
-            durable_epoch: self.durable_results.iter().map(|it| it.1.epoch).max().unwrap_or(0),
+            durable_epoch: self.get_durable_epoch(),
             resume: self.resume,
             ancestors: self.ancestors.clone(),
             principal: self.identity.principal,
             moved_from: self.moved_from,
         })
+    }
+
+    /// Returns the newest epoch of `durable_results`.
+    pub(super) fn get_durable_epoch(&self) -> Epoch {
+        self.durable_results.iter().map(|it| it.1.epoch).max().unwrap_or(0)
     }
 
     /// Returns whether an idle connection has to attach again to learn that its server still has it.
@@ -252,6 +257,10 @@ impl Session {
                     .is_some_and(|seq| seq < next_seq) =>
             {
                 self.timer.redirect(context.now, false);
+            }
+            EventKind::Refused(Refusal::UnknownActor) if self.window.is_none() => {
+                let refusal = self.report_missing_actor(event.connection, context);
+                return Err(build_refusal_error(refusal, self.identity));
             }
             EventKind::Refused(refusal) => return Err(build_refusal_error(refusal, self.identity)),
             EventKind::Departed => {
