@@ -20,6 +20,10 @@ pub(super) struct Connection {
     id: Option<ConnectionId>,
     ticket_count: u32,
     session: Option<Session>,
+    /// The bytes of results in the last window that a rollback has dropped. Its durable ones remain.
+    dropped_result_bytes: usize,
+    /// Since when it has held results, and its client has acknowledged none.
+    pub unacknowledged_since: Time,
 }
 
 impl Connection {
@@ -31,6 +35,12 @@ impl Connection {
     pub(super) fn get_action_bytes(&self) -> usize {
         let window = self.session.as_ref().and_then(|session| session.window.as_ref());
         window.map_or(0, Window::get_byte_count)
+    }
+
+    /// Returns the bytes of the results that its client has not acknowledged.
+    pub(super) fn get_result_bytes(&self) -> usize {
+        let window = self.session.as_ref().and_then(|session| session.window.as_ref());
+        window.map_or(self.dropped_result_bytes, |window| window.result_byte_count)
     }
 
     /// Returns when [`Connection::handle_deadline`] is due.
@@ -133,6 +143,7 @@ impl Connection {
         let Some(session) = &mut self.session else { return };
         if let Some(window) = session.window.take() {
             session.ack_seq = window.get_ack_seq();
+            self.dropped_result_bytes = window.result_byte_count;
             context.outbox.release_window(context.socket, &window);
             session.durable_results = window.into_durable_results();
         }

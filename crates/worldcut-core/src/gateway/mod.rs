@@ -57,6 +57,11 @@ use crate::settings::HEARTBEAT_PERIOD;
 /// The most results that one poll reports as durable.
 const MAX_DURABLE_PER_POLL: usize = 16_384;
 
+/// The most bytes of results that all clients together have not acknowledged.
+const MAX_RESULT_BYTES: usize = 512 << 20;
+/// Closing a connection with fewer of them would free too little.
+const MIN_EVICTED_RESULT_BYTES: usize = 16 << 10;
+
 /// How often a gateway looks for idle connections that their servers may have closed.
 const CONFIRMATION_PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
 
@@ -113,6 +118,8 @@ pub struct Gateway {
     deadlines: BTreeSet<(Time, SocketId)>,
     answer_delay: AnswerDelay,
     outbox: Outbox,
+    /// The sum of [`Connection::get_result_bytes`].
+    result_byte_count: usize,
     next_heartbeat: Time,
     next_confirmation: Time,
     /// See [`Message::SuspendClients`].
@@ -143,6 +150,7 @@ impl Gateway {
             deadlines: BTreeSet::new(),
             answer_delay: AnswerDelay::default(),
             outbox: Outbox::default(),
+            result_byte_count: 0,
             next_heartbeat: Time::ZERO,
             next_confirmation: Time::ZERO,
             suspension: Time::ZERO..Time::ZERO,
@@ -174,6 +182,7 @@ impl Gateway {
         let Some(connection) = self.connections.get_mut(&socket) else { return };
         let (cluster, outbox, tickets) = (&self.cluster, &mut self.outbox, &mut self.tickets);
         let (old_id, old_deadline) = (connection.get_id(), connection.get_deadline());
+        let old_result_bytes = connection.get_result_bytes();
         let answer_delay = &mut self.answer_delay;
         let mut context = Context { now, socket, cluster, outbox, tickets, answer_delay };
         let result = update(connection, &mut context);
@@ -185,6 +194,11 @@ impl Gateway {
         if deadline != old_deadline {
             old_deadline.map(|deadline| self.deadlines.remove(&(deadline, socket)));
             self.deadlines.extend(deadline.map(|deadline| (deadline, socket)));
+        }
+        let result_bytes = connection.get_result_bytes();
+        self.result_byte_count = self.result_byte_count + result_bytes - old_result_bytes;
+        if old_result_bytes == 0 || result_bytes < old_result_bytes {
+            connection.unacknowledged_since = now;
         }
         if connection.has_unsent_requests() {
             self.dirty.insert(socket);
@@ -220,12 +234,28 @@ impl Gateway {
         }
     }
 
+    /// Closes the connections that have acknowledged no result for longest. The servers keep those
+    /// results, and the `hello` of a reconnect acknowledges the ones that an idle client has read.
+    fn limit_result_bytes(&mut self, now: Time) {
+        while self.result_byte_count > MAX_RESULT_BYTES
+            && let Some((&socket, _)) = (self.connections.iter())
+                .filter(|(_, it)| it.get_result_bytes() >= MIN_EVICTED_RESULT_BYTES)
+                .min_by_key(|(_, it)| it.unacknowledged_since)
+        {
+            let message =
+                format!("the gateway has {MAX_RESULT_BYTES} bytes of unacknowledged results");
+            let error = GatewayError::new(ErrorCode::Overloaded, message);
+            self.update_connection(now, socket, |_, _| Err(error));
+        }
+    }
+
     fn remove_connection(&mut self, socket: SocketId) {
         self.unanswered_pings.remove(&socket);
         let Some(connection) = self.connections.swap_remove(&socket) else { return };
         connection.get_id().map(|id| self.sockets_by_connection.swap_remove(&id));
         connection.get_deadline().map(|deadline| self.deadlines.remove(&(deadline, socket)));
         self.tickets.remove_socket(socket);
+        self.result_byte_count -= connection.get_result_bytes();
         connection.close(socket, &mut self.outbox);
     }
 
@@ -292,6 +322,7 @@ impl Gateway {
                 self.outbox.send_request(SessionRequest { shard, actor, connection, kind });
             }
         }
+        self.limit_result_bytes(now);
     }
 
     fn send_heartbeat(&mut self, now: Time, effects: &mut Effects<(SocketId, Input)>) {

@@ -378,7 +378,7 @@ fn is_same_attachment(first: Resume, second: Resume) -> bool {
         == (second.connection, second.generation, second.history)
 }
 
-fn estimate_frame_bytes(result: &ActionResult) -> usize {
+pub(super) fn estimate_frame_bytes(result: &ActionResult) -> usize {
     match &result.value {
         Ok(value) => RESULT_OVERHEAD_BYTES + value.as_str().len(),
         Err(error) => RESULT_OVERHEAD_BYTES + error.code.len() + error.message.len(),

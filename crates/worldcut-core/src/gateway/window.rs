@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use worldcut_client::protocol::{ActionResult, ResultFrame};
 
+use super::session::estimate_frame_bytes;
 use crate::ids::Epoch;
 use crate::protocol::session::RequestKind;
 
@@ -50,6 +51,8 @@ pub(super) struct Window {
     in_flight_limit: usize,
     /// The bytes of all submitted actions.
     byte_count: usize,
+    /// The bytes of all results.
+    pub result_byte_count: usize,
     /// The `seq` of each [`Slot::Unsent`], in the order of arrival.
     unsent_seqs: VecDeque<u64>,
 }
@@ -65,6 +68,7 @@ impl Window {
             in_flight_count: 0,
             in_flight_limit: MAX_IN_FLIGHT_COUNT,
             byte_count: 0,
+            result_byte_count: 0,
             unsent_seqs: VecDeque::new(),
         }
     }
@@ -119,8 +123,10 @@ impl Window {
     /// forgets an acknowledged result.
     pub(super) fn acknowledge(&mut self, ack_seq: u64) {
         while self.ack_seq < ack_seq
-            && self.slots.pop_front_if(|slot| matches!(slot, Slot::Durable(_))).is_some()
+            && let Some(Slot::Durable(result)) =
+                self.slots.pop_front_if(|slot| matches!(slot, Slot::Durable(_)))
         {
+            self.result_byte_count -= estimate_frame_bytes(&result);
             self.ack_seq += 1;
         }
     }
@@ -134,6 +140,7 @@ impl Window {
     pub(super) fn set_result(&mut self, seq: u64, result: ActionResult) -> Option<Slot> {
         let index = self.get_index(seq)?;
         let slot = self.slots.get_mut(index).filter(|slot| !slot.is_answered())?;
+        self.result_byte_count += estimate_frame_bytes(&result);
         let replaced = std::mem::replace(slot, Slot::Unsent(result));
         self.unsent_seqs.push_back(seq);
         self.byte_count -= replaced.get_byte_count();

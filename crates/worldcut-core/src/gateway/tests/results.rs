@@ -96,3 +96,27 @@ fn an_idle_connection_that_its_server_no_longer_checks_attaches_again() {
     fixture.advance_time(10_000);
     assert_eq!((fixture.take_requests(), fixture.take_outputs()), (vec![], vec![]));
 }
+
+#[test]
+fn a_gateway_full_of_results_closes_the_connection_that_has_left_them_for_longest() {
+    let (mut fixture, socket_count) = (Fixture::new(), 130);
+    fixture.attach_sockets(socket_count, ShardId(0), false);
+    // 128 of these fit in a gateway.
+    let json = bytes::Bytes::from(json!("x".repeat((4 << 20) - 100)).to_string());
+    let mut closed = Vec::new();
+    for socket in (0..socket_count).rev().map(SocketId) {
+        fixture.advance_time(1);
+        let action = Action { generation: 1, seq: 1, ack_seq: 0, action: json!({}).into() };
+        let event = (socket, Input::Action(action));
+        fixture.gateway.handle_event(fixture.now, event, &mut fixture.effects);
+        let connection = ConnectionId { counter: CONNECTION.counter + socket.0, ..CONNECTION };
+        let kind = build_result(1, 5, json.clone());
+        let events = vec![SessionEvent { connection, shard: ShardId(0), kind }];
+        let batch = SessionEvents { history: Default::default(), generation: 1, color: 5, events };
+        fixture.deliver_message(Message::SessionEvents(batch));
+        let outputs = fixture.gateway.drain_outputs();
+        let errors = outputs.filter(|it| matches!(it.1, Output::Frame(GatewayFrame::Error(_))));
+        closed.extend(errors.map(|(socket, _)| socket.0));
+    }
+    assert_eq!(closed, [129, 128]);
+}
