@@ -11,10 +11,11 @@ from websockets.exceptions import ConnectionClosed
 from websockets.sync.server import ServerConnection
 
 from harness import DRIVER_COMMANDS, Driver, start_mock_gateway, wait_until
-from scripted_gateway import send_frame, start_driver
+from scripted_gateway import receive_actions, send_frame, send_sync, start_driver
 
 ENTERED, MOVED, EDITED = 1, 2, 4
 REMOVE, REPLACE, INSERT = 0, 1, 2
+FRAGMENT, LAST_FRAGMENT = 2, 3
 MANY_ROW_COUNT = 600_000
 MAX_ID = 2**64 - 1
 KIND = 'wölf "🐺"' * 20
@@ -175,3 +176,31 @@ def test_a_component_may_have_the_name_of_a_builtin_property(
     driver = start_driver(language, cleanup, send_keyframe)
     [plot] = driver.wait_for_event("update")["update"]["objects"]
     assert plot["components"] == {name: {"1": 1, "2": 1} for name in names}
+
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_a_keyframe_in_fragments_outlasts_the_timeout_without_a_reconnect(
+    language: str, cleanup: ExitStack
+) -> None:
+    keyframe = encode_keyframe(1, 1, 0) + encode_record(0, ENTERED, 9, KIND)
+    hellos: list[dict[str, Any]] = []
+
+    def serve_connection(socket: ServerConnection) -> None:
+        hellos.append(json.loads(socket.recv()))
+        send_sync(socket, 1)
+        for index, byte in enumerate(keyframe, 1):
+            socket.send(bytes([LAST_FRAGMENT if index == len(keyframe) else FRAGMENT, byte]))
+            send_frame(socket, "pong")
+            # The first connection ends within the frame.
+            if len(hellos) == 1:
+                return
+            time.sleep(3 / len(keyframe))
+        with suppress(ConnectionClosed):
+            receive_actions(socket, 1)
+
+    url = start_mock_gateway(serve_connection, cleanup)
+    driver = Driver(language, {"gateways": [url], "token": "", "resubmit_lost": False})
+    cleanup.callback(driver.kill_process)
+    [plot] = driver.wait_for_event("update")["update"]["objects"]
+    assert plot["kind"] == KIND
+    assert [hello["view_fragments"] for hello in hellos] == [True, True]

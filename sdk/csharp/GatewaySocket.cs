@@ -31,7 +31,7 @@ namespace Worldcut
             return socket.SendAsync(bytes, WebSocketMessageType.Text, true, token);
         }
 
-        /// <summary>Returns a binary message as the update frame that it stands for.</summary>
+        /// <summary>Returns a binary message as the update or fragment frame that it stands for.</summary>
         public async Task<string> ReceiveTextAsync(CancellationToken token)
         {
             using var message = new MemoryStream();
@@ -44,7 +44,7 @@ namespace Worldcut
             } while (!part.EndOfMessage);
             var (bytes, isText) = (message.ToArray(), part.MessageType == WebSocketMessageType.Text);
             LastByteCount = bytes.Length;
-            return isText ? Encoding.UTF8.GetString(bytes) : view.ConvertToUpdate(bytes);
+            return isText ? Encoding.UTF8.GetString(bytes) : view.AddMessage(bytes);
         }
 
         public void Dispose() => socket.Dispose();

@@ -57,7 +57,8 @@ namespace Worldcut
             var affinityField = affinity ? ",\"affinity\":true" : "";
             var locationField = location == null ? "" : $",\"location\":{location}";
             return $"{{\"type\":\"hello\",\"token\":{Json.Quote(token)},\"session\":\"{id}\","
-                + $"\"binary_views\":true,\"ack_seq\":{ackSeq}{resumeField}{affinityField}{locationField}}}";
+                + "\"binary_views\":true,\"view_fragments\":true,"
+                + $"\"ack_seq\":{ackSeq}{resumeField}{affinityField}{locationField}}}";
         }
 
         /// <summary>Like StartConnection, for the gateway that a hint named.</summary>

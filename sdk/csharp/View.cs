@@ -12,7 +12,7 @@ namespace Worldcut
     {
         public const string UpdatePrefix = "{\"type\":\"update\"";
 
-        private const int Keyframe = 0;
+        private const int Keyframe = 0, Fragment = 2, LastFragment = 3;
         private const int FlagBits = 3;
         private const int FlagEntered = 1, FlagMoved = 2, FlagEdited = 4;
         private const int EditRemove = 0, EditReplace = 1;
@@ -20,9 +20,22 @@ namespace Worldcut
         private readonly Dictionary<ulong, VisibleObject> objects = new();
         private ulong generation, ownHandle;
         private float mapWidth, mapHeight;
+        /// <summary>The parts so far of a large frame.</summary>
+        private MemoryStream fragments = new();
+
+        /// <summary>Returns an update as JSON text if message is or completes a frame.</summary>
+        public string AddMessage(byte[] message)
+        {
+            if (message[0] < Fragment) return ConvertToUpdate(message);
+            fragments.Write(message, 1, message.Length - 1);
+            if (message[0] != LastFragment) return "{\"type\":\"fragment\"}";
+            var frame = fragments.ToArray();
+            fragments = new();
+            return ConvertToUpdate(frame);
+        }
 
         /// <summary>Applies frame, and returns the whole view as JSON text.</summary>
-        public string ConvertToUpdate(byte[] frame)
+        private string ConvertToUpdate(byte[] frame)
         {
             // BinaryReader.ReadString reads the protocol's texts: a varint length, and UTF-8.
             using var reader = new BinaryReader(new MemoryStream(frame));

@@ -91,6 +91,9 @@ pub struct Hello {
     /// Asks for views as [`GatewayFrame::View`] instead of [`GatewayFrame::Update`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub binary_views: bool,
+    /// Lets the gateway send a large [`GatewayFrame::View`] as [`crate::view::Fragments`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub view_fragments: bool,
 }
 
 /// A request to run one of the game's action handlers.
@@ -126,7 +129,7 @@ pub enum GatewayFrame {
     /// A whole `update` frame, as the server encoded it.
     #[serde(skip)]
     Update(Bytes),
-    /// A binary keyframe or difference for [`crate::view::View`].
+    /// A binary keyframe or difference for [`crate::view::View`], or a fragment of one.
     #[serde(skip)]
     View(Bytes),
 }

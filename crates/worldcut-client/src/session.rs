@@ -8,7 +8,7 @@ use crate::protocol::{
     Action, ActionResult, AffinityHint, ClientFrame, Durable, ErrorCode, GatewayError,
     GatewayFrame, Hello, Json, ResultFrame, SyncFrame,
 };
-use crate::view::{View, ViewError};
+use crate::view::{Fragments, View, ViewError};
 
 /// The most actions that a session sends ahead of its acknowledgement: half the gateway's limit.
 const MAX_SENT_ACTIONS: usize = 8_192;
@@ -144,6 +144,8 @@ pub struct Session {
     is_affinity_enabled: bool,
     /// Present if binary views are enabled.
     view: Option<View>,
+    /// Present if view fragments are enabled.
+    fragments: Option<Fragments>,
     ack_seq: u64,
     /// The lowest epoch that the cluster can be in, given the frames so far.
     earliest_epoch: u64,
@@ -165,6 +167,7 @@ impl Session {
             move_generation: None,
             is_affinity_enabled: false,
             view: None,
+            fragments: None,
             ack_seq: 0,
             earliest_epoch: 0,
             next_id: 0,
@@ -188,6 +191,12 @@ impl Session {
     /// still becomes an [`Event::Update`] with the whole view.
     pub fn enable_binary_views(&mut self) {
         self.view.get_or_insert_default();
+    }
+
+    /// Also lets a large binary view arrive in parts, so that a slow link does not seem silent.
+    pub fn enable_view_fragments(&mut self) {
+        self.enable_binary_views();
+        self.fragments.get_or_insert_default();
     }
 
     /// Queues an action. The caller bounds the queue, with [`Session::get_unfinished_count`].
@@ -235,6 +244,7 @@ impl Session {
             affinity: self.is_affinity_enabled,
             location,
             binary_views: self.view.is_some(),
+            view_fragments: self.fragments.is_some(),
         })
     }
 
@@ -286,8 +296,13 @@ impl Session {
             GatewayFrame::Durable(durable) => self.handle_durable(durable)?,
             GatewayFrame::Error(error) => self.handle_error(error),
             GatewayFrame::Update(frame) => self.events.push_back(Event::Update(frame)),
-            GatewayFrame::View(frame) => {
-                let update = self.view.as_mut().map(|view| view.convert_to_update(&frame));
+            GatewayFrame::View(message) => {
+                let frame = match &mut self.fragments {
+                    Some(fragments) => fragments.add_message(message),
+                    None => Some(message),
+                };
+                let update = self.view.as_mut().zip(frame);
+                let update = update.map(|(view, frame)| view.convert_to_update(&frame));
                 self.events.extend(update.transpose()?.map(Event::Update));
             }
             GatewayFrame::Pong | GatewayFrame::Affinity(_) => {}
@@ -297,6 +312,8 @@ impl Session {
 
     fn handle_sync(&mut self, sync: SyncFrame) -> Result<(), ProtocolError> {
         let SyncFrame { generation, next_seq, restored, revoked_seq, resume, .. } = sync;
+        // The previous connection may have ended within a frame.
+        self.fragments.as_mut().map(std::mem::take);
         if self.move_generation.take() == Some(generation) && restored.is_none() {
             self.requeue_overtaken(next_seq);
         } else {

@@ -75,9 +75,29 @@ pub enum RowEdit<'a> {
     },
 }
 
-/// Returns whether `frame` starts with a [`Header`], as no JSON text does.
+/// The first byte of a message that has a part of a view frame, with more parts to follow.
+pub const FRAGMENT_TYPE: u8 = 2;
+/// The first byte of the message that has the last part.
+pub const LAST_FRAGMENT_TYPE: u8 = 3;
+
+/// Joins the parts of a large view frame. Other frames between them show that the gateway runs.
+#[derive(Debug, Default)]
+pub struct Fragments(Vec<u8>);
+
+impl Fragments {
+    /// Returns the frame that `message` is or completes.
+    pub fn add_message(&mut self, message: Bytes) -> Option<Bytes> {
+        let [message_type @ (FRAGMENT_TYPE | LAST_FRAGMENT_TYPE), part @ ..] = &message[..] else {
+            return Some(message);
+        };
+        self.0.extend_from_slice(part);
+        (*message_type == LAST_FRAGMENT_TYPE).then(|| std::mem::take(&mut self.0).into())
+    }
+}
+
+/// Returns whether `frame` starts with a [`Header`] or is a fragment, as no JSON text does.
 pub fn is_view_frame(frame: &[u8]) -> bool {
-    matches!(frame.first(), Some(0 | 1))
+    matches!(frame.first(), Some(0..=LAST_FRAGMENT_TYPE))
 }
 
 /// Returns whether `frame` is a view frame that needs no earlier one.

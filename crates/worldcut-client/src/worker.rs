@@ -101,7 +101,7 @@ impl Worker {
             session_id: format!("{:032x}", rand::random::<u128>()),
             resubmit_lost: options.resubmit_lost,
         });
-        session.enable_binary_views();
+        session.enable_view_fragments();
         if options.gateways.len() > 1 {
             session.enable_affinity();
         }

@@ -275,7 +275,7 @@ class Client:
             self._postpone_silence_reset()
         if isinstance(message, str):
             return json.loads(message)
-        return self._view.convert_to_update(message)
+        return self._view.add_message(message)
 
     def _handle_frame(self, frame: dict[str, Any]) -> None:
         # Callbacks run through the event loop, so that their exceptions do not stop the client.
@@ -283,6 +283,8 @@ class Client:
         match frame["type"]:
             case "sync":
                 sync = self._session.handle_sync(frame)
+                # The previous connection may have ended within a frame.
+                self._view.fragments.clear()
                 self._postpone_silence_reset()
                 self._reconnect_delay_s = FIRST_RECONNECT_DELAY_S
                 self._has_output.set()

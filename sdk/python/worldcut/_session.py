@@ -160,7 +160,7 @@ class Session:
         """Holds actions back until the next `sync`, and returns the `hello` frame."""
         self._generation = None
         hello = {"type": "hello", "token": token, "session": self._id, "ack_seq": self._ack_seq}
-        hello["binary_views"] = True
+        hello["binary_views"] = hello["view_fragments"] = True
         options = {"resume": self._resume, "affinity": self._affinity, "location": location}
         return json.dumps(hello | {key: it for key, it in options.items() if it is not None})
 

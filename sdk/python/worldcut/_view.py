@@ -6,7 +6,7 @@ import struct
 from collections import deque
 from typing import Any
 
-KEYFRAME = 0
+KEYFRAME, FRAGMENT, LAST_FRAGMENT = 0, 2, 3
 FLAG_BITS = 3
 FLAG_ENTERED, FLAG_MOVED, FLAG_EDITED = 1, 2, 4
 EDIT_REMOVE, EDIT_REPLACE = 0, 1
@@ -76,8 +76,20 @@ class View:
         self._own_handle = 0
         self._map_size: tuple[float, ...] = ()
         self._objects: dict[int, VisibleObject] = {}
+        # The parts so far of a large frame.
+        self.fragments: list[bytes] = []
 
-    def convert_to_update(self, frame: bytes) -> dict[str, Any]:
+    def add_message(self, message: bytes) -> dict[str, Any]:
+        """Returns an `update` if `message` is or completes a frame."""
+        if message[0] < FRAGMENT:
+            return self._convert_to_update(message)
+        self.fragments.append(message[1:])
+        if message[0] != LAST_FRAGMENT:
+            return {"type": "fragment"}
+        frame, self.fragments = b"".join(self.fragments), []
+        return self._convert_to_update(frame)
+
+    def _convert_to_update(self, frame: bytes) -> dict[str, Any]:
         """Applies `frame`, and returns the whole view."""
         reader = Reader(frame)
         frame_type, tick = reader.read_varint(), reader.read_varint()

@@ -54,7 +54,7 @@ type Frame =
   | ({ type: "sync" } & Omit<Sync, "history_lost">)
   | ({ type: "result"; seq: number } & ActionResult)
   | { type: "durable"; snapshot: number; seqs: number[] }
-  | { type: "update" | "pong" }
+  | { type: "update" | "fragment" | "pong" }
   | { type: "affinity"; url: string; location: number }
   | { type: "error"; code: string; message: string; history_lost?: boolean };
 
@@ -151,7 +151,7 @@ export class Client {
     socket.onerror = socket.onclose = () => this.#reconnect();
     socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
       const isText = typeof data === "string";
-      const frame = isText ? (JSON.parse(data) as Frame) : this.#view.convertToUpdate(data);
+      const frame = isText ? (JSON.parse(data) as Frame) : this.#view.addMessage(data);
       this.#updateSilenceFactor(frame, isText ? data.length : data.byteLength);
       if (LIVENESS_TYPES.includes(frame.type)) this.#restartSilenceTimer(socket);
       this.#handleFrame(frame);
@@ -181,6 +181,8 @@ export class Client {
     switch (frame.type) {
       case "sync": {
         const sync = this.#session.handleSync(frame);
+        // The previous connection may have ended within a frame.
+        this.#view.fragments = [];
         this.#sendActions();
         this.#reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
         this.#resolveStarted?.();

@@ -150,7 +150,7 @@ export class Session {
       ack_seq: this.#ackSeq,
       resume: this.#resume,
     };
-    const options = { affinity: this.affinity, location, binary_views: true };
+    const options = { affinity: this.affinity, location, binary_views: true, view_fragments: true };
     return JSON.stringify({ type: "hello", ...hello, ...options });
   }
 

@@ -1,6 +1,6 @@
 /** Builds `update` frames from binary keyframes and differences; see `docs/protocol.md`. */
 
-const KEYFRAME = 0;
+const [KEYFRAME, FRAGMENT, LAST_FRAGMENT] = [0, 2, 3];
 const FLAG_BITS = 3;
 const [FLAG_ENTERED, FLAG_MOVED, FLAG_EDITED] = [1, 2, 4];
 const [EDIT_REMOVE, EDIT_REPLACE] = [0, 1];
@@ -116,9 +116,26 @@ export class View {
   #ownHandle = 0;
   #mapSize = { x: 0, y: 0 };
   readonly #objects = new Map<number, VisibleObject>();
+  /** The parts so far of a large frame. */
+  fragments: Uint8Array[] = [];
+
+  /** Returns an `update` if `message` is or completes a frame. */
+  addMessage(message: ArrayBuffer): { type: "update" | "fragment" } {
+    const messageType = new DataView(message).getUint8(0);
+    if (messageType < FRAGMENT) return this.#convertToUpdate(message);
+    this.fragments.push(new Uint8Array(message, 1));
+    if (messageType !== LAST_FRAGMENT) return { type: "fragment" };
+    const frame = new Uint8Array(this.fragments.reduce((sum, part) => sum + part.length, 0));
+    let offset = 0;
+    for (const part of this.fragments.splice(0)) {
+      frame.set(part, offset);
+      offset += part.length;
+    }
+    return this.#convertToUpdate(frame.buffer);
+  }
 
   /** Applies `frame`, and returns the whole view. */
-  convertToUpdate(frame: ArrayBuffer): {
+  #convertToUpdate(frame: ArrayBuffer): {
     type: "update";
     [field: string]: unknown;
   } {

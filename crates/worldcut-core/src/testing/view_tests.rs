@@ -1,8 +1,5 @@
 //! Tests of view differences, view policies and owner-only components.
 
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -261,38 +258,4 @@ fn no_two_components_share_a_name_in_a_view() {
         "worldcut_core::testing::view_tests::pet::Mana": {"0": 5},
     });
     assert_eq!(take_last_view(&mut world, player)[0]["components"], expected);
-}
-
-#[derive(Serialize, Deserialize, Component)]
-#[worldcut(tag = 5, key = u64, visible, crate = crate::api)]
-struct Inscription(String);
-
-/// A client receives nothing else during a frame, and reconnects after 2 s without a whole one.
-#[test]
-#[should_panic(expected = "a slow link would time out")]
-fn known_issue_each_frame_of_a_large_view_arrives_within_the_silence_timeout() {
-    const ROW_COUNT: u64 = 2_000;
-    /// What a link of 10 Mbit/s transfers in 2 s.
-    const MAX_FRAME_BYTES: usize = 2_500_000;
-    static LARGEST_FRAME_BYTES: AtomicUsize = AtomicUsize::new(0);
-    let mut world = TestWorld::new(|game| {
-        game.add_component::<Inscription>();
-        game.add_system(|zone| {
-            zone.refresh_views(RADIUS, 2);
-            for (_, event) in &zone.dispatcher.executor.events {
-                if let EventKind::View { frame, .. } = &event.kind {
-                    LARGEST_FRAME_BYTES.fetch_max(frame.len(), Relaxed);
-                }
-            }
-        });
-    });
-    let position = Position { x: 50.0, y: 50.0 };
-    world.create_object(ShardId(0), "monument", |context| {
-        (0..ROW_COUNT).for_each(|key| context.set(key, Inscription("x".repeat(4 << 10))));
-        context.set_position(position)
-    });
-    create_player(&mut world, "player", position);
-    world.run_ticks(5);
-    let byte_count = LARGEST_FRAME_BYTES.load(Relaxed);
-    assert!(byte_count <= MAX_FRAME_BYTES, "a slow link would time out on {byte_count} bytes");
 }

@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 use worldcut_client::protocol::{ErrorCode, GatewayError, GatewayFrame};
-use worldcut_client::view::is_keyframe;
+use worldcut_client::view::{FRAGMENT_TYPE, LAST_FRAGMENT_TYPE, is_keyframe};
 use worldcut_core::gateway::{Output, SocketId};
 
 use super::stream::{BufferedStream, Stream};
@@ -32,6 +32,8 @@ const MAX_TOTAL_BYTES: usize = 256 << 20;
 const MIN_EVICTED_BYTES: usize = 16 << 10;
 /// While they have this many, an update that would make its socket lag is dropped.
 const MAX_TOTAL_BYTES_FOR_UPDATES: usize = MAX_TOTAL_BYTES / 2;
+/// A larger view is sent in parts of this size to a client that accepts them.
+const FRAGMENT_BYTES: usize = 16 << 10;
 
 pub(super) struct Mailboxes<S = Stream> {
     by_socket: RefCell<HashMap<SocketId, Rc<Mailbox<S>>, foldhash::fast::RandomState>>,
@@ -64,6 +66,11 @@ impl<S: AsyncWrite + Unpin> Mailboxes<S> {
 
     pub(super) fn remove_mailbox(&self, socket: SocketId) {
         self.by_socket.borrow_mut().remove(&socket);
+    }
+
+    /// Sets whether the gateway may send a `pong` that no `ping` has asked for.
+    pub(super) fn set_ready(&self, is_ready: bool) {
+        self.encoder.borrow_mut().is_ready = is_ready;
     }
 
     /// Calls `request_keyframe` for each socket that has dropped a view and has space again.
@@ -118,9 +125,23 @@ impl<S: AsyncWrite + Unpin> Mailboxes<S> {
 struct Encoder {
     frames: Vec<u8>,
     json: Vec<u8>,
+    is_ready: bool,
 }
 
 impl Encoder {
+    /// The answer to a `ping` would wait behind the whole view, so each part brings its own.
+    fn encode_fragments(&mut self, view: &[u8]) {
+        let mut parts = view.chunks(FRAGMENT_BYTES);
+        while let Some(part) = parts.next() {
+            let part_type = if parts.len() == 0 { LAST_FRAGMENT_TYPE } else { FRAGMENT_TYPE };
+            let payload = [&[part_type], part].concat();
+            append_frame(&mut self.frames, OpCode::Data(Data::Binary), &payload);
+            if self.is_ready {
+                self.encode_frame(&GatewayFrame::Pong);
+            }
+        }
+    }
+
     fn encode_frame(&mut self, frame: &GatewayFrame) {
         let (kind, payload) = match frame {
             GatewayFrame::View(bytes) => (Data::Binary, &bytes[..]),
@@ -144,6 +165,7 @@ fn append_frame(frames: &mut Vec<u8>, opcode: OpCode, payload: &[u8]) {
 #[derive(Default)]
 struct State {
     is_accepted: bool,
+    accepts_fragments: bool,
     /// The [`Mailboxes::delivery_count`] of the last delivery that found no unsent bytes.
     backlog_start: u64,
     /// The number of unsent bytes that precede an unanswered [`Output::Flush`].
@@ -154,6 +176,9 @@ struct State {
     keyframe_byte_count: usize,
     /// The number of unsent bytes up to the end of the last update. Its size is not the client's choice.
     update_byte_count: usize,
+    /// The number of unsent bytes up to the end of the last keyframe that was sent in parts. The
+    /// differences behind it are kept, or a slow link would carry nothing but keyframes.
+    fragmented_byte_count: usize,
     /// The last frame of the connection. No output is sent after it is set.
     error: Option<Box<GatewayError>>,
 }
@@ -180,7 +205,8 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
             _ => None,
         };
         let is_lagging = update.is_some_and(|(frame_byte_count, is_keyframe)| {
-            !self.admit_update(frame_byte_count, is_keyframe) || byte_count >= LAGGING_BYTES
+            !self.admit_update(frame_byte_count, is_keyframe)
+                || byte_count >= LAGGING_BYTES + self.count_exempt_bytes(is_keyframe)
         });
         if let Output::Frame(GatewayFrame::View(frame)) = output {
             let has_dropped_view = &mut self.state.borrow_mut().has_dropped_view;
@@ -201,13 +227,33 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
             Output::Frame(frame) => {
                 self.enforce_limits(byte_count);
                 if self.state.borrow().error.is_none() {
-                    encoder.encode_frame(frame);
-                    if let Some((frame_byte_count, _)) = update {
-                        self.state.borrow_mut().update_byte_count = byte_count + frame_byte_count;
-                    }
+                    self.encode_frame(frame, encoder);
                 }
             }
         }
+    }
+
+    fn encode_frame(&self, frame: &GatewayFrame, encoder: &mut Encoder) {
+        let state = &mut *self.state.borrow_mut();
+        let unsent_count = self.stream.borrow().count_unsent_bytes();
+        match frame {
+            GatewayFrame::View(view) if state.accepts_fragments && view.len() > FRAGMENT_BYTES => {
+                encoder.encode_fragments(view);
+                if is_keyframe(view) {
+                    state.fragmented_byte_count = unsent_count + encoder.frames.len();
+                }
+            }
+            _ => encoder.encode_frame(frame),
+        }
+        if let GatewayFrame::View(_) | GatewayFrame::Update(_) = frame {
+            state.update_byte_count = unsent_count + encoder.frames.len();
+        }
+    }
+
+    /// Returns the unsent bytes that do not make the socket lag for the next update.
+    fn count_exempt_bytes(&self, is_keyframe: bool) -> usize {
+        let state = self.state.borrow();
+        if is_keyframe || state.has_dropped_view { 0 } else { state.fragmented_byte_count }
     }
 
     /// Returns whether the gateway has memory for an update of `byte_count` bytes, or else for the
@@ -267,10 +313,19 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         let sent_count = old_count + new_count - stream.count_unsent_bytes();
         self.total_byte_count.update(|total| total + new_count - sent_count);
         let state = &mut *self.state.borrow_mut();
-        for count in state.unflushed_byte_count.iter_mut().chain([&mut state.update_byte_count]) {
+        let update_counts = [&mut state.update_byte_count, &mut state.fragmented_byte_count];
+        for count in state.unflushed_byte_count.iter_mut().chain(update_counts) {
             *count = count.saturating_sub(sent_count);
         }
         result
+    }
+
+    pub(super) fn set_fragments_accepted(&self, is_accepted: bool) {
+        self.state.borrow_mut().accepts_fragments = is_accepted;
+    }
+
+    pub(super) fn count_unsent_bytes(&self) -> usize {
+        self.stream.borrow().count_unsent_bytes()
     }
 
     pub(super) fn send_ping(&self) {
@@ -360,6 +415,7 @@ mod tests {
     use std::task::Waker;
 
     use worldcut_client::protocol::Durable;
+    use worldcut_client::view::Fragments;
 
     use super::*;
 
@@ -450,6 +506,47 @@ mod tests {
         deliver_frame(&mailboxes, GatewayFrame::Pong);
         assert!(!is_closed(&reader));
         assert_eq!(stalled.iter().position(|mailbox| !is_closed(mailbox)), Some(2));
+    }
+
+    /// Returns the payloads of the WebSocket frames in `bytes`.
+    fn split_messages(bytes: Vec<u8>) -> Vec<Vec<u8>> {
+        let mut cursor = io::Cursor::new(bytes);
+        let read_message = || {
+            let mut payload = vec![0; FrameHeader::parse(&mut cursor).unwrap()?.1 as usize];
+            io::Read::read_exact(&mut cursor, &mut payload).unwrap();
+            Some(payload)
+        };
+        std::iter::from_fn(read_message).collect()
+    }
+
+    /// A client reconnects after 2 s without a whole frame that shows liveness.
+    #[test]
+    fn each_frame_of_a_large_view_arrives_within_the_silence_timeout() {
+        /// What a link of 100 kbit/s transfers in 2 s.
+        const MAX_FRAME_BYTES: usize = 25_000;
+        let keyframe = Vec::from_iter((0..8u32 << 20).map(|index| (index % 251) as u8));
+        for is_ready in [true, false] {
+            let mailboxes = Mailboxes::new();
+            let mailbox = mailboxes.add_mailbox(SocketId(0));
+            mailbox.set_fragments_accepted(true);
+            mailboxes.set_ready(is_ready);
+            let expected = [keyframe.clone(), vec![1, 1]];
+            // The second keyframe is dropped, since the first is unread.
+            for view in expected.iter().chain([&keyframe]) {
+                assert!(!deliver_frame(&mailboxes, GatewayFrame::View(view.clone().into())));
+            }
+            let (mut fragments, mut views, mut silent_bytes) = (Fragments::default(), vec![], 0);
+            for message in split_messages(read_backlog(&mailbox)) {
+                silent_bytes += message.len();
+                assert!(!is_ready || silent_bytes <= MAX_FRAME_BYTES, "{silent_bytes} bytes");
+                match GatewayFrame::decode(message.into()).unwrap().unwrap() {
+                    GatewayFrame::View(message) => views.extend(fragments.add_message(message)),
+                    GatewayFrame::Pong if is_ready => silent_bytes = 0,
+                    other => panic!("unexpected {other:?}"),
+                }
+            }
+            assert!(views == expected, "{} views have arrived", views.len());
+        }
     }
 
     #[test]

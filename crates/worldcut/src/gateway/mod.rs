@@ -75,6 +75,7 @@ pub(crate) fn run_gateway(
             gateway.available_memory_bytes = memory.measure_available_bytes();
             pacer.set_connection_count(gateway.get_connection_count());
             shared.is_ready.set(gateway.is_ready());
+            shared.mailboxes.set_ready(gateway.is_ready());
             outputs.extend(gateway.drain_outputs());
             shared.mailboxes.deliver_outputs(&mut outputs, |socket| {
                 // If the queue is full, the next view repeats the input.

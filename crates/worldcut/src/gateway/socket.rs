@@ -159,6 +159,7 @@ impl Connection<'_> {
                     Closure::from_code(ErrorCode::Unauthorized, format!("{error:#}"))
                 })?;
                 _ = self.authentication.set(certificate.map(Box::new));
+                self.mailbox.set_fragments_accepted(hello.view_fragments);
                 Input::Hello(identity, hello)
             }
             _ if !self.authentication.initialized() => {
@@ -208,7 +209,13 @@ impl Connection<'_> {
         if let Poll::Ready(error) = self.mailbox.poll_error(context) {
             return Poll::Ready(Closure::Error(error));
         }
-        match self.mailbox.poll_backlog(context) {
+        let unsent_count = self.mailbox.count_unsent_bytes();
+        let result = self.mailbox.poll_backlog(context);
+        // A ping waits behind the backlog, but a client that reads that is not silent.
+        if self.mailbox.count_unsent_bytes() < unsent_count {
+            self.silent_period_count.set(0);
+        }
+        match result {
             Poll::Ready(Err(_)) => Poll::Ready(Closure::Disconnected),
             _ => Poll::Pending,
         }

@@ -116,7 +116,7 @@ export class Client {
         socket.onerror = socket.onclose = () => this.#reconnect();
         socket.onmessage = ({ data }) => {
             const isText = typeof data === "string";
-            const frame = isText ? JSON.parse(data) : this.#view.convertToUpdate(data);
+            const frame = isText ? JSON.parse(data) : this.#view.addMessage(data);
             this.#updateSilenceFactor(frame, isText ? data.length : data.byteLength);
             if (LIVENESS_TYPES.includes(frame.type))
                 this.#restartSilenceTimer(socket);
@@ -146,6 +146,8 @@ export class Client {
         switch (frame.type) {
             case "sync": {
                 const sync = this.#session.handleSync(frame);
+                // The previous connection may have ended within a frame.
+                this.#view.fragments = [];
                 this.#sendActions();
                 this.#reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
                 this.#resolveStarted?.();

@@ -98,7 +98,7 @@ export class Session {
             ack_seq: this.#ackSeq,
             resume: this.#resume,
         };
-        const options = { affinity: this.affinity, location, binary_views: true };
+        const options = { affinity: this.affinity, location, binary_views: true, view_fragments: true };
         return JSON.stringify({ type: "hello", ...hello, ...options });
     }
     /** Holds actions back, and returns the `hello` for the gateway that a hint named. */
