@@ -28,7 +28,7 @@ const MAX_SOCKET_BYTES: usize = 16 << 20;
 /// While all sockets together have this many unsent bytes, those with the oldest backlogs are closed.
 /// They keep their bytes until they have ended, so at twice as many every lagging one is.
 const MAX_TOTAL_BYTES: usize = 256 << 20;
-/// Closing a socket with fewer unsent bytes after its last update would free too little.
+/// Closing a socket with fewer unsent bytes would free too little.
 const MIN_EVICTED_BYTES: usize = 16 << 10;
 /// While they have this many, an update that would make its socket lag is dropped.
 const MAX_TOTAL_BYTES_FOR_UPDATES: usize = MAX_TOTAL_BYTES / 2;
@@ -106,7 +106,9 @@ impl<S: AsyncWrite + Unpin> Mailboxes<S> {
             let state = mailbox.state.borrow();
             let byte_count = mailbox.stream.borrow().count_unsent_bytes();
             total += byte_count;
-            if byte_count >= state.update_byte_count + MIN_EVICTED_BYTES {
+            // A large update would follow the reconnect too, and has a limit of its own.
+            let large_count = Some(state.update_byte_count).filter(|it| *it > 2 * LAGGING_BYTES);
+            if byte_count >= large_count.unwrap_or(0) + MIN_EVICTED_BYTES {
                 candidates.push((state.backlog_start, byte_count, mailbox));
             }
         }
@@ -506,6 +508,22 @@ mod tests {
         deliver_frame(&mailboxes, GatewayFrame::Pong);
         assert!(!is_closed(&reader));
         assert_eq!(stalled.iter().position(|mailbox| !is_closed(mailbox)), Some(2));
+    }
+
+    #[test]
+    fn a_gateway_full_of_unread_updates_closes_no_socket_that_reads() {
+        let mailboxes = Mailboxes::<Vec<u8>>::new();
+        let update = GatewayFrame::View(vec![0; LAGGING_BYTES - 1].into());
+        let (reader, mut stalled) = (mailboxes.add_mailbox(SocketId(0)), Vec::new());
+        while mailboxes.total_byte_count.get() < MAX_TOTAL_BYTES {
+            let socket = SocketId(stalled.len() as u64 + 1);
+            stalled.push(mailboxes.add_mailbox(socket));
+            mailboxes.deliver_outputs(&mut [(socket, Output::Frame(update.clone()))], |_| {});
+        }
+        let seqs = vec![u64::MAX; 50_000];
+        deliver_frame(&mailboxes, GatewayFrame::Durable(Durable { snapshot: 1, seqs }));
+        assert!(reader.state.borrow().error.is_none());
+        assert!(stalled[0].state.borrow().error.is_some());
     }
 
     /// Returns the payloads of the WebSocket frames in `bytes`.
