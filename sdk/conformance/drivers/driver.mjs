@@ -33,7 +33,10 @@ try {
   let [id, last] = [0, undefined];
   for await (const line of createInterface({ input: process.stdin })) {
     if (line === "reread") report("reread", { status: (await last.outcome).status });
-    else followAction(id, (last = client.submit(JSON.parse(line))));
+    else {
+      const { result, outcome } = client.submit(JSON.parse(line));
+      followAction(id, (last = { result, outcome }));
+    }
     id += 1;
   }
   client.close();

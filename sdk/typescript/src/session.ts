@@ -54,6 +54,25 @@ export interface Sync {
   history_lost: boolean;
 }
 
+/** A promise keeps its value. Each wait for this one gets the value that `revise` returns then. */
+class RevisedPromise<T> extends Promise<T> {
+  static override readonly [Symbol.species] = Promise;
+
+  constructor(
+    first: Promise<T>,
+    private readonly revise: (value: T) => T,
+  ) {
+    super((resolve) => resolve(first));
+  }
+
+  override then<A = T, B = never>(
+    onFulfilled?: ((value: T) => A | PromiseLike<A>) | null,
+    onRejected?: ((reason: unknown) => B | PromiseLike<B>) | null,
+  ): Promise<A | B> {
+    return super.then(this.revise).then(onFulfilled, onRejected);
+  }
+}
+
 class Action implements ActionHandle {
   /** The action cannot have started in an earlier epoch. */
   earliestEpoch = 0;
@@ -62,11 +81,9 @@ class Action implements ActionHandle {
   resolveResult!: (result: ActionResult | undefined) => void;
   #resolveOutcome!: (outcome: Outcome) => void;
   readonly result: ActionHandle["result"];
-  #outcome: ActionHandle["outcome"];
-  readonly #firstOutcome: ActionHandle["outcome"];
-  /** How many of `notices` preceded the outcome, and how many `#outcome` accounts for. */
+  readonly outcome: ActionHandle["outcome"];
+  /** How many of `notices` preceded the outcome. */
   #noticeCount = 0;
-  #appliedCount = 0;
 
   /** `notices` has the session's notices of revoked actions. */
   constructor(
@@ -74,15 +91,8 @@ class Action implements ActionHandle {
     private readonly notices: readonly Sync[],
   ) {
     this.result = new Promise((resolve) => (this.resolveResult = resolve));
-    this.#firstOutcome = new Promise<Outcome>((resolve) => (this.#resolveOutcome = resolve));
-    this.#outcome = this.#firstOutcome.then((outcome) => this.#reviseOutcome(outcome));
-  }
-
-  get outcome(): ActionHandle["outcome"] {
-    if (this.isFinished && this.#appliedCount < this.notices.length) {
-      this.#outcome = this.#firstOutcome.then((outcome) => this.#reviseOutcome(outcome));
-    }
-    return this.#outcome;
+    const first = new Promise<Outcome>((resolve) => (this.#resolveOutcome = resolve));
+    this.outcome = new RevisedPromise(first, (outcome) => this.#reviseOutcome(outcome));
   }
 
   /**
@@ -91,7 +101,6 @@ class Action implements ActionHandle {
    */
   #reviseOutcome(outcome: Outcome): Outcome {
     const notices = this.notices.slice(this.#noticeCount);
-    this.#appliedCount = this.notices.length;
     if (outcome.status === "revoked" && notices.length > 1) return { status: "unknown" };
     if (outcome.status !== "durable") return outcome;
     for (const [index, { restored = Infinity, history_lost }] of notices.entries()) {

@@ -2,6 +2,18 @@
 /** The most actions sent ahead of the acknowledgement: half the gateway's limit. */
 const MAX_SENT_ACTIONS = 8_192;
 const MAX_UNFINISHED_ACTIONS = 16_384;
+/** A promise keeps its value. Each wait for this one gets the value that `revise` returns then. */
+class RevisedPromise extends Promise {
+    revise;
+    static [Symbol.species] = Promise;
+    constructor(first, revise) {
+        super((resolve) => resolve(first));
+        this.revise = revise;
+    }
+    then(onFulfilled, onRejected) {
+        return super.then(this.revise).then(onFulfilled, onRejected);
+    }
+}
 class Action {
     json;
     notices;
@@ -12,24 +24,16 @@ class Action {
     resolveResult;
     #resolveOutcome;
     result;
-    #outcome;
-    #firstOutcome;
-    /** How many of `notices` preceded the outcome, and how many `#outcome` accounts for. */
+    outcome;
+    /** How many of `notices` preceded the outcome. */
     #noticeCount = 0;
-    #appliedCount = 0;
     /** `notices` has the session's notices of revoked actions. */
     constructor(json, notices) {
         this.json = json;
         this.notices = notices;
         this.result = new Promise((resolve) => (this.resolveResult = resolve));
-        this.#firstOutcome = new Promise((resolve) => (this.#resolveOutcome = resolve));
-        this.#outcome = this.#firstOutcome.then((outcome) => this.#reviseOutcome(outcome));
-    }
-    get outcome() {
-        if (this.isFinished && this.#appliedCount < this.notices.length) {
-            this.#outcome = this.#firstOutcome.then((outcome) => this.#reviseOutcome(outcome));
-        }
-        return this.#outcome;
+        const first = new Promise((resolve) => (this.#resolveOutcome = resolve));
+        this.outcome = new RevisedPromise(first, (outcome) => this.#reviseOutcome(outcome));
     }
     /**
      * Applies the later notices, which the game may have handled already. Only the newest can revoke
@@ -37,7 +41,6 @@ class Action {
      */
     #reviseOutcome(outcome) {
         const notices = this.notices.slice(this.#noticeCount);
-        this.#appliedCount = this.notices.length;
         if (outcome.status === "revoked" && notices.length > 1)
             return { status: "unknown" };
         if (outcome.status !== "durable")
