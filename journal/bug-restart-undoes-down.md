@@ -1,6 +1,6 @@
 # `machine restart` started nodes after `down` had succeeded
 
-**Found by** a model's review of the fix for `bug-down-misses-added-node.md`, and then shown on real processes.
+**Found by** a model's review of the fix for `bug-down-misses-added-node.md`, and independently by a model tester of the operator's tools, on real processes.
 
 **How it showed.** `down --machine` exited with 0 while `machine restart` was between killing a node and starting it. That node then ran again.
 

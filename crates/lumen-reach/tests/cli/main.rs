@@ -13,6 +13,7 @@ mod machine_changes;
 mod membership;
 mod monitoring;
 mod repair;
+mod restarts;
 mod routing;
 mod services;
 mod shutdown;

@@ -1,5 +1,6 @@
 //! Restarts the nodes of one machine without a rollback.
 
+use std::fs::{File, TryLockError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -63,6 +64,7 @@ impl Cluster {
         self.refresh_topology(admin).await?;
         let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
         ensure!(nodes.iter().all(|node| self.is_local(*node)), "run this command on {name}");
+        let _lock = self.lock_restart(&name)?;
         // It marks an interrupted restart, which may have left a node stopped.
         let progress_path = self.directory.join(format!("run/{name}.restarting"));
         if is_present(&progress_path)? {
@@ -76,10 +78,12 @@ impl Cluster {
         write_durably(&progress_path, "")?;
         let restart_nodes = async {
             let build_request = |server| AdminRequest::DrainForRestart { server };
-            self.request_drains(&admin.with_step_timeout(timeout), machine, build_request).await?;
+            let drain_admin = admin.with_step_timeout(timeout);
             // A small cluster can have several voters on one machine, so each restarts by itself.
             let is_same_step = |a: &NodeId, b: &NodeId| a.role == b.role && a.role != Role::Manager;
             for step in nodes.chunk_by(is_same_step) {
+                // An operator may have undrained the machine since the previous step.
+                self.request_drains(&drain_admin, machine, build_request).await?;
                 self.replace_processes(step, &mut stopped).await?;
                 self.wait_until_healthy(admin, timeout).await?;
                 self.wait_for_build(admin, step, timeout).await?;
@@ -95,6 +99,18 @@ impl Cluster {
         let is_same_generation = self.refresh_topology(admin).await?.generation == generation;
         ensure!(is_same_generation, "{name} was restarted, but the world rolled back meanwhile");
         Ok(())
+    }
+
+    /// Excludes other restarts of the machine `name` until the file is closed. The first to finish
+    /// would undrain the servers that the other is about to kill.
+    fn lock_restart(&self, name: &str) -> Result<File> {
+        let path = self.directory.join(format!("run/{name}.restart-lock"));
+        let describe_failure = || format!("cannot lock {}", path.display());
+        let file = File::create(&path).with_context(describe_failure)?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another restart of {name} is running"),
+            result => result.map(|()| file).with_context(describe_failure),
+        }
     }
 
     /// Fails if `nodes` would restart with other routers than the rest use. The two parts could not
