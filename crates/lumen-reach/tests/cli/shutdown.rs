@@ -12,7 +12,7 @@ use worldcut_client::{Client, ClientOptions};
 use worldcut_core::ids::NodeId;
 
 use crate::hosts::Hosts;
-use crate::support::{TestCluster, WORKLOAD, expect_failure, wait_until};
+use crate::support::{TestCluster, WORKLOAD, expect_failure, expect_success, wait_until};
 
 #[test]
 fn down_fails_if_the_world_rolls_back_before_its_first_snapshot() {
@@ -260,4 +260,22 @@ async fn down_of_one_machine_stops_a_node_that_is_added_after_it_has_read_the_to
 
 fn add_server(cluster: &TestCluster) -> NodeId {
     cluster.run_json("server add --machine machine-0")["name"].as_str().unwrap().parse().unwrap()
+}
+
+#[test]
+fn down_stops_every_process_although_its_own_directory_cannot_create_a_file() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    let node_ids = nodes.list_nodes(None).unwrap();
+    let markers = node_ids.iter().map(|id| nodes.get_directory().join(format!("run/{id}.stopped")));
+    for marker in markers.clone() {
+        std::os::unix::fs::symlink("absent/marker", marker).unwrap();
+    }
+    let output = cluster.build_command("down").output().unwrap();
+    // A supervisor would restart a node in this time.
+    std::thread::sleep(Duration::from_secs(2));
+    let running_count = node_ids.iter().filter_map(|id| nodes.get_pid(*id).unwrap()).count();
+    markers.for_each(|marker| std::fs::remove_file(marker).unwrap());
+    assert_eq!(running_count, 0, "{output:?}");
+    expect_success(output);
 }

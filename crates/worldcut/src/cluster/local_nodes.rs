@@ -1,5 +1,6 @@
 //! Starts and stops the nodes of this host.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::process::Child;
@@ -141,10 +142,30 @@ impl Cluster {
     ///
     /// Nodes have no shutdown procedure: all that was reported as durable is already on disk.
     pub fn stop_nodes(&self, nodes: &[NodeId]) -> Result<()> {
+        self.stop_nodes_with(nodes, Err)
+    }
+
+    /// Like [`Self::stop_nodes`], for the stop of whole machines. If a marker cannot be written, it
+    /// ends the supervisors that would restart `nodes` instead.
+    pub(super) fn shut_down_nodes(&self, nodes: &[NodeId]) -> Result<()> {
+        self.stop_nodes_with(nodes, |error| {
+            tracing::error!("ending the supervisor: {error:#}");
+            let topology = self.get_topology();
+            let machines = nodes.iter().map(|node| topology.get_machine(*node));
+            self.release_supervisors(BTreeSet::from_iter(machines.chain([None])))
+        })
+    }
+
+    fn stop_nodes_with(
+        &self,
+        nodes: &[NodeId],
+        handle_marker_error: impl FnOnce(anyhow::Error) -> Result<()>,
+    ) -> Result<()> {
         let nodes: Vec<_> = nodes.iter().copied().filter(|node| self.is_local(*node)).collect();
         nodes.iter().try_for_each(|node| self.directory.get_lock(node).check_namespace())?;
         // A full disk must not keep a node from being stopped.
         let marked = nodes.iter().try_for_each(|node| self.directory.mark_stopped(*node));
+        let marked = marked.or_else(handle_marker_error);
         self.kill_nodes(&nodes).and(marked)
     }
 
@@ -161,7 +182,7 @@ impl Cluster {
     pub fn stop_all(&self) -> Result<()> {
         self.stop_supervisors()?;
         // Managers are listed first, so they die before they can answer a loss with a rollback.
-        self.stop_nodes(&self.list_nodes(None)?)
+        self.shut_down_nodes(&self.list_nodes(None)?)
     }
 
     pub(super) fn list_role(&self, role: Role) -> Vec<NodeId> {

@@ -126,7 +126,7 @@ impl Cluster {
         let mut states = admin.suspend_clients(self.list_role(Role::Gateway), duration).await;
         for (gateway, state) in &mut states {
             if !matches!(state, GatewayState::Suspended(_)) && self.can_signal(*gateway)? {
-                self.stop_nodes(&[*gateway])?;
+                self.shut_down_nodes(&[*gateway])?;
                 *state = GatewayState::Stopped;
             }
         }
@@ -175,7 +175,7 @@ impl Cluster {
         self.reload_topology()?;
         for (node, address) in &self.get_topology().nodes {
             if machine.is_none_or(|it| it == address.machine) && self.can_signal(*node)? {
-                self.stop_nodes(&[*node])?;
+                self.shut_down_nodes(&[*node])?;
             }
         }
         Ok(())
@@ -195,7 +195,7 @@ impl Cluster {
                 false => remote.push(node),
             }
         }
-        self.stop_nodes(&local)?;
+        self.shut_down_nodes(&local)?;
         Ok(admin.stop_nodes(remote).await)
     }
 
