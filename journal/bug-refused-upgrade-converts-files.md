@@ -10,7 +10,7 @@
 After a refusal no node has started. It goes on if the game can read the snapshot of `--restore`, or if a leader answers, because a machine that missed the upgrade has outdated snapshots.
 The version of the files was tried first as the trigger. It misses a release that changes only an optional file.
 
-**Test.** `a_refused_upgrade_keeps_the_old_format`.
+**Tests.** `a_refused_upgrade_keeps_the_old_format` and `an_outdated_snapshot_does_not_refuse_an_upgrade`.
 
 **Cost.** The first `up` with a new engine reads and checks the machine's shards once more, on one thread. A refusal waits 3 s for a leader.
 

@@ -446,6 +446,31 @@ fn check_refused_upgrade(root: &Path) -> Result<()> {
     Ok(())
 }
 
+/// The local stores' newest snapshot is not the one that the world will run.
+fn check_outdated_stores(root: &Path) -> Result<()> {
+    let (unsigned, first) = (Release::install(root, "unsigned")?, Release::install(root, "first")?);
+    let forget_engine =
+        |index| std::fs::remove_file(first.directory.join(format!("run/store-{index}.engine")));
+    unsigned.run_json("up --detach --no-restart --set cluster.shards_per_server=1")?;
+    let id = unsigned.run_json("snapshot create")?["id"].take();
+    let cluster = Cluster::open(&first.directory)?;
+    let start = cluster.run_operator_action(json!({"kind": "start"}));
+    tokio::runtime::Runtime::new()?.block_on(start)?;
+    unsigned.run_json("down")?;
+    (0..3).try_for_each(forget_engine)?;
+    first.expect_error("up --detach --no-restart", "no node was started")?;
+
+    let outdated = root.join("outdated");
+    let data = first.directory.join("data/store-0");
+    ensure!(Command::new("cp").arg("-R").args([&data, &outdated]).status()?.success());
+    first.run_json(&format!("up --detach --no-restart --restore {id}"))?;
+    first.run_json("node stop store-0")?;
+    std::fs::remove_dir_all(&data)?;
+    std::fs::rename(outdated, data)?;
+    forget_engine(0)?;
+    first.run_json("up --detach --no-restart --machine machine-0").map(drop)
+}
+
 /// Succeeds while the machines that store none of the unreadable shards convert their files.
 fn check_partly_refused_upgrade(root: &Path) -> Result<()> {
     let (new, _lock) = install_old_world(root)?;
@@ -494,6 +519,10 @@ fn main() -> ExitCode {
                 build_trial(
                     "known_issue_a_refused_upgrade_keeps_the_old_format_on_other_machines",
                     check_partly_refused_upgrade,
+                ),
+                build_trial(
+                    "an_outdated_snapshot_does_not_refuse_an_upgrade",
+                    check_outdated_stores,
                 ),
                 build_trial("a_refused_upgrade_keeps_the_old_format", check_refused_upgrade),
                 build_trial("a_rolling_patch_replaces_every_node", check_rolling_patch),
