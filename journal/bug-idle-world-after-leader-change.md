@@ -14,5 +14,6 @@ of its time wait until a new leader has heard from the servers. A record in the 
 
 **Tests.** `a_new_leader_knows_whether_the_world_has_changed_since_a_backup` and
 `the_empty_snapshots_of_a_new_leader_are_not_copied_and_the_backup_stays_current`. Both failed without the fix.
+`a_new_leader_knows_of_the_last_change_before_a_drain_to_an_empty_server` covers a server that leaves with its last change.
 
 **Cost.** One more field in a server's status and in the cluster's. A rollback still makes a push copy a snapshot.

@@ -12,7 +12,8 @@ read could also pass for a torn write, which let the store prove to a recovery t
 again in the background until the store is whole without them. `ENOENT` counts as a removal only if a listing confirms it.
 
 **Tests.** `no_single_read_of_wrong_bytes_changes_what_a_store_reports_at_its_start`, `a_store_serves_the_files_that_returned_wrong_bytes_for_seconds_after_its_start`,
-`one_read_of_wrong_bytes_fails_no_fetch`.
+`one_read_of_wrong_bytes_fails_no_fetch`, `a_listed_file_whose_reads_fail_with_enoent_is_reported_and_later_served`,
+`pins_that_were_damaged_at_the_start_are_read_again`, `no_single_read_of_wrong_bytes_marks_a_file_with_holes_as_damaged`.
 
 **Cost.** A start scans a torn file twice.
 

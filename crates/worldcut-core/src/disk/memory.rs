@@ -23,6 +23,7 @@ struct State {
     error_probability: f64,
     /// Reads of the files whose names end with the string fail, if they overlap the range.
     unreadable: Option<(String, Range<u64>)>,
+    read_error_kind: io::ErrorKind,
     /// The indices of the reads that return wrong bytes, where 0 is the next one, and the value of
     /// each such byte.
     misreads: (Range<u64>, u8),
@@ -127,6 +128,7 @@ impl MemoryDisk {
             random: Pcg64Mcg::seed_from_u64(seed),
             error_probability: 0.0,
             unreadable: None,
+            read_error_kind: io::ErrorKind::Other,
             misreads: (0..0, 0),
             max_append_bytes: usize::MAX,
             sector_bytes: 1,
@@ -154,6 +156,11 @@ impl MemoryDisk {
     /// the previous call. An empty range ends the errors.
     pub fn set_unreadable(&self, suffix: &str, offsets: Range<u64>) {
         self.lock_state().unreadable = (!offsets.is_empty()).then(|| (suffix.into(), offsets));
+    }
+
+    /// Sets the kind of the errors that [`Self::set_unreadable`] causes.
+    pub fn set_read_error_kind(&self, kind: io::ErrorKind) {
+        self.lock_state().read_error_kind = kind;
     }
 
     /// Makes the reads at `indices`, where 0 is the next one, return `value` for every byte.
@@ -322,7 +329,7 @@ impl Disk for MemoryDisk {
             && offset < offsets.end
             && offsets.start < offset + length as u64
         {
-            return Err(io::Error::other("injected read error"));
+            return Err(io::Error::new(state.read_error_kind, "injected read error"));
         }
         let (indices, value) = state.misreads.clone();
         state.misreads.0 = indices.start.saturating_sub(1)..indices.end.saturating_sub(1);

@@ -24,7 +24,7 @@ impl VoidEpochs {
         Some(Self { last_file_number: number.parse().ok()?, epochs })
     }
 
-    fn get_marker_name(&self) -> String {
+    pub(super) fn get_marker_name(&self) -> String {
         format!("{:010}.void-{}-{}", self.last_file_number, self.epochs.start, self.epochs.end)
     }
 

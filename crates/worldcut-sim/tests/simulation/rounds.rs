@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_core::protocol::trace::Step;
 use worldcut_sim::{Fault, Plan, Simulation, StopMode};
 
@@ -29,6 +29,32 @@ fn the_servers_reports_suffice_when_no_store_report_arrives() -> Result {
     // A server would repeat its write after this long.
     assert!(simulation.get_time() < start_time + milliseconds(250));
     assert!(!simulation.get_held_messages().is_empty());
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_new_leader_knows_of_the_last_change_before_a_drain_to_an_empty_server() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let run_request = |simulation: &mut Simulation, request| {
+        let request = simulation.send_admin_request(request);
+        simulation.wait_for_reply(request).map(|reply| assert!(matches!(reply, AdminReply::Done)))
+    };
+    for server in [SERVERS[1], SERVERS[2]] {
+        run_request(&mut simulation, AdminRequest::DrainServer { server })?;
+    }
+    run_request(&mut simulation, AdminRequest::UndrainServer { server: SERVERS[2] })?;
+    let action = submit_loot(&mut simulation, 0);
+    wait_for_result(&mut simulation, action)?;
+    let changed_epoch = simulation.get_server_epoch(SERVERS[0]);
+    run_request(&mut simulation, AdminRequest::DrainServer { server: SERVERS[0] })?;
+    simulation.inject_fault(Fault::Stop(vec![SERVERS[0]], StopMode::Crash), milliseconds(300));
+    for manager in MANAGERS {
+        simulation.inject_fault(Fault::Stop(vec![manager], StopMode::Crash), milliseconds(1_500));
+        simulation.run_for(milliseconds(3_000))?;
+    }
+    let status = simulation.get_status()?;
+    assert_eq!(simulation.get_placement().generation, 1);
+    assert!(status.unchanged_since >= Some(changed_epoch), "{:?}", status.unchanged_since);
     simulation.finish().map(drop)
 }
 

@@ -11,6 +11,7 @@ mod pacing;
 mod read_errors;
 mod retention;
 mod space;
+mod stored_files;
 
 use std::time::Duration;
 

@@ -87,6 +87,30 @@ fn a_store_serves_the_files_that_returned_wrong_bytes_for_seconds_after_its_star
 }
 
 #[test]
+fn a_listed_file_whose_reads_fail_with_enoent_is_reported_and_later_served() {
+    let mut cluster = build_cluster_with_last_copy();
+    cluster.disks[0].set_read_error_kind(std::io::ErrorKind::NotFound);
+    restart_with_read_errors(&mut cluster, ".bulk", WHOLE_FILE);
+    cluster.run_for(5 * SECOND);
+    let read_error = cluster.get_status(0).read_error;
+    assert!(read_error.as_ref().is_some_and(|it| it.contains("cannot read")), "{read_error:?}");
+    assert_store_resumes(&mut cluster);
+}
+
+#[test]
+fn pins_that_were_damaged_at_the_start_are_read_again() {
+    let mut cluster = build_cluster_with_last_copy();
+    cluster.is_placement_sent = false;
+    cluster.disks[0].corrupt_byte("pins", 20);
+    cluster.start_store(0);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_status(0).read_error.as_deref(), Some("pins is damaged or missing"));
+    // This flips the bit back.
+    cluster.disks[0].corrupt_byte("pins", 20);
+    assert_store_resumes(&mut cluster);
+}
+
+#[test]
 fn one_read_of_wrong_bytes_fails_no_fetch() {
     let mut cluster = build_cluster_with_last_copy();
     cluster.settings.scrub_period_ms = 600_000;
