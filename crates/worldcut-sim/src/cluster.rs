@@ -102,6 +102,8 @@ struct NodeSlot {
     slow_until: Time,
     /// Until when the jobs that read the disk do not return, and those that write to it.
     hang_end_times: [Time; 2],
+    /// When the writes so far end. See [`Plan::store_bytes_per_s`].
+    write_end_time: Time,
 }
 
 /// What one poll of a node produced.
@@ -182,6 +184,7 @@ impl Cluster {
                     reset_time: Time::ZERO,
                     slow_until: Time::ZERO,
                     hang_end_times: [Time::ZERO; 2],
+                    write_end_time: Time::ZERO,
                 }
             });
         }
@@ -314,7 +317,16 @@ impl Cluster {
                             process.disk.take_accesses().into_iter().zip(slot.hang_end_times);
                         let end_times =
                             hangs.filter_map(|(has_access, time)| has_access.then_some(time));
-                        let time = end_times.fold(now, Time::max)
+                        let (mut end_time, byte_count) = (now, process.disk.take_appended_bytes());
+                        if let Some(rate) = self.plan.store_bytes_per_s
+                            && node.role == Role::Store
+                            && byte_count > 0
+                        {
+                            let duration = Duration::from_secs_f64(byte_count as f64 / rate as f64);
+                            end_time = slot.write_end_time.max(now) + duration;
+                            slot.write_end_time = end_time;
+                        }
+                        let time = end_times.fold(end_time, Time::max)
                             + self.plan.jobs.draw_delay(&mut self.random) / 2;
                         return process.schedule_event(&mut self.queue, node, time, result);
                     }

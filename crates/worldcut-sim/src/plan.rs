@@ -34,6 +34,8 @@ pub struct Plan {
     pub defects: Defects,
     pub network: NetworkProfile,
     pub jobs: Latency,
+    /// The rate at which each store's disk writes, if that is limited.
+    pub store_bytes_per_s: Option<u64>,
     /// The cores of each machine, from which routers derive their periods. Each thread has its own.
     pub core_count: usize,
     /// Whether `core_count` and the size of the cluster also bound the rate of cuts.
@@ -83,6 +85,7 @@ impl Plan {
             defects: Defects::default(),
             network: NetworkProfile::RELIABLE,
             jobs: Latency::without_outliers(milliseconds(1)),
+            store_bytes_per_s: None,
             core_count: 4,
             limits_cut_rate: false,
             costs: CpuCosts::default(),
@@ -125,6 +128,7 @@ impl Plan {
             defects: Defects::default(),
             network: draw_network(random),
             jobs: draw_latency(random),
+            store_bytes_per_s: None,
             core_count: 4,
             limits_cut_rate: false,
             costs: CpuCosts::default(),

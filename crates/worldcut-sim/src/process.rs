@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use worldcut_core::disk::{Disk, MemoryDisk};
@@ -93,11 +93,22 @@ pub(crate) struct InterruptibleDisk {
     remaining_write_count: AtomicI64,
     /// Whether there has been a read, and a write, since [`Self::take_accesses`].
     accesses: [AtomicBool; 2],
+    appended_bytes: AtomicU64,
 }
 
 impl InterruptibleDisk {
     pub fn new(disk: Arc<MemoryDisk>) -> Self {
-        Self { disk, remaining_write_count: AtomicI64::new(i64::MAX), accesses: Default::default() }
+        Self {
+            disk,
+            remaining_write_count: AtomicI64::new(i64::MAX),
+            accesses: Default::default(),
+            appended_bytes: AtomicU64::new(0),
+        }
+    }
+
+    /// Returns the number of bytes appended since the last call.
+    pub fn take_appended_bytes(&self) -> u64 {
+        self.appended_bytes.swap(0, Ordering::Relaxed)
     }
 
     /// Returns whether there has been a read, and a write, since the last call.
@@ -124,6 +135,8 @@ impl Disk for InterruptibleDisk {
     }
 
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
+        let byte_count = slices.iter().map(|slice| slice.len() as u64).sum();
+        self.appended_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.start_write()?.append(name, slices)
     }
 

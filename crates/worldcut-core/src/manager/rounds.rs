@@ -84,7 +84,7 @@ pub(super) struct Rounds {
     /// generation, or since a handoff's last cut. Other cuts wait for no status.
     unloaded: BTreeSet<NodeId>,
     /// The servers that report [`ServerStatus::has_large_backlog`]. Every open snapshot would store
-    /// its own copy of their messages, so only an urgent cut adds a second one.
+    /// its own copy of their messages or rows, so only an urgent cut adds a second one.
     backlogged: BTreeSet<NodeId>,
     open: BTreeMap<Epoch, OpenSnapshot>,
     /// The servers that are due the total of an epoch, and that total.

@@ -114,7 +114,8 @@ pub struct ServerStatus {
     pub needs_cut: bool,
     /// Results or events of the current epoch fill a budget that only their snapshot frees.
     pub is_budget_low: bool,
-    /// The server has so many bytes of messages in flight that each open snapshot is costly.
+    /// The server has so many bytes of messages in flight, or of parts that wait for the stores, that
+    /// each open snapshot is costly.
     pub has_large_backlog: bool,
     /// The stores have lost a chain, so no snapshot can complete without that cut.
     pub needs_repair_cut: bool,

@@ -16,6 +16,8 @@ const LOAD_PERIOD: Duration = Duration::from_millis(500);
 
 /// See [`ServerStatus::has_large_backlog`].
 const LARGE_BACKLOG_BYTES: usize = 8 << 20;
+/// Late parts are a large backlog above `server.max_journal_bytes` divided by this.
+const LATE_BYTES_DIVISOR: usize = 64;
 
 /// A late heartbeat loses about two thirds of its weight in the mean within this time.
 const DELAY_DECAY_TIME: Duration = Duration::from_secs(1);
@@ -71,7 +73,7 @@ impl Server {
             self.reporter.has_reported;
         if directive.is_idle && !has_reported_changes && self.has_changes()
             || !has_reported_need && self.needs_cut()
-            || has_reported_backlog != self.has_large_backlog()
+            || has_reported_backlog != self.has_large_backlog(now)
         {
             self.reporter.request_status();
         }
@@ -107,9 +109,11 @@ impl Server {
             || self.run.ticker.journal_bytes > limit && journals.sum::<usize>() > limit
     }
 
-    fn has_large_backlog(&self) -> bool {
+    fn has_large_backlog(&self, now: Time) -> bool {
+        let max_late_bytes = self.config.settings.server.max_journal_bytes / LATE_BYTES_DIVISOR;
         self.run.channels.get_unacknowledged_bytes().max(self.run.inbox.get_byte_count())
             > LARGE_BACKLOG_BYTES
+            || self.run.uploader.sum_late_bytes(now) > max_late_bytes as u64
     }
 
     fn list_unreachable(&self, now: Time) -> Vec<NodeId> {
@@ -177,7 +181,7 @@ impl Server {
             finished_tick: self.get_finished_tick(),
             needs_cut: self.needs_cut(),
             is_budget_low: self.executor.low_budget_epoch == Some(self.executor.epoch),
-            has_large_backlog: self.has_large_backlog(),
+            has_large_backlog: self.has_large_backlog(now),
             needs_repair_cut: self.run.rewrite.needs_repair_cut,
             host_interval: self.reporter.host_interval,
             batch_counts: self.run.cuts.counter.list_unanswered(

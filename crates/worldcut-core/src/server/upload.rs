@@ -27,6 +27,8 @@ const WINDOW_BYTES: usize = 64 << 20;
 const RETRANSMISSION_WINDOW: usize = 6;
 /// How long a store with a gap in its chain gets for repair before it is asked again.
 const REPAIR_DELAY: Duration = Duration::from_millis(200);
+/// A part that is not durable after this long is late.
+const LATE_PART_AGE: Duration = Duration::from_secs(1);
 
 /// Sends writes to one store, and repeats them until it has acknowledged each.
 pub(super) struct Upload {
@@ -160,6 +162,7 @@ struct PartUpload {
     groups: BTreeMap<u32, GroupUpload>,
     /// The leader's term and the time of the last status that had `report`.
     last_report: Option<(u64, Time)>,
+    start_time: Option<Time>,
 }
 
 /// The parts that are not known to be complete.
@@ -198,7 +201,12 @@ impl Uploader {
             }
         }
         if !groups.is_empty() {
-            self.parts.push_back(PartUpload { report: part.report, groups, last_report: None });
+            self.parts.push_back(PartUpload {
+                report: part.report,
+                groups,
+                last_report: None,
+                start_time: None,
+            });
         }
     }
 
@@ -217,6 +225,14 @@ impl Uploader {
     /// Drops the parts up to `complete`. A store that still lacks one gets it from its peers.
     pub(super) fn forget_parts(&mut self, complete: Epoch) {
         self.parts.retain(|part| part.report.epoch > complete);
+    }
+
+    /// Returns the size of the parts that are not durable if one of them is late, and else 0.
+    pub(super) fn sum_late_bytes(&self, now: Time) -> u64 {
+        let parts = self.parts.iter().filter(|part| !part.report.is_durable);
+        let start_time = parts.clone().next().and_then(|part| part.start_time);
+        let is_late = start_time.is_some_and(|time| now > time + LATE_PART_AGE);
+        parts.filter(|_| is_late).map(|part| part.report.byte_count).sum()
     }
 
     /// Lists the stores that have acknowledged nothing for `timeout`, of a part that is not durable.
@@ -269,6 +285,7 @@ impl Server {
         // It also waits for the acknowledgement of a large write, which a full queue would drop.
         let mut blocked_replicas = BTreeSet::new();
         for part in &mut self.run.uploader.parts {
+            part.start_time.get_or_insert(now);
             let mut is_durable = true;
             for (index, GroupUpload { writes, uploads, gap_stores }) in &mut part.groups {
                 let group = &placement.groups[*index as usize];

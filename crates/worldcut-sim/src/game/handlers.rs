@@ -205,6 +205,14 @@ fn start_action(
             (effect.is_issuance, effect.changes) = (true, parcel.list_changes(player, -1));
         }
         Operation::Work(work) => run_work(cx, work, clock)?,
+        Operation::RewriteRow => {
+            let mut canvas = cx.get_blob::<Canvas>(0).unwrap_or_default().to_vec();
+            for chunk in canvas.chunks_mut(8) {
+                chunk.copy_from_slice(&cx.generate_random().to_le_bytes()[..chunk.len()]);
+            }
+            cx.set_blob::<Canvas>(0, &canvas);
+            cx.set((), CanvasDigest(hash_canvas(&canvas)));
+        }
         Operation::PatchRow { offset, length } => {
             let canvas_bytes = cx.get_blob::<Canvas>(0).map_or(0, <[u8]>::len);
             cx.patch_blob::<Canvas>(

@@ -49,6 +49,8 @@ pub enum Operation {
     Abort { to: ObjectId, shard: ShardId, is_panic: bool },
     /// Takes simulated time, at once or in later handlers.
     Work(Work),
+    /// Replaces the player's large row with bytes that do not compress.
+    RewriteRow,
 }
 
 /// One object on the route of a payment.

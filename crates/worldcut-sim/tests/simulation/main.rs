@@ -5,6 +5,7 @@ mod budgets;
 mod bulk;
 mod cuts;
 mod defects;
+mod disk_rates;
 mod histories;
 mod lost_chains;
 mod managers;
