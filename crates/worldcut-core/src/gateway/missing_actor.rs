@@ -23,7 +23,13 @@ impl Session {
             Some(Continuity::Unknown) => return Refusal::HistoryLost,
             Some(Continuity::Restored(snapshot)) => {
                 let (generation, history) = (cluster.get_generation(), cluster.get_history());
-                let resume = Resume { created: connection, connection, generation, history };
+                let resume = Resume {
+                    created: connection,
+                    created_generation: Some(generation),
+                    connection,
+                    generation,
+                    history,
+                };
                 context.send_frame(GatewayFrame::Sync(SyncFrame {
                     generation,
                     next_seq: 1,

@@ -5,12 +5,14 @@ use crate::lineage::{MAX_ANCESTOR_COUNT, SnapshotRef};
 use crate::protocol::session::{ConnectionId, Resume};
 
 pub(super) fn encode_resume(resume: Resume, ancestors: &[SnapshotRef]) -> String {
-    let Resume { created, connection, generation, history } = resume;
+    let Resume { created, created_generation, connection, generation, history } = resume;
     let [created, connection] =
         [created, connection].map(|id| format!("{}.{}", id.term, id.counter));
+    let created_generation = created_generation.map(|it| format!(".{it}")).unwrap_or_default();
     let history = history.map(|id| format!("-{id}")).unwrap_or_default();
     let ancestors = ancestors.iter().map(|it| format!("-{}.{:x}", it.history, it.epoch));
-    format!("{created}.{connection}.{generation}{history}{}", String::from_iter(ancestors))
+    let ancestors = String::from_iter(ancestors);
+    format!("{created}.{connection}.{generation}{created_generation}{history}{ancestors}")
 }
 
 /// Returns the value, and the ancestors of its history.
@@ -18,12 +20,14 @@ pub(super) fn decode_resume(text: &str) -> Option<(Resume, Vec<SnapshotRef>)> {
     let mut fields = text.splitn(2 + MAX_ANCESTOR_COUNT, '-');
     let (text, history) = (fields.next()?, fields.next().map(str::parse).transpose().ok()?);
     let ancestors = fields.map(decode_ancestor).collect::<Option<_>>()?;
-    let numbers: Vec<u64> = text.splitn(5, '.').map(|n| n.parse().ok()).collect::<Option<_>>()?;
-    let [created_term, created_counter, term, counter, generation] = numbers[..] else {
+    let numbers: Vec<u64> = text.splitn(6, '.').map(|n| n.parse().ok()).collect::<Option<_>>()?;
+    let [created_term, created_counter, term, counter, generation, ref rest @ ..] = numbers[..]
+    else {
         return None;
     };
     let resume = Resume {
         created: ConnectionId { term: created_term, counter: created_counter },
+        created_generation: rest.first().map(|it| (*it).try_into()).transpose().ok()?,
         connection: ConnectionId { term, counter },
         generation: generation.try_into().ok()?,
         history,
@@ -49,4 +53,19 @@ pub(super) fn split_order(text: &str) -> Option<(&str, Option<ConnectionId>)> {
     let Some((text, suffix)) = text.split_once('~') else { return Some((text, None)) };
     let (term, counter) = suffix.split_once('.')?;
     Some((text, Some(ConnectionId { term: term.parse().ok()?, counter: counter.parse().ok()? })))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_with_and_without_the_generation_of_the_session_survive_their_text_form() {
+        for (text, expected) in [("2.7.2.9.4", None), ("2.7.2.9.4.3-000000000000000a", Some(3))] {
+            let (resume, ancestors) = decode_resume(text).unwrap();
+            assert_eq!((resume.generation, resume.created_generation), (4, expected));
+            assert_eq!(encode_resume(resume, &ancestors), text);
+        }
+        assert_eq!(decode_resume("2.7.2.9.4.3.1"), None);
+    }
 }

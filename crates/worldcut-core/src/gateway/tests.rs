@@ -134,7 +134,13 @@ impl Fixture {
         self.grant_ticket(CONNECTION, 5);
         let build_event = |index| {
             let connection = ConnectionId { counter: CONNECTION.counter + index, ..CONNECTION };
-            let resume = Resume { created: connection, connection, generation: 1, history: None };
+            let resume = Resume {
+                created: connection,
+                created_generation: None,
+                connection,
+                generation: 1,
+                history: None,
+            };
             let kind = EventKind::Attached { next_seq: 1, ack_seq: 0, resume, restored: None };
             SessionEvent { connection, shard, kind }
         };
@@ -176,8 +182,13 @@ impl Fixture {
     }
 
     fn answer_attach(&mut self, generation: Generation, next_seq: u64) {
-        let resume =
-            Resume { created: CONNECTION, connection: CONNECTION, generation, history: None };
+        let resume = Resume {
+            created: CONNECTION,
+            created_generation: None,
+            connection: CONNECTION,
+            generation,
+            history: None,
+        };
         let attached = EventKind::Attached { next_seq, ack_seq: 0, resume, restored: None };
         self.deliver_event(generation, 0, 0, attached);
     }
@@ -289,6 +300,7 @@ fn a_socket_does_not_share_a_ticket_request_that_precedes_it() {
 fn a_ticket_that_is_not_above_the_resumed_connection_is_replaced() {
     let mut fixture = Fixture::new();
     fixture.open_socket(Some(Resume {
+        created_generation: None,
         history: None,
         created: CONNECTION,
         connection: CONNECTION,

@@ -53,6 +53,8 @@ pub enum Principal {
 pub struct Resume {
     /// The connection that created the session.
     pub created: ConnectionId,
+    /// The generation in which it did so. A value of an earlier release has none.
+    pub created_generation: Option<Generation>,
     /// The connection, generation and history of the `sync` that carried this value.
     pub connection: ConnectionId,
     pub generation: Generation,

@@ -157,6 +157,21 @@ fn a_restore_names_the_first_action_that_had_not_started() {
 }
 
 #[test]
+fn a_second_restore_does_not_take_the_session_before_the_first_for_its_successor() {
+    let mut fixture = Fixture::new();
+    let (_, first_resume, _) = fixture.attach("a", 0, None).unwrap();
+    (1..=3).for_each(|seq| _ = fixture.read_bytes(seq, 0));
+    fixture.world.take_snapshot();
+    fixture.begin_history(Cause::Restore);
+    // The connection stays open, so both sessions have the same `created`.
+    let (_, resume, _) = fixture.attach("a", 0, Some(first_resume)).unwrap();
+    fixture.read_bytes(1, 0);
+    let snapshot = fixture.begin_history(Cause::Restore);
+    let (_, _, restored) = fixture.reconnect("a", 1, Some(resume)).unwrap();
+    assert_eq!(restored, Some(Revocation { snapshot, first_seq: Some(1) }));
+}
+
+#[test]
 fn acknowledged_actions_that_old_disks_lack_are_revoked() {
     let mut fixture = Fixture::new();
     let (_, resume, _) = fixture.attach("a", 0, None).unwrap();

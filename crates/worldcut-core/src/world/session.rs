@@ -313,6 +313,7 @@ impl Context<'_> {
             ack_seq: session.ack_seq,
             resume: Resume {
                 created: session.created,
+                created_generation: Some(session.generation),
                 connection: caller.connection,
                 generation,
                 history,

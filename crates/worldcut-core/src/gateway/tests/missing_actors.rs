@@ -28,7 +28,13 @@ fn refuse_actor(cause: Cause, base: Epoch, history: HistoryId, ack_seq: u64) -> 
     fixture.deliver_message(Message::Directive(directive));
 
     let created = ConnectionId { counter: 1, ..CONNECTION };
-    let resume = Resume { created, connection: created, generation: 1, history: Some(history) };
+    let resume = Resume {
+        created,
+        created_generation: None,
+        connection: created,
+        generation: 1,
+        history: Some(history),
+    };
     let resume = Some(encode_resume(resume, &[]));
     fixture.send_hello(SOCKET, Hello { resume, ack_seq, ..Hello::default() });
     fixture.take_requests();

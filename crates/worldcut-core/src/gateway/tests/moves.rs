@@ -11,7 +11,13 @@ fn attach_connection(counter: u64, hello: Hello) -> (Option<u64>, String) {
     fixture.gateway.poll(fixture.now, &mut fixture.effects);
     let Some((_, Message::SessionRequests(batch))) = fixture.effects.sends.pop() else { panic!() };
     let RequestKind::Attach { moved_from, .. } = batch.requests[0].kind else { panic!() };
-    let resume = Resume { created: CONNECTION, connection, generation: 1, history: None };
+    let resume = Resume {
+        created: CONNECTION,
+        created_generation: None,
+        connection,
+        generation: 1,
+        history: None,
+    };
     let kind = EventKind::Attached { next_seq: 1, ack_seq: 0, resume, restored: None };
     let events = vec![SessionEvent { connection, shard: ShardId(0), kind }];
     let batch = SessionEvents { history: Default::default(), generation: 1, color: 5, events };

@@ -29,8 +29,9 @@ pub(super) struct SessionRecords<'a> {
 impl SessionRecords<'_> {
     /// A connection that stays open through a restore creates a session before it and one after it.
     fn find_resumed(&self, resume: Resume) -> Option<&(u64, SessionRow)> {
+        let generations = resume.created_generation.map_or(0..=resume.generation, |it| it..=it);
         let is_resumed =
-            |it: &SessionRow| it.created == resume.created && it.generation <= resume.generation;
+            |it: &SessionRow| it.created == resume.created && generations.contains(&it.generation);
         self.sessions.iter().rfind(|(_, session)| is_resumed(session))
     }
 

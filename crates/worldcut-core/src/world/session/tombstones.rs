@@ -128,7 +128,13 @@ impl Dispatcher<'_> {
                 let row = Value::encode(&(expiry, &tombstone), &mut Vec::new());
                 self.shard.table.write_row(request.actor, TOMBSTONE_KEY, Some(row));
                 let history = Some(lineage.get_current().id);
-                let resume = Resume { created, connection: caller.connection, generation, history };
+                let resume = Resume {
+                    created,
+                    created_generation: Some(tombstone.session.generation),
+                    connection: caller.connection,
+                    generation,
+                    history,
+                };
                 let ack_seq = tombstone.session.ack_seq;
                 vec![EventKind::Attached { next_seq, ack_seq, resume, restored: None }]
             }
