@@ -9,3 +9,6 @@
 **Fix.** Both advance them, by the newest directive if that names the generation's base.
 
 **Cost.** None.
+
+**A follow-up.** The same test failed again after another change of the order of messages: one of three shards was saved at tick 3. Its server had cut the generation's first
+snapshot before it ran. A server now also advances its shards before such a cut.

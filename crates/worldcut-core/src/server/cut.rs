@@ -137,6 +137,7 @@ impl Server {
     /// Cuts until the current epoch is at least `epoch`.
     pub(super) fn advance_epoch(&mut self, epoch: Epoch, effects: &mut Effects) {
         while self.executor.epoch < epoch {
+            self.adopt_idle_tick();
             if self.shards.is_empty() {
                 // A server that joins late has no share in the epochs that it missed.
                 self.executor.epoch = epoch - 1;

@@ -237,7 +237,13 @@ impl Server {
 
     /// A gateway's request can start the generation before its directive does.
     fn start_running(&mut self) {
-        if std::mem::replace(&mut self.run.is_running, true) {
+        self.adopt_idle_tick();
+        self.run.is_running = true;
+    }
+
+    /// Must precede the generation's first handler and its first cut, which a peer's batch can cause.
+    fn adopt_idle_tick(&mut self) {
+        if self.run.is_running {
             return;
         }
         let base = self.get_placement().map(|placement| placement.base);
