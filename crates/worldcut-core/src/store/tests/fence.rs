@@ -58,10 +58,20 @@ fn the_fence_outlasts_a_start_at_which_its_file_cannot_be_read() {
 
 #[test]
 fn a_store_keeps_every_epoch_that_it_has_reported_to_a_recovery() {
-    let mut cluster = build_cluster(3, 100);
-    start_recovery(&mut cluster);
-    cluster.run_for(SECOND / 10);
-    let reported = cluster.get_status(0).inventory.unwrap().epochs;
-    cluster.run_for(60 * SECOND);
-    assert_eq!(cluster.get_status(0).inventory.unwrap().epochs, reported);
+    for is_recovering in [false, true] {
+        let mut cluster = Cluster::new(3);
+        cluster.settings.merge_delay_ms = 5_000;
+        cluster.start_store(0);
+        cluster.complete_snapshots(100);
+        if is_recovering {
+            start_recovery(&mut cluster);
+        }
+        cluster.run_for(SECOND / 10);
+        let first_delta = 2;
+        assert!(cluster.can_restore(&[0], first_delta));
+        let reported = cluster.get_status(0).inventory.map(|it| it.epochs);
+        cluster.run_for(60 * SECOND);
+        assert_eq!(cluster.get_status(0).inventory.map(|it| it.epochs), reported);
+        assert_eq!(cluster.can_restore(&[0], first_delta), is_recovering);
+    }
 }
