@@ -22,8 +22,7 @@ The first, third and fifth were shown on real processes, before and after the fi
 
 **Cost.** An inventory takes two more passes over a store's index. A store starts no repair while a recovery is pending.
 
-**What the choice still leaves out.** An epoch before a rollback of which no running node knows whether it completed, at most 16 of them: it may hold
-actions that were reported as lost. And a path that only three or more pieces would make whole.
+Two more causes were fixed later: [an unknown completion](bug-snapshot-not-known-complete.md), and [a path in three pieces](bug-snapshot-in-three-pieces.md).
 
 **A follow-up.** The simulator showed that the fix also joined the pieces of an epoch that had never completed, so that the world waited for a needless
 repair. Such an epoch is now joined only if two stores are silent or damaged.

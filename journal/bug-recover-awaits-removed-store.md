@@ -13,5 +13,6 @@ committed topologies, and indexes only grow. The recovery then finishes that mac
 
 **Cost.** None.
 
-**Still open** for the highest-numbered machine: a directory without it may as well be older than its addition, and then that store may have the newest snapshot.
-The test is `known_issue_a_recovery_needs_no_store_of_the_last_machine_after_its_removal`.
+**The highest-numbered machine.** A directory without it may as well be older than its addition, and then that store may have the newest snapshot. So the stores'
+[record](bug-recover-forgets-drains.md) lists the stores whose removal has begun, which never join a group again, and the proof leaves out those too. The tests are
+`a_recovery_needs_no_store_of_the_last_machine_after_its_removal` and `a_recovery_needs_no_store_of_the_last_machine_if_no_store_knows_that_it_has_left`.

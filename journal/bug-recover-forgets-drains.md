@@ -1,12 +1,16 @@
-# `manager recover` forgets drains that only the lost catalogs had (open)
+# `manager recover` forgot drains that only the lost catalogs had
 
 **Found by** a reading of every field of the catalog, after [the loss of quarantines](bug-recover-releases-quarantine.md).
 
-**How it shows.** After the loss of every current catalog, a drained server gets shards again. Stopping it then costs a rollback. Nothing durable is lost.
+**How it showed.** After the loss of every current catalog, a drained server got shards again. Stopping it then cost a rollback. Nothing durable was lost.
 
-**Cause.** Drains are not in the placement, so no store saves them. Neither are probations, unfinished removals, the time of the last backup, or the builds under which
-a handler was fatal. Pins, names and restores are on the stores, and revocations in every directory.
+**Cause.** Drains are not in the placement, so no store saved them.
 
-**Fix.** None was built. The stores' file `recovery` could hold the drains, in a new version of its format.
+**Fix.** The leader sends the stores a `RecoveryRecord`, which they save in `recovery`. A recovery takes the drains of the newest record, unless its catalog is newer.
+Real processes failed before the fix, and passed after it.
 
-**Test.** `known_issue_a_drain_outlives_every_catalog`, expected to fail.
+**Tests.** `a_drain_and_its_end_outlive_every_catalog`, `a_recovery_takes_the_drains_of_the_catalog_or_the_stores_whichever_is_newer`.
+
+**Cost.** `recovery` has version 2, and each store rewrites it after a rollback and a change of leader. The leader repeats the record to one store in each heartbeat.
+
+A recovery still forgets probations, the drain of a `machine restart`, unfinished removals, the time of the last backup, and the builds under which a handler was fatal.

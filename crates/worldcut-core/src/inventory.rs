@@ -1,6 +1,8 @@
 //! What a store knows of the catalog. It outlives the managers' logs, and exposes a stale one.
 
 mod epoch_set;
+mod fragments;
+mod recovery_record;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,10 +10,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::epoch_set::EpochSet;
+pub use self::fragments::Fragment;
+pub(crate) use self::fragments::{REPAIR_ORIGIN_COUNT, can_join_fragments};
+pub use self::recovery_record::{Completion, RecordVersion, RecoveryRecord};
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::lineage::{Cause, Lineage};
 use crate::placement::{Pins, Placement};
-use crate::protocol::admin::SnapshotInfo;
 use crate::protocol::control::StoreStatus;
 
 /// The part of a store's status that a leader of another history, or of none, needs.
@@ -20,13 +24,11 @@ pub struct Inventory {
     pub catalog_copy: CatalogCopy,
     /// The epochs to which the store has a whole path, for each shard.
     pub epochs: BTreeMap<ShardId, EpochSet>,
-    /// For each shard, the recent epochs to which the store has only the end of a path, and the
-    /// epochs to which that end applies.
-    pub fragments: BTreeMap<ShardId, BTreeMap<Epoch, EpochSet>>,
+    /// For each shard, the layers to which the store has no path.
+    pub fragments: BTreeMap<ShardId, Vec<Fragment>>,
     /// The snapshots that the store knows to be complete, with their ancestors. It may lack them.
     pub complete_epochs: EpochSet,
-    /// The snapshots that only an operator removes, as a leader last described them.
-    pub retained_snapshots: Arc<Vec<SnapshotInfo>>,
+    pub record: Arc<RecoveryRecord>,
 }
 
 /// The part of the catalog that a store keeps on its disk.

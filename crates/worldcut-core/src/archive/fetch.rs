@@ -50,6 +50,8 @@ pub struct Fetch {
     window: u32,
     stream: Option<Stream>,
     streams_to_close: BTreeSet<NodeId>,
+    /// The highest `nearest` of any [`FetchReplyBody::Unavailable`].
+    pub(crate) nearest_epoch: Option<Epoch>,
     needs_restart: bool,
     is_done: bool,
 }
@@ -143,6 +145,7 @@ impl Fetch {
             window: MIN_WINDOW,
             stream: None,
             streams_to_close: BTreeSet::new(),
+            nearest_epoch: None,
             needs_restart: false,
             is_done: false,
         }
@@ -271,7 +274,10 @@ impl Fetch {
                     requested.retain(|index, sent| *sent > sequence || pending.contains(index));
                 }
             }
-            FetchReplyBody::Unavailable { sequence } if fresh_sequences.contains(&sequence) => {
+            FetchReplyBody::Unavailable { sequence, nearest }
+                if fresh_sequences.contains(&sequence) =>
+            {
+                self.nearest_epoch = self.nearest_epoch.max(nearest.filter(|it| *it < self.to));
                 store.lacks_path = true;
                 self.record_failure(from);
             }

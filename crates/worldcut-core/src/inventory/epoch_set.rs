@@ -21,6 +21,11 @@ impl EpochSet {
         self.find_newest(epoch) == Some(epoch)
     }
 
+    /// Lists the epochs up to `limit`, newest first.
+    pub fn list_descending(&self, limit: Epoch) -> impl Iterator<Item = Epoch> {
+        self.0.iter().rev().flat_map(move |range| (*range.start()..=limit.min(*range.end())).rev())
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Epoch> {
         self.0.iter().cloned().flatten()
     }

@@ -6,10 +6,8 @@ use std::fmt;
 use super::join_names;
 use crate::defect::{Defect, Defects};
 use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
-use crate::inventory::{Inventory, Relation};
-use crate::lineage::{
-    Cause, History, HistoryId, Lineage, MAX_EPOCH_LAG, MIN_SKIPPED_EPOCH_COUNT, SnapshotRef,
-};
+use crate::inventory::{EpochSet, Inventory, RecoveryRecord, Relation, can_join_fragments};
+use crate::lineage::{Cause, History, HistoryId, Lineage, MAX_EPOCH_LAG, MIN_SKIPPED_EPOCH_COUNT};
 use crate::placement::{Pins, Placement};
 use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use crate::protocol::control::StoreStatus;
@@ -79,8 +77,8 @@ pub(super) struct Branches<'a> {
     highest_epochs: BTreeMap<NodeId, Epoch>,
     /// The stores in `inventories` that have layers of each shard.
     holders: BTreeMap<ShardId, Vec<NodeId>>,
-    /// The snapshots that the catalog knows to be complete.
-    pub catalog_snapshots: Vec<SnapshotRef>,
+    /// The epochs that the catalog knows to be complete, and its lineage.
+    pub catalog_epochs: (EpochSet, Lineage),
     /// The branches that no other accounts for. There is at least one.
     pub branches: Vec<Branch>,
     defects: Defects,
@@ -134,7 +132,7 @@ impl<'a> Branches<'a> {
             witnesses,
             highest_epochs,
             holders,
-            catalog_snapshots: Vec::new(),
+            catalog_epochs: Default::default(),
             branches: Vec::new(),
             defects,
         };
@@ -174,18 +172,21 @@ impl<'a> Branches<'a> {
     fn list_candidates(&self) -> BTreeSet<Epoch> {
         let whole = self.inventories.values().filter_map(|it| it.epochs.get(&ShardId(0)));
         let fragments = self.inventories.values().filter_map(|it| it.fragments.get(&ShardId(0)));
-        whole.flat_map(|it| it.iter()).chain(fragments.flat_map(|it| it.keys().copied())).collect()
+        let fragments = fragments.flatten().flat_map(|fragment| fragment.epochs.clone());
+        whole.flat_map(|it| it.iter()).chain(fragments).collect()
     }
 
     /// Returns whether a node knows that no rollback has abandoned `epoch` of `branch`.
     fn is_known_complete(&self, branch: &Branch, epoch: Epoch) -> bool {
-        let placement = &branch.placement;
+        let (placement, (catalog_epochs, catalog_lineage)) =
+            (&branch.placement, &self.catalog_epochs);
         let is_known_to = |(store, inventory): (&NodeId, &&Inventory)| {
             inventory.complete_epochs.contains(epoch) && !self.is_foreign(*store, branch, epoch)
         };
         placement.generation == branch.generation && epoch >= placement.first_epoch
             || self.inventories.iter().any(is_known_to)
-            || self.catalog_snapshots.contains(&placement.lineage.locate(epoch))
+            || catalog_epochs.contains(epoch)
+                && catalog_lineage.locate(epoch) == placement.lineage.locate(epoch)
     }
 
     /// Returns the newest whole snapshot from which `branch` descends, or else one that it retains.
@@ -216,25 +217,19 @@ impl<'a> Branches<'a> {
                 .any(|epochs| epochs.contains(&epoch))
     }
 
-    /// Returns whether a store has a path to `epoch` of `shard`, or the start of one whose end a
-    /// repair will fetch from another store.
+    /// Returns whether a store has a path to `epoch` of `shard`, or repairs will join one.
     fn has_shard(&self, branch: &Branch, shard: ShardId, epoch: Epoch) -> bool {
         let holders = self.holders.get(&shard).into_iter().flatten();
         let holders = holders.filter(|store| !self.is_foreign(**store, branch, epoch));
-        let ends = holders
-            .clone()
-            .filter_map(|it| self.inventories[it].fragments.get(&shard)?.get(&epoch));
-        // Two stores had all of a complete snapshot, and a witness still has it.
-        let may_be_complete =
-            || epoch <= branch.snapshot || self.list_unproven_stores(branch).len() > 1;
-        holders.clone().any(|store| {
-            self.inventories[store].epochs[&shard].find_newest(epoch).is_some_and(|newest| {
-                newest == epoch
-                    || ends.clone().any(|origins| origins.contains(newest))
-                        && branch.placement.get_group(shard).stores.contains(store)
-                        && may_be_complete()
-            })
-        })
+        let inventories = holders.map(|store| self.inventories[store]);
+        let whole = inventories.clone().map(|inventory| &inventory.epochs[&shard]);
+        if whole.clone().any(|epochs| epochs.contains(epoch)) {
+            return true;
+        }
+        let fragments = inventories.filter_map(|inventory| inventory.fragments.get(&shard));
+        can_join_fragments(whole, &Vec::from_iter(fragments.flatten()), epoch)
+            // Two stores had all of a complete snapshot, and a witness still has it.
+            && (epoch <= branch.snapshot || self.list_unproven_stores(branch).len() > 1)
     }
 
     fn list_missing_shards(&self, branch: &Branch, epoch: Epoch) -> impl Iterator<Item = ShardId> {
@@ -256,16 +251,29 @@ impl<'a> Branches<'a> {
     }
 
     /// Returns whether `store` has left since the placement of `branch`. Indexes only grow, and the
-    /// cluster directory drops a store only after its data has moved.
+    /// cluster directory drops a store only after its data has moved. The directory may also be older
+    /// than its highest store, so that one needs a record of its removal.
     pub(super) fn is_removed(&self, branch: &Branch, store: NodeId) -> bool {
+        let is_departing = |record: &RecoveryRecord| record.departing_stores.contains(&store);
         !self.topology.nodes.contains_key(&store)
-            && self.topology.list_nodes(Role::Store).any(|other| other > store)
+            && (self.topology.list_nodes(Role::Store).any(|other| other > store)
+                || self.find_record(branch).is_some_and(is_departing))
             && branch.placement.groups.iter().all(|group| !group.stores.contains(&store))
+    }
+
+    /// Returns the newest record that a store has of the history of `branch`, or of an earlier one.
+    pub(super) fn find_record(&self, branch: &Branch) -> Option<&RecoveryRecord> {
+        let records = self.inventories.values().map(|inventory| &*inventory.record);
+        let records = records.filter(|record| {
+            record.version.sequence > 0
+                && branch.placement.lineage.find_history(record.history).is_some()
+        });
+        records.max_by_key(|record| record.version)
     }
 
     /// Returns the name and time of retained snapshot `id`, if a store has them.
     pub(super) fn find_snapshot_info(&self, id: Epoch) -> Option<&SnapshotInfo> {
-        let mut snapshots = self.inventories.values().flat_map(|it| it.retained_snapshots.iter());
+        let mut snapshots = self.inventories.values().flat_map(|it| &it.record.snapshots);
         snapshots.find(|info| info.id == id)
     }
 

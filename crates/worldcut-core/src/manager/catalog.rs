@@ -306,6 +306,11 @@ impl Catalog {
         self.placement.as_ref().map_or(0, |placement| placement.generation)
     }
 
+    /// Returns a value that only grows along a history and its descendants.
+    pub(super) fn get_version(&self) -> (Generation, Epoch, u64) {
+        (self.get_generation(), self.newest.id, self.get_placement_version())
+    }
+
     /// Returns a kept snapshot or the newest one.
     pub(super) fn find_snapshot(&self, id: Epoch) -> Option<&SnapshotInfo> {
         let kept = self.kept.get(&id).map(|kept| &kept.info);

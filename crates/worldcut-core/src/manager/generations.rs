@@ -12,7 +12,7 @@ use super::observations::{LeaderContext, Observations};
 use super::starvation::list_starved_servers;
 use super::{builds, groups, join_names, lost_chains};
 use crate::defect::Defect;
-use crate::ids::{NodeId, Role, ShardId};
+use crate::ids::{Epoch, NodeId, Role, ShardId};
 use crate::lineage::{Cause, HistoryId, Lineage};
 use crate::origin::Origin;
 use crate::placement::{Member, Placement};
@@ -197,6 +197,12 @@ pub(super) fn begin_next_history(context: LeaderContext, next: &mut Placement, c
     context.leader_id.begin_history(next, context.catalog, cause);
 }
 
+/// Returns the first epoch after those that a generation may have cut. [`super::completions`] applies
+/// this to past rollbacks, so it is part of the catalog's format.
+pub(super) fn compute_first_epoch(highest_epoch: Epoch, previous_first_epoch: Epoch) -> Epoch {
+    highest_epoch.max(previous_first_epoch - 1) + MAX_OPEN_SNAPSHOTS + 1
+}
+
 pub(super) fn build_next_generation(
     context: LeaderContext,
     member_plan: &MemberPlan,
@@ -209,7 +215,7 @@ pub(super) fn build_next_generation(
         version: old.version + 1,
         generation: old.generation + 1,
         base: catalog.newest.id,
-        first_epoch: catalog.highest_epoch.max(old.first_epoch - 1) + MAX_OPEN_SNAPSHOTS + 1,
+        first_epoch: compute_first_epoch(catalog.highest_epoch, old.first_epoch),
         members: member_plan.list_members(context.health, old.version + 1),
         handoff: None,
         ..old.clone()

@@ -1,14 +1,14 @@
 //! The leader's loop: reads status messages, chooses the next proposal, and announces the result.
 
 mod proposals;
+mod record_sender;
 mod requests;
-mod snapshot_names;
 mod statuses;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use self::snapshot_names::SnapshotNames;
+use self::record_sender::RecordSender;
 use super::admin::Admin;
 use super::broadcast::Broadcaster;
 use super::catalog::{Catalog, RequestKey};
@@ -70,7 +70,7 @@ pub(super) struct Leader {
     splitter: Splitter,
     standbys: Standbys,
     retention: Retention,
-    snapshot_names: SnapshotNames,
+    record_sender: RecordSender,
     admin: Admin,
     unconfirmed_requests: ConfirmationQueue<(RequestKey, AdminRequest)>,
     queries: Queries,
@@ -139,7 +139,7 @@ impl Leader {
             splitter: Splitter::default(),
             standbys: Standbys::default(),
             retention: Retention::default(),
-            snapshot_names: SnapshotNames::default(),
+            record_sender: RecordSender::default(),
             admin: Admin::default(),
             unconfirmed_requests: ConfirmationQueue::default(),
             queries: Queries::default(),
@@ -311,7 +311,7 @@ impl Leader {
         if let Some(context) = self.observed.get_context(&raft_node.catalog)
             && is_authoritative
         {
-            self.snapshot_names.poll(now, context, effects);
+            self.record_sender.poll(now, context, effects);
         }
         if is_authoritative && !self.is_placement_pending {
             deadline = deadline.min(self.cut_if_due(now));

@@ -36,6 +36,7 @@ mod branches;
 mod broadcast;
 mod builds;
 mod catalog;
+mod completions;
 mod confirmations;
 mod consensus;
 mod eviction;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use self::discovery::plan_topology_extension;
 use super::branches::{Branch, Branches};
 use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
+use super::completions::list_completions;
 use super::failover::{Targets, assign_lost_shards};
 use super::generations::{
     StartError, build_initial_placement, list_live_servers, start_generation,
@@ -18,13 +19,13 @@ use super::observations::Observations;
 use super::topology_change::compute_recovered_target;
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, Role};
-use crate::inventory::Relation;
+use crate::inventory::{RecoveryRecord, Relation};
 use crate::lineage::{Cause, Lineage};
 use crate::placement::Placement;
 use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use crate::protocol::control::StoreStatus;
 use crate::settings::Settings;
-use crate::topology::{MachineIndex, Topology};
+use crate::topology::Topology;
 
 /// A recovery skips this many generations and placement versions, in case the lost managers used
 /// some that no surviving node has seen.
@@ -65,9 +66,12 @@ fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branch
         config.defects,
     );
     if let Some(placement) = &catalog.placement {
+        let (completions, lineage) = (list_completions(catalog), placement.lineage.clone());
+        let ended = completions.iter().filter_map(|completion| completion.get_epochs(&lineage));
         let recent = catalog.recent_snapshots.iter().map(|info| info.id);
-        let epochs = recent.chain(catalog.rollbacks.iter().map(|rollback| rollback.base));
-        branches.catalog_snapshots = epochs.map(|epoch| placement.lineage.locate(epoch)).collect();
+        let recent = recent.chain(catalog.rollbacks.iter().map(|it| it.base)).map(|id| id..=id);
+        let current = placement.first_epoch..=catalog.newest.id;
+        branches.catalog_epochs = (ended.chain(recent).chain([current]).collect(), lineage);
     }
     branches
 }
@@ -148,7 +152,12 @@ pub(super) fn plan_generation(
     let stores = next.topology.list_nodes(Role::Store);
     let removed = stores.filter(|it| !health.is_up(*it) && branches.is_removed(branch, *it));
     let removed_machines = removed.filter_map(|store| next.topology.get_machine(store)).collect();
-    let mut changes = plan_departures(observed, catalog, &next, &removed_machines);
+    let record =
+        branches.find_record(branch).filter(|it| it.version.catalog >= catalog.get_version());
+    let mut changes = plan_drains(catalog, record, &next);
+    let settings = &observed.config.settings.manager;
+    let target = compute_recovered_target(catalog, &next.topology, &removed_machines, settings);
+    changes.push(Change::SetTargetTopology(target));
     let mut updated_catalog = catalog.clone();
     updated_catalog.apply_changes(changes.clone());
     assign_lost_shards(
@@ -184,24 +193,29 @@ pub(super) fn plan_generation(
     Ok(changes)
 }
 
-/// Ends the removals and drains of an old catalog that the placement `next` shows to be outdated.
-fn plan_departures(
-    observed: &Observations,
+/// Adopts the drains of `record`, which is not older than `catalog`. Without one, it ends those that
+/// the placement `next` shows to be outdated.
+fn plan_drains(
     catalog: &Catalog,
+    record: Option<&RecoveryRecord>,
     next: &Placement,
-    removed_machines: &BTreeSet<MachineIndex>,
 ) -> Vec<Change> {
-    let settings = &observed.config.settings.manager;
-    let target = compute_recovered_target(catalog, &next.topology, removed_machines, settings);
     let has_gained_shard = |server: NodeId| {
         let known_shards = catalog.placement.iter().flat_map(|placement| &placement.shards);
         known_shards
             .zip(&next.shards)
             .any(|(old, new)| old.server != server && new.server == server)
     };
-    let undrained = catalog.drained.iter().filter(|server| has_gained_shard(**server));
-    let undrained = undrained.map(|&server| Change::SetDrained { server, is_drained: false });
-    undrained.chain([Change::SetTargetTopology(target)]).collect()
+    let is_drained = |server: NodeId| match record {
+        Some(record) if record.drained.contains(&server) => {
+            next.topology.nodes.contains_key(&server)
+        }
+        Some(_) if !catalog.is_drained_for_restart(server) => false,
+        _ => catalog.drained.contains(&server) && !has_gained_shard(server),
+    };
+    let servers = catalog.drained.iter().chain(record.iter().flat_map(|record| &record.drained));
+    let changed = servers.filter(|it| is_drained(**it) != catalog.drained.contains(it));
+    changed.map(|&server| Change::SetDrained { server, is_drained: is_drained(server) }).collect()
 }
 
 /// Returns the placement that continues `branch`, without its members.

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::inventory::RecoveryRecord;
 use crate::placement::Placement;
 
 /// Nodes with different protocol versions refuse each other's connections.
@@ -94,8 +95,8 @@ pub enum Message {
     /// Tool to a gateway, which disconnects its clients, refuses others for `duration`, and answers
     /// with `AdminReply::Suspended`. Its router keeps running.
     SuspendClients { request_id: u64, duration: std::time::Duration },
-    /// Leader to a store: the snapshots that only an operator removes.
-    RetainedSnapshots(Arc<Vec<admin::SnapshotInfo>>),
+    /// Leader to a store.
+    RecoveryRecord(Arc<RecoveryRecord>),
     /// Store to a leader whose directive it ignores, since it follows a forced leader of `term`.
     Superseded { term: u64 },
 }
@@ -125,7 +126,7 @@ impl Message {
             Self::Directive(_)
                 | Self::Placement(_)
                 | Self::Preload(_)
-                | Self::RetainedSnapshots(_)
+                | Self::RecoveryRecord(_)
                 | Self::ServerStatus(_)
                 | Self::BatchTotal(_)
                 | Self::StoreStatus(_)

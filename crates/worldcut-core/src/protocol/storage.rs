@@ -69,8 +69,9 @@ pub enum FetchReplyBody {
     /// Answers request `sequence` at once. Every chunk requested so far is either `pending` or was
     /// sent before this reply, so a client detects a lost chunk without a timeout.
     Open { sequence: u64, stream_id: u64, chunk_count: u32, pending: Vec<u32> },
-    /// Answers request `sequence`: the store has no intact path.
-    Unavailable { sequence: u64 },
+    /// Answers request `sequence`: the store has no intact path. `nearest` is the highest epoch before
+    /// the requested one to which it has a path, if that is above the origins.
+    Unavailable { sequence: u64, nearest: Option<Epoch> },
     /// Consecutive blocks, about 1 MiB of them.
     Chunk { stream_id: u64, index: u32, blocks: Vec<Block> },
 }

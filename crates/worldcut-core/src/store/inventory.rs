@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 
 use super::Store;
 use super::index::Graph;
+use crate::archive::LayerId;
 use crate::ids::Epoch;
-use crate::inventory::{EpochSet, Inventory};
+use crate::inventory::{EpochSet, Fragment, Inventory};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
 
 const MAX_REMEMBERED_GENERATIONS: usize = 1024;
@@ -48,15 +49,20 @@ fn list_complete_ancestors(graph: &Graph, complete: &EpochSet) -> Vec<RangeInclu
     ancestors.chain(list_origins(graph, complete)).collect()
 }
 
-/// Returns the [`Inventory::fragments`] of one shard, for its newest epochs and for `snapshots`.
-fn collect_fragments(graph: &Graph, snapshots: &BTreeSet<Epoch>) -> BTreeMap<Epoch, EpochSet> {
-    let count = 2 * MAX_OPEN_SNAPSHOTS as usize;
-    let newest = graph.list_layers().rev().map(|layer| layer.key.id.to).take(count);
-    let targets = newest.chain(snapshots.iter().rev().take(count).copied());
-    let targets = targets.filter(|epoch| !graph.is_reachable(*epoch));
-    let collect_origins =
-        |epoch| EpochSet::from_iter(list_origins(graph, &EpochSet::from_iter([epoch..=epoch])));
-    targets.map(|epoch| (epoch, collect_origins(epoch))).collect()
+/// Returns the [`Inventory::fragments`] of one shard.
+fn collect_fragments(graph: &Graph) -> Vec<Fragment> {
+    let mut fragments = Vec::<Fragment>::new();
+    for layer in graph.list_layers().filter(|layer| !graph.is_reachable(layer.key.id.to)) {
+        let LayerId { from, to, .. } = layer.key.id;
+        match fragments.last_mut() {
+            Some(last) if *last.epochs.end() == from && from + 1 == to => {
+                last.epochs = *last.epochs.start()..=to;
+            }
+            _ => fragments
+                .push(Fragment { origins: layer.list_origins().collect(), epochs: to..=to }),
+        }
+    }
+    fragments
 }
 
 impl Store {
@@ -66,8 +72,12 @@ impl Store {
         snapshots.extend([watermark.complete, self.synced_watermark.0.complete]);
         snapshots.extend(copy.placement.as_ref().map(|placement| placement.base));
         let current = copy.placement.iter().filter(|it| it.generation == watermark.generation);
+        let record = self.recovery_file.get_record();
+        let recorded =
+            record.completions.iter().filter_map(|it| it.get_epochs(copy.get_lineage()?));
         let known = Vec::from_iter(
             (self.completions.0.iter().map(|(first, last)| *first..=*last))
+                .chain(recorded)
                 .chain(current.map(|placement| placement.first_epoch..=watermark.complete))
                 .chain(snapshots.iter().map(|epoch| *epoch..=*epoch)),
         );
@@ -75,13 +85,13 @@ impl Store {
         let graphs = || self.index.graphs.iter().map(|(shard, graph)| (*shard, graph));
         let ancestors = graphs().flat_map(|(_, graph)| list_complete_ancestors(graph, &complete));
         let epochs = graphs().map(|(shard, it)| (shard, it.list_reachable(Epoch::MAX).collect()));
-        let fragments = graphs().map(|(shard, it)| (shard, collect_fragments(it, &snapshots)));
+        let fragments = graphs().map(|(shard, it)| (shard, collect_fragments(it)));
         Box::new(Inventory {
             catalog_copy: copy.clone(),
             epochs: epochs.collect(),
             fragments: fragments.filter(|(_, fragments)| !fragments.is_empty()).collect(),
             complete_epochs: ancestors.chain(known).collect(),
-            retained_snapshots: self.recovery_file.get_snapshots(),
+            record,
         })
     }
 }

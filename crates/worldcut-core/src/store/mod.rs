@@ -298,7 +298,11 @@ impl Node for Store {
                 let grant = self.budget.handle_report(now, from, report);
                 effects.sends.extend(grant.map(|grant| (from, Message::BulkGrant(grant))));
             }
-            Message::RetainedSnapshots(snapshots) => self.recovery_file.set_snapshots(snapshots),
+            Message::RecoveryRecord(record)
+                if Some(record.history) == self.catalog.get_history() =>
+            {
+                self.recovery_file.follow_record(&record)
+            }
             Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.repairer.handle_reply(now, from, reply),
             Message::Directive(directive) => self.handle_directive(now, from, directive, effects),

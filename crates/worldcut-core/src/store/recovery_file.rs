@@ -1,4 +1,4 @@
-//! What a store saves for `manager recover` beside its placement: a fence, and snapshots' names.
+//! What a store saves for `manager recover` beside its placement: a fence, and a [`RecoveryRecord`].
 //!
 //! A recovery continues from the inventories that stores report to it. If the old leader still ran
 //! and completed a snapshot afterwards, that would be lost. So a store saves the term of a leader
@@ -12,19 +12,20 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Store, StoreEvent};
 use crate::disk::{Disk, RecordFile, decode_record};
+use crate::inventory::RecoveryRecord;
 use crate::lineage::HistoryId;
 use crate::node::{Effects, JobClass};
-use crate::protocol::admin::SnapshotInfo;
 use crate::protocol::control::Directive;
 
 const FILE: RecordFile =
-    RecordFile { name: "recovery", temporary_name: "recovery.new", version: 1 };
+    RecordFile { name: "recovery", temporary_name: "recovery.new", version: 2 };
+const MAX_COMPLETION_COUNT: usize = 1024;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Contents {
     /// The fenced history, and the lowest term that may continue it.
     fence: Option<(HistoryId, u64)>,
-    snapshots: Arc<Vec<SnapshotInfo>>,
+    record: Arc<RecoveryRecord>,
 }
 
 pub(super) struct RecoveryFile {
@@ -42,8 +43,24 @@ pub(super) struct RecoveryFile {
 pub(super) struct RecoveryFileRead(io::Result<Option<Contents>>);
 
 fn read_contents(disk: &dyn Disk) -> io::Result<Option<Contents>> {
-    let Some((_, records)) = FILE.read(disk)? else { return Ok(None) };
-    decode_record(&mut records.as_slice())
+    let Some((version, records)) = FILE.read(disk)? else { return Ok(None) };
+    let records = &mut records.as_slice();
+    match version {
+        1 => Ok(decode_record(records)?.map(|(fence, snapshots)| Contents {
+            fence,
+            record: Arc::new(RecoveryRecord { snapshots, ..RecoveryRecord::default() }),
+        })),
+        _ => decode_record(records),
+    }
+}
+
+/// Returns `new` with the completions that only `old` has. A catalog lists only its last rollbacks.
+fn merge_records(old: &RecoveryRecord, new: &RecoveryRecord) -> Arc<RecoveryRecord> {
+    let mut completions = [&old.completions[..], &new.completions].concat();
+    completions.sort_by_key(|it| (it.last.epoch, it.first_epoch));
+    completions.dedup_by_key(|it| it.last);
+    completions.drain(..completions.len().saturating_sub(MAX_COMPLETION_COUNT));
+    Arc::new(RecoveryRecord { completions, ..new.clone() })
 }
 
 impl RecoveryFile {
@@ -79,18 +96,22 @@ impl RecoveryFile {
         self.is_unread = false;
         let fences = saved.fence.into_iter().chain(self.contents.fence);
         self.contents.fence = fences.max_by_key(|(_, term)| *term);
-        if self.contents.snapshots.is_empty() {
-            self.contents.snapshots = saved.snapshots;
+        self.contents.record = match self.contents.record == Arc::default() {
+            true => saved.record,
+            false => merge_records(&saved.record, &self.contents.record),
+        };
+    }
+
+    pub(super) fn get_record(&self) -> Arc<RecoveryRecord> {
+        self.contents.record.clone()
+    }
+
+    /// Adopts `record`, which is of the store's history, unless it is older than the saved one.
+    pub(super) fn follow_record(&mut self, record: &RecoveryRecord) {
+        let old = &self.contents.record;
+        if old.history != record.history || old.version < record.version {
+            (self.contents.record, self.is_dirty) = (merge_records(old, record), true);
         }
-    }
-
-    pub(super) fn get_snapshots(&self) -> Arc<Vec<SnapshotInfo>> {
-        self.contents.snapshots.clone()
-    }
-
-    pub(super) fn set_snapshots(&mut self, snapshots: Arc<Vec<SnapshotInfo>>) {
-        self.is_dirty |= self.contents.snapshots != snapshots;
-        self.contents.snapshots = snapshots;
     }
 
     fn get_fence_term(&self, history: Option<HistoryId>) -> Option<u64> {

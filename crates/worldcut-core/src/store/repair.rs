@@ -13,15 +13,13 @@ use super::requirements::Requirements;
 use crate::archive::{Fetch, FetchEvent};
 use crate::bulk::{Budget, Work};
 use crate::ids::{Epoch, NodeId, ShardId};
+use crate::inventory::REPAIR_ORIGIN_COUNT;
 use crate::node::{NodeConfig, Time};
 use crate::protocol::Message;
 use crate::protocol::control::UnavailablePins;
 use crate::protocol::storage::FetchReply;
 
 const MAX_CONCURRENT_REPAIRS: usize = 8;
-/// How many of its newest epochs a store offers as origins. It exceeds the open epochs that a
-/// rollback can abandon.
-const ORIGIN_COUNT: usize = 32;
 /// The delay after no store could supply a snapshot.
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// How long such a failure lowers the snapshot's priority.
@@ -34,6 +32,21 @@ enum Target {
     /// An open epoch that the server no longer has, such as the base of a new world.
     Open(Epoch),
     Pin(Epoch),
+}
+
+impl Target {
+    /// Returns whether a repair may stop at `epoch`. Garbage collection must keep that part of the
+    /// path, or the repair would repeat without end.
+    fn may_pass(self, epoch: Epoch, graph: &Graph, requirements: &Requirements) -> bool {
+        match self {
+            Self::Head => {
+                epoch >= requirements.placement.first_epoch
+                    || requirements.find_newest(graph).is_none()
+            }
+            Self::Open(_) => false,
+            Self::Pin(_) => !requirements.is_low_on_space,
+        }
+    }
 }
 
 fn list_missing_targets(
@@ -63,6 +76,8 @@ pub(super) struct Repairer {
     retry_times: BTreeMap<(Target, ShardId), Time>,
     /// The pins whose last repair found no source, with the holders that did not answer.
     unavailable_pins: BTreeMap<(Epoch, ShardId), Vec<NodeId>>,
+    /// For a target to which no one store has a path, the epoch at which the longest part ends.
+    intermediate_epochs: BTreeMap<(Target, ShardId), Epoch>,
     pub fetched_bytes: u64,
 }
 
@@ -75,6 +90,7 @@ impl Repairer {
             ended_fetches: Vec::new(),
             retry_times: BTreeMap::new(),
             unavailable_pins: BTreeMap::new(),
+            intermediate_epochs: BTreeMap::new(),
             fetched_bytes: 0,
         }
     }
@@ -92,10 +108,15 @@ impl Repairer {
             now < *retry_time + FAILURE_EXPIRY
                 || matches!(target, Target::Pin(pin) if self.unavailable_pins.contains_key(&(pin, shard)))
         });
+        self.intermediate_epochs.retain(|key, _| self.retry_times.contains_key(key));
         let ended = self.repairs.extract_if(.., |_, Repair { shard, target, fetch, .. }| {
             if fetch.is_unavailable() {
                 self.retry_times.insert((*target, *shard), now + RETRY_DELAY);
-                if let Target::Pin(pin) = *target {
+                let graph = index.get_graph(*shard);
+                let is_kept = |epoch: &Epoch| target.may_pass(*epoch, graph, requirements);
+                if let Some(epoch) = fetch.nearest_epoch.filter(is_kept) {
+                    self.intermediate_epochs.insert((*target, *shard), epoch);
+                } else if let Target::Pin(pin) = *target {
                     let sources = fetch.list_possible_sources().collect();
                     self.unavailable_pins.insert((pin, *shard), sources);
                 }
@@ -170,8 +191,9 @@ impl Repairer {
             Target::Head => requirements.complete,
             Target::Open(epoch) | Target::Pin(epoch) => epoch,
         };
+        let to = self.intermediate_epochs.remove(&(target, shard)).unwrap_or(to);
         let mut origins = vec![0];
-        origins.extend(graph.list_reachable(to).take(ORIGIN_COUNT));
+        origins.extend(graph.list_reachable(to).take(REPAIR_ORIGIN_COUNT));
         origins.extend(Some(requirements.placement.base).filter(|base| graph.is_reachable(*base)));
         let holders = requirements.placement.get_group(shard).list_holders();
         let mut stores: Vec<_> = holders.filter(|store| *store != self.id).collect();

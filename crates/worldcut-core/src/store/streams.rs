@@ -86,6 +86,15 @@ fn plan_chunks(graph: &Graph, request: &FetchRequest) -> Vec<Chunk> {
     chunks
 }
 
+/// Returns the `nearest` of [`FetchReplyBody::Unavailable`].
+fn find_nearest_epoch(graph: &Graph, request: &FetchRequest) -> Option<Epoch> {
+    let paths = graph.find_paths(&request.origins, |_| 0);
+    let epochs = graph.list_layers().rev().map(|layer| layer.key.id.to);
+    let highest_origin = request.origins.iter().copied().filter(|it| *it < request.to).max()?;
+    let mut epochs = epochs.filter(|epoch| *epoch > highest_origin && *epoch < request.to);
+    epochs.find(|epoch| paths.trace_back(*epoch).next().is_some())
+}
+
 fn send_reply(
     (client, fetch_id): StreamKey,
     body: FetchReplyBody,
@@ -153,7 +162,8 @@ impl Streams {
         });
         if stream.chunks.is_empty() {
             if is_graph_complete {
-                send_reply(key, FetchReplyBody::Unavailable { sequence }, effects);
+                let nearest = find_nearest_epoch(graph, &request);
+                send_reply(key, FetchReplyBody::Unavailable { sequence, nearest }, effects);
             }
             return;
         }

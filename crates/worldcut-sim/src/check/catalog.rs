@@ -1,9 +1,11 @@
 //! P1 and P6: the history of placements and snapshots, as the managers announce it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
-use worldcut_core::ids::{Epoch, Generation, ShardId};
+use worldcut_core::ids::{Epoch, Generation, NodeId, ShardId};
+use worldcut_core::inventory::EpochSet;
 use worldcut_core::lineage::{Cause, History};
 use worldcut_core::placement::Placement;
 
@@ -120,7 +122,17 @@ impl Catalog {
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|it| self.list_pins(it));
         let newest = self.snapshots.keys().next_back().max(self.recovered_cuts.last()).copied();
-        pinned.chain(newest).collect()
+        let given_up = self.find_given_up_epochs();
+        pinned.chain(newest.filter(|epoch| given_up.is_none_or(|it| !it.contains(epoch)))).collect()
+    }
+
+    /// Returns the epochs between the current history and its base, if an operator has given up a
+    /// complete snapshot among them. The stores had then dropped copies of that base.
+    pub(super) fn find_given_up_epochs(&self) -> Option<Range<Epoch>> {
+        let history = self.get_placement()?.lineage.get_current();
+        let epochs = history.base.epoch + 1..history.first_epoch;
+        let has_snapshot = self.snapshots.range(epochs.clone()).next().is_some();
+        (history.cause == Cause::Fork && has_snapshot).then_some(epochs)
     }
 
     /// Returns the number of handoffs that finished without a rollback.
@@ -234,6 +246,27 @@ impl Catalog {
             generation,
             previous.map_or(if base == 0 { self.origin } else { base }, |(epoch, _)| *epoch),
         ))
+    }
+
+    /// Fails if one of `epochs`, which `node` takes for complete, is one that a rollback has abandoned.
+    pub(super) fn check_complete_epochs(
+        &self,
+        node: NodeId,
+        epochs: &EpochSet,
+    ) -> Result<(), Violation> {
+        let pairs = self.generations.values().zip(self.generations.values().skip(1));
+        for (old, new) in pairs.filter(|(old, new)| old.get_id().0 == new.get_id().0) {
+            // A recovery may undo a rollback that no store had recorded, and that never ran.
+            let recovered = self.recovered_cuts.range(..new.first_epoch).next_back();
+            let first_abandoned = old.first_epoch.max(new.base.max(*recovered.unwrap_or(&0)) + 1);
+            let epoch = epochs.find_newest(new.first_epoch - 1).unwrap_or(0);
+            ensure!(
+                epoch < first_abandoned,
+                Catalog,
+                "{node} takes abandoned epoch {epoch} for complete"
+            );
+        }
+        Ok(())
     }
 
     /// Adds an epoch that never completed.

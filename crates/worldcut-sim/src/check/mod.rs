@@ -165,7 +165,14 @@ impl Checker {
                 AdminReply::Status(status) => self.causes.check_rollbacks(&status.rollbacks)?,
                 _ => {}
             },
+            Message::RecoveryRecord(record) => {
+                let epochs = record.completions.iter().map(|it| it.first_epoch..=it.last.epoch);
+                self.catalog.check_complete_epochs(from, &epochs.collect())?;
+            }
             Message::StoreStatus(status) => {
+                if let Some(inventory) = &status.inventory {
+                    self.catalog.check_complete_epochs(from, &inventory.complete_epochs)?;
+                }
                 self.record_store_status(from, status, cluster.get_time());
                 if self.replicas.has_removed_file(from, cluster) {
                     self.check_kept_snapshots(cluster)?;
@@ -308,6 +315,10 @@ impl Checker {
         self.replicas.read_disks(cluster);
         for epoch in self.catalog.list_kept_epochs() {
             if self.catalog.is_recovered_cut(epoch) {
+                continue;
+            }
+            if self.catalog.find_given_up_epochs().is_some_and(|it| it.start == epoch + 1) {
+                self.replicas.read_snapshot(epoch, cluster)?;
                 continue;
             }
             for shard in self.plan.get_map().list_shards() {

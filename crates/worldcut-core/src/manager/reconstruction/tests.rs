@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use super::*;
-use crate::inventory::Inventory;
+use crate::inventory::{Fragment, Inventory};
 use crate::lineage::{History, HistoryId};
 use crate::manager::branches::check_restore_record;
 use crate::manager::histories::LeaderId;
@@ -76,30 +76,34 @@ fn a_store_that_was_added_while_the_running_ones_were_down_counts_as_silent() {
 }
 
 /// The last placement of the removal of `machine` has reached no store, and another store is down.
-fn recover_after_removal(machine: u32) {
+fn recover_after_removal(machine: u32, is_recorded: bool) -> Result<(), String> {
     let machines = (0..4).map(|rack| Machine { host: format!("host-{rack}"), rack });
     let mut topology = Topology::new(machines.collect(), WorldMap::new(3, 1), |_| 0);
     let stores = Vec::from_iter(topology.list_nodes(Role::Store).filter(|it| it.index != machine));
     let mut status = build_status(9, true);
-    let copy = &mut status.inventory.as_mut().unwrap().catalog_copy;
-    let placement = Arc::make_mut(copy.placement.as_mut().unwrap());
+    let Inventory { catalog_copy, record, .. } = &mut **status.inventory.as_mut().unwrap();
+    let record = Arc::make_mut(record);
+    (record.history, record.version.sequence) = (HistoryId(7), 1);
+    record.departing_stores.extend(is_recorded.then_some(NodeId::new(Role::Store, machine)));
+    let placement = Arc::make_mut(catalog_copy.placement.as_mut().unwrap());
     placement.topology = Arc::new(topology.clone());
     placement.groups.iter_mut().for_each(|group| group.stores.clone_from(&stores));
     topology.machines.remove(&machine);
     topology.nodes.retain(|_, address| address.machine != machine);
     let statuses = stores[..2].iter().map(|store| (*store, status.clone())).collect();
-    check_recovery(&Arc::new(topology), &Settings::default(), &statuses, None).unwrap();
+    check_recovery(&Arc::new(topology), &Settings::default(), &statuses, None)
 }
 
 #[test]
 fn a_recovery_needs_no_store_whose_removal_has_finished() {
-    recover_after_removal(0);
+    assert_eq!(recover_after_removal(0, false), Ok(()));
 }
 
 #[test]
-#[should_panic(expected = "may be only on store-2, store-3")]
-fn known_issue_a_recovery_needs_no_store_of_the_last_machine_after_its_removal() {
-    recover_after_removal(3);
+fn a_recovery_needs_no_store_of_the_last_machine_after_its_removal() {
+    assert_eq!(recover_after_removal(3, true), Ok(()));
+    // The directory may be older than the machine's addition.
+    assert!(recover_after_removal(3, false).is_err_and(|it| it.contains("store-2, store-3")));
 }
 
 /// `up --restore` does nothing only if the lineage has the restore, so it must fail without one.
@@ -192,7 +196,9 @@ fn a_snapshot_is_whole_if_one_store_has_the_layer_that_another_has_lost() {
             inventory.complete_epochs = (1..=complete).collect();
             for (shard, epochs) in &mut inventory.epochs {
                 *epochs = (1..lost_layer).collect();
-                inventory.fragments.insert(*shard, [(9, (lost_layer..9).collect())].into());
+                let origins = [lost_layer].into_iter().collect();
+                let fragment = Fragment { origins, epochs: lost_layer + 1..=9 };
+                inventory.fragments.insert(*shard, vec![fragment]);
             }
             status
         });

@@ -5,6 +5,7 @@ mod disk_errors;
 mod durability;
 mod fence;
 mod fetching;
+mod fragments;
 mod fuzz;
 mod histories;
 mod pacing;

@@ -75,6 +75,52 @@ fn the_last_snapshot_of_stores_that_could_not_write_counts() -> Result {
 }
 
 #[test]
+fn a_snapshot_counts_although_no_survivor_saw_it_complete() -> Result {
+    for is_catalog_lost in [true, false] {
+        let mut plan = Plan { machine_count: 6, server_count: 6, ..build_manual_plan() };
+        plan.settings.manager.voter_count = Some(3);
+        plan.settings.failure.timeout_ms = 4_000;
+        let store = &mut plan.settings.store;
+        (store.segment_age_ms, store.merge_delay_ms) = (200, 100);
+        let mut simulation = start_cluster(plan)?;
+        // Each replica group has one of the early stores.
+        let [early, lost, late] = [&[0, 3][..], &[1, 2, 4], &[5]]
+            .map(|indexes| Vec::from_iter(indexes.iter().map(|it| NodeId::new(Role::Store, *it))));
+        take_snapshot(&mut simulation)?;
+        simulation.hold_messages(|_, to, message| {
+            to.role == Role::Store && to.index % 3 == 0 && matches!(message, Message::Directive(_))
+        });
+        pay_durably(&mut simulation, 0)?;
+        let expected = simulation.get_newest_snapshot().epoch;
+        simulation.run_for(milliseconds(200))?;
+        simulation.power_off(&early);
+        simulation.discard_messages();
+        // Neither the catalog's recent snapshots nor a store's layers may lead back to `expected`.
+        for server in &SERVERS[..2] {
+            (0..170).try_for_each(|_| take_snapshot(&mut simulation).map(drop))?;
+            force_rollback(&mut simulation, *server)?;
+        }
+        take_snapshot(&mut simulation)?;
+        let (is_full, is_retained, name) = (true, false, None);
+        let request = simulation.send_admin_request(AdminRequest::CreateSnapshot {
+            is_full,
+            is_retained,
+            name,
+        });
+        wait_for_snapshot(&mut simulation, request)?;
+        simulation.run_for(milliseconds(3_000))?;
+        if is_catalog_lost {
+            lose_catalog(&mut simulation, &lost);
+        } else {
+            simulation.power_off(&[&MANAGERS[..], &lost, &late].concat());
+            simulation.power_on(&early, milliseconds(10));
+        }
+        assert_eq!(recover_with_data_loss(simulation)?, expected, "{is_catalog_lost}");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_epoch_that_a_rollback_abandoned_does_not_count() -> Result {
     let mut simulation = start_four_machines()?;
     let expected = simulation.get_newest_snapshot().epoch;

@@ -1,7 +1,12 @@
 //! What an operator has set outlives every catalog.
 
+use std::sync::Arc;
+
+use worldcut_core::ids::Role;
+use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest, RecoveryChoice};
-use worldcut_sim::Simulation;
+use worldcut_core::topology::Topology;
+use worldcut_sim::{Plan, Simulation};
 
 use super::{lose_catalog, pay_durably, prove_fork};
 use crate::support::*;
@@ -53,10 +58,74 @@ fn a_quarantine_outlives_the_abandonment_of_its_branch() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "the drain is forgotten")]
-fn known_issue_a_drain_outlives_every_catalog() {
-    let (mut simulation, server) = (start_cluster(build_manual_plan()).unwrap(), SERVERS[1]);
-    run_request(&mut simulation, AdminRequest::DrainServer { server }).unwrap();
-    recover_without_catalog(&mut simulation).unwrap();
-    assert!(simulation.get_status().unwrap().nodes[&server].is_drained, "the drain is forgotten");
+fn a_drain_and_its_end_outlive_every_catalog() -> Result {
+    let (mut simulation, server) = (start_cluster(build_manual_plan())?, SERVERS[1]);
+    run_request(&mut simulation, AdminRequest::DrainServer { server })?;
+    for _ in 0..2 {
+        recover_without_catalog(&mut simulation)?;
+        assert!(simulation.get_status()?.nodes[&server].is_drained, "the drain is forgotten");
+        simulation.run_until("the server is empty", |it| {
+            it.get_placement().shards.iter().all(|shard| shard.server != server)
+        })?;
+    }
+    run_request(&mut simulation, AdminRequest::UndrainServer { server })?;
+    recover_without_catalog(&mut simulation)?;
+    assert!(!simulation.get_status()?.nodes[&server].is_drained);
+    Ok(())
+}
+
+#[test]
+fn a_recovery_takes_the_drains_of_the_catalog_or_the_stores_whichever_is_newer() -> Result {
+    for is_catalog_newer in [false, true] {
+        let mut simulation = start_cluster(build_manual_plan())?;
+        run_request(&mut simulation, AdminRequest::DrainServer { server: SERVERS[0] })?;
+        simulation.run_for(milliseconds(300))?;
+        let images = simulation.copy_disks();
+        simulation.hold_messages(move |_, _, message| {
+            is_catalog_newer && matches!(message, Message::RecoveryRecord(_))
+        });
+        run_request(&mut simulation, AdminRequest::UndrainServer { server: SERVERS[0] })?;
+        run_request(&mut simulation, AdminRequest::DrainServer { server: SERVERS[1] })?;
+        simulation.run_for(milliseconds(300))?;
+        simulation.power_off(&MANAGERS);
+        simulation.discard_messages();
+        if !is_catalog_newer {
+            simulation.replace_disks(&MANAGERS, Some(&images));
+        }
+        assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+        take_snapshot(&mut simulation)?;
+        let nodes = simulation.get_status()?.nodes;
+        let drains = SERVERS.map(|server| nodes[&server].is_drained);
+        assert_eq!(drains, [false, true, false], "is_catalog_newer = {is_catalog_newer}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_recovery_needs_no_store_of_the_last_machine_if_no_store_knows_that_it_has_left() -> Result {
+    let mut plan = Plan { machine_count: 4, server_count: 4, ..Plan::without_faults(1) };
+    plan.settings.manager.voter_count = Some(3);
+    let mut simulation = start_cluster(plan)?;
+    let expected = Arc::clone(&simulation.get_placement().topology);
+    let mut topology = Topology::clone(&expected);
+    topology.machines.remove(&3);
+    topology.nodes.retain(|_, address| address.machine != 3);
+    let removed = Vec::from_iter(
+        expected.nodes.keys().filter(|it| !topology.nodes.contains_key(it)).copied(),
+    );
+    simulation.hold_messages(|_, to, message| {
+        to.role == Role::Store
+            && matches!(message, Message::Placement(it) if it.topology.machines.len() == 3)
+    });
+    run_request(
+        &mut simulation,
+        AdminRequest::SetTopology { expected, topology: topology.into() },
+    )?;
+    simulation
+        .run_until("the machine has left", |it| it.get_placement().topology.machines.len() == 3)?;
+    simulation.power_off(&removed);
+    lose_catalog(&mut simulation, &STORES[2..]);
+    simulation.discard_messages();
+    assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+    take_snapshot(&mut simulation).map(drop)
 }

@@ -41,7 +41,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         Message::Directive(_)
         | Message::Placement(_)
         | Message::Preload(_)
-        | Message::RetainedSnapshots(_)
+        | Message::RecoveryRecord(_)
         | Message::SplitOrder(_)
         | Message::BatchTotal(_)
         | Message::Tickets { .. }

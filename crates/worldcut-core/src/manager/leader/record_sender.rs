@@ -1,0 +1,84 @@
+//! Gives the stores the [`RecoveryRecord`], so that `manager recover` finds it after the loss of every catalog.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::ids::{Incarnation, NodeId, Role};
+use crate::inventory::{RecordVersion, RecoveryRecord};
+use crate::manager::Event;
+use crate::manager::catalog::Hold;
+use crate::manager::completions::list_completions;
+use crate::manager::observations::LeaderContext;
+use crate::node::{Effects, Time};
+use crate::protocol::Message;
+use crate::settings::HEARTBEAT_PERIOD;
+
+/// The time between two repeats grows by this for each snapshot, which bounds their bytes.
+const REPEAT_DELAY_PER_SNAPSHOT: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct RecordSender {
+    record: Arc<RecoveryRecord>,
+    /// The stores that were sent `record` while they followed its history.
+    recipients: BTreeMap<NodeId, Incarnation>,
+    /// The last placement version and time at which the catalog was compared with `record`.
+    placement_version: u64,
+    next_review_time: Time,
+    next_repeat_time: Time,
+    repeat_count: usize,
+}
+
+fn build_record(context: LeaderContext, version: RecordVersion) -> RecoveryRecord {
+    let LeaderContext { catalog, placement, .. } = context;
+    let manual = catalog.kept.values().filter(|kept| kept.hold == Hold::Manual);
+    let drained = catalog.drained.iter().filter(|it| !catalog.is_drained_for_restart(**it));
+    let removed = catalog.collect_removed(&placement.topology);
+    let stores = placement.topology.list_nodes(Role::Store);
+    let departing = stores.filter(|store| catalog.is_departing(*store));
+    RecoveryRecord {
+        history: placement.lineage.get_current().id,
+        version,
+        snapshots: manual.map(|kept| kept.info.clone()).collect(),
+        drained: drained.copied().collect(),
+        departing_stores: departing.chain(removed.list_nodes(Role::Store)).collect(),
+        completions: list_completions(catalog),
+    }
+}
+
+impl RecordSender {
+    /// Sends a change to every store, and repeats the record to one store at a time.
+    pub(super) fn poll(&mut self, now: Time, context: LeaderContext, effects: &mut Effects<Event>) {
+        let LeaderContext { catalog, placement, health, leader_id, .. } = context;
+        if now < self.next_review_time && self.placement_version == placement.version {
+            return;
+        }
+        (self.placement_version, self.next_review_time) =
+            (placement.version, now + HEARTBEAT_PERIOD);
+        let mut record = build_record(context, self.record.version);
+        if record != *self.record || record.version.sequence == 0 {
+            let sequence = record.version.sequence + 1;
+            record.version =
+                RecordVersion { catalog: catalog.get_version(), term: leader_id.term, sequence };
+            self.record = Arc::new(record);
+            self.recipients.clear();
+        }
+        let stores = placement.topology.list_nodes(Role::Store).filter(|it| health.is_up(*it));
+        let stores = Vec::from_iter(stores);
+        if !stores.is_empty() && now >= self.next_repeat_time {
+            let delay = REPEAT_DELAY_PER_SNAPSHOT * self.record.snapshots.len() as u32;
+            (self.next_repeat_time, self.repeat_count) = (now + delay, self.repeat_count + 1);
+            self.recipients.remove(&stores[self.repeat_count % stores.len()]);
+        }
+        for store in stores {
+            let status = &health.stores[&store].status;
+            if self.recipients.get(&store) != Some(&status.incarnation) {
+                effects.send(store, Message::RecoveryRecord(self.record.clone()));
+            }
+            // A store ignores the record of another history than its own.
+            if status.inventory.is_none() {
+                self.recipients.insert(store, status.incarnation);
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Repairs join a path of which every store has only some layers.
+
+use super::cluster::Cluster;
+use super::{SECOND, build_cluster};
+use crate::ids::ShardId;
+use crate::inventory::can_join_fragments;
+use crate::protocol::Message;
+use crate::protocol::control::Directive;
+
+/// Returns a cluster whose stores are stopped. For each of `holders`, three more epochs are complete
+/// and only on that store.
+fn scatter_layers(holders: &[usize]) -> Cluster {
+    let mut cluster = build_cluster(1, 0);
+    cluster.run_for(SECOND);
+    (0..3).for_each(|store| cluster.kill_store(store));
+    let (first, mut writes) = (cluster.complete, Vec::new());
+    for holder in holders.iter().flat_map(|holder| [*holder; 3]) {
+        writes.push((holder, cluster.build_snapshot(false)));
+        cluster.complete += 1;
+    }
+    let last = std::mem::replace(&mut cluster.complete, first);
+    for (holder, blocks) in writes {
+        cluster.start_store(holder);
+        cluster.run_for(SECOND / 10);
+        assert_eq!(cluster.send_write(&[holder], &blocks).len(), 1);
+        cluster.kill_store(holder);
+    }
+    cluster.complete = last;
+    cluster
+}
+
+const HOLDERS: [&[usize]; 3] = [&[0, 1, 2], &[0, 1, 0], &[2, 0, 1, 0, 2, 1]];
+
+#[test]
+fn repairs_join_a_snapshot_that_is_in_three_or_more_pieces() {
+    for holders in HOLDERS {
+        let mut cluster = scatter_layers(holders);
+        (0..3).for_each(|store| cluster.start_store(store));
+        cluster.assert_replicas_converge();
+    }
+}
+
+#[test]
+fn inventories_show_that_three_or_more_pieces_form_a_snapshot() {
+    for holders in HOLDERS {
+        let mut cluster = scatter_layers(holders);
+        let inventories = [0, 1, 2].map(|store| {
+            cluster.start_store(store);
+            let recovery = Directive { term: 2, ..Directive::default() };
+            cluster.post_message(store, Message::Directive(recovery));
+            cluster.run_for(SECOND / 10);
+            cluster.get_status(store).inventory.expect("the leader has no generation")
+        });
+        let can_join = |stores: &[usize]| {
+            let inventories = stores.iter().map(|store| &inventories[*store]);
+            let fragments = inventories.clone().filter_map(|it| it.fragments.get(&ShardId(0)));
+            let whole = inventories.map(|it| &it.epochs[&ShardId(0)]);
+            can_join_fragments(whole, &Vec::from_iter(fragments.flatten()), cluster.complete)
+        };
+        assert_eq!([can_join(&[0, 1, 2]), can_join(&[0, 2])], [true, false], "{holders:?}");
+    }
+}
