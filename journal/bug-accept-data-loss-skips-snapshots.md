@@ -29,3 +29,9 @@ repair. Such an epoch is now joined only if two stores are silent or damaged.
 
 An independent model tester of the fix showed that the command did not wait for a local store if a quorum was already forced. It now waits until that leader
 hears the store. The test is `accepting_data_loss_waits_for_a_local_store_although_a_quorum_is_forced`.
+
+**Checks of the tests.** The unit, store and command-line tests above were later run with their fixes reverted. Each failed, except
+`a_store_keeps_every_epoch_that_it_has_reported_to_a_recovery`, whose store had nothing left to merge. It now has, and fails without the fix.
+
+That tester's first script failed even its control. It paused the store as the process was created. When `node start` then exited, the store's process group became
+an orphan with a stopped member, so the kernel ended it with `SIGHUP`, and the command rightly went on. With that signal ignored, the store survived.

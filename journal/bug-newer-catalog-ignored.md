@@ -21,3 +21,5 @@ a manager that joins before any store has started, and then restarts, has lost i
 **A follow-up.** An independent model tester of the fix paused or restarted the manager just after it had forced its quorum. Its log then counted as an empty disk, and the
 stale quorum overwrote it. The manager now offers that log again. If the interruption leaves no stale leader, the world still needs `manager recover`.
 The test is `a_manager_that_is_interrupted_while_it_replaces_the_leader_offers_its_catalog_again`.
+
+All three tests were later seen to fail when no leader accepts an offer, and the last one alone without the repeated offer.
