@@ -26,5 +26,7 @@ need that space to become whole. A torn write after the counted frames now keeps
 
 **Cost.** Each frame takes two syncs in sequence instead of one, so an action is durable one `fsync` later. A disk counts as failing once
 each sync takes half a failure timeout, instead of a whole one. The archive has twice as many files.
+On `workloads/faults/base.toml`, in three alternating runs on a shared host, the p99 of durable latency rose from 20 to 21 ms. With 200 ms added to every sync,
+the benchmark's time to the next durable action rose from 433 to 1,033 ms (one run each).
 
 **Limits.** A file of an earlier release has no marker, and is judged by its bytes until compaction replaces it. A file that disappears whole counts as removed, as on an old disk.
