@@ -13,6 +13,7 @@ The same case then completed in 29 s, in one run, with no rollback.
 **Tests.** `the_size_of_a_block_does_not_grow_with_the_messages_in_flight`, `large_writes_wait_for_room_in_the_window`.
 
 A server's load ran only in a simulator built with a block for each message. Seeds 11 and 179 first failed there with the message of
-[a check that was too strict](bug-simulator-destroyed-pins.md). They passed once that check was corrected, but their cause was not traced.
+[a check that was too strict](bug-simulator-destroyed-pins.md). A later replay of that build traced another cause: a recovery had joined the pieces of an epoch that
+never completed, which [was fixed](bug-accept-data-loss-skips-snapshots.md) at about the same time. Both seeds fail with only the check corrected, and pass with that fix.
 
 **Cost.** It is part of block format 4. Smaller tails have the same bytes as before.

@@ -51,6 +51,7 @@ struct BlockKey {
     inode: u64,
 }
 
+#[derive(Clone)]
 struct StoredBlock {
     block: Block,
     /// The epochs, beside its `from`, to which a merged layer applies.
@@ -68,6 +69,11 @@ pub(super) struct DiskIndex {
 }
 
 impl DiskIndex {
+    /// Returns an index with the blocks of all `disks`, as repairs could join them.
+    pub fn join_disks<'a>(disks: impl Iterator<Item = &'a Self>) -> Self {
+        Self { blocks: disks.flat_map(|disk| disk.blocks.clone()).collect(), ..Self::default() }
+    }
+
     pub fn has_lost_file(&self, disk: &MemoryDisk) -> bool {
         let files = disk.list_durable_files();
         self.offsets.keys().any(|inode| !files.contains_key(inode))

@@ -298,8 +298,10 @@ impl Checker {
         epoch: Epoch,
         generation: Generation,
     ) -> Result<Snapshot, Violation> {
+        // A recovery may keep a snapshot that completed on another branch, and is now in pieces.
+        let may_join = self.catalog.get_snapshot(epoch).is_some();
         for (shard, (image_epoch, image)) in (0..).map(ShardId).zip(&mut self.images) {
-            self.replicas.advance_image(shard, image, *image_epoch, epoch)?;
+            self.replicas.advance_image(shard, image, *image_epoch, epoch, may_join)?;
             *image_epoch = epoch;
         }
         let images = self.images.iter().map(|(_, image)| image);

@@ -91,18 +91,25 @@ impl Replicas {
         Ok(())
     }
 
-    /// Brings `image` from `image_epoch` to `epoch`, with the stored bytes of any one replica.
+    /// Brings `image` from `image_epoch` to `epoch`, with the stored bytes of any one replica, or
+    /// of several if `may_join`.
     pub(super) fn advance_image(
         &self,
         shard: ShardId,
         image: &mut ShardImage,
         image_epoch: Epoch,
         epoch: Epoch,
+        may_join: bool,
     ) -> Result<(), Violation> {
         for index in self.disks.values().chain(self.corrupted_disks.values()) {
             if index.advance_image(image, image_epoch, (shard, epoch))? {
                 return Ok(());
             }
+        }
+        if may_join
+            && DiskIndex::join_disks(self.disks.values()).advance_image(image, 0, (shard, epoch))?
+        {
+            return Ok(());
         }
         Err(Check::Replication.fail(format!("no store has shard {shard} of snapshot {epoch}")))
     }
@@ -119,14 +126,11 @@ impl Replicas {
         shards.ok_or_else(|| Check::Replication.fail(format!("snapshot {epoch} lacks a shard")))
     }
 
-    /// Lists the shards of snapshot `epoch` that no disk has, as of the last [`Self::read_disks`].
-    pub(super) fn list_lost_shards(
-        &mut self,
-        epoch: Epoch,
-        cluster: &Cluster,
-    ) -> BTreeSet<ShardId> {
+    /// Lists the shards of snapshot `epoch` that the disks together lack, as of the last [`Self::read_disks`].
+    pub(super) fn list_lost_shards(&self, epoch: Epoch, cluster: &Cluster) -> BTreeSet<ShardId> {
         let mut shards = BTreeSet::from_iter(cluster.topology.map.list_shards());
-        shards.retain(|shard| !self.disks.values_mut().any(|it| it.has_chain((*shard, epoch))));
+        let mut joined = DiskIndex::join_disks(self.disks.values());
+        shards.retain(|shard| !joined.has_chain((*shard, epoch)));
         shards
     }
 

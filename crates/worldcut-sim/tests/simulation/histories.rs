@@ -191,6 +191,32 @@ fn a_client_that_misses_both_branches_of_a_fork_learns_of_its_loss() -> Result {
     choose_and_finish(simulation, second)
 }
 
+#[test]
+fn a_branch_counts_whose_store_has_only_the_layers_after_the_fork() -> Result {
+    for choice_index in 0..2 {
+        let mut simulation = start_cluster(build_manual_plan())?;
+        let images = simulation.copy_disks();
+        simulation.hold_messages(|_, to, message| {
+            to == STORES[0] && matches!(message, Message::Fetched(_))
+        });
+        simulation.power_off(&STORES[..1]);
+        simulation.replace_disks(&STORES[..1], None);
+        simulation.power_on(&STORES[..1], Duration::ZERO);
+        simulation.run_for(milliseconds(300))?;
+        pay_durably(&mut simulation, 0)?;
+        let snapshot = simulation.get_newest_snapshot().epoch;
+        let histories = prove_fork(&mut simulation, &images)?;
+        simulation.discard_messages();
+        let choice = RecoveryChoice::from_history(histories[choice_index]);
+        assert_eq!(simulation.finish_recovery(choice)?, Ok(()));
+        let placement = simulation.get_placement();
+        let is_kept = [placement.base == snapshot, placement.pinned.contains(&snapshot)];
+        assert!(is_kept[choice_index], "choice_index = {choice_index}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
 /// Either branch may have drawn the higher epochs, and so the higher connection ids.
 #[test]
 fn connected_clients_and_all_stores_follow_either_choice() -> Result {
