@@ -286,7 +286,7 @@ pub struct StoreStatus {
     /// The bytes of blocks fetched from other stores since the process started.
     pub repaired_bytes: u64,
     pub corrupt_block_count: u64,
-    /// The most recent disk error, until a later write succeeds.
+    /// Why the disk is failing: writes or reads fail, or a job hangs.
     pub disk_error: Option<String>,
     /// Why `newest_known` and `inventory` may omit what the store has acknowledged: it has unread or
     /// corrupt files. Its status then proves nothing about what does not exist.

@@ -54,6 +54,7 @@ impl Store {
     fn update_disk_error(&mut self, now: Time) {
         let error = self.write_failure.as_ref().map(|failure| failure.error.clone());
         let error = error.or_else(|| self.catalog.write_error.clone());
+        let error = error.or_else(|| self.scrubber.probe.error.clone());
         let error = self.describe_hung_job(now).or(error);
         if let (None, Some(error)) = (&self.disk_error, &error) {
             tracing::error!(error, "the archive's disk is failing");

@@ -268,7 +268,7 @@ impl FileTable {
         file
     }
 
-    pub(super) fn list_files(&self) -> impl Iterator<Item = &Arc<File>> {
+    pub(super) fn list_files(&self) -> impl DoubleEndedIterator<Item = &Arc<File>> {
         self.files.values()
     }
 

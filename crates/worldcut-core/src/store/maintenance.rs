@@ -24,6 +24,9 @@ pub(super) const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 impl Store {
     pub(super) fn start_background_work(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
         self.scrubber.poll(now, &mut self.budget, &self.files, effects);
+        let timeout = self.config.settings.failure.get_timeout();
+        let block_count = self.scrubber.corrupt_block_count;
+        self.scrubber.probe.poll(now, timeout, &self.files, block_count, effects);
         if self.files.space.is_low() {
             // Successive plans would fill the disk before the files that they have emptied are gone.
             self.remove_unused_files(now, effects);

@@ -1,11 +1,14 @@
 //! Reads every file in the background, and takes damaged layers out of the index.
 
+mod read_probe;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::read_probe::ReadProbe;
 use super::file::{File, FileTable, ReadError, StoredBlock};
 use super::frame::{Entry, Frame, FrameError};
 use super::index::Index;
@@ -55,6 +58,7 @@ pub(super) struct Scrubber {
     /// `None` while a recheck runs.
     next_recheck: Option<Time>,
     pub corrupt_block_count: u64,
+    pub probe: ReadProbe,
 }
 
 impl ScrubStep {
@@ -110,6 +114,7 @@ impl Scrubber {
             read_start_time: None,
             next_recheck: Some(Time::ZERO),
             corrupt_block_count: 0,
+            probe: ReadProbe::default(),
         }
     }
 

@@ -90,7 +90,10 @@ impl Store {
         let (Some(requirements), Some(placement)) = (&self.requirements, &self.placement) else {
             return BTreeMap::new();
         };
-        if !self.unconfirmed.is_empty() || !has_same_replicas(&requirements.placement, placement) {
+        if !self.unconfirmed.is_empty()
+            || self.scrubber.probe.error.is_some()
+            || !has_same_replicas(&requirements.placement, placement)
+        {
             return BTreeMap::new();
         }
         let groups = (0..).zip(&placement.groups);

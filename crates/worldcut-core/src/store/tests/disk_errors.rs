@@ -148,3 +148,55 @@ fn a_hung_compaction_is_a_disk_error_until_it_ends() {
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_status(0).disk_error, None);
 }
+
+#[test]
+fn a_store_whose_reads_fail_reports_a_disk_error_and_no_whole_group_until_they_succeed() {
+    for has_wrong_bytes in [false, true] {
+        let mut cluster = build_cluster_without_scrubbing();
+        let set_failing_reads = |cluster: &Cluster, range| match has_wrong_bytes {
+            true => cluster.disks[0].set_misreads(range, 0x55),
+            false => cluster.disks[0].set_unreadable("", range),
+        };
+        set_failing_reads(&cluster, 0..u64::MAX);
+        cluster.run_for(4 * SECOND);
+        for step in 0..40 {
+            assert!(is_reporting(&cluster, "reads fail"), "step = {step}");
+            assert!(cluster.get_status(0).whole_groups.is_empty());
+            cluster.complete_snapshot(false);
+            cluster.run_for(SECOND / 2);
+        }
+        // The store still counts for a quorum, so a fault on every disk stops no snapshot.
+        cluster.kill_store(2);
+        cluster.complete_snapshot(true);
+        cluster.start_store(2);
+        set_failing_reads(&cluster, 0..0);
+        cluster.assert_replicas_converge();
+        assert_eq!(cluster.get_status(0).disk_error, None);
+    }
+}
+
+#[test]
+fn a_store_that_starts_with_failing_reads_reports_a_disk_error() {
+    let mut cluster = build_cluster(1, 5);
+    cluster.disks[0].set_unreadable("", 0..u64::MAX);
+    cluster.start_store(0);
+    cluster.run_for(40 * SECOND);
+    assert!(is_reporting(&cluster, "reads fail"));
+}
+
+#[test]
+fn neither_one_unreadable_file_nor_a_second_of_failing_reads_is_a_disk_error() {
+    let names = build_cluster(1, 5).list_file_names(0);
+    let faults = names.iter().map(|name| (name.as_str(), 100)).chain([("", 10)]);
+    for (suffix, step_count) in faults {
+        let mut cluster = build_cluster(1, 5);
+        cluster.disks[0].set_unreadable(suffix, 0..u64::MAX);
+        for step in 0..100 {
+            if step == step_count {
+                cluster.disks[0].set_unreadable("", 0..0);
+            }
+            cluster.run_for(SECOND / 10);
+            assert_eq!(cluster.get_status(0).disk_error, None, "suffix = {suffix:?}");
+        }
+    }
+}

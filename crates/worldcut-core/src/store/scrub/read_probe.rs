@@ -1,0 +1,99 @@
+//! Tells a disk whose reads fail from one that has a bad block, by reading from several files.
+//!
+//! Repair hides such a disk: it replaces each unreadable layer with a copy that nothing reads back.
+//! The probe also runs without any error, so that stores notice a common fault at the same time.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use crate::node::{Effects, JobClass, Time};
+use crate::store::file::{File, FileTable};
+use crate::store::frame::{Frame, FrameError};
+use crate::store::{Event, StoreEvent};
+
+/// A probe reads the first frame directory of this many of the newest files.
+const MAX_FILE_COUNT: usize = 8;
+const PROBES_PER_TIMEOUT: u32 = 4;
+
+/// The outcome of one probe.
+struct ProbeResult {
+    file_count: usize,
+    errors: Vec<String>,
+}
+
+impl ProbeResult {
+    fn read_files(files: &[Arc<File>], must_bypass_cache: bool) -> Self {
+        let mut result = Self { file_count: 0, errors: Vec::new() };
+        for file in files {
+            if must_bypass_cache {
+                file.disk.release_cache(&file.name);
+            }
+            match Frame::read(file, 0, file.length.load(Relaxed)) {
+                // A frame that was never synced may be torn.
+                Err(FrameError::Corrupt) if file.synced_length.load(Relaxed) == 0 => continue,
+                Err(error) => result.errors.push(format!("{}: {error}", file.name)),
+                Ok(_) => {}
+            }
+            result.file_count += 1;
+        }
+        result
+    }
+}
+
+#[derive(Default)]
+pub(in crate::store) struct ReadProbe {
+    /// Where the running probe leaves its result.
+    running_probe: Option<Arc<OnceLock<ProbeResult>>>,
+    next_probe_time: Time,
+    /// The store's count of damaged blocks at the start of the last probe.
+    corrupt_block_count: u64,
+    /// When the probes began to fail.
+    first_failure_time: Option<Time>,
+    /// Present once they have failed for the failure timeout.
+    pub error: Option<String>,
+}
+
+impl ReadProbe {
+    /// Records the result of a finished probe, and starts the next one if it is due.
+    pub(in crate::store) fn poll(
+        &mut self,
+        now: Time,
+        timeout: Duration,
+        files: &FileTable,
+        corrupt_block_count: u64,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let finished_probe = self.running_probe.take_if(|slot| slot.get().is_some());
+        if let Some(result) = finished_probe.as_deref().and_then(OnceLock::get) {
+            self.record_result(now, timeout, result);
+        }
+        if self.running_probe.is_some() || now < self.next_probe_time {
+            return;
+        }
+        self.next_probe_time = now + timeout / PROBES_PER_TIMEOUT;
+        // The page cache can hide a failing disk, but recoveries need it while the disk works.
+        let must_bypass_cache =
+            self.first_failure_time.is_some() || corrupt_block_count > self.corrupt_block_count;
+        self.corrupt_block_count = corrupt_block_count;
+        let files = files.list_files().rev().filter(|file| file.length.load(Relaxed) > 0);
+        let files = Vec::from_iter(files.take(MAX_FILE_COUNT).cloned());
+        let slot = self.running_probe.insert(Arc::default()).clone();
+        effects.spawn(JobClass::Background, move || {
+            slot.get_or_init(|| ProbeResult::read_files(&files, must_bypass_cache));
+            StoreEvent(Event::Finished)
+        });
+    }
+
+    /// A failure begins when most files are unreadable, and lasts while more than one is.
+    fn record_result(&mut self, now: Time, timeout: Duration, result: &ProbeResult) {
+        let ProbeResult { file_count, errors } = result;
+        let error_count = errors.len();
+        let is_failing =
+            2 * error_count > *file_count || self.first_failure_time.is_some() && error_count > 1;
+        self.first_failure_time = is_failing.then(|| self.first_failure_time.unwrap_or(now));
+        self.error = self.first_failure_time.filter(|time| now >= *time + timeout).map(|_| {
+            format!("reads fail in {error_count} of {file_count} files, such as {}", errors[0])
+        });
+    }
+}
