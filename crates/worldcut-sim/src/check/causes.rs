@@ -111,10 +111,16 @@ impl Causes {
         self.store_ahead_time = Some(now);
     }
 
-    pub(super) fn observe_directive(&mut self, directive: &Directive, now: Time) {
+    /// `newest_cut` is the highest that any leader has announced. A new one may not know it yet.
+    pub(super) fn observe_directive(
+        &mut self,
+        directive: &Directive,
+        newest_cut: Epoch,
+        now: Time,
+    ) {
         if now > self.repair_time + self.timeout
             && directive.cut > 0
-            && directive.complete >= *self.proving_epoch.get_or_insert(directive.cut + 1)
+            && directive.complete >= *self.proving_epoch.get_or_insert(newest_cut + 1)
         {
             self.outage_duration = Duration::ZERO;
             self.wiped_stores.clear();

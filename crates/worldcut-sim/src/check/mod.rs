@@ -154,7 +154,11 @@ impl Checker {
         match message {
             Message::Directive(directive) => {
                 self.catalog.record_cut(directive.cut);
-                self.causes.observe_directive(directive, cluster.get_time());
+                self.causes.observe_directive(
+                    directive,
+                    self.catalog.get_newest_cut(),
+                    cluster.get_time(),
+                );
                 if directive.complete > self.catalog.get_newest_epoch() {
                     self.check_snapshot(directive.complete, cluster)?;
                 }

@@ -10,6 +10,7 @@ use worldcut_core::inventory::Inventory;
 use worldcut_core::lineage::{History, HistoryId, Lineage};
 use worldcut_core::placement::ReplicaGroup;
 use worldcut_core::protocol::admin::{AdminReply, RollbackInfo, SHARDS_NEED_REWRITE};
+use worldcut_core::protocol::control::Directive;
 use worldcut_core::rows::{RowKey, tag};
 
 use super::*;
@@ -240,4 +241,30 @@ fn a_pin_that_was_lost_before_a_start_from_old_disks_is_not_excused() {
     simulation.power_off(&stores);
     simulation.replace_disks(&stores, Some(&images));
     assert_eq!(get_check(simulation.start_from_stale_disks(&images, &[])), Check::Replication);
+}
+
+#[test]
+fn only_a_snapshot_that_was_cut_after_a_fault_ends_its_excuse() {
+    for (complete, is_explained) in [(32, true), (33, false)] {
+        let mut simulation = run_payment();
+        let (mut placement, now) =
+            (Placement::clone(simulation.get_placement()), simulation.get_time());
+        let causes = &mut simulation.checker.causes;
+        causes.record_fault(&Fault::Destroy(vec![SERVER]), Duration::ZERO, now);
+        // Epoch 32 was cut before the fault, which the new leader does not know at first.
+        for (cut, complete) in [(31, 31), (complete, complete)] {
+            let directive = Directive { cut, complete, ..Directive::default() };
+            causes.observe_directive(&directive, cut.max(32), now + Duration::from_secs(60));
+        }
+        placement.generation += 1;
+        causes.record_generation(&placement).unwrap();
+        let (generation, cause) = (placement.generation, "server-0 was silent".into());
+        let rollback =
+            RollbackInfo { generation, base: 32, unix_time_ms: 0, cause, lost_servers: Vec::new() };
+        assert_eq!(
+            causes.check_rollbacks(&[rollback]).is_ok(),
+            is_explained,
+            "complete = {complete}"
+        );
+    }
 }
