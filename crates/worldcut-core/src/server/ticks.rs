@@ -200,8 +200,17 @@ impl Server {
             return ticker.get_tick_slack(step.now);
         }
         ticker.last_end = step.now;
+        if self.are_views_starting() {
+            return Some(self.run.ticker.get_gap_slack(step.now));
+        }
         // No later moment is further from the next tick.
         Some(Duration::MAX)
+    }
+
+    /// A shard's first views take several rounds, and a slow handler after each tick would stretch them.
+    fn are_views_starting(&self) -> bool {
+        self.executor.process.has_views
+            && self.shards.values().any(|owned| owned.shard.are_views_starting(self.executor.tick))
     }
 
     /// Ends the tick of the last pending shard. After the last one, those that are behind tick again.
@@ -371,6 +380,7 @@ mod tests {
     use crate::api::Game;
     use crate::ids::{NodeId, Role};
     use crate::node::NodeConfig;
+    use crate::protocol::session::{Principal, RequestKind, SessionRequest};
     use crate::topology::{Machine, Topology, WorldMap};
     use crate::world::Executor;
 
@@ -516,6 +526,35 @@ mod tests {
                 "{count} rounds from tick {first_tick} with a system of {system_cost_us} µs"
             );
         }
+    }
+
+    #[test]
+    fn slow_handlers_wait_for_the_first_rounds_of_a_loaded_shard_with_players() {
+        let mut game = Game::new(Default::default());
+        game.enable_views(10.0);
+        let mut server = start_server(game);
+        server.executor.process.has_views = true;
+        let (actor, connection) = (crate::ids::ObjectId::from_zone(ShardId(0)), Default::default());
+        let kind = RequestKind::Attach {
+            session: "s".into(),
+            ack_seq: 0,
+            durable_epoch: 0,
+            resume: None,
+            ancestors: Vec::new(),
+            principal: Principal::Player,
+            moved_from: None,
+        };
+        let request = SessionRequest { shard: ShardId(0), actor, connection, kind };
+        let (game, executor) = (&*server.game, &mut server.executor);
+        Dispatcher { game, shard: &mut server.shards[0].shard, executor }
+            .serve_session_request(NodeId::new(Role::Gateway, 0), &request);
+        let mut times = (0..20).map(|index| TICK_PERIOD * index);
+        let admits_slow_handler = |now| {
+            server.advance_tick(&mut Step::new(server.clock.clone(), now)) == Some(Duration::MAX)
+        };
+        assert!(times.any(admits_slow_handler));
+        // The first round asks for the neighbors' mirrors, and the second sends views.
+        assert_eq!(server.shards[0].shard.mirrors.round_count, 2);
     }
 
     #[test]

@@ -36,6 +36,8 @@ const EXPIRY_ROUNDS: u64 = 20;
 const ROUND_COPY_COUNT: usize = 1024;
 /// The most rounds for which a shard waits for the first set of each neighbor.
 const STARTUP_ROUNDS: u64 = 10;
+/// Neighbors that run answer within this many rounds.
+const PROMPT_ROUNDS: u64 = 4;
 
 /// The epoch and round in which a set last changed. A shard's rounds restart only in a later epoch.
 type Version = (Epoch, u64);
@@ -336,6 +338,16 @@ fn list_surrounding_zones(map: WorldMap, zone: ShardId) -> impl Iterator<Item = 
 }
 
 impl Shard {
+    /// Returns whether players wait for their first views, and a round of the next ticks may send them.
+    pub(crate) fn are_views_starting(&self, server_tick: Tick) -> bool {
+        let Mirrors { round_count, tick_count, is_complete, .. } = self.mirrors;
+        let has_rounds = match round_count {
+            0 => (1..=2).contains(&tick_count),
+            _ => round_count < PROMPT_ROUNDS && server_tick < self.last_round_tick + 2,
+        };
+        has_rounds && !is_complete && !self.table.indexes.connections.is_empty()
+    }
+
     /// Returns the regions that each adjacent shard's objects can see, if they see as far as
     /// `radius`.
     fn list_neighbors(&self, map: WorldMap, radius: f32) -> BTreeMap<ShardId, Vec<Region>> {
