@@ -8,9 +8,14 @@ so the link then carried one keyframe after another.
 **Cause.** A client gets no `pong` within a WebSocket message, and a browser reports no progress.
 
 **Fix.** A client that sends `view_fragments` gets a large view in parts of 16 KiB, each followed by a `pong` while the gateway is ready. Differences wait behind such a keyframe, up to
-the usual 256 KiB. A client that reads a backlog no longer counts as silent, since the gateway's ping waits behind that too. A limit on a view's bytes would have hidden objects.
+the usual 256 KiB. A WebSocket ping follows each part too, since the gateway's periodic one waits behind the keyframe. A limit on a view's bytes would have hidden objects.
+
+**Failed.** Counting the progress of the backlog as a sign of the client. Behind a proxy of 100 kB/s the keyframe lay in socket buffers, and did not arrive in 115 s.
+With the pings it arrived, but the Python SDK timed out while it applied the differences that had queued behind it. Those of a large view now bring a `pong` too.
+
+**Result.** A keyframe of 8 MB at 10 Mbit/s, one run each: before, 3 reconnects, and a later action took 12.4 s; after, none, and under 0.1 s. At 110 kB/s it now arrives after 76 s, on the first connection.
 
 **Tests.** `each_frame_of_a_large_view_arrives_within_the_silence_timeout` replaces the known issue's test, which measured the server's frame before the gateway.
 `test_a_keyframe_in_fragments_outlasts_the_timeout_without_a_reconnect` covers the SDKs.
 
-**Cost.** 21 bytes for each part. Clients that do not ask for parts behave as before.
+**Cost.** 23 bytes and a WebSocket pong for each part. Clients that do not ask for parts behave as before.

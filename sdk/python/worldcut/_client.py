@@ -262,6 +262,9 @@ class Client:
                 self._handle_frame(frame)
                 if frame["type"] in LIVENESS_TYPES:
                     return
+                if frame["type"] == "update":
+                    # Buffered frames come without a yield, and their whole views would pile up.
+                    await asyncio.sleep(0)
 
     def _postpone_silence_reset(self) -> None:
         self._silence_reset_time_s = time.monotonic() + self._silence_timeout_s

@@ -131,13 +131,15 @@ struct Encoder {
 }
 
 impl Encoder {
-    /// The answer to a `ping` would wait behind the whole view, so each part brings its own.
+    /// The answer to the client's `ping`, and the gateway's own WebSocket ping, would wait behind the
+    /// whole view. So each part brings both, and neither side takes the other for silent.
     fn encode_fragments(&mut self, view: &[u8]) {
         let mut parts = view.chunks(FRAGMENT_BYTES);
         while let Some(part) = parts.next() {
             let part_type = if parts.len() == 0 { LAST_FRAGMENT_TYPE } else { FRAGMENT_TYPE };
             let payload = [&[part_type], part].concat();
             append_frame(&mut self.frames, OpCode::Data(Data::Binary), &payload);
+            append_frame(&mut self.frames, OpCode::Control(Control::Ping), &[]);
             if self.is_ready {
                 self.encode_frame(&GatewayFrame::Pong);
             }
@@ -238,8 +240,10 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
     fn encode_frame(&self, frame: &GatewayFrame, encoder: &mut Encoder) {
         let state = &mut *self.state.borrow_mut();
         let unsent_count = self.stream.borrow().count_unsent_bytes();
+        // An SDK builds the whole view for each difference, so a series of them can take seconds too.
+        let min_bytes = if state.keyframe_byte_count < LAGGING_BYTES { FRAGMENT_BYTES } else { 0 };
         match frame {
-            GatewayFrame::View(view) if state.accepts_fragments && view.len() > FRAGMENT_BYTES => {
+            GatewayFrame::View(view) if state.accepts_fragments && view.len() > min_bytes => {
                 encoder.encode_fragments(view);
                 if is_keyframe(view) {
                     state.fragmented_byte_count = unsent_count + encoder.frames.len();
@@ -324,10 +328,6 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
 
     pub(super) fn set_fragments_accepted(&self, is_accepted: bool) {
         self.state.borrow_mut().accepts_fragments = is_accepted;
-    }
-
-    pub(super) fn count_unsent_bytes(&self) -> usize {
-        self.stream.borrow().count_unsent_bytes()
     }
 
     pub(super) fn send_ping(&self) {
@@ -554,7 +554,10 @@ mod tests {
                 assert!(!deliver_frame(&mailboxes, GatewayFrame::View(view.clone().into())));
             }
             let (mut fragments, mut views, mut silent_bytes) = (Fragments::default(), vec![], 0);
-            for message in split_messages(read_backlog(&mailbox)) {
+            let (pings, messages): (Vec<_>, _) =
+                split_messages(read_backlog(&mailbox)).into_iter().partition(Vec::is_empty);
+            assert!(pings.len() * MAX_FRAME_BYTES >= keyframe.len(), "{} pings", pings.len());
+            for message in messages {
                 silent_bytes += message.len();
                 assert!(!is_ready || silent_bytes <= MAX_FRAME_BYTES, "{silent_bytes} bytes");
                 match GatewayFrame::decode(message.into()).unwrap().unwrap() {
@@ -563,6 +566,7 @@ mod tests {
                     other => panic!("unexpected {other:?}"),
                 }
             }
+            assert!(!is_ready || silent_bytes == 0, "no `pong` follows the difference");
             assert!(views == expected, "{} views have arrived", views.len());
         }
     }

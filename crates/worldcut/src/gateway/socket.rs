@@ -209,13 +209,7 @@ impl Connection<'_> {
         if let Poll::Ready(error) = self.mailbox.poll_error(context) {
             return Poll::Ready(Closure::Error(error));
         }
-        let unsent_count = self.mailbox.count_unsent_bytes();
-        let result = self.mailbox.poll_backlog(context);
-        // A ping waits behind the backlog, but a client that reads that is not silent.
-        if self.mailbox.count_unsent_bytes() < unsent_count {
-            self.silent_period_count.set(0);
-        }
-        match result {
+        match self.mailbox.poll_backlog(context) {
             Poll::Ready(Err(_)) => Poll::Ready(Closure::Disconnected),
             _ => Poll::Pending,
         }
