@@ -104,7 +104,7 @@ pub enum RequestKind {
         /// The [ancestors](Lineage::list_ancestors) of the history of a `resume` from the client.
         ancestors: Vec<SnapshotRef>,
         principal: Principal,
-        /// The connection that this one continues, if it follows an affinity hint.
+        /// If this connection follows an affinity hint, the last one of its session that followed none.
         moved_from: Option<ConnectionId>,
     },
     /// Starts action `seq` if it is the next one. Answered by `Result` when it finishes, or at once
@@ -208,7 +208,7 @@ pub enum Refusal {
     SessionExpired,
     /// The world has no record of the client's history, so any of its actions may be gone.
     HistoryLost,
-    /// The session must start afresh, which takes a new connection.
+    /// The session needs a new connection, as to start afresh.
     Reconnect,
     /// The session has [`MAX_UNACKNOWLEDGED_ACTIONS`] unacknowledged actions.
     Overloaded,

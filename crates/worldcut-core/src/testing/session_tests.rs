@@ -401,8 +401,8 @@ fn a_move_to_another_gateway_displaces_no_later_login() {
     for is_login_first in [true, false] {
         let mut fixture = Fixture::new();
         let (_, resume, _) = fixture.attach("old", 0, None).unwrap();
-        let attach_login = |fixture: &mut Fixture| {
-            (fixture.connection.counter, fixture.moved_from) = (2, None);
+        let attach_login = |fixture: &mut Fixture, counter| {
+            (fixture.connection.counter, fixture.moved_from) = (counter, None);
             fixture.attach("new", 0, None).map(drop)
         };
         let attach_move = |fixture: &mut Fixture| {
@@ -413,9 +413,16 @@ fn a_move_to_another_gateway_displaces_no_later_login() {
             assert_eq!(attach_move(&mut fixture), Ok(()));
             (fixture.connection, fixture.moved_from) = (resume.connection, None);
             assert_eq!(fixture.attach("old", 0, None), Err(Refusal::Replaced));
+            // The login's connection is the older one. Its client opens another, if it still runs.
+            assert_eq!(attach_login(&mut fixture, 2), Err(Refusal::Reconnect));
+            assert_eq!(attach_move(&mut fixture), Ok(()));
         }
-        assert_eq!(attach_login(&mut fixture), Ok(()));
+        assert_eq!(attach_login(&mut fixture, if is_login_first { 2 } else { 4 }), Ok(()));
         assert_eq!(attach_move(&mut fixture), Err(Refusal::Replaced));
-        assert!(fixture.read_bytes(1, 0).is_empty());
+        match fixture.read_bytes(1, 0)[..] {
+            [] => assert!(is_login_first),
+            [EventKind::Refused(Refusal::Replaced)] => assert!(!is_login_first),
+            ref events => panic!("the move has acted: {events:?}"),
+        }
     }
 }

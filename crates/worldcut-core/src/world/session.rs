@@ -153,18 +153,17 @@ impl Context<'_> {
         }
         let current = self.load_connection(caller)?;
         // The connections of two sibling histories have no order.
-        let is_replaced = match current {
-            Some(current) => {
-                self.has_replaced(current, caller.connection, request)?
-                    && !self.executor.lineage.has_fork_after(current.generation)
-            }
-            None => false,
+        let refusal = match current {
+            Some(current) => self
+                .check_order(current, caller.connection, request)?
+                .filter(|_| !self.executor.lineage.has_fork_after(current.generation)),
+            None => None,
         };
         let is_attach = matches!(request, RequestKind::Attach { .. });
-        if is_replaced
+        if let Some(refusal) = refusal
             && !(is_attach && self.executor.process.defects.contains(Defect::AcceptStaleHello))
         {
-            self.answer_caller(caller, EventKind::Refused(Refusal::Replaced));
+            self.answer_caller(caller, EventKind::Refused(refusal));
             return Ok(None);
         }
         let generation = self.executor.generation;

@@ -1,34 +1,38 @@
 //! Orders a move to another gateway among the connections of other sessions.
 //!
-//! A move is no login, so it has the order of the connection that it continues.
+//! A move is no login, so it displaces none that is later than the connection that it continues.
+//! Such a login may still be older than the move, and then has to open a newer connection.
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ConnectionRow, SessionRow};
 use crate::api::{Context, Result};
-use crate::protocol::session::{ConnectionId, RequestKind};
+use crate::protocol::session::{ConnectionId, Refusal, RequestKind};
 use crate::rows::{RowKey, tag};
 
 /// The row has the [`ConnectionId`] that the open connection continues, if that is a move.
 const MOVED_FROM_KEY: RowKey = RowKey::new(tag::LOCATION, 9);
 
 impl Context<'_> {
-    /// Returns whether `current` has replaced the connection `id`, which sends `request`.
-    pub(super) fn has_replaced(
+    /// Returns why `current` keeps the connection `id` from being served, if it does.
+    pub(super) fn check_order(
         &self,
         current: ConnectionRow,
         id: ConnectionId,
         request: &RequestKind,
-    ) -> Result<bool> {
+    ) -> Result<Option<Refusal>> {
         if let RequestKind::Attach { session, moved_from, .. } = request {
             let row: Option<SessionRow> =
                 self.decode_row(RowKey::new(tag::SESSIONS, current.session_number))?;
             if row.is_some_and(|row| row.id_hash != xxh3_64(session.as_bytes())) {
                 let current_order = self.decode_row(MOVED_FROM_KEY)?.unwrap_or(current.id);
-                return Ok(current_order.min(current.id) > moved_from.unwrap_or(id).min(id));
+                if current_order.min(current.id) > moved_from.unwrap_or(id).min(id) {
+                    return Ok(Some(Refusal::Replaced));
+                }
+                return Ok((current.id > id).then_some(Refusal::Reconnect));
             }
         }
-        Ok(current.id > id)
+        Ok((current.id > id).then_some(Refusal::Replaced))
     }
 
     pub(super) fn record_move(&mut self, moved_from: Option<ConnectionId>) {
