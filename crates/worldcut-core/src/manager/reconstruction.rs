@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use self::discovery::plan_topology_extension;
 use super::branches::{Branch, Branches};
-use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
+use super::catalog::{Catalog, Change, Hold, IDLE_TICK_KEY, KeptSnapshot, Operation};
 use super::completions::list_completions;
 use super::failover::{Targets, assign_lost_shards};
 use super::generations::{
@@ -189,6 +189,11 @@ pub(super) fn plan_generation(
         generation,
         ..Default::default()
     })));
+    // A base ends the idle tick, which still holds if the base is the same.
+    let idle_tick =
+        Some(catalog.get_idle_tick()).filter(|tick| *tick > 0 && id == catalog.newest.id);
+    changes
+        .extend(idle_tick.map(|it| Change::SetOperation(IDLE_TICK_KEY, Operation::IdleTick(it))));
     changes.extend(adoptions);
     Ok(changes)
 }

@@ -1,6 +1,7 @@
 //! Recoveries, forks, restores and backups.
 
 mod data_loss;
+mod idle_time;
 mod operator_state;
 mod recoveries;
 

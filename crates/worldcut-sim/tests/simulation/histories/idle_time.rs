@@ -1,0 +1,32 @@
+//! A recovery keeps the time that an idle world has saved in the catalog.
+
+use worldcut_core::ids::NodeId;
+
+use crate::support::*;
+
+fn check_idle_time(lost_managers: &[NodeId]) {
+    let mut plan = build_manual_plan();
+    plan.settings.snapshot.interval_ms = 15;
+    let mut simulation = start_cluster(plan).unwrap();
+    simulation.run_for(milliseconds(30_000)).unwrap();
+    simulation.power_off(&MANAGERS);
+    simulation.replace_disks(lost_managers, None);
+    assert_eq!(simulation.recover_managers(&MANAGERS, None).unwrap(), Ok(()));
+    simulation
+        .run_until("the world resumes", |it| it.get_newest_snapshot().generation > 1)
+        .unwrap();
+    let shard_count = simulation.get_placement().shards.len() as u64;
+    let tick = simulation.get_newest_snapshot().tick_sum / shard_count;
+    assert!((570..630).contains(&tick), "the world resumed at tick {tick} after 30 s");
+}
+
+#[test]
+fn an_idle_world_keeps_its_time_if_one_catalog_survives() {
+    check_idle_time(&MANAGERS[1..]);
+}
+
+#[test]
+#[should_panic(expected = "the world resumed at tick")]
+fn known_issue_an_idle_world_keeps_its_time_without_any_catalog() {
+    check_idle_time(&MANAGERS);
+}
