@@ -18,6 +18,9 @@ and two tick threads queued on one core. Most of those samples were from the wor
 
 Each row ran on an otherwise idle virtual machine of its own, with 32 cores and the profile `quick`. The runs did not alternate, and other fixes lie between the two builds.
 
+Six later runs with each simulated host [confined to its own 2 or 4 cores](../docs/performance-cluster.md#tick-gaps-on-2-cores) had longest gaps of 54 to 73 ms.
+They did not reproduce the gaps of 125 separate machines. No run with 2 cores had real-time priority, which is off for eight servers of one address on two cores.
+
 **Test.** `the_background_threads_of_a_host_leave_a_core_for_each_tick_thread` checks the pool's size. Only the benchmark judges gaps.
 
 **Cost.** With 2 cores for each server, a full snapshot, a handoff's preload and the world's creation each have one thread.
