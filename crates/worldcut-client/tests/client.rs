@@ -180,3 +180,12 @@ async fn a_notice_waits_for_a_thread_that_has_just_read_an_outcome() {
     let records = record_outcome_and_notice(Duration::from_millis(100), spawn_reader).await;
     assert_eq!(records, ["durable", "notice"]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the notice has overtaken the record")]
+async fn known_issue_a_notice_waits_for_a_thread_that_stalls_for_seconds() {
+    let runtime = tokio::runtime::Handle::current();
+    let spawn_reader = |reader| tokio::task::spawn_blocking(move || runtime.block_on(reader));
+    let records = record_outcome_and_notice(Duration::from_secs(10), spawn_reader).await;
+    assert_eq!(records, ["durable", "notice"], "the notice has overtaken the record");
+}
