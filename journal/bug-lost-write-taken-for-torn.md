@@ -21,6 +21,9 @@ keeps the payment once the other store runs.
 **The same marker ends another bug.** A store kept a file with a torn write until it was whole, even after compaction had emptied it. A full store may
 need that space to become whole. A torn write after the counted frames now keeps no file.
 
+**The managers need no marker.** A manager treats its `catalog.log` as possibly old at every start, so it catches up before it votes, whatever the file's end looks like.
+`manager/tests/consensus/erased_log.rs` shows that, and that a voter with erased records does vote without the restart rule.
+
 **Tests.** `a_last_frame_whose_sectors_were_erased_is_reported`, `a_power_loss_before_the_acknowledgement_of_a_write_is_no_loss`,
 `a_store_that_is_behind_removes_an_emptied_file_with_a_torn_write`, `the_marker_of_a_removed_file_is_no_loss_and_is_removed`.
 

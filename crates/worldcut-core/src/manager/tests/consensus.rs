@@ -1,5 +1,6 @@
 //! Failover, the restart rule, disk faults, standbys and `manager recover`.
 
+mod erased_log;
 mod forced_quorum;
 mod newer_log;
 mod unreadable_log;
