@@ -5,7 +5,7 @@
 **Cause.** A server reports only the stores that it uses, so the leader knew nothing of its links to the lost shard's stores.
 
 **Fix.** The leader probes those links for the servers that it would choose, while a server is suspected or while exits gather. A server that has not reached two
-stores that answer the leader after 100 ms comes last. The rollback waits for the probes, but never for more than 100 ms, so after an exit the second choice is not checked.
+stores that answer the leader after 100 ms comes last. The rollback waited at most 100 ms for the probes, until [a later fix](bug-shards-move-to-server-without-stores.md) checked the second choice too.
 
 **Test.** `a_rollback_gives_no_shard_to_a_server_that_cannot_reach_its_stores`.
 

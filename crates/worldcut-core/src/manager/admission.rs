@@ -83,6 +83,10 @@ impl Admissions {
         }
     }
 
+    pub(super) fn has_reached(&self, server: NodeId, peer: NodeId) -> bool {
+        self.candidates.get(&server).is_some_and(|candidate| candidate.reached.contains(&peer))
+    }
+
     pub(super) fn has_passed(&self, server: NodeId) -> bool {
         self.candidates.get(&server).is_some_and(|candidate| candidate.missing.is_empty())
     }

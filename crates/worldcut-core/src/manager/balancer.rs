@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::handoff_links::GroupLink;
 use super::observations::LeaderContext;
 use super::starvation::list_starved_servers;
 use crate::ids::{Incarnation, NodeId, ShardId};
@@ -63,11 +64,12 @@ pub(super) struct Balancer {
 
 impl Balancer {
     /// Returns the shards to move and their targets, if there are any. The load of the servers in
-    /// `splitting` is about to change, so it is no reason for a move.
+    /// `splitting` is about to change, so it is no reason for a move. No move needs one of `failed_links`.
     pub(super) fn plan_moves(
         &mut self,
         context: LeaderContext,
         splitting: &BTreeSet<NodeId>,
+        failed_links: &BTreeSet<GroupLink>,
     ) -> Option<BTreeMap<ShardId, NodeId>> {
         let LeaderContext { health, catalog, placement, rounds, .. } = context;
         let is_sample_due = health.clock >= self.next_sample_time;
@@ -76,7 +78,7 @@ impl Balancer {
         if !is_sample_due && !placement.members.keys().any(is_misplaced) {
             return None;
         }
-        let mut layout = Layout::new(context);
+        let mut layout = Layout::new(context, failed_links);
         self.incompatible_servers.retain(|id, it| health.get_incarnation(*id) == Some(*it));
         for (id, server) in &mut layout.servers {
             server.is_target &= !self.incompatible_servers.contains_key(id);
@@ -131,6 +133,8 @@ struct Layout {
     /// Indexed by shard.
     weights: Vec<Weights>,
     initial_servers: Vec<NodeId>,
+    groups: Vec<u32>,
+    failed_links: BTreeSet<GroupLink>,
     medians: Weights,
     /// Every shard's owner has reported its load.
     is_measured: bool,
@@ -138,7 +142,7 @@ struct Layout {
 }
 
 impl Layout {
-    fn new(context: LeaderContext) -> Self {
+    fn new(context: LeaderContext, failed_links: &BTreeSet<GroupLink>) -> Self {
         let LeaderContext { placement, health, .. } = context;
         let mut measured = vec![None; placement.shards.len()];
         let (mut servers, starved) = (BTreeMap::new(), list_starved_servers(context));
@@ -166,6 +170,8 @@ impl Layout {
             servers,
             weights: measured.iter().map(|weights| weights.unwrap_or_default()).collect(),
             initial_servers: map.list_shards().map(|shard| map.get_initial_server(shard)).collect(),
+            groups: placement.shards.iter().map(|shard| shard.group).collect(),
+            failed_links: failed_links.clone(),
             medians: Weights::default(),
             is_measured: measured.iter().all(Option::is_some),
             moves: BTreeMap::new(),
@@ -205,13 +211,18 @@ impl Layout {
         self.servers.iter().filter(|(_, server)| server.is_target).map(|(id, server)| (*id, server))
     }
 
+    fn can_reach_stores(&self, target: NodeId, shard: ShardId) -> bool {
+        !self.failed_links.contains(&(target, self.groups[shard.to_index()]))
+    }
+
     fn empty_leaving_servers(&mut self) {
         let leaving = self.servers.iter().filter(|(_, server)| server.is_leaving);
         let shards =
             leaving.flat_map(|(id, server)| server.shards.iter().map(|shard| (*shard, *id)));
         for (shard, source) in shards.collect::<Vec<_>>() {
-            let target = self.list_targets().min_by_key(|(_, server)| server.shard_count);
-            let Some((target, _)) = target else { return };
+            let targets = self.list_targets().filter(|(id, _)| self.can_reach_stores(*id, shard));
+            let target = targets.min_by_key(|(_, server)| server.shard_count);
+            let Some((target, _)) = target else { continue };
             self.move_shard(shard, source, target);
         }
     }
@@ -251,7 +262,8 @@ impl Layout {
         let min_count = self.servers[&target].shard_count + 2;
         let sources = self.servers.iter().filter(|(_, server)| server.shard_count >= min_count);
         let shards = sources
-            .flat_map(|(id, server)| server.shards.iter().map(move |shard| (*shard, *id, server)));
+            .flat_map(|(id, server)| server.shards.iter().map(move |shard| (*shard, *id, server)))
+            .filter(|(shard, ..)| self.can_reach_stores(target, *shard));
         let best = shards.max_by_key(|(shard, id, server)| {
             let initial_server = self.initial_servers[shard.to_index()];
             (initial_server == target, server.shard_count, initial_server != *id)
@@ -290,17 +302,20 @@ impl Layout {
         let (index, busy) = (metric as usize, Metric::BusyFraction as usize);
         // Moving bytes onto a busy server would undo the balancing of tick time.
         let max_busy = self.get_limit(Metric::BusyFraction, TARGET_RATIO);
+        let shards = &self.servers[&source].shards;
         let (target, target_server) = self
             .list_targets()
             .filter(|(_, server)| server.weights[busy] <= max_busy)
+            .filter(|(id, _)| shards.iter().any(|shard| self.can_reach_stores(*id, *shard)))
             .min_by(|(_, a), (_, b)| a.weights[index].total_cmp(&b.weights[index]))?;
         let (source_load, target_load) =
             (self.servers[&source].weights[index], target_server.weights[index]);
         let is_allowed = |shard: &&ShardId| {
             let target_busy = target_server.weights[busy] + self.weights[shard.to_index()][busy];
-            index == busy || target_busy <= self.get_overload_limit(Metric::BusyFraction)
+            (index == busy || target_busy <= self.get_overload_limit(Metric::BusyFraction))
+                && self.can_reach_stores(target, **shard)
         };
-        let peaks = self.servers[&source].shards.iter().filter(is_allowed).map(|shard| {
+        let peaks = shards.iter().filter(is_allowed).map(|shard| {
             let weight = self.weights[shard.to_index()][index];
             (*shard, (source_load - weight).max(target_load + weight))
         });

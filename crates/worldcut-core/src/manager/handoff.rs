@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::balancer::Balancer;
 use super::catalog::{Change, edit_placement};
+use super::handoff_links::HandoffLinks;
 use super::join_names;
 use super::observations::LeaderContext;
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
@@ -31,6 +32,9 @@ pub(super) struct Handoffs {
     /// The planned moves that have not started, and the generation for which they were planned.
     queue: BTreeMap<ShardId, NodeId>,
     generation: Generation,
+    /// A batch has been taken from `queue`.
+    is_queue_started: bool,
+    pub links: HandoffLinks,
     /// When a handoff was last in progress.
     active_time: Duration,
     start_time: Duration,
@@ -49,6 +53,7 @@ impl Handoffs {
         if context.placement.handoff.is_some() {
             self.active_time = context.health.clock;
         }
+        self.links.review(context);
         let change = match &context.placement.handoff {
             None => self.start_handoff(context, splitting),
             Some(handoff @ Handoff { last_epoch: None, .. }) => {
@@ -77,17 +82,23 @@ impl Handoffs {
             return None;
         }
         let LeaderContext { placement, catalog, health, .. } = context;
-        self.queue.retain(|_, target| {
+        self.queue.retain(|shard, target| {
             self.generation == placement.generation
                 && placement.members.contains_key(target)
                 && catalog.is_assignable(*target)
+                && !self.links.has_failed(context, *shard, *target)
         });
         if self.queue.is_empty() {
-            self.queue = self.balancer.plan_moves(context, splitting)?;
-            self.generation = placement.generation;
-        } else if health.clock < self.active_time + BATCH_PAUSE {
+            let failed_links = self.links.get_failed_links();
+            self.queue = self.balancer.plan_moves(context, splitting, failed_links)?;
+            (self.generation, self.is_queue_started) = (placement.generation, false);
+        }
+        if self.is_queue_started && health.clock < self.active_time + BATCH_PAUSE
+            || !self.links.verify_moves(context, &self.queue)
+        {
             return None;
         }
+        self.is_queue_started = true;
         let targets = self.take_batch(context);
         let servers = join_names(targets.values().collect::<BTreeSet<_>>());
         tracing::info!(
@@ -131,6 +142,11 @@ impl Handoffs {
                 return Some(edit_placement(placement, |next| next.handoff = None));
             }
         }
+        if handoff.targets.iter().any(|(shard, it)| self.links.has_failed(context, *shard, *it)) {
+            tracing::warn!("cancelling a handoff whose targets cannot reach their stores");
+            self.queue.clear();
+            return Some(edit_placement(placement, |next| next.handoff = None));
+        }
         if health.clock > self.start_time + health.timeout * PRELOAD_TIMEOUTS
             || !handoff.targets.values().all(|target| context.catalog.is_assignable(*target))
             || context.catalog.newest.id > handoff.preload
@@ -159,8 +175,10 @@ impl Handoffs {
         let backlog = context.catalog.newest.id - handoff.preload;
         if backlog > MAX_BACKLOG_EPOCHS && self.backlog.is_none_or(|last| 2 * backlog <= last) {
             (handoff.preload, self.backlog) = (context.catalog.newest.id, Some(backlog));
-        } else {
+        } else if self.links.verify_moves(context, &handoff.targets) {
             handoff.last_epoch = Some(rounds.cut + 1);
+        } else {
+            return None;
         }
         Some(edit_placement(placement, |next| next.handoff = Some(handoff)))
     }

@@ -215,7 +215,8 @@ impl Leader {
             return probe.forward(effects);
         }
         self.probations.self_test.handle_probe(now, &probe);
-        if self.recovery.handle_probe(&probe, &self.observed.health) {
+        let is_awaited = self.handoffs.links.handle_probe(&probe);
+        if self.recovery.handle_probe(&probe, &self.observed.health) || is_awaited {
             self.next_review_time = Time::ZERO;
         }
     }
@@ -298,6 +299,9 @@ impl Leader {
             self.propose_next_entry(now, raft_node, effects);
             let Observations { config, health, .. } = &self.observed;
             self.recovery.send_probes(config.id, health, effects);
+            for (link, path) in self.handoffs.links.due_probes.drain(..) {
+                Probe::new(config.id, link, path, health.clock).forward(effects);
+            }
             deadline = self.next_review_time.max(now + Duration::from_millis(1));
         }
         let node_count = self.observed.get_topology().nodes.len();

@@ -20,7 +20,7 @@
 //! | `failover`, `store_links` | Chooses the servers that load a lost server's shards. |
 //! | `groups` | Chooses the stores that replicate each shard. |
 //! | `lost_chains` | Lets servers save the shards that the stores have lost. |
-//! | `handoff`, `balancer` | Move shards between servers without a rollback. |
+//! | `handoff`, `handoff_links`, `balancer` | Move shards between servers without a rollback. |
 //! | `splitter` | Divides crowded zones among shards, and merges them. |
 //! | `standbys` | Adds managers on healthy machines. |
 //! | `orders`, `topology_change` | Finish the snapshots and topologies that operators ask for. |
@@ -46,6 +46,7 @@ mod format1;
 mod generations;
 mod groups;
 mod handoff;
+mod handoff_links;
 mod health;
 mod histories;
 mod identity;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::failover::{Targets, choose_targets};
+use super::handoff_links::GroupLink;
 use super::links::Link;
 use super::observations::LeaderContext;
 use crate::ids::NodeId;
@@ -16,16 +17,19 @@ use crate::protocol::probe::{Probe, ProbePath};
 /// A server whose probes have taken this long gets shards only if no other can, until they return.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// A rollback waits for [`PROBE_TIMEOUT`] for each choice of servers, and this long for all of them.
+const MAX_ROLLBACK_DELAY: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct StoreLinks {
     start_time: Option<Duration>,
     /// For each server and replica group, the times of the first probes and of the next.
-    tests: BTreeMap<(NodeId, u32), (Duration, Duration)>,
+    tests: BTreeMap<GroupLink, (Duration, Duration)>,
     /// The links whose probes have returned. A store's link to itself stands for its echo.
     reached: BTreeSet<Link>,
     /// The servers that do not reach stores that answer the leader.
     pub avoided: BTreeSet<NodeId>,
-    /// A rollback should wait for probes, which is so for [`PROBE_TIMEOUT`] at most.
+    /// A rollback should wait for the probes of the servers that it would choose.
     pub is_awaited: bool,
 }
 
@@ -43,31 +47,49 @@ impl StoreLinks {
             *self = Self::default();
             return due;
         }
-        let end_time = *self.start_time.get_or_insert(clock) + PROBE_TIMEOUT;
-        for (shard, server) in choose_targets(context, lost, preloaded, &self.avoided) {
-            let group = placement.shards[shard.to_index()].group;
-            self.tests.entry((server, group)).or_insert((clock, clock));
+        let end_time = *self.start_time.get_or_insert(clock) + MAX_ROLLBACK_DELAY;
+        let failed = self.tests.iter().filter(|(link, (start_time, _))| {
+            clock >= *start_time + PROBE_TIMEOUT
+                && !self.has_passed(context, **link)
+                && list_stores(context, link.1).any(|it| self.reached.contains(&(it, it)))
+        });
+        let failed = Vec::from_iter(failed.map(|(link, _)| *link));
+        self.avoided = failed.iter().map(|(server, _)| *server).collect();
+        // The other servers of a machine are the next choices, and are likely to share its fault.
+        let get_machine = |server: NodeId| placement.topology.get_machine(server);
+        let machines = BTreeSet::from_iter(failed.iter().map(|it| (get_machine(it.0), it.1)));
+        for server in placement.members.keys().filter(|server| !lost.contains(server)) {
+            let machine = get_machine(*server);
+            for (_, group) in machines.range((machine, 0)..=(machine, u32::MAX)) {
+                self.tests.entry((*server, *group)).or_insert((clock, clock));
+            }
         }
-        (self.avoided, self.is_awaited) = (BTreeSet::new(), false);
-        for (&(server, group), (start_time, next_send_time)) in &mut self.tests {
-            let group = &placement.groups[group as usize];
-            let stores = group.stores.iter().copied().filter(|it| context.health.is_up(*it));
-            let echo_count = stores.clone().filter(|it| self.reached.contains(&(*it, *it))).count();
-            let count = stores.clone().filter(|it| self.reached.contains(&(server, *it))).count();
-            if count >= echo_count.clamp(1, group.get_quorum()).min(stores.clone().count()) {
-                continue;
-            }
-            self.is_awaited = clock < end_time;
-            if echo_count > 0 && clock >= *start_time + PROBE_TIMEOUT {
-                self.avoided.insert(server);
-            }
-            if clock >= *next_send_time {
-                *next_send_time = clock + PROBE_TIMEOUT.max((clock - *start_time) / 2);
+        self.is_awaited = false;
+        for (shard, server) in choose_targets(context, lost, preloaded, &self.avoided) {
+            let link = (server, placement.shards[shard.to_index()].group);
+            let (start_time, _) = *self.tests.entry(link).or_insert((clock, clock));
+            self.is_awaited |=
+                clock < end_time.min(start_time + PROBE_TIMEOUT) && !self.has_passed(context, link);
+        }
+        for (link @ (server, group), (start_time, next_send_time)) in self.tests.clone() {
+            if clock >= next_send_time && !self.has_passed(context, link) {
+                let period = PROBE_TIMEOUT.max((clock - start_time) / 2);
+                self.tests.insert(link, (start_time, clock + period));
+                let stores = list_stores(context, group);
                 due.extend(stores.clone().map(|store| ((store, store), ProbePath::Echo)));
                 due.extend(stores.map(|store| ((server, store), ProbePath::Link(Lane::Archive))));
             }
         }
         due
+    }
+
+    /// Returns whether `server` has reached a quorum of `group`, or every store that answers.
+    fn has_passed(&self, context: LeaderContext, (server, group): GroupLink) -> bool {
+        let stores = list_stores(context, group);
+        let echo_count = stores.clone().filter(|it| self.reached.contains(&(*it, *it))).count();
+        let count = stores.clone().filter(|it| self.reached.contains(&(server, *it))).count();
+        let quorum = context.placement.groups[group as usize].get_quorum();
+        count >= echo_count.clamp(1, quorum).min(stores.count())
     }
 
     /// Returns whether a rollback may have been waiting only for `probe`.
@@ -77,4 +99,10 @@ impl StoreLinks {
             && self.reached.insert((probe.server, probe.peer))
             && self.is_awaited
     }
+}
+
+/// Lists the stores of `group` that are up.
+fn list_stores(context: LeaderContext<'_>, group: u32) -> impl Iterator<Item = NodeId> + Clone {
+    let stores = context.placement.groups[group as usize].stores.iter().copied();
+    stores.filter(move |store| context.health.is_up(*store))
 }

@@ -18,6 +18,7 @@ mod recovery;
 mod rounds;
 mod silences;
 mod splits;
+mod store_links;
 
 use std::time::Duration;
 
