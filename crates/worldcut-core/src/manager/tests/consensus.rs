@@ -54,6 +54,16 @@ fn leaders_that_keep_stalling_are_replaced_less_and_less_often() {
     cluster.expect_progress(SECOND);
 }
 
+/// Checks that no election follows `term` while `stale` waits for the paused `leader`, and resumes it.
+fn expect_wait_for_leader(cluster: &mut Cluster, stale: NodeId, leader: NodeId, term: u64) {
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.newest.term, term, "managers that lack committed entries elected a leader");
+    cluster.expect_blocked(&format!("{stale} has restarted and waits for {leader}"));
+    cluster.paused.clear();
+    cluster.broken_links.clear();
+    cluster.expect_progress(3 * SECOND);
+}
+
 /// Commits snapshots on the leader and one follower, gives that follower its old disk back, and
 /// lets it meet only the follower that missed them.
 fn run_stale_majority(defects: Defects) {
@@ -69,12 +79,7 @@ fn run_stale_majority(defects: Defects) {
     cluster.paused.insert(leader);
     cluster.disks.insert(stale, old_disk);
     cluster.start_node(stale);
-    cluster.run_for(3 * SECOND);
-    assert_eq!(cluster.newest.term, term, "managers that lack committed entries elected a leader");
-    cluster.expect_blocked(&format!("{stale} has restarted and waits for {leader}"));
-    cluster.paused.clear();
-    cluster.broken_links.clear();
-    cluster.expect_progress(3 * SECOND);
+    expect_wait_for_leader(&mut cluster, stale, leader, term);
     assert_eq!(cluster.newest.generation, 1);
 }
 

@@ -1,6 +1,6 @@
 //! The loss of a log's last records looks like a torn write. The restart rule covers both.
 
-use super::{Cluster, SECOND};
+use super::{Cluster, SECOND, expect_wait_for_leader, force_quorum, to_manager};
 use crate::defect::{Defect, Defects};
 use crate::disk::Disk;
 use crate::ids::NodeId;
@@ -52,12 +52,7 @@ fn restart_with_erased_records(defects: Defects, is_cold_start: bool) {
         }
         cluster.start_all();
         cluster.paused.insert(leader);
-        cluster.run_for(3 * SECOND);
-        assert_eq!(cluster.newest.term, term, "a voter that lacks acknowledged records has voted");
-        cluster.expect_blocked(&format!("{voter} has restarted and waits for {leader}"));
-        cluster.paused.clear();
-        cluster.broken_links.clear();
-        cluster.expect_progress(3 * SECOND);
+        expect_wait_for_leader(&mut cluster, voter, leader, term);
         let placement = cluster.get_placement();
         assert!(if is_cold_start { placement.base >= complete } else { placement.generation == 1 });
     }
@@ -70,7 +65,7 @@ fn a_voter_whose_last_records_were_erased_catches_up_before_it_votes() {
 }
 
 #[test]
-#[should_panic(expected = "a voter that lacks acknowledged records has voted")]
+#[should_panic(expected = "managers that lack committed entries elected a leader")]
 fn without_the_restart_rule_a_voter_whose_last_records_were_erased_votes() {
     restart_with_erased_records(Defects(Some(Defect::SkipRestartRule)), false);
 }
@@ -87,6 +82,6 @@ fn a_snapshot_survives_the_loss_of_every_record_of_its_completion() {
     cluster.start_all();
     cluster.expect_no_progress(3 * SECOND);
     cluster.expect_blocked("but the catalog ends at");
-    super::force_quorum(&mut cluster, &[0, 1, 2].map(super::to_manager));
+    force_quorum(&mut cluster, &[0, 1, 2].map(to_manager));
     assert_eq!(cluster.get_placement().base, complete);
 }
