@@ -328,6 +328,13 @@ impl<'a> Planner<'a> {
         self.context.health.get_silence(store) > self.context.health.timeout * REPLACEMENT_TIMEOUTS
     }
 
+    /// Returns whether `store` is dead, or its disk has been failing for as long.
+    fn has_failed(&self, store: NodeId) -> bool {
+        let health = self.context.health;
+        self.is_dead(store)
+            || health.get_store_outage(store) > health.timeout * REPLACEMENT_TIMEOUTS
+    }
+
     /// Returns whether `store` is dead, and an operator has removed it.
     fn is_abandoned(&self, store: NodeId) -> bool {
         self.context.catalog.is_departing(store) && self.is_dead(store)
@@ -375,7 +382,7 @@ impl<'a> Planner<'a> {
                         || pins.possible_sources.contains(store) && !self.is_dead(*store)
                 })
             });
-        } else if group.stores.iter().all(|store| is_current(store) || self.is_dead(*store))
+        } else if group.stores.iter().all(|store| is_current(store) || self.has_failed(*store))
             && group.stores.iter().filter(|store| is_current(store)).count() >= group.get_quorum()
         {
             group.retiring.retain(|store| !self.is_abandoned(*store));

@@ -300,27 +300,45 @@ fn a_live_or_dead_machine_is_replaced_and_only_a_dead_server_costs_a_rollback() 
     }
 }
 
+/// Adds store 3 on a new machine, and removes the store `removed`.
+fn replace_store(cluster: &mut Cluster, removed: NodeId) {
+    let mut change_topology = |edit: &dyn Fn(&mut Topology)| {
+        cluster.run_for(15 * SECOND);
+        let expected = cluster.topology.clone();
+        edit(Arc::make_mut(&mut cluster.topology));
+        let topology = cluster.topology.clone();
+        let reply = cluster.run_request(AdminRequest::SetTopology { expected, topology });
+        assert!(matches!(reply, AdminReply::Done));
+        cluster.start_node(to_store(3));
+    };
+    change_topology(&|topology| {
+        topology.machines.insert(3, Machine { host: String::new(), rack: 9 });
+        let address = NodeAddress { machine: 3, port: 0, public_port: None };
+        topology.nodes.insert(to_store(3), address);
+    });
+    change_topology(&|topology| topology.nodes.retain(|id, _| *id != removed));
+    cluster.expect_progress(SECOND);
+}
+
 #[test]
 fn a_dead_store_is_replaced_while_another_of_the_three_is_dead() {
     for removed in [1, 2].map(to_store) {
         let mut cluster = Cluster::launch(3, 3);
         [1, 2].into_iter().for_each(|index| cluster.kill_node(to_store(index)));
-        let mut change_topology = |edit: &dyn Fn(&mut Topology)| {
-            cluster.run_for(15 * SECOND);
-            let expected = cluster.topology.clone();
-            edit(Arc::make_mut(&mut cluster.topology));
-            let topology = cluster.topology.clone();
-            let reply = cluster.run_request(AdminRequest::SetTopology { expected, topology });
-            assert!(matches!(reply, AdminReply::Done));
-            cluster.start_node(to_store(3));
-        };
-        change_topology(&|topology| {
-            topology.machines.insert(3, Machine { host: String::new(), rack: 9 });
-            let address = NodeAddress { machine: 3, port: 0, public_port: None };
-            topology.nodes.insert(to_store(3), address);
+        replace_store(&mut cluster, removed);
+    }
+}
+
+#[test]
+fn a_dead_store_is_replaced_while_the_disk_of_another_of_the_three_is_failing() {
+    for [failing, removed] in [[1, 2], [2, 1]].map(|indices| indices.map(to_store)) {
+        let mut cluster = Cluster::launch(3, 3);
+        cluster.edit_store_status(failing, |status| {
+            status.disk_error = Some("no space".into());
+            status.whole_groups.clear();
         });
-        change_topology(&|topology| topology.nodes.retain(|id, _| *id != removed));
-        cluster.expect_progress(SECOND);
+        cluster.kill_node(removed);
+        replace_store(&mut cluster, removed);
     }
 }
 
