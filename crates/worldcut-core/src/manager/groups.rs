@@ -367,12 +367,25 @@ impl<'a> Planner<'a> {
                 && health.stores[store].status.placement_version == placement.version
         };
         let is_current = |store: &NodeId| is_whole(store) && supersedes_retiring(store);
+        // A store with a slower disk is never whole in a busy world, and the quorum hides it.
+        let is_trailing = |store: &NodeId| {
+            health.is_writable(*store)
+                && health.stores[store].status.placement_version == placement.version
+                && health.stores[store].status.trailing_groups.contains(&(index as u32))
+        };
+        let quorum = group.get_quorum();
+        let are_all_ready = |stores: &[NodeId], is_ready: &dyn Fn(&NodeId) -> bool| {
+            let others = Vec::from_iter(stores.iter().filter(|store| !is_ready(store)));
+            others.is_empty()
+                || stores.len() - others.len() >= quorum && others.into_iter().all(is_trailing)
+        };
         if group.stores.len() > self.group_size {
             let surplus = self.choose_surplus(&group.stores);
-            if group.stores.iter().filter(|store| **store != surplus).all(is_whole) {
+            let staying = group.stores.iter().copied().filter(|store| *store != surplus);
+            if are_all_ready(&Vec::from_iter(staying), &is_whole) {
                 self.retire_store(group, surplus);
             }
-        } else if group.stores.iter().all(is_current) {
+        } else if are_all_ready(&group.stores, &is_current) {
             // A store that may have the last copy of a snapshot stays, until it is dead and removed.
             // One that lacks it may be running on a substitute for a disk that will return.
             let pins = group.stores.iter().filter_map(|it| health.get_unavailable_pins(*it, index));

@@ -271,6 +271,9 @@ pub struct StoreStatus {
     /// complete one, for every shard. While a group has a retiring store, that is `newest_known`.
     /// A pinned snapshot that every holder lacks is not required.
     pub whole_groups: Vec<u32>,
+    /// The groups for which the store holds every pinned snapshot, and one that no store can have
+    /// counted for after leaving the group. That one may be too old for `whole_groups`.
+    pub trailing_groups: Vec<u32>,
     /// Those of `whole_groups` and `unavailable_pins` of which the store may lack snapshot
     /// `newest_known`, or a pin that is new in `placement_version`.
     pub lagging_groups: BTreeSet<u32>,

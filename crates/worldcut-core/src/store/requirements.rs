@@ -9,6 +9,7 @@ use super::index::Graph;
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::Time;
 use crate::placement::Placement;
+use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
 use crate::timeouts::MAX_REPLICA_LAG;
 
 /// A partial layer of a complete snapshot is dropped when it has had no new block for this long.
@@ -28,6 +29,9 @@ pub(super) struct Requirements {
     pub has_unread_data: bool,
     /// The leader has seen every group whole, so a shard that it assigns elsewhere is there.
     pub is_replicated: bool,
+    /// No later snapshot can have counted a store that `placement` has retired. Twice the open
+    /// snapshots, since the leader also allows for those that it cuts before servers know the change.
+    pub last_affected_epoch: Epoch,
     id: NodeId,
     /// Each `complete` received in this generation, oldest first.
     history: VecDeque<(Time, Epoch)>,
@@ -53,6 +57,7 @@ impl Requirements {
         let is_assigned = |shard: &ShardId| placement.get_group(*shard).stores.contains(&id);
         let assigned_shards = shards.filter(is_assigned).collect();
         let history = VecDeque::new();
+        let last_affected_epoch = complete.max(placement.first_epoch) + 2 * MAX_OPEN_SNAPSHOTS;
         Self {
             placement,
             complete,
@@ -61,6 +66,7 @@ impl Requirements {
             is_low_on_space: false,
             has_unread_data: false,
             is_replicated: false,
+            last_affected_epoch,
             id,
             history,
             recent: complete,

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Store;
-use super::requirements::has_same_replicas;
+use super::requirements::{Requirements, has_same_replicas};
 use crate::archive::LayerId;
 use crate::ids::Epoch;
+use crate::placement::Placement;
 use crate::protocol::control::{StoreStatus, UnavailablePins};
 
 impl Store {
@@ -25,6 +26,7 @@ impl Store {
             inventory: self.get_directive().is_none().then(|| self.build_inventory()),
             disk_bytes: self.files.get_disk_bytes() + self.catalog.byte_count,
             whole_groups,
+            trailing_groups: self.list_trailing_groups(),
             lagging_groups,
             unavailable_pins: groups,
             other_pins,
@@ -85,17 +87,39 @@ impl Store {
         pins.collect()
     }
 
+    /// Returns what the index must be compared with, unless the store cannot vouch for any group.
+    fn get_current_requirements(&self) -> Option<(&Requirements, &Placement)> {
+        let (requirements, placement) = (self.requirements.as_ref()?, self.placement.as_deref()?);
+        let is_current = self.unconfirmed.is_empty()
+            && self.scrubber.probe.error.is_none()
+            && has_same_replicas(&requirements.placement, placement);
+        is_current.then_some((requirements, placement))
+    }
+
+    /// See [`StoreStatus::trailing_groups`]. Lists only groups whose stores are changing.
+    fn list_trailing_groups(&self) -> Vec<u32> {
+        let Some((requirements, placement)) = self.get_current_requirements() else {
+            return Vec::new();
+        };
+        let mut groups = BTreeMap::new();
+        for shard in &requirements.assigned_shards {
+            let group = placement.get_group(*shard);
+            if group.retiring.is_empty() && group.stores.len() <= group.get_quorum() + 1 {
+                continue;
+            }
+            let graph = self.index.get_graph(*shard);
+            *groups.entry(placement.shards[shard.to_index()].group).or_insert(true) &=
+                requirements.find_newest(graph) >= Some(requirements.last_affected_epoch)
+                    && requirements.list_missing_pins(graph).next().is_none();
+        }
+        groups.into_iter().filter(|(_, has_all)| *has_all).map(|(index, _)| index).collect()
+    }
+
     /// Returns the groups of which the store holds all that it can get, with what it cannot.
     fn list_repaired_groups(&self) -> BTreeMap<u32, UnavailablePins> {
-        let (Some(requirements), Some(placement)) = (&self.requirements, &self.placement) else {
+        let Some((requirements, placement)) = self.get_current_requirements() else {
             return BTreeMap::new();
         };
-        if !self.unconfirmed.is_empty()
-            || self.scrubber.probe.error.is_some()
-            || !has_same_replicas(&requirements.placement, placement)
-        {
-            return BTreeMap::new();
-        }
         let groups = (0..).zip(&placement.groups);
         let groups = groups.filter(|(_, group)| group.stores.contains(&self.config.id));
         let mut groups: BTreeMap<_, _> =

@@ -321,6 +321,15 @@ fn replace_store(cluster: &mut Cluster, removed: NodeId) {
 }
 
 #[test]
+fn a_store_is_replaced_while_another_trails_the_newest_snapshot() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.edit_store_status(to_store(1), |status| {
+        status.trailing_groups = std::mem::take(&mut status.whole_groups);
+    });
+    replace_store(&mut cluster, to_store(2));
+}
+
+#[test]
 fn a_dead_store_is_replaced_while_another_of_the_three_is_dead() {
     for removed in [1, 2].map(to_store) {
         let mut cluster = Cluster::launch(3, 3);

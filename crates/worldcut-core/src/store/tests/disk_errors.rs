@@ -1,9 +1,12 @@
 //! Disks that hang, or fail only some operations.
 
+use std::time::Duration;
+
 use super::cluster::{Cluster, get_store_id};
 use super::{SECOND, build_cluster};
 use crate::disk::Disk;
 use crate::node::JobClass;
+use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
 
 /// Returns an idle cluster in which store 0 starts no read that could hang.
 fn build_cluster_without_scrubbing() -> Cluster {
@@ -112,7 +115,7 @@ fn a_disk_whose_syncs_all_exceed_the_timeout_is_failing_without_interruption() {
         cluster.complete_snapshot(false);
         assert!(cluster.get_status(0).disk_error.is_some());
     }
-    cluster.job_duration = std::time::Duration::ZERO;
+    cluster.job_duration = Duration::ZERO;
     cluster.assert_replicas_converge();
     assert_eq!(cluster.get_status(0).disk_error, None);
 }
@@ -198,5 +201,33 @@ fn neither_one_unreadable_file_nor_a_second_of_failing_reads_is_a_disk_error() {
             cluster.run_for(SECOND / 10);
             assert_eq!(cluster.get_status(0).disk_error, None, "suffix = {suffix:?}");
         }
+    }
+}
+
+/// Retires a store while each job of store 0 takes `job_duration` and snapshots never pause. Returns
+/// how many of them complete before store 0 lists the group in `trailing_groups`.
+fn count_snapshots_until_trailing(job_duration: Duration) -> Option<u64> {
+    let mut cluster = build_cluster(1, 5);
+    cluster.job_duration = job_duration;
+    let complete_snapshot = |cluster: &mut Cluster| {
+        let blocks = cluster.build_snapshot(false);
+        cluster.post_write(&[0], &blocks);
+        assert_eq!(cluster.send_write(&[1, 2], &blocks).len(), 2);
+        cluster.complete = blocks[0].layer.to;
+    };
+    (0..100).for_each(|_| complete_snapshot(&mut cluster));
+    cluster.change_placement(|placement| placement.groups[0].retiring.push(get_store_id(3)));
+    (1..=300).find(|_| {
+        complete_snapshot(&mut cluster);
+        let status = cluster.get_status(0);
+        status.placement_version == cluster.placement.version && status.trailing_groups == [0]
+    })
+}
+
+#[test]
+fn a_slower_store_reports_when_it_has_every_snapshot_that_a_retiring_store_can_have_counted_for() {
+    for job_duration in [100, 700].map(Duration::from_millis) {
+        let snapshot_count = count_snapshots_until_trailing(job_duration);
+        assert!(snapshot_count >= Some(2 * MAX_OPEN_SNAPSHOTS), "{snapshot_count:?}");
     }
 }
