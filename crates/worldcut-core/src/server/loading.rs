@@ -256,6 +256,8 @@ impl Server {
             Loader { id: self.generate_id(), is_undoing: true, ..Loader::new(shard, base) };
         loader.spawn_job(JobClass::Urgent, effects, move |image| {
             let tail = Tail::clone(&owned.roll_back(base, defects));
+            // A spare copy may go on to load the layers of a handoff.
+            owned.shard.table.close_journal();
             (image.shard, image.tail, image.epoch) = (owned.shard, tail, Some(base));
             Ok(())
         });

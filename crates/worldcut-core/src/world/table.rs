@@ -293,6 +293,11 @@ impl Table {
         std::mem::swap(current, journal);
     }
 
+    /// Records no changes until the next [`Self::rotate_journal`], as in a table that is being loaded.
+    pub(crate) fn close_journal(&mut self) {
+        self.journal = None;
+    }
+
     pub(crate) fn get_journal_bytes(&self) -> usize {
         self.journal.as_ref().map_or(0, |journal| journal.byte_count)
     }

@@ -150,3 +150,27 @@ fn a_load_uses_a_store_that_has_joined_the_group_since_its_start() -> Result {
     assert!(has_progress(&mut simulation, Duration::from_secs(30))?, "nothing is loaded");
     Ok(())
 }
+
+#[test]
+fn a_spare_copy_catches_up_on_patches_when_its_shard_is_handed_back() -> Result {
+    let plan = Plan { canvas_bytes: 5_000, shards_per_server: 2, ..build_manual_plan() };
+    let mut simulation = start_loaded_cluster(plan)?;
+    let base = take_snapshot(&mut simulation)?.epoch;
+    // Placements overtake the directives of later snapshots, which would free the spare copies.
+    simulation.hold_messages(move |from, to, message| match message {
+        Message::Directive(directive) => to == SERVERS[1] && directive.complete > base,
+        Message::StoreReport(_) | Message::Written(_) => from.role == Role::Store,
+        _ => false,
+    });
+    let pause = simulation.get_plan().get_failure_timeout() + milliseconds(200);
+    simulation.inject_fault(Fault::Pause(vec![SERVERS[1]]), pause);
+    simulation.run_for(2 * pause)?;
+    simulation.hold_messages(move |_, to, message| {
+        to == SERVERS[1] && matches!(message, Message::Directive(it) if it.complete > base)
+    });
+    simulation.request_snapshot();
+    simulation.run_until("a handoff starts", |it| it.get_placement().handoff.is_some())?;
+    simulation.run_for(milliseconds(100))?;
+    simulation.discard_messages();
+    simulation.finish().map(drop)
+}
