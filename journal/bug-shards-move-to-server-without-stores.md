@@ -19,9 +19,13 @@ server fails it probes all servers of that machine.
 | No shards at all for such a server | A restarted server would stay empty, although it reaches other groups. |
 | A rollback probes every member | A lost rack of a large cluster would open a connection from each server to each of its groups' stores. |
 
-**Tests.** `manager/tests/store_links.rs`: all five failed before. The tester's script passes in three of three runs for each trigger, and the drain that hung finishes.
+**The same mistake elsewhere.** `machine remove` retired a store on which an owner's quorum depended, and a rollback followed in both of two runs on real processes.
+A working store now retires only once the group's servers reach a quorum of the others, and the shards of one that does not move first. Both runs then had no rollback.
+If no server reaches that quorum, the removal waits.
+
+**Tests.** `manager/tests/store_links.rs`: all seven failed before. The tester's script passes in three of three runs for each trigger, and the drain that hung finishes.
 
 **Cost.** Each handoff waits for two rounds of probes, while its shards run, and for `T` when a link is first found broken. A rollback whose probes are
-late waits up to 1 s instead of 100 ms. Neither delay was measured.
+late waits up to 1 s instead of 100 ms. A store retires `T` / 8 later. None of these delays was measured.
 
 **Limits.** A link that breaks after the last probe costs a rollback, as for any owner. So does a tenth choice in a row that is on another machine without links.

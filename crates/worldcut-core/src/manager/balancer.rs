@@ -215,10 +215,12 @@ impl Layout {
         !self.failed_links.contains(&(target, self.groups[shard.to_index()]))
     }
 
+    /// Also moves the shards whose stores their server is about to be unable to write to.
     fn empty_leaving_servers(&mut self) {
-        let leaving = self.servers.iter().filter(|(_, server)| server.is_leaving);
-        let shards =
-            leaving.flat_map(|(id, server)| server.shards.iter().map(|shard| (*shard, *id)));
+        let shards = self.servers.iter().flat_map(|(id, server)| {
+            let shards = server.shards.iter().map(|shard| (*shard, *id));
+            shards.filter(|(shard, id)| server.is_leaving || !self.can_reach_stores(*id, *shard))
+        });
         for (shard, source) in shards.collect::<Vec<_>>() {
             let targets = self.list_targets().filter(|(id, _)| self.can_reach_stores(*id, shard));
             let target = targets.min_by_key(|(_, server)| server.shard_count);

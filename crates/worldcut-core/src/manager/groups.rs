@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::{Change, edit_placement};
+use super::handoff_links::HandoffLinks;
 use super::lost_chains::is_chain_lost;
 use super::observations::LeaderContext;
 use super::probation::is_on_slow_machine;
@@ -93,7 +94,11 @@ pub(super) struct GroupMaintenance {
 }
 
 impl GroupMaintenance {
-    pub(super) fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+    pub(super) fn plan_changes(
+        &mut self,
+        context: LeaderContext,
+        links: &mut HandoffLinks,
+    ) -> Option<Vec<Change>> {
         let health = context.health;
         if health.clock < self.next_review_time {
             return None;
@@ -125,7 +130,7 @@ impl GroupMaintenance {
                 self.awaited_epoch = context.rounds.cut + 1;
             }
             if is_settled && *group == context.placement.groups[index] {
-                planner.shrink_group(group, index, last_affected_epoch);
+                planner.shrink_group(group, index, last_affected_epoch, links);
             }
         }
         if is_settled && groups == context.placement.groups {
@@ -354,7 +359,13 @@ impl<'a> Planner<'a> {
     }
 
     /// Once the remaining stores are whole, retires a surplus store or forgets the retiring ones.
-    fn shrink_group(&mut self, group: &mut ReplicaGroup, index: usize, last_affected_epoch: Epoch) {
+    fn shrink_group(
+        &mut self,
+        group: &mut ReplicaGroup,
+        index: usize,
+        last_affected_epoch: Epoch,
+        links: &mut HandoffLinks,
+    ) {
         let LeaderContext { health, placement, catalog, .. } = self.context;
         let supersedes_retiring = |store: &NodeId| {
             let (generation, epoch) = health.stores[store].status.newest_known;
@@ -382,7 +393,9 @@ impl<'a> Planner<'a> {
         if group.stores.len() > self.group_size {
             let surplus = self.choose_surplus(&group.stores);
             let staying = group.stores.iter().copied().filter(|store| *store != surplus);
-            if are_all_ready(&Vec::from_iter(staying), &is_whole) {
+            if are_all_ready(&Vec::from_iter(staying), &is_whole)
+                && links.verify_retirement(self.context, index as u32, surplus)
+            {
                 self.retire_store(group, surplus);
             }
         } else if are_all_ready(&group.stores, &is_current) {

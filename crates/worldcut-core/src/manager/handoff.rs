@@ -53,7 +53,6 @@ impl Handoffs {
         if context.placement.handoff.is_some() {
             self.active_time = context.health.clock;
         }
-        self.links.review(context);
         let change = match &context.placement.handoff {
             None => self.start_handoff(context, splitting),
             Some(handoff @ Handoff { last_epoch: None, .. }) => {

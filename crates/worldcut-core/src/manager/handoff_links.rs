@@ -1,6 +1,7 @@
-//! Checks that the targets of a handoff reach a write quorum of the moving shards' stores.
+//! Checks that a shard's server will reach a write quorum after a handoff, or after a store retires.
 //!
-//! A preload needs only one store, so a broken link would show after the handoff, and cost a rollback.
+//! A preload needs only one store, and a quorum hides one broken link. So a broken link would show
+//! after the change, and cost a rollback.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +17,9 @@ use crate::protocol::probe::{Probe, ProbePath};
 /// A server and the index of a replica group.
 pub(super) type GroupLink = (NodeId, u32);
 
+/// The store that each replica group is about to retire, and the group's stores at that time.
+type Retirements = BTreeMap<u32, (NodeId, Vec<NodeId>)>;
+
 /// Probes links until each has reached a write quorum.
 #[derive(Default)]
 struct PendingLinks {
@@ -25,12 +29,17 @@ struct PendingLinks {
 
 impl PendingLinks {
     /// Removes the links that work or whose server has left, and returns the probes to send.
-    fn review(&mut self, context: LeaderContext) -> Vec<(Link, ProbePath)> {
+    fn review(
+        &mut self,
+        context: LeaderContext,
+        retirements: &Retirements,
+    ) -> Vec<(Link, ProbePath)> {
         let LeaderContext { placement, health, .. } = context;
         let mut stores_by_server = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
         self.links.retain(|(server, index)| {
             let group = &placement.groups[*index as usize];
-            let stores = group.stores.iter().copied().filter(|it| health.is_writable(*it));
+            let stores = list_staying_stores(context, retirements, *index);
+            let stores = stores.filter(|store| health.is_writable(*store));
             let count = stores.clone().filter(|it| self.probes.has_reached(*server, *it)).count();
             let is_pending = placement.members.contains_key(server)
                 && count < group.get_quorum().min(stores.clone().count());
@@ -45,6 +54,12 @@ impl PendingLinks {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Handoff,
+    Retirement { group: u32 },
+}
+
 struct LinkCheck {
     links: BTreeSet<GroupLink>,
     start_time: Duration,
@@ -53,7 +68,8 @@ struct LinkCheck {
 
 #[derive(Default)]
 pub(super) struct HandoffLinks {
-    check: Option<LinkCheck>,
+    checks: BTreeMap<Subject, LinkCheck>,
+    retirements: Retirements,
     /// The links that were still pending after a failure timeout.
     failed: PendingLinks,
     pub due_probes: Vec<(Link, ProbePath)>,
@@ -61,20 +77,20 @@ pub(super) struct HandoffLinks {
 
 impl HandoffLinks {
     pub(super) fn review(&mut self, context: LeaderContext) {
-        let health = context.health;
-        if let Some(check) = &mut self.check {
-            self.due_probes.extend(check.pending.review(context));
+        let LeaderContext { placement, health, .. } = context;
+        self.retirements.retain(|group, (_, it)| placement.groups[*group as usize].stores == *it);
+        for check in self.checks.values_mut() {
+            self.due_probes.extend(check.pending.review(context, &self.retirements));
         }
-        if let Some(check) = self.check.take_if(|it| health.clock > it.start_time + health.timeout)
-        {
-            for link in check.pending.links {
-                tracing::warn!("{}", describe_failure(context, link));
-                self.failed.links.insert(link);
-                // An earlier probe of one of its stores must not count for this link.
-                self.failed.probes = Admissions::default();
-            }
+        let expired =
+            self.checks.extract_if(.., |_, it| health.clock > it.start_time + health.timeout);
+        for link in Vec::from_iter(expired.flat_map(|(_, check)| check.pending.links)) {
+            tracing::warn!("{}", self.describe_failure(context, link));
+            self.failed.links.insert(link);
+            // An earlier probe of one of its stores must not count for this link.
+            self.failed.probes = Admissions::default();
         }
-        self.due_probes.extend(self.failed.review(context));
+        self.due_probes.extend(self.failed.review(context, &self.retirements));
     }
 
     /// Returns whether probes have just verified the links that `moves` need. Otherwise they are
@@ -85,13 +101,50 @@ impl HandoffLinks {
         moves: &BTreeMap<ShardId, NodeId>,
     ) -> bool {
         let links = moves.iter().map(|(shard, target)| get_link(context, *shard, *target));
-        let links = BTreeSet::from_iter(links);
-        if self.check.as_ref().is_none_or(|check| check.links != links) {
-            let mut pending = PendingLinks { links: links.clone(), ..PendingLinks::default() };
-            self.due_probes.extend(pending.review(context));
-            self.check = Some(LinkCheck { links, start_time: context.health.clock, pending });
+        self.verify_links(context, Subject::Handoff, links.collect())
+    }
+
+    /// Like [`Self::verify_moves`], for the links of the servers of `group` without `store`. The
+    /// balancer moves the shards of those that fail.
+    pub(super) fn verify_retirement(
+        &mut self,
+        context: LeaderContext,
+        group: u32,
+        store: NodeId,
+    ) -> bool {
+        let LeaderContext { placement, health, .. } = context;
+        if !health.is_writable(store) {
+            return true;
         }
-        self.check.take_if(|check| check.pending.links.is_empty()).is_some()
+        let subject = Subject::Retirement { group };
+        let retirement = (store, placement.groups[group as usize].stores.clone());
+        if self.retirements.insert(group, retirement.clone()) != Some(retirement) {
+            self.checks.remove(&subject);
+        }
+        let targets = placement.handoff.iter().flat_map(|handoff| &handoff.targets);
+        let targets = targets.map(|(shard, target)| get_link(context, *shard, *target));
+        let links = placement.shards.iter().map(|shard| (shard.server, shard.group)).chain(targets);
+        let links = BTreeSet::from_iter(links.filter(|it| it.1 == group && health.is_up(it.0)));
+        links.is_disjoint(&self.failed.links) && self.verify_links(context, subject, links)
+    }
+
+    fn verify_links(
+        &mut self,
+        context: LeaderContext,
+        subject: Subject,
+        links: BTreeSet<GroupLink>,
+    ) -> bool {
+        let previous = self.checks.remove(&subject).filter(|check| check.links == links);
+        let check = previous.unwrap_or_else(|| {
+            let mut pending = PendingLinks { links: links.clone(), ..PendingLinks::default() };
+            self.due_probes.extend(pending.review(context, &self.retirements));
+            LinkCheck { links, start_time: context.health.clock, pending }
+        });
+        let is_verified = check.pending.links.is_empty();
+        if !is_verified {
+            self.checks.insert(subject, check);
+        }
+        is_verified
     }
 
     pub(super) fn get_failed_links(&self) -> &BTreeSet<GroupLink> {
@@ -110,19 +163,30 @@ impl HandoffLinks {
     /// Returns whether a handoff may have been waiting for `probe`.
     pub(super) fn handle_probe(&mut self, probe: &Probe) -> bool {
         self.failed.probes.handle_probe(probe);
-        let Some(LinkCheck { pending, .. }) = &mut self.check else { return false };
-        let had_reached = pending.probes.has_reached(probe.server, probe.peer);
-        pending.probes.handle_probe(probe);
-        !had_reached && pending.probes.has_reached(probe.server, probe.peer)
+        let is_counted = |links: &Self| {
+            let check = links.checks.get(&Subject::Handoff);
+            check.is_some_and(|it| it.pending.probes.has_reached(probe.server, probe.peer))
+        };
+        let was_counted = is_counted(self);
+        self.checks.values_mut().for_each(|check| check.pending.probes.handle_probe(probe));
+        !was_counted && is_counted(self)
     }
 
     /// Describes the failed links to the groups of shards that wait to leave their server.
     pub(super) fn list_warnings(&self, context: LeaderContext) -> BTreeSet<String> {
         let shards = context.placement.shards.iter();
-        let waiting = shards.filter(|shard| !context.catalog.is_assignable(shard.server));
+        let waiting = shards.filter(|it| {
+            !context.catalog.is_assignable(it.server)
+                || self.failed.links.contains(&(it.server, it.group))
+        });
         let groups = BTreeSet::from_iter(waiting.map(|shard| shard.group));
         let links = self.failed.links.iter().filter(|(_, group)| groups.contains(group));
-        links.map(|link| describe_failure(context, *link)).collect()
+        links.map(|link| self.describe_failure(context, *link)).collect()
+    }
+
+    fn describe_failure(&self, context: LeaderContext, (server, group): GroupLink) -> String {
+        let stores = join_names(list_staying_stores(context, &self.retirements, group));
+        format!("{server} cannot take shards: it reaches too few of {stores}")
     }
 }
 
@@ -130,7 +194,12 @@ fn get_link(context: LeaderContext, shard: ShardId, target: NodeId) -> GroupLink
     (target, context.placement.shards[shard.to_index()].group)
 }
 
-fn describe_failure(context: LeaderContext, (server, group): GroupLink) -> String {
-    let stores = join_names(&context.placement.groups[group as usize].stores);
-    format!("{server} cannot take shards: it reaches too few of {stores}")
+fn list_staying_stores<'a>(
+    context: LeaderContext<'a>,
+    retirements: &Retirements,
+    group: u32,
+) -> impl Iterator<Item = NodeId> + Clone + use<'a> {
+    let surplus = retirements.get(&group).map(|(store, _)| *store);
+    let stores = context.placement.groups[group as usize].stores.iter().copied();
+    stores.filter(move |store| Some(*store) != surplus)
 }

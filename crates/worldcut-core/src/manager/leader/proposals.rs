@@ -131,8 +131,9 @@ impl Leader {
             effects.sends.extend(orders.map(|order| splitter::address_order(context, order)));
         }
         let splitting = &self.splitter.affected_servers;
+        self.handoffs.links.review(context);
         self.groups
-            .plan_changes(context)
+            .plan_changes(context, &mut self.handoffs.links)
             .or_else(|| is_steady.then(|| self.probations.plan_changes(context)).flatten())
             .or_else(|| is_steady.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
             .or_else(|| is_steady.then(|| orders::finish_rewrite(context)).flatten())

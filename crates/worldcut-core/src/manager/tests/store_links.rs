@@ -1,11 +1,13 @@
 //! No handoff or rollback gives a shard to a server that cannot write to the shard's stores.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Cluster, SECOND, to_server, to_store};
-use crate::ids::NodeId;
+use crate::ids::{NodeId, Role};
 use crate::protocol::admin::AdminRequest;
+use crate::topology::Topology;
 
 /// Disconnects `servers` from `store_count` stores of the first shard of server 0.
 fn disconnect_from_stores(cluster: &mut Cluster, servers: &[NodeId], store_count: usize) {
@@ -109,4 +111,46 @@ fn a_rollback_probes_each_further_choice() {
         let owners = list_owners(&cluster);
         assert!(!servers.iter().any(|it| owners.contains(it)), "{machines:?}: {owners:?}");
     }
+}
+
+/// Requests the removal of the machine of a store of server 0. `servers` reach only that store and
+/// store 0. Returns the store.
+fn start_removal(cluster: &mut Cluster, servers: &[NodeId]) -> NodeId {
+    let store = cluster.get_placement().groups[0].stores[1];
+    for server in servers {
+        cluster.disconnect(*server, |it| {
+            it.role == Role::Store && ![store, to_store(0)].contains(&it)
+        });
+    }
+    let mut topology = Topology::clone(&cluster.topology);
+    topology.machines.remove(&store.index);
+    topology.nodes.retain(|_, address| address.machine != store.index);
+    let (expected, topology) = (cluster.topology.clone(), Arc::new(topology));
+    cluster.ask_managers(1, &AdminRequest::SetTopology { expected, topology });
+    store
+}
+
+#[test]
+fn a_store_retires_after_the_shards_have_left_a_server_that_depends_on_it() {
+    let mut cluster = launch_cluster(6);
+    let store = start_removal(&mut cluster, &[to_server(0)]);
+    cluster.run_until(30 * SECOND, |it| !it.get_placement().groups[0].stores.contains(&store));
+    assert!(!list_owners(&cluster).contains(&to_server(0)));
+    cluster.run_until(30 * SECOND, |it| !it.get_placement().topology.nodes.contains_key(&store));
+    assert_eq!((cluster.count_shards(to_server(0)), cluster.newest.generation), (0, 1));
+}
+
+#[test]
+fn a_store_on_which_every_server_depends_retires_when_the_links_return() {
+    let mut cluster = launch_cluster(6);
+    let store = start_removal(&mut cluster, &[0, 1, 2, 3, 4, 5].map(to_server));
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.get_placement().groups[0].stores.contains(&store));
+    let warnings = cluster.get_status().warnings;
+    assert!(
+        warnings.iter().any(|it| it.starts_with("server-0 cannot take shards")),
+        "{warnings:?}"
+    );
+    cluster.broken_links.clear();
+    cluster.run_until(30 * SECOND, |it| !it.get_placement().topology.nodes.contains_key(&store));
 }
