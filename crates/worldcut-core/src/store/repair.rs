@@ -106,6 +106,8 @@ impl Repairer {
         self.unavailable_pins.retain(|(pin, _), _| requirements.placement.pinned.contains(pin));
         self.retry_times.retain(|&(target, shard), retry_time| {
             now < *retry_time + FAILURE_EXPIRY
+                // Otherwise the first shards would come first again before the last have had a turn.
+                || target == Target::Head && requirements.find_head(index.get_graph(shard)).is_none()
                 || matches!(target, Target::Pin(pin) if self.unavailable_pins.contains_key(&(pin, shard)))
         });
         self.intermediate_epochs.retain(|key, _| self.retry_times.contains_key(key));
@@ -145,12 +147,14 @@ impl Repairer {
                     }
                     _ => self.retry_times.get(&(target, shard)).copied().unwrap_or_default(),
                 };
-                candidates.push((retry_time, target, shard));
+                // No snapshot waits for a shard whose server has written a new base.
+                let has_new_base = graph.has_written_base(requirements.complete + 1);
+                candidates.push((retry_time, target, has_new_base, shard));
             }
         }
         // Those that have failed come last, so that an unavailable snapshot starves no other.
         candidates.sort_unstable();
-        for (retry_time, target, shard) in candidates {
+        for (retry_time, target, _, shard) in candidates {
             if self.repairs.len() >= MAX_CONCURRENT_REPAIRS || now < retry_time {
                 break;
             }

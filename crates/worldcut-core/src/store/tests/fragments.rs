@@ -1,6 +1,6 @@
 //! Repairs join a path of which every store has only some layers.
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, get_store_id};
 use super::{SECOND, build_cluster};
 use crate::ids::ShardId;
 use crate::inventory::can_join_fragments;
@@ -58,5 +58,30 @@ fn inventories_show_that_three_or_more_pieces_form_a_snapshot() {
             can_join_fragments(whole, &Vec::from_iter(fragments.flatten()), cluster.complete)
         };
         assert_eq!([can_join(&[0, 1, 2]), can_join(&[0, 2])], [true, false], "{holders:?}");
+    }
+}
+
+/// Each failure waits for two silent stores, so a turn for every shard takes most of a minute.
+#[test]
+fn shards_that_no_store_supplies_do_not_starve_the_repair_of_another() {
+    for (has_new_bases, duration) in [(false, 90 * SECOND), (true, 5 * SECOND)] {
+        let (mut cluster, shard) = (Cluster::with_shard_count(1, 120), ShardId(119));
+        cluster.run_for(SECOND / 10);
+        let mut blocks = cluster.build_snapshot(true);
+        blocks.retain(|block| block.layer.shard == shard);
+        (1..4).for_each(|store| cluster.kill_store(store));
+        cluster.send_write(&[0], &blocks);
+        cluster.complete = 1;
+        cluster.change_placement(|placement| placement.groups[0].stores.push(get_store_id(3)));
+        cluster.start_store(3);
+        cluster.run_for(SECOND / 10);
+        if has_new_bases {
+            let mut bases = cluster.build_snapshot(true);
+            bases.retain(|block| block.layer.shard != shard);
+            cluster.send_write(&[3], &bases);
+        }
+        cluster.run_for(duration);
+        let image = cluster.fetch_image(&[3], blocks[0].layer, |_, _| {});
+        assert!(image.is_some(), "has_new_bases = {has_new_bases}");
     }
 }
