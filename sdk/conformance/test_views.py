@@ -204,3 +204,28 @@ def test_a_keyframe_in_fragments_outlasts_the_timeout_without_a_reconnect(
     [plot] = driver.wait_for_event("update")["update"]["objects"]
     assert plot["kind"] == KIND
     assert [hello["view_fragments"] for hello in hellos] == [True, True]
+
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_the_timeout_stays_doubled_while_each_fragment_outlasts_the_initial_one(
+    language: str, cleanup: ExitStack
+) -> None:
+    keyframe = encode_keyframe(1, 1, 0) + encode_record(0, ENTERED, 9, KIND)
+    hellos: list[object] = []
+
+    def serve_connection(socket: ServerConnection) -> None:
+        hellos.append(socket.recv())
+        fragment_time_s = 2.6 if len(hellos) <= 2 else 0
+        send_sync(socket, 1)
+        with suppress(ConnectionClosed):
+            for fragment_type, part in [(FRAGMENT, keyframe[:9]), (LAST_FRAGMENT, keyframe[9:])]:
+                time.sleep(fragment_time_s)
+                socket.send(bytes([fragment_type]) + part)
+                send_frame(socket, "pong")
+            receive_actions(socket, 1)
+
+    url = start_mock_gateway(serve_connection, cleanup)
+    driver = Driver(language, {"gateways": [url], "token": "", "resubmit_lost": False})
+    cleanup.callback(driver.kill_process)
+    driver.wait_for_event("update")
+    assert len(hellos) <= 2

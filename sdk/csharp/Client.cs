@@ -43,6 +43,7 @@ namespace Worldcut
         private int silenceFactor = 1;
         /// <summary>Until then the factor stays: a keyframe follows a sync, and one large frame another.</summary>
         private TimeSpan silenceResetTime;
+        private TimeSpan lastFrameTime;
         /// <summary>Doubles after each handshake that times out, until one succeeds.</summary>
         private int handshakeFactor = 1;
         private ClientException? stopReason;
@@ -231,7 +232,11 @@ namespace Worldcut
             {
                 var type = HandleFrame(await ReceiveFrameAsync(token), token);
                 var mayPrecedeLargeFrame = type == "sync" || socket.LastByteCount >= LargeFrameBytes;
-                if (mayPrecedeLargeFrame) silenceResetTime = clock.Elapsed + options.SilenceTimeout;
+                // The next fragment will take as long.
+                var isSlowFragment = type == "fragment"
+                    && (clock.Elapsed - lastFrameTime).Ticks >= options.SilenceTimeout.Ticks / 2;
+                lastFrameTime = clock.Elapsed;
+                if (mayPrecedeLargeFrame || isSlowFragment) silenceResetTime = clock.Elapsed + options.SilenceTimeout;
                 if (type is "durable" or "pong" && clock.Elapsed >= silenceResetTime) silenceFactor = 1;
                 if (type is "sync" or "durable" or "pong") return;
             }

@@ -17,6 +17,7 @@ use crate::events::EventSender;
 use crate::protocol::{AffinityHint, ClientFrame, GatewayFrame};
 use crate::revocations::Revocations;
 use crate::tcp::{WebSocket, connect_websocket};
+use crate::view::FRAGMENT_TYPE;
 use crate::{
     ActionId, ActionResult, ClientError, ClientOptions, Event, Json, Outcome, Session,
     SessionOptions,
@@ -84,6 +85,7 @@ pub(crate) struct Worker {
     silence_factor: u32,
     /// Until then the factor stays, since a keyframe follows a `sync`, and one large frame another.
     silence_reset_at: Instant,
+    last_frame_at: Instant,
     /// Doubles after each handshake that times out, until one succeeds.
     handshake_factor: u32,
     next_move_at: Instant,
@@ -118,6 +120,7 @@ impl Worker {
             reconnect_delay: FIRST_RECONNECT_DELAY,
             silence_factor: 1,
             silence_reset_at: Instant::now(),
+            last_frame_at: Instant::now(),
             handshake_factor: 1,
             next_move_at: Instant::now(),
         }
@@ -280,7 +283,14 @@ impl Worker {
             GatewayFrame::Result(it) => it.result.value.as_ref().map_or(0, |it| it.as_str().len()),
             _ => 0,
         };
-        if byte_count >= LARGE_FRAME_BYTES || matches!(frame, GatewayFrame::Sync(_)) {
+        let last_frame_at = std::mem::replace(&mut self.last_frame_at, Instant::now());
+        // The next fragment will take as long.
+        let is_slow_fragment = last_frame_at.elapsed() >= self.options.silence_timeout / 2
+            && matches!(frame, GatewayFrame::View(bytes) if bytes.starts_with(&[FRAGMENT_TYPE]));
+        if byte_count >= LARGE_FRAME_BYTES
+            || is_slow_fragment
+            || matches!(frame, GatewayFrame::Sync(_))
+        {
             self.silence_reset_at = Instant::now() + self.options.silence_timeout;
         } else if matches!(frame, GatewayFrame::Durable(_) | GatewayFrame::Pong)
             && Instant::now() >= self.silence_reset_at

@@ -94,6 +94,7 @@ class Client:
         self._silence_factor = 1
         # Until then the factor stays: a keyframe follows a `sync`, and one large frame another.
         self._silence_reset_time_s = 0.0
+        self._last_frame_time_s = 0.0
         # Doubles after each handshake that times out, until one succeeds.
         self._handshake_factor = 1
         self._has_output = asyncio.Event()
@@ -274,11 +275,13 @@ class Client:
             self._silence_factor = 1
 
     def _decode_frame(self, message: str | bytes) -> Any:
-        if len(message) >= LARGE_FRAME_BYTES:
+        frame = json.loads(message) if isinstance(message, str) else self._view.add_message(message)
+        last_frame_time_s, self._last_frame_time_s = self._last_frame_time_s, time.monotonic()
+        is_slow = self._last_frame_time_s - last_frame_time_s >= self._silence_timeout_s / 2
+        # The next fragment will take as long.
+        if len(message) >= LARGE_FRAME_BYTES or (is_slow and frame["type"] == "fragment"):
             self._postpone_silence_reset()
-        if isinstance(message, str):
-            return json.loads(message)
-        return self._view.add_message(message)
+        return frame
 
     def _handle_frame(self, frame: dict[str, Any]) -> None:
         # Callbacks run through the event loop, so that their exceptions do not stop the client.

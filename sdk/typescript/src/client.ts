@@ -81,6 +81,7 @@ export class Client {
   #silenceFactor = 1;
   /** Until then the factor stays: a keyframe follows a `sync`, and one large frame another. */
   #silenceResetTimeMs = 0;
+  #lastFrameTimeMs = 0;
   /** Doubles after each handshake that times out, until one succeeds. */
   #handshakeFactor = 1;
   /** The next reconnect, ping or silence timeout. */
@@ -159,7 +160,10 @@ export class Client {
   }
 
   #updateSilenceFactor({ type }: Frame, byteCount: number): void {
-    if (type === "sync" || byteCount >= LARGE_FRAME_BYTES) {
+    const isSlow = performance.now() - this.#lastFrameTimeMs >= this.#silenceTimeoutMs / 2;
+    this.#lastFrameTimeMs = performance.now();
+    // The next fragment will take as long.
+    if (type === "sync" || byteCount >= LARGE_FRAME_BYTES || (isSlow && type === "fragment")) {
       this.#silenceResetTimeMs = performance.now() + this.#silenceTimeoutMs;
     } else if (type === "durable" || type === "pong") {
       if (performance.now() >= this.#silenceResetTimeMs) this.#silenceFactor = 1;

@@ -49,6 +49,7 @@ export class Client {
     #silenceFactor = 1;
     /** Until then the factor stays: a keyframe follows a `sync`, and one large frame another. */
     #silenceResetTimeMs = 0;
+    #lastFrameTimeMs = 0;
     /** Doubles after each handshake that times out, until one succeeds. */
     #handshakeFactor = 1;
     /** The next reconnect, ping or silence timeout. */
@@ -124,7 +125,10 @@ export class Client {
         };
     }
     #updateSilenceFactor({ type }, byteCount) {
-        if (type === "sync" || byteCount >= LARGE_FRAME_BYTES) {
+        const isSlow = performance.now() - this.#lastFrameTimeMs >= this.#silenceTimeoutMs / 2;
+        this.#lastFrameTimeMs = performance.now();
+        // The next fragment will take as long.
+        if (type === "sync" || byteCount >= LARGE_FRAME_BYTES || (isSlow && type === "fragment")) {
             this.#silenceResetTimeMs = performance.now() + this.#silenceTimeoutMs;
         }
         else if (type === "durable" || type === "pong") {
