@@ -235,7 +235,8 @@ impl Gateway {
     }
 
     /// Closes the connections that have acknowledged no result for longest. The servers keep those
-    /// results, and the `hello` of a reconnect acknowledges the ones that an idle client has read.
+    /// results, and the `hello` of a reconnect acknowledges the durable ones, which are most:
+    /// see [`Outbox::count_new_results`].
     fn limit_result_bytes(&mut self, now: Time) {
         while self.result_byte_count > MAX_RESULT_BYTES
             && let Some((&socket, _)) = (self.connections.iter())
@@ -304,6 +305,7 @@ impl Gateway {
             return;
         }
         self.cluster.observe_epoch(batch.generation, batch.color);
+        let old_result_bytes = self.result_byte_count;
         for event in batch.events {
             if let EventKind::CheckConnection { .. } = event.kind {
                 self.outbox.answer_check(from);
@@ -322,6 +324,8 @@ impl Gateway {
                 self.outbox.send_request(SessionRequest { shard, actor, connection, kind });
             }
         }
+        let new_result_bytes = self.result_byte_count.saturating_sub(old_result_bytes);
+        self.outbox.count_new_results(from, self.cluster.get_color(), new_result_bytes);
         self.limit_result_bytes(now);
     }
 

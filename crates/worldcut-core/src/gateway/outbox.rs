@@ -6,11 +6,12 @@ use worldcut_client::protocol::{Durable, GatewayFrame};
 
 use super::cluster_state::ClusterState;
 use super::window::Window;
-use super::{Output, SocketId};
+use super::{MAX_RESULT_BYTES, Output, SocketId};
 use crate::ids::{Epoch, NodeId};
 use crate::node::Effects;
 use crate::protocol::Message;
 use crate::protocol::session::{RequestKind, SessionRequest, SessionRequests};
+use crate::world::Executor;
 
 /// A batch ends with the request that takes it past this size.
 const TARGET_BATCH_BYTES: usize = 128 << 10;
@@ -27,6 +28,8 @@ pub(super) struct Outbox {
     provisional: BTreeSet<(Epoch, SocketId, u64)>,
     /// The sum of [`Window::get_byte_count`] over all connections.
     pub action_byte_count: usize,
+    /// The newest color, and the bytes of the results that have arrived in it.
+    new_result_bytes: (Epoch, usize),
 }
 
 impl Outbox {
@@ -74,12 +77,30 @@ impl Outbox {
         self.checking_servers.insert(server);
     }
 
+    /// A client can acknowledge only durable results, so many others make `server` ask for a cut.
+    pub(super) fn count_new_results(&mut self, server: NodeId, color: Epoch, byte_count: usize) {
+        self.new_result_bytes = (color, self.get_new_result_bytes(color) + byte_count);
+        if byte_count > 0 && self.is_budget_low(color) {
+            self.checking_servers.insert(server);
+        }
+    }
+
+    fn get_new_result_bytes(&self, color: Epoch) -> usize {
+        let (counted_color, byte_count) = self.new_result_bytes;
+        if counted_color == color { byte_count } else { 0 }
+    }
+
+    fn is_budget_low(&self, color: Epoch) -> bool {
+        Executor::is_budget_low(self.get_new_result_bytes(color), MAX_RESULT_BYTES)
+    }
+
     /// Sends the requests in one batch per server, or in several if they are large.
     pub(super) fn flush_requests<E>(&mut self, cluster: &ClusterState, effects: &mut Effects<E>) {
+        let is_budget_low = self.is_budget_low(cluster.get_color());
         let mut send_batch = |server, requests| {
             let (generation, color) = (cluster.get_generation(), cluster.get_color());
             let history = cluster.get_history().unwrap_or_default();
-            let batch = SessionRequests { history, generation, color, requests };
+            let batch = SessionRequests { history, generation, color, is_budget_low, requests };
             effects.send(server, Message::SessionRequests(batch));
         };
         let mut batches = BTreeMap::<NodeId, (Vec<SessionRequest>, usize)>::new();

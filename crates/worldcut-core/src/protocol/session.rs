@@ -79,6 +79,8 @@ pub struct SessionRequests {
     pub generation: Generation,
     /// The highest epoch of this generation that the gateway has seen.
     pub color: Epoch,
+    /// The gateway holds so many results of `color` that it needs an early snapshot.
+    pub is_budget_low: bool,
     pub requests: Vec<SessionRequest>,
 }
 

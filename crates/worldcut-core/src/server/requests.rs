@@ -79,7 +79,7 @@ impl Server {
     pub(super) fn handle_requests(
         &mut self,
         gateway: NodeId,
-        SessionRequests { history, generation, color, requests }: SessionRequests,
+        SessionRequests { history, generation, color, is_budget_low, requests }: SessionRequests,
         effects: &mut Effects,
     ) {
         let current = (self.executor.lineage.get_current().id, self.executor.generation);
@@ -90,6 +90,9 @@ impl Server {
         self.start_running();
         self.executor.unanswered_checks.record_answer(gateway, self.executor.tick);
         self.advance_epoch(color, effects);
+        if is_budget_low && color == self.executor.epoch {
+            self.executor.low_budget_epoch = Some(color);
+        }
         let max_cost = self.config.settings.server.max_queue_bytes.max(MIN_QUEUE_COST);
         for request in requests {
             self.run.requests.push_request(gateway, request, max_cost);

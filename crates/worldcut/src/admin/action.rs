@@ -65,6 +65,7 @@ impl AdminClient {
                         history: placement.lineage.get_current().id,
                         generation: placement.generation,
                         color: status.newest_complete_snapshot.max(placement.first_epoch),
+                        is_budget_low: false,
                         requests: vec![request.clone()],
                     };
                     let server = placement.shards[request.shard.to_index()].server;

@@ -120,3 +120,20 @@ fn a_gateway_full_of_results_closes_the_connection_that_has_left_them_for_longes
     }
     assert_eq!(closed, [129, 128]);
 }
+
+#[test]
+fn a_gateway_asks_for_a_cut_long_before_results_that_are_not_durable_fill_it() {
+    let mut fixture = Fixture::with_actions(17);
+    // 16 of these are an eighth of the gateway's limit.
+    let json = bytes::Bytes::from(json!("x".repeat(4 << 20)).to_string());
+    let mut asking_seqs = Vec::new();
+    for seq in 1..=17 {
+        let epoch = if seq <= 16 { 5 } else { 6 };
+        fixture.deliver_event(1, epoch, 0, build_result(seq, epoch, json.clone()));
+        fixture.gateway.poll(fixture.now, &mut fixture.effects);
+        let asks_for_cut = (fixture.effects.sends.drain(..))
+            .any(|(_, it)| matches!(it, Message::SessionRequests(batch) if batch.is_budget_low));
+        asking_seqs.extend(asks_for_cut.then_some(seq));
+    }
+    assert_eq!(asking_seqs, [16]);
+}
