@@ -15,6 +15,6 @@ Every other thread gets 1 s, in steps that a pause of the process does not use u
 Tokio, since one that is stalled before its record looks like one that is idle after it. Such a thread can read the outcome under the lock of its records, which is exact.
 
 **Tests.** `a_notice_waits_for_a_task_that_has_read_an_outcome_until_it_yields`, `a_notice_waits_for_a_thread_that_has_just_read_an_outcome`, and its C# twin in `test_threads.py`.
-`known_issue_a_notice_waits_for_a_thread_that_stalls_for_seconds` shows what remains.
+`known_issue_a_notice_waits_for_a_thread_that_stalls_for_seconds` and `test_known_issue_a_stored_csharp_task_accounts_for_a_later_notice` show what remains.
 
 **Cost.** In Rust and C#, such a notice and the frames after it come at least 1 s later.

@@ -18,7 +18,7 @@ The C# driver also takes `frame_period_ms`, with which it runs a game engine's s
 context; the lines `pause` and `resume` control that. For any other line that is not JSON, it prints
 `{"event": "rejected", "id": 0}`. Its callback throws after an update that has `throw_exception`.
 With `record_delay_ms`, a thread blocks on each outcome, prints `{"event": "read", "id": 0}`, and
-prints the outcome after that delay.
+prints the outcome after that delay. Its `reread` adds `stored_status`, from a stored task.
 """
 
 import json
@@ -186,6 +186,10 @@ class Driver:
             if expected <= self._events[index].items():
                 return self._events.pop(index)
             index += 1
+
+    def has_preceded_last_event(self, event: str, **fields: object) -> bool:
+        """Returns whether `wait_for_event` has skipped an event with these fields."""
+        return any({"event": event, **fields}.items() <= it.items() for it in self._events)
 
     def count_events(self, event: str) -> int:
         """Counts the events that have arrived and have not been taken."""

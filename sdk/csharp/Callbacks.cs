@@ -7,13 +7,15 @@ namespace Worldcut
 {
     /// <summary>
     /// Runs OnSync and OnUpdate in order, on the synchronization context of its creator. The
-    /// connection never waits for that context, which in Unity runs once per frame, or not at all
-    /// while a scene loads.
+    /// connection waits only for a notice of revoked actions, since in Unity that context runs once
+    /// per frame, or not at all while a scene loads.
     /// </summary>
     internal sealed class Callbacks : IDisposable
     {
         /// <summary>Further updates are dropped, as a gateway drops those of a slow reader.</summary>
         private const int MaxQueuedCharCount = 4 << 20;
+        /// <summary>The context's thread may be blocked on a later outcome.</summary>
+        private static readonly TimeSpan NoticeTimeout = TimeSpan.FromSeconds(5);
 
         private readonly SynchronizationContext? context = SynchronizationContext.Current;
         private readonly ClientOptions options;
@@ -28,9 +30,18 @@ namespace Worldcut
 
         public Callbacks(ClientOptions options) => this.options = options;
 
-        /// <summary>A batch that was posted earlier would run before the outcomes that sync revokes.</summary>
-        public void PostSync(Sync sync) =>
+        /// <summary>
+        /// A batch that was posted earlier would run before the outcomes that sync revokes. It waits for
+        /// such a notice, since the game would apply that to a later outcome that another thread has read.
+        /// </summary>
+        public void PostSync(Sync sync)
+        {
             PostCallback(() => options.OnSync?.Invoke(sync), 0, startsBatch: sync.RevokesActions);
+            if (!sync.RevokesActions || options.OnSync == null) return;
+            var hasRun = false;
+            PostCallback(() => Volatile.Write(ref hasRun, true), 0, startsBatch: false);
+            SpinWait.SpinUntil(() => Volatile.Read(ref hasRun) || isDisposed, NoticeTimeout);
+        }
 
         public void PostUpdate(string text) =>
             PostCallback(() => options.OnUpdate?.Invoke(text), text.Length, startsBatch: false);

@@ -165,11 +165,13 @@ impl ActionHandle {
     pub async fn wait_for_outcome(&mut self) -> Outcome {
         let progress =
             self.progress.wait_for(|progress| matches!(progress, Progress::Finished(..)));
-        match progress.await.as_deref() {
-            Ok(Progress::Finished(outcome, notice_count)) => {
-                self.revocations.revise_outcome(outcome, *notice_count)
-            }
-            _ => Outcome::Unknown,
+        let (outcome, notice_count) = match progress.await.as_deref() {
+            Ok(Progress::Finished(outcome, notice_count)) => (outcome.clone(), *notice_count),
+            _ => return Outcome::Unknown,
+        };
+        if let Outcome::Durable(_) = outcome {
+            self.revocations.wait_for_notices(notice_count).await;
         }
+        self.revocations.revise_outcome(&outcome, notice_count)
     }
 }

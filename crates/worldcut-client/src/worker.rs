@@ -334,6 +334,7 @@ impl Worker {
     async fn dispatch_events(&mut self) -> Result<(), Interruption> {
         let mut interruption = None;
         while let Some(event) = self.session.poll_event() {
+            let mut guard = None;
             match event {
                 Event::Provisional { id, result } => {
                     self.set_progress(id, Progress::Provisional(result));
@@ -347,23 +348,23 @@ impl Worker {
                 }
                 Event::Synced { restored, .. } => {
                     if restored.is_some() {
-                        self.revocations.add_notice(restored).await;
+                        guard = Some(self.revocations.add_notice(restored).await);
                     }
                     self.reconnect_delay = FIRST_RECONNECT_DELAY;
                     self.status.send_replace(Status::Started);
-                    self.events.send_event(event);
+                    self.events.send_event(event, guard);
                 }
                 Event::Error(ref error) => {
                     if error.history_lost {
-                        self.revocations.add_notice(None).await;
+                        guard = Some(self.revocations.add_notice(None).await);
                     }
                     interruption = Some(match error.code.is_fatal() {
                         true => Interruption::Stop(ClientError::Refused(error.clone())),
                         false => Interruption::Retry(error.to_string()),
                     });
-                    self.events.send_event(event);
+                    self.events.send_event(event, guard);
                 }
-                Event::Update(_) => self.events.send_event(event),
+                Event::Update(_) => self.events.send_event(event, None),
             }
         }
         interruption.map_or(Ok(()), Err)

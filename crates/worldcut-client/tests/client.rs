@@ -189,3 +189,47 @@ async fn known_issue_a_notice_waits_for_a_thread_that_stalls_for_seconds() {
     let records = record_outcome_and_notice(Duration::from_secs(10), spawn_reader).await;
     assert_eq!(records, ["durable", "notice"], "the notice has overtaken the record");
 }
+
+/// Returns the order in which a game records the notice of a restore and the outcome of a later
+/// action, if it reads that notice `event_delay` after the gateway has confirmed the action.
+async fn record_notice_and_later_outcome(event_delay: Duration) -> Vec<&'static str> {
+    let (client, _listener, mut socket) = connect_client().await;
+    client.receive_event().await.unwrap();
+    let mut revoked = client.submit(&0).await.unwrap();
+    socket.next().await.unwrap().unwrap();
+    let mut sync = build_sync(2);
+    (sync["restored"], sync["revoked_seq"]) = (json!(8), json!(1));
+    send_frame(&mut socket, sync).await;
+    assert_eq!(revoked.wait_for_outcome().await, Outcome::Revoked);
+    let mut action = client.submit(&0).await.unwrap();
+    socket.next().await.unwrap().unwrap();
+    let result = json!({"type": "result", "seq": 1, "epoch": 20, "ok": true, "value": 0});
+    send_frame(&mut socket, result).await;
+    send_frame(&mut socket, json!({"type": "durable", "snapshot": 20, "seqs": [1]})).await;
+    let records = Mutex::new(Vec::new());
+    let read_outcome = async {
+        assert!(matches!(action.wait_for_outcome().await, Outcome::Durable(_)));
+        records.lock().unwrap().push("durable");
+    };
+    let read_notice = async {
+        tokio::time::sleep(event_delay).await;
+        let notice = Event::Synced { generation: 2, restored: Some(8) };
+        assert_eq!(client.receive_event().await, Ok(notice));
+        records.lock().unwrap().push("notice");
+    };
+    tokio::join!(read_outcome, read_notice);
+    records.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn an_outcome_from_after_a_restore_waits_until_the_game_has_read_the_notice() {
+    let records = record_notice_and_later_outcome(Duration::from_secs(2)).await;
+    assert_eq!(records, ["notice", "durable"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the outcome has overtaken the notice")]
+async fn known_issue_an_outcome_waits_for_a_notice_that_is_unread_for_many_seconds() {
+    let records = record_notice_and_later_outcome(Duration::from_secs(12)).await;
+    assert_eq!(records, ["notice", "durable"], "the outcome has overtaken the notice");
+}

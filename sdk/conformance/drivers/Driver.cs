@@ -48,14 +48,24 @@ async Task RunClientAsync()
 void SubmitLines(Client client)
 {
     ActionHandle? last = null;
+    Task<Outcome>? storedTask = null;
     for (var id = 0; Console.ReadLine() is string line; id++)
     {
         try
         {
             if (line is "pause" or "resume") FrameContext.IsPaused = line == "pause";
-            else if (line == "reread") Report(new { @event = "reread", status = WaitForStatus(last!) });
+            else if (line == "reread") Report(new
+            {
+                @event = "reread",
+                status = WaitForStatus(last!.Outcome),
+                stored_status = WaitForStatus(storedTask!),
+            });
             else if (recordDelayMs is { } delayMs) RecordOutcome(id, client.Submit(line), delayMs);
-            else _ = FollowActionAsync(id, last = client.Submit(line));
+            else
+            {
+                _ = FollowActionAsync(id, last = client.Submit(line));
+                storedTask = last.Outcome;
+            }
         }
         catch (ArgumentException)
         {
@@ -85,11 +95,11 @@ static object? DescribeResult(ActionResult? result) => result == null
     ? null
     : new { value = JsonNode.Parse(result.ValueJson ?? "null"), error = result.ErrorCode };
 
-static string WaitForStatus(ActionHandle handle) => handle.Outcome.Result.Status.ToString().ToLowerInvariant();
+static string WaitForStatus(Task<Outcome> task) => task.Result.Status.ToString().ToLowerInvariant();
 
 static void RecordOutcome(int id, ActionHandle handle, int delayMs)
 {
-    var status = WaitForStatus(handle);
+    var status = WaitForStatus(handle.Outcome);
     Report(new { @event = "read", id });
     Thread.Sleep(delayMs);
     Report(new { @event = "outcome", id, status });
