@@ -33,3 +33,19 @@ fn a_restart_drains_a_machine_again_that_an_operator_has_undrained() {
     expect_success(restart.wait_with_output().unwrap());
     assert_eq!(cluster.run_json("status")["generation"], 1);
 }
+
+#[test]
+fn a_repeated_restart_does_not_start_a_machine_that_down_has_stopped() {
+    let (cluster, mut restart) = start_restart();
+    restart.kill().unwrap();
+    restart.wait().unwrap();
+    cluster.run_command("down --machine machine-1");
+    cluster.expect_error("machine restart machine-1", "run `up --machine machine-1` first");
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    for node in nodes.list_nodes(Some(1)).unwrap() {
+        assert_eq!(nodes.get_pid(node).unwrap(), None, "{node}");
+    }
+    cluster.run_command("up --detach --machine machine-1");
+    cluster.run_command("machine restart machine-1");
+    assert_eq!(cluster.get_node("server-1")["drained"], false);
+}

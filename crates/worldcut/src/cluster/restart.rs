@@ -64,6 +64,11 @@ impl Cluster {
         self.refresh_topology(admin).await?;
         let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
         ensure!(nodes.iter().all(|node| self.is_local(*node)), "run this command on {name}");
+        // `down` has also ended the supervisor, so nothing would restart the nodes after a crash.
+        ensure!(
+            !nodes.iter().all(|node| stopped.contains(node)),
+            "{name} is stopped; run `up --machine {name}` first"
+        );
         let _lock = self.lock_restart(&name)?;
         // It marks an interrupted restart, which may have left a node stopped.
         let progress_path = self.directory.join(format!("run/{name}.restarting"));
