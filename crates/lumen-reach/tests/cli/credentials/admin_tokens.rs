@@ -1,7 +1,7 @@
 //! Which admin tokens a revocation ends, and which keep working.
 
 use worldcut::cluster::Cluster;
-use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::ids::NodeId;
 
 use super::revocations::{install_directory, renew_host, start_one_host};
 use super::*;
@@ -17,6 +17,20 @@ fn build_restorer(operator: &TestCluster) -> impl Fn(&str) -> u16 + use<> {
     let id = operator.run_json("snapshot create --name kept")["id"].take();
     let url = format!("{}/api/snapshots/{id}/restore", find_endpoint(operator).0);
     move |token| send_request("POST", &url, token, "").0
+}
+
+/// Returns the status code with which manager `index` answers a request with `token`.
+fn request_snapshots(operator: &TestCluster, index: u32, token: &str) -> u16 {
+    let topology = Cluster::open(operator.get_directory()).unwrap().get_topology();
+    let node: NodeId = format!("manager-{index}").parse().unwrap();
+    let port = topology.nodes[&node].public_port.unwrap();
+    send_request("GET", &format!("http://127.0.0.1:{port}/api/snapshots"), token, "").0
+}
+
+/// Renews `host` like the `install-directory` of an earlier release, which recorded no replaced token.
+fn install_without_record(issued: &TestCluster, host: &TestCluster) {
+    fs::remove_file(host.get_directory().join("credentials/admin-token.verifier")).unwrap();
+    expect_success(install_directory(issued, host));
 }
 
 #[test]
@@ -77,7 +91,7 @@ fn a_renewal_does_not_reinstall_the_token_of_a_revoked_operator() {
     alice.run_command("credentials rotate");
     let outdated = issue_directory(&alice, "--machine machine-0");
     fs::write(alice.get_directory().join(TOKEN_PATH), "operator-second").unwrap();
-    renew_host(&alice, &host);
+    install_without_record(&issue_directory(&alice, "--machine machine-0"), &host);
     alice.run_command("credentials retire");
     alice.run_command("credentials revoke operator");
     for issued in [issue_directory(&alice, "--machine machine-0"), outdated] {
@@ -98,7 +112,7 @@ fn a_renewal_by_another_operator_does_not_reinstall_a_replaced_token() {
     fs::write(authority.get_directory().join(TOKEN_PATH), new_token).unwrap();
     for issuer in [&authority, &alice] {
         issuer.run_command("credentials rotate");
-        renew_host(issuer, &host);
+        install_without_record(&issue_directory(issuer, "--machine machine-0"), &host);
         issuer.run_command("down");
         host.run_command("up --detach --machine machine-0");
         assert_eq!([&old_token, new_token].map(&restore_snapshot), [401, 200]);
@@ -115,17 +129,13 @@ fn a_manager_that_missed_a_revocation_revokes_its_own_older_token() {
     fs::write(operator.get_directory().join(TOKEN_PATH), old_token).unwrap();
     let hosts = [0, 1, 2, 3, 4].map(issue_host);
     start_hosts(&hosts);
-    let topology = Cluster::open(operator.get_directory()).unwrap().get_topology();
-    let get_status_code = |index, token| {
-        let port = topology.nodes[&NodeId::new(Role::Manager, index)].public_port.unwrap();
-        send_request("GET", &format!("http://127.0.0.1:{port}/api/snapshots"), token, "").0
-    };
+    let get_status_code = |index, token| request_snapshots(&operator, index, token);
     assert_eq!(get_status_code(0, old_token), 200);
 
     hosts[0].run_command("down --machine machine-0");
     fs::write(operator.get_directory().join(TOKEN_PATH), "shared-second").unwrap();
     for (index, host) in hosts.iter().enumerate().skip(1) {
-        expect_success(install_directory(&issue_host(index), host));
+        install_without_record(&issue_host(index), host);
     }
     for index in 1..4 {
         wait_until(|| get_status_code(index, "shared-second") == 200);
@@ -133,4 +143,51 @@ fn a_manager_that_missed_a_revocation_revokes_its_own_older_token() {
     operator.run_command("credentials revoke bob");
     hosts[0].run_command("up --detach --machine machine-0");
     wait_until(|| get_status_code(0, old_token) == 401);
+}
+
+#[test]
+fn a_host_keeps_its_token_when_outdated_directories_renew_it() {
+    let (authority, host) = start_one_host();
+    let alice = issue_directory(&authority, "--operator alice");
+    alice.run_command("credentials rotate");
+    authority.run_command("credentials list");
+    let second_copy = TestCluster::new();
+    copy_directory(&authority.get_directory(), &second_copy.get_directory());
+    let old_output = issue_directory(&authority, "--machine machine-0");
+    let (old_token, new_token) = (read_token(&authority), "operator-second");
+    fs::write(authority.get_directory().join(TOKEN_PATH), new_token).unwrap();
+    renew_host(&authority, &host);
+    wait_until(|| request_snapshots(&authority, 0, new_token) == 200);
+    let from_copy = issue_directory(&second_copy, "--machine machine-0");
+    authority.run_command("down");
+    let without_managers = issue_directory(&alice, "--machine machine-0");
+    for issued in [old_output, from_copy, without_managers] {
+        expect_success(install_directory(&issued, &host));
+        host.run_command("up --detach --machine machine-0");
+        let codes = [&old_token, new_token].map(|token| request_snapshots(&authority, 0, token));
+        assert_eq!(codes, [401, 200]);
+        authority.run_command("down");
+    }
+}
+
+#[test]
+fn a_replaced_token_ends_on_a_host_that_missed_its_replacement() {
+    let operator = initialize_cluster();
+    let issue_host = |issuer, index| issue_directory(issuer, &format!("--machine machine-{index}"));
+    let hosts = [0, 1, 2, 3, 4].map(|index| issue_host(&operator, index));
+    start_hosts(&hosts);
+    let alice = issue_directory(&operator, "--operator alice");
+    let (old_token, new_token) = (read_token(&operator), "operator-second");
+    hosts[0].run_command("down --machine machine-0");
+    fs::write(operator.get_directory().join(TOKEN_PATH), new_token).unwrap();
+    for (index, host) in hosts.iter().enumerate().skip(1) {
+        expect_success(install_directory(&issue_host(&operator, index), host));
+    }
+    hosts[0].run_command("up --detach --machine machine-0");
+    wait_until(|| request_snapshots(&operator, 0, &old_token) == 401);
+
+    // The inherited verifier of alice is still that of manager-0.
+    alice.run_command("credentials rotate");
+    expect_success(install_directory(&issue_host(&alice, 0), &hosts[0]));
+    wait_until(|| request_snapshots(&operator, 0, new_token) == 200);
 }

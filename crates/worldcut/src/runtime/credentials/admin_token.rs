@@ -86,12 +86,21 @@ impl Credentials {
     }
 
     /// Replaces the inherited verifier if none of the managers' `replies` has it, so that a renewal
-    /// does not reinstall a replaced token.
+    /// does not reinstall a replaced token. A directory without any verifier also inherits one.
     pub(crate) fn update_inherited_verifier(&self, replies: &[Trust]) -> Result<()> {
-        let verifiers = Vec::from_iter(replies.iter().filter_map(|it| it.admin_token.as_ref()));
-        if let Some(current) = verifiers.first()
-            && self.read_inherited_verifier()?.is_some_and(|it| !verifiers.contains(&&it))
-        {
+        // The previous reload may have replaced this directory's revoked token by a personal one.
+        self.reload()?;
+        let CredentialFiles { token_verifier, trust, .. } = &self.get_state().files;
+        let (revoked, valid): (Vec<_>, Vec<_>) = replies
+            .iter()
+            .filter_map(|it| it.admin_token.as_ref())
+            .partition(|it| trust.revoked_admin_tokens.contains(*it));
+        let verifiers = if valid.is_empty() { revoked } else { valid };
+        let is_outdated = match self.read_inherited_verifier()? {
+            Some(inherited) => !verifiers.contains(&&inherited),
+            None => token_verifier.is_none(),
+        };
+        if is_outdated && let Some(current) = verifiers.first() {
             write_durably(&self.shared.directory.join(OPERATOR_VERIFIER_FILE), current)?;
             self.reload()?;
         }

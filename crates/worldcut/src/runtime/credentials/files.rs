@@ -31,6 +31,8 @@ const PREVIOUS_TRUST_FILE: &str = "trust-previous.json";
 const TOKEN_VERIFIER_FILE: &str = "admin-token.verifier";
 /// The same beside a personal token, so that the directory can issue machines' directories.
 pub(super) const OPERATOR_VERIFIER_FILE: &str = "cluster-token.verifier";
+/// The earlier contents of [`TOKEN_VERIFIER_FILE`], one per line, which `install-directory` appends.
+const REPLACED_VERIFIERS_FILE: &str = "replaced-verifiers";
 
 #[derive(Clone, PartialEq)]
 pub(super) struct CredentialFiles {
@@ -69,6 +71,8 @@ impl CredentialFiles {
         if let Ok(previous) = read_trust_copy(&directory.join(PREVIOUS_TRUST_FILE), &trust) {
             trust.merge(&previous);
         }
+        let replaced = read_optional(REPLACED_VERIFIERS_FILE)?.unwrap_or_default();
+        trust.revoked_admin_tokens.extend(replaced.split_whitespace().map(String::from));
         let certificate = CertificateDer::from_pem_slice(identity_pem.as_bytes()).ok();
         let certificate = certificate.and_then(|der| parse_certificate(&der).ok());
         let is_first_operator = certificate.is_some_and(|it| it.holder == FIRST_OPERATOR.0);

@@ -34,7 +34,9 @@ pub(super) fn read_trust_copy(path: &Path, own: &Trust) -> Result<Trust> {
 /// Adds the entries of `trust` to the file. Every process of a directory may do so at once.
 pub(super) fn save_trust(path: &Path, trust: &Trust) -> Result<()> {
     // The first authority has a file of its own.
-    let is_initial = trust.authorities.len() == 1 && trust.revoked_serials.is_empty();
+    let is_initial = trust.authorities.len() == 1
+        && trust.revoked_serials.is_empty()
+        && trust.revoked_admin_tokens.is_empty();
     if is_initial || !read_trust_copy(path, trust)?.merge(trust) {
         return Ok(());
     }
