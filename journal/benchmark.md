@@ -105,4 +105,4 @@ reports only them, and still checks 2,278 characters. The collapsed run itself w
 
 One of 298 fault scenarios was invalid with 116 of 120 spawns, and one other low rate. It had no rollback and no tick gap outside its pause.
 Each of its 24 zones rounds its own share down, which by calculation moves the total of two spans by up to 2. A reading that comes a tick early
-loses 1 more. Together they could give 116, but we did not confirm it. Evenly spaced phases, instead of the golden ratio's, [remove the first error](bug-background-rates-missed.md).
+loses 1 more. Together they could give 116, but we did not confirm it. Evenly spaced phases, instead of the golden ratio's, removed the first error only among zones at the same tick. [Both are now measured, and fixed](bug-background-rates-missed.md).

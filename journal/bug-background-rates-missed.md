@@ -2,18 +2,24 @@
 
 **Found by** the model that ran [the benchmark's scenarios](benchmark.md#low-rates-in-short-runs).
 
-**How it showed.** Rarely, a run without a rollback was invalid, such as with 116 of 120 spawns.
+**How it showed.** Rarely, a run without a rollback was invalid, such as with 116 of 120 spawns. After a first fix, `slow-disk-then-power-loss` was still
+invalid in 5 of 12 runs on a quiet machine, with 37 or 38 of 40 spawns or 193 of 200 migrations. It has a single span of 2 s outside faults.
 
-**Cause.** Each zone rounds its share down. With phases from the golden ratio, the world's count in a short span can be off by more than one operation. That this explains every miss is not confirmed.
+**Cause.** The measurement had two errors, each larger than the permitted 2% of such a span.
 
-**Fix.** The phases are evenly spaced, so the count is off by less than one. The check's limits are unchanged.
+1. Each zone reported its share rounded down. The first fix spaced the zones' remainders evenly, but they cancel only among zones at the same tick.
+2. The counters advance once a tick, and the expected count came from the wall clock. Readings 2 s apart can differ by 39 ticks, which is 2.5% fewer.
 
-**Test.** `the_zones_together_miss_less_than_one_operation_in_any_span`.
+A scratch build printed every zone's tick, count and remainder in 12 runs of that scenario, at a load average of 70 to 180 on 32 cores.
+No zone dropped a spawn, migration, payload write or transfer in the span, and the zones were one or two ticks apart. The old formula rejects two of the runs:
+193 of 198.6 migrations by the first error, and 39 of 41.1 spawns by both. With the fix, all 12 were valid.
 
-**Cost.** None.
+**Fix.** The benchmark reads `get_fractional_counters`, whose counts include the remainders. It is a new action because a patch may not change a reply's type.
+The time between two readings of a zone is that of the ticks between them. Ticks alone would accept a zone whose world time has stopped,
+so a time that is 100 ms or more from the wall clock is replaced by it. The difference carries over to the next reading, so slow drift is counted too.
+The limit of 98% and the workloads are unchanged.
 
-**Still open.** In 12 runs each on a quiet machine at 5cfbf03, `short-pause-server`, `wipe-disk-then-restore` and `kill-server-then-server` were always valid.
-`slow-disk-then-power-loss` was invalid 5 times, with 37 or 38 of 40 spawns or 193 of 200 migrations. It has a single span of 2 s outside faults.
-Readings of that scenario on a busy machine showed zones up to two ticks apart after the cold start. The phases cancel only among zones at the same tick,
-and `known_issue_zones_at_different_ticks_reach_a_low_rate_in_any_span` gets such a deficit with no operation dropped. That this explains each of the five runs is not confirmed.
-An exact count needs each zone's remainder in the reply of `get_counters`. That type is also stored, and a patch may not change a reply type. It was not built.
+**Test.** `each_zone_reports_its_exact_share_of_a_low_rate_at_every_tick` and `the_phase_of_a_reading_within_a_tick_does_not_change_the_rate` fail without the fix.
+So does `dropped_operations_are_a_violation_at_any_phase`: a 41st tick used to hide dropped operations. `world_time_that_stops_or_runs_slowly_is_a_violation` passes before and after.
+
+**Cost.** Two more stored types in the reference game. The rule `rate` does not see lost world time while a zone stays within 100 ms of the wall clock; `tick_rate` and `tick_gap` are unchanged.

@@ -14,6 +14,7 @@ mod latency;
 mod load;
 mod monitor;
 mod operator;
+mod readings;
 mod recording;
 mod recounts;
 mod report;

@@ -33,6 +33,7 @@ pub enum Action {
     SetLoad(SetLoad),
     Rewrite(Rewrite),
     GetCounters(GetCounters),
+    GetFractionalCounters(GetFractionalCounters),
 }
 
 /// Some gold and some items.
@@ -268,4 +269,25 @@ pub struct Counters {
     pub spawns: u64,
     pub despawns: u64,
     pub rewrites: u64,
+}
+
+/// An operator's action on any zone object: reads the [`FractionalCounters`] of the zone of `shard`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Message)]
+#[worldcut(tag = 26, reply = FractionalCounters)]
+pub struct GetFractionalCounters {
+    pub shard: ShardId,
+}
+
+/// The [`Counters`] of the rates, each plus the fraction of its next operation that is due. Unless
+/// an operation is dropped, each grows by exactly the zone's share of its rate in every tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, Stored)]
+#[worldcut(tag = 27)]
+pub struct FractionalCounters {
+    /// The world time of the last tick that is counted. It may stop while every rate is 0.
+    pub tick: Tick,
+    pub simulation_messages: f64,
+    pub payload_writes: f64,
+    pub migrations: f64,
+    pub spawns: f64,
+    pub despawns: f64,
 }

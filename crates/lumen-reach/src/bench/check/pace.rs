@@ -8,7 +8,7 @@ use super::Violations;
 use crate::bench::latency::Latencies;
 use crate::bench::recording::{Attainment, Interval, Rate, RateLog, ServerSample};
 
-const MAX_TICK_GAP_MS: u32 = 100;
+pub const MAX_TICK_GAP_MS: u32 = 100;
 const MIN_TICKS_PER_S: f64 = 19.8;
 const MIN_RATE_FRACTION: f64 = 0.98;
 
@@ -156,7 +156,7 @@ pub fn check_rates<'a>(
     }
     totals.retain(|_, total| total.expected > 0.0);
     for (rate, Attainment { expected, actual }) in &totals {
-        // `actual` is a whole count, so a fraction of an operation is not yet due.
+        // The players' counts are whole, so a fraction of an operation is not yet due.
         if *actual < (expected * MIN_RATE_FRACTION).floor() {
             let example = format_args!("{rate:?} reached {actual:.0} of {expected:.0}");
             violations.add_violation("rate", example);

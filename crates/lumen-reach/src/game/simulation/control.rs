@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use worldcut::{Context, Game, Message, ObjectId, Outcome, Result, ShardId, ZONE_KIND};
 
 use super::{Schedule, convert_to_seconds, read_progress};
-use crate::game::actions::{Counters, GetCounters, SetLoad, upgrade_load};
+use crate::game::actions::{
+    Counters, FractionalCounters, GetCounters, GetFractionalCounters, SetLoad, upgrade_load,
+};
 use crate::game::error::RuleError;
 
 #[derive(Clone, Serialize, Deserialize, Message)]
@@ -32,6 +34,25 @@ pub fn register(game: &mut Game) {
         let (counters, tick) = (read_progress(context)?.counters, context.get_tick());
         // An idle zone does not update its counters, which are then current as they are.
         context.reply(Counters { tick: counters.tick.max(tick.saturating_sub(1)), ..counters })
+    });
+
+    game.add_operator_action(
+        "get_fractional_counters",
+        |context, action: GetFractionalCounters| {
+            context.call(ObjectId::from_zone(action.shard), action, &[])
+        },
+    );
+    game.add_handler(ZONE_KIND, |context, _: GetFractionalCounters| {
+        let progress = read_progress(context)?;
+        let counters = progress.counters;
+        context.reply(FractionalCounters {
+            tick: counters.tick,
+            simulation_messages: counters.simulation_messages as f64 + progress.messages.0,
+            payload_writes: counters.payload_writes as f64 + progress.payload_writes.0,
+            migrations: counters.migrations as f64 + progress.migrations.0,
+            spawns: counters.spawns as f64 + progress.spawns.0,
+            despawns: counters.despawns as f64 + progress.despawns.0,
+        })
     });
 }
 

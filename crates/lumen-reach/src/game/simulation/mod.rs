@@ -301,19 +301,4 @@ mod tests {
             assert!((count as f64 - rate * 39.0).abs() < 1.0, "{count} operations in 39 ticks");
         }
     }
-
-    #[test]
-    #[should_panic(expected = "operations in 40 ticks")]
-    fn known_issue_zones_at_different_ticks_reach_a_low_rate_in_any_span() {
-        let mut quotas: Vec<_> = (0..24).map(|shard| Quota::new(ShardId(shard), 24)).collect();
-        // The four zones of one server are two ticks ahead of the others.
-        quotas[..4].iter_mut().for_each(|quota| _ = quota.take_due(2.0 / 24.0));
-        let counts: Vec<u64> = (0..100)
-            .map(|_| quotas.iter_mut().map(|quota| quota.take_due(1.0 / 24.0)).sum())
-            .collect();
-        for span in counts.windows(40) {
-            let count = span.iter().sum::<u64>();
-            assert!(count >= 39, "{count} operations in 40 ticks");
-        }
-    }
 }

@@ -102,6 +102,39 @@ fn every_rate_is_reached_and_no_character_changes() {
 }
 
 #[test]
+fn each_zone_reports_its_exact_share_of_a_low_rate_at_every_tick() {
+    let mut fixture = Fixture::new(0);
+    fixture.set_load(json!({
+        "simulation_messages_per_s": 50, "payload_writes_per_s": 40, "payload_write_bytes": 64,
+        "migrations_per_min": 1_800, "spawns_per_s": 20, "despawns_per_s": 10,
+    }));
+    let rates = [
+        ("simulation_messages", 50.0),
+        ("payload_writes", 40.0),
+        ("migrations", 30.0),
+        ("spawns", 20.0),
+        ("despawns", 10.0),
+    ];
+    let map = fixture.layout.get_map();
+    for shard in map.list_shards() {
+        let action = json!({"kind": "get_fractional_counters", "shard": shard});
+        let first = fixture.run_operator_action(action.clone()).unwrap();
+        for tick_count in 1..=40 {
+            fixture.world.run_ticks(1);
+            let last = fixture.run_operator_action(action.clone()).unwrap();
+            let get_increase =
+                |name: &str| last[name].as_f64().unwrap() - first[name].as_f64().unwrap();
+            assert_eq!(get_increase("tick"), f64::from(tick_count));
+            for (name, rate) in rates {
+                let expected = rate * f64::from(tick_count) / 20.0 / map.get_shard_count() as f64;
+                let actual = get_increase(name);
+                assert!((actual - expected).abs() < 1e-6, "{name}: {actual}, expected {expected}");
+            }
+        }
+    }
+}
+
+#[test]
 fn the_message_rate_is_reached_in_a_world_of_almost_only_characters() {
     let world = json!({"objects": 1_600, "kind_mix": {"character": 0.98, "chest": 0.04}});
     let mut fixture = Fixture::with_parameters(create_parameters(world), 0);
