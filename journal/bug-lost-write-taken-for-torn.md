@@ -25,11 +25,11 @@ need that space to become whole. A torn write after the counted frames now keeps
 `manager/tests/consensus/erased_log.rs` shows that, and that a voter with erased records does vote without the restart rule.
 
 **Tests.** `a_last_frame_whose_sectors_were_erased_is_reported`, `a_power_loss_before_the_acknowledgement_of_a_write_is_no_loss`,
-`a_store_that_is_behind_removes_an_emptied_file_with_a_torn_write`, `the_marker_of_a_removed_file_is_no_loss_and_is_removed`.
+`a_store_that_is_behind_removes_an_emptied_file_with_a_torn_write`, `the_marker_of_a_file_that_was_never_durable_is_no_loss_and_is_removed`.
 
 **Cost.** Each frame takes two syncs in sequence instead of one, so an action is durable one `fsync` later. A disk counts as failing once
 each sync takes half a failure timeout, instead of a whole one. The archive has twice as many files.
 On `workloads/faults/base.toml`, in three alternating runs on a shared host, the p99 of durable latency rose from 20 to 21 ms. With 200 ms added to every sync,
 the benchmark's time to the next durable action rose from 433 to 1,033 ms (one run each).
 
-**Limits.** A file of an earlier release has no marker, and is judged by its bytes until compaction replaces it. A file that disappears whole counts as removed, as on an old disk.
+**Limits.** A file of an earlier release has no marker, and is judged by its bytes until compaction replaces it. A file that disappeared whole counted as removed, until [a later fix](bug-missing-file-despite-marker.md).

@@ -116,20 +116,36 @@ impl File {
         }
     }
 
-    /// Removes the file. Every layer is a true statement about the past, so a removal that a power
-    /// loss undoes is harmless, and needs no directory sync. Returns whether the file is gone.
-    pub(super) fn remove(&self) -> bool {
-        let remove_file = |name: &str| match self.disk.remove_file(name) {
+    fn remove_entry(&self, name: &str) -> io::Result<()> {
+        match self.disk.remove_file(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
-        };
-        let mut result =
-            remove_file(&self.name).and_then(|()| remove_file(&self.get_sync_marker_name()));
+        }
+    }
+
+    /// Removes `files`, and returns those that remain. Their sync markers go first, because a marker
+    /// without its file proves a loss.
+    pub(super) fn remove_all(files: Vec<Arc<Self>>) -> Vec<Arc<Self>> {
+        let results =
+            Vec::from_iter(files.iter().map(|it| it.remove_entry(&it.get_sync_marker_name())));
+        // A full disk must still free space. At worst, a start then reports a loss until it is whole.
+        if let Some(Err(error)) = files.first().map(|file| file.disk.sync_directory()) {
+            tracing::warn!(%error, "cannot sync the removal of sync markers");
+        }
+        let results = files.into_iter().zip(results);
+        results.filter_map(|(file, result)| (!file.remove(result)).then_some(file)).collect()
+    }
+
+    /// Removes the file, unless `marker_result` is an error. Every layer is a true statement about the
+    /// past, so a removal that a power loss undoes is harmless, and needs no directory sync.
+    /// Returns whether the file is gone.
+    fn remove(&self, marker_result: io::Result<()>) -> bool {
+        let mut result = marker_result.and_then(|()| self.remove_entry(&self.name));
         if self.is_damaged.load(Relaxed) || self.garbage.has_released_ranges() {
             // The file must not come back without its marker, or the record of its holes.
             result = result.and_then(|()| self.disk.sync_directory());
-            result = result.and_then(|()| remove_file(&self.get_marker_name()));
-            result = result.and_then(|()| remove_file(&self.get_holes_name()));
+            result = result.and_then(|()| self.remove_entry(&self.get_marker_name()));
+            result = result.and_then(|()| self.remove_entry(&self.get_holes_name()));
         }
         self.space.measure_free_bytes(&*self.disk);
         if let Err(error) = &result {
@@ -313,15 +329,21 @@ impl FileTable {
                 && (1..file.get_garbage_bytes()).contains(&file.live_bytes.load(Relaxed))
         });
         let garbage_bytes: u64 = candidates.clone().map(|file| file.get_garbage_bytes()).sum();
-        if garbage_bytes as f64 > self.get_disk_bytes() as f64 * MAX_SPARSE_GARBAGE_FRACTION {
+        if garbage_bytes as f64 > self.get_archive_bytes() as f64 * MAX_SPARSE_GARBAGE_FRACTION {
             candidates.for_each(|file| file.is_sparse.store(true, Relaxed));
         }
     }
 
-    pub(super) fn get_disk_bytes(&self) -> u64 {
+    pub(super) fn get_archive_bytes(&self) -> u64 {
         self.list_files()
             .map(|it| it.length.load(Relaxed).saturating_sub(it.hole_bytes.load(Relaxed)))
             .sum()
+    }
+
+    /// Includes the sync markers.
+    pub(super) fn get_disk_bytes(&self) -> u64 {
+        let lengths = self.list_files().map(|file| file.frame_counts.marker_bytes.load(Relaxed));
+        self.get_archive_bytes() + lengths.sum::<u64>()
     }
 
     pub(super) fn get_written_bytes(&self) -> u64 {

@@ -136,7 +136,8 @@ pub(super) fn write_frame(
 /// it may fail. It is synced because a disk keeps the descriptor of a file with unsynced bytes.
 pub(super) fn write_trailer(file: &File) {
     let result = file.append(&[&encode_prefix(&Directory::default())]);
-    if let Err(error) = result.and_then(|()| file.disk.sync_file(&file.name)) {
+    let result = result.and_then(|()| file.disk.sync_file(&file.name));
+    if let Err(error) = result.and(file.finish_sync_marker()) {
         tracing::debug!(file = file.name, %error, "cannot append a trailer");
     }
 }

@@ -52,13 +52,12 @@ impl Store {
     }
 
     pub(super) fn remove_unused_files(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
-        let mut unused_files = self.files.take_unused_files(now);
-        self.files.space.set_archive_bytes(self.files.get_disk_bytes());
+        let unused_files = self.files.take_unused_files(now);
+        self.files.space.set_archive_bytes(self.get_disk_bytes());
         if !unused_files.is_empty() {
             self.removal_count += 1;
             effects.spawn(JobClass::Background, move || {
-                unused_files.retain(|file| !file.remove());
-                StoreEvent(Event::Removed(unused_files))
+                StoreEvent(Event::Removed(File::remove_all(unused_files)))
             });
         }
     }

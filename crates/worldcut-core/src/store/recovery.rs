@@ -57,18 +57,23 @@ impl Recovery {
                 .map(|index| listing[index].1)
         };
         // Names sort by number, so a block that was copied is indexed at its newest location.
-        for (name, length) in listing.iter().cloned() {
+        for (mut name, mut length) in listing.iter().cloned() {
             // The record of a removed file's holes must not apply to a new one.
             if let Some((number, _)) = name.strip_suffix(holes::EXTENSION).and_then(parse_file_name)
             {
                 recovery.files.reserve_numbers(number);
             }
-            // A power loss can undo the removal of a marker alone.
-            if let Some(name) = name.strip_suffix(sync_marker::EXTENSION)
-                && let Some((number, kind)) = parse_file_name(name)
-                && find_length(name).is_none()
+            // A file whose marker remains is lost, and is scanned as an empty one. Only before the
+            // marker's first byte can a power loss undo the creation of the file alone.
+            if let Some(file_name) = name.strip_suffix(sync_marker::EXTENSION)
+                && let Some((number, kind)) = parse_file_name(file_name)
+                && find_length(file_name).is_none()
             {
-                recovery.files.add_orphan(number, name.into(), kind);
+                if length > 0 && recovery.files.find_file(number).is_none() {
+                    (name, length) = (file_name.into(), 0);
+                } else {
+                    recovery.files.add_orphan(number, file_name.into(), kind);
+                }
             }
             if let Some((number, kind)) = parse_file_name(&name) {
                 let file = recovery.files.add_file(number, name, kind);

@@ -10,6 +10,11 @@ use crate::placement::Placement;
 use crate::protocol::control::{StoreStatus, UnavailablePins};
 
 impl Store {
+    /// The store and the leader both judge by this whether space is low, and must agree.
+    pub(super) fn get_disk_bytes(&self) -> u64 {
+        self.files.get_disk_bytes() + self.catalog.byte_count
+    }
+
     /// Returns what the store reports to the leader.
     pub fn build_status(&self) -> StoreStatus {
         let mut groups = self.list_repaired_groups();
@@ -24,7 +29,7 @@ impl Store {
             newest_known: (self.watermark.generation, self.watermark.complete),
             synced_generation: self.catalog.get_synced_generation(),
             inventory: self.get_directive().is_none().then(|| self.build_inventory()),
-            disk_bytes: self.files.get_disk_bytes() + self.catalog.byte_count,
+            disk_bytes: self.get_disk_bytes(),
             whole_groups,
             trailing_groups: self.list_trailing_groups(),
             lagging_groups,

@@ -1,7 +1,7 @@
 //! Counts the synced frames of each file outside it, so that a start tells a lost frame from a torn one.
 //!
-//! `FILE.synced` is created for the first frame, and grows by one byte for each later one, after the
-//! frame's sync and before anything relies on it. Only its length counts, which no read can get wrong.
+//! `FILE.synced` grows by one byte for each frame, after the frame's sync and before anything relies
+//! on it. Only its length counts, which no read can get wrong. An empty one counts the first frame.
 
 use std::io;
 use std::sync::atomic::AtomicU64;
@@ -16,6 +16,8 @@ pub(super) const EXTENSION: &str = ".synced";
 pub(super) struct FrameCounts {
     /// 0 without a marker, as in a file of an earlier release.
     marked: AtomicU64,
+    /// The marker's current length.
+    pub marker_bytes: AtomicU64,
     scanned: AtomicU64,
     /// The end of the last frame that `scanned` counts. A later scan may read frames again.
     scanned_length: AtomicU64,
@@ -23,7 +25,8 @@ pub(super) struct FrameCounts {
 
 impl FrameCounts {
     pub(super) fn set_marker_length(&self, marker_length: u64) {
-        self.marked.store(marker_length + 1, Relaxed);
+        self.marked.store(marker_length.max(1), Relaxed);
+        self.marker_bytes.store(marker_length, Relaxed);
     }
 
     /// Counts the frame that ends at offset `end`. Returns whether the marker proves its sync.
@@ -56,9 +59,19 @@ impl File {
         let name = self.get_sync_marker_name();
         if offset == 0 {
             self.disk.append(&name, &[])?;
-            return self.disk.sync_directory();
+            self.disk.sync_directory()?;
         }
         self.disk.append(&name, &[&[0]])?;
-        self.disk.sync_file(&name)
+        self.frame_counts.marker_bytes.fetch_add(1, Relaxed);
+        // The first byte only proves that the file's name was durable, so no write waits for it.
+        if offset == 0 { Ok(()) } else { self.disk.sync_file(&name) }
+    }
+
+    /// Syncs the marker's first byte, unless a second frame has done so.
+    pub(super) fn finish_sync_marker(&self) -> io::Result<()> {
+        match self.frame_counts.marker_bytes.load(Relaxed) {
+            1 => self.disk.sync_file(&self.get_sync_marker_name()),
+            _ => Ok(()),
+        }
     }
 }

@@ -72,7 +72,7 @@ impl Store {
     fn has_excess_logs(&self) -> bool {
         let logs = self.files.list_files().filter(|file| file.kind == FileKind::Log);
         let log_bytes: u64 = logs.map(|file| file.length.load(Relaxed)).sum();
-        let other_bytes = self.files.get_disk_bytes().saturating_sub(log_bytes);
+        let other_bytes = self.files.get_archive_bytes().saturating_sub(log_bytes);
         let segment_bytes = self.config.settings.store.segment_bytes;
         log_bytes.saturating_sub(other_bytes) > segment_bytes.saturating_mul(EXTRA_SEGMENT_COUNT)
     }

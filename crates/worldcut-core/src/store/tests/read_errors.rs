@@ -354,12 +354,25 @@ fn a_store_that_is_behind_removes_an_emptied_file_with_a_torn_write() {
 }
 
 #[test]
-fn the_marker_of_a_removed_file_is_no_loss_and_is_removed() {
+fn the_marker_of_a_file_that_was_never_durable_is_no_loss_and_is_removed() {
     let mut cluster = build_cluster(1, 5);
     let name = "0000000900.log.synced".to_owned();
-    cluster.disks[0].append(&name, &[&[0; 3]]).unwrap();
+    cluster.disks[0].append(&name, &[]).unwrap();
     cluster.start_store(0);
     assert_eq!(cluster.get_status(0).read_error, None);
     cluster.run_for(SECOND);
     assert!(!cluster.list_file_names(0).contains(&name));
+}
+
+#[test]
+fn a_missing_file_whose_marker_remains_is_reported() {
+    let mut cluster = Cluster::new(1);
+    let (name, _) = write_last_frame(&mut cluster);
+    cluster.disks[0].remove_file(&name).unwrap();
+    (0..3).for_each(|store| cluster.start_store(store));
+    assert!(cluster.get_status(0).read_error.is_some(), "the store reports no loss");
+    cluster.run_for(15 * SECOND);
+    cluster.assert_replicas_converge();
+    assert_eq!(cluster.get_status(0).read_error, None);
+    assert!(!cluster.list_file_names(0).contains(&format!("{name}.synced")));
 }
