@@ -45,6 +45,7 @@ impl Store {
         // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
         let needs_frame = self.synced_watermark.0 < self.watermark
             || self.write_failure.is_some()
+            || self.scrubber.probe.is_disk_unreadable
             || self.was_log_overdue;
         if needs_frame && self.log.is_idle_for(now, EMPTY_FRAME_DELAY) {
             self.log.enqueue(Vec::new(), None);

@@ -111,11 +111,16 @@ impl Store {
         }
     }
 
+    /// An unreadable disk is no replica. It is still written, since its reads may recover.
+    fn may_acknowledge_writes(&self) -> bool {
+        !self.is_fenced() && !self.scrubber.probe.is_disk_unreadable
+    }
+
     fn report_sync(&mut self, waiters: &[Waiter], effects: &mut Effects<StoreEvent>) {
         let (Some(requirements), Some((leader, _))) = (&self.requirements, self.leader) else {
             return;
         };
-        if self.is_fenced() {
+        if !self.may_acknowledge_writes() {
             return;
         }
         let layers = waiters.iter().flat_map(Waiter::list_ended_layers).copied();
@@ -128,7 +133,7 @@ impl Store {
 
     fn notify_waiter(&mut self, waiter: Waiter, effects: &mut Effects<StoreEvent>) {
         match waiter {
-            Waiter::Writer { .. } if self.is_fenced() => {}
+            Waiter::Writer { .. } if !self.may_acknowledge_writes() => {}
             Waiter::Writer {
                 node,
                 generation,

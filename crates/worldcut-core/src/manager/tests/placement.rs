@@ -337,3 +337,32 @@ fn no_store_is_replaced_after_a_disk_error_that_all_stores_had() {
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_placement().groups, expected_groups);
 }
+
+/// Makes store 1 report what a store does whose syncs take over `MAX_REPLICA_LAG` in a busy world.
+fn launch_with_lagging_store() -> Cluster {
+    let mut cluster = Cluster::launch(5, 5);
+    cluster.edit_store_status(to_store(1), |status| {
+        status.trailing_groups = std::mem::take(&mut status.whole_groups);
+    });
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the lagging store is still a member")]
+fn known_issue_a_store_that_keeps_lagging_is_replaced() {
+    let mut cluster = launch_with_lagging_store();
+    cluster.run_for(120 * SECOND);
+    assert_eq!(count_groups(&cluster, to_store(1)), 0, "the lagging store is still a member");
+}
+
+#[test]
+#[should_panic(expected = "the returned store gets no group")]
+fn known_issue_groups_are_balanced_while_a_store_keeps_lagging() {
+    let mut cluster = launch_with_lagging_store();
+    cluster.kill_node(to_store(4));
+    cluster.run_for(30 * SECOND);
+    assert_eq!(count_groups(&cluster, to_store(4)), 0);
+    cluster.start_node(to_store(4));
+    cluster.run_for(120 * SECOND);
+    assert!(count_groups(&cluster, to_store(4)) > 0, "the returned store gets no group");
+}

@@ -52,6 +52,8 @@ pub(in crate::store) struct ReadProbe {
     first_failure_time: Option<Time>,
     /// Present once they have failed for the failure timeout.
     pub error: Option<String>,
+    /// Whether `error` is present and the last probe could read no file, not even the newest.
+    pub is_disk_unreadable: bool,
 }
 
 impl ReadProbe {
@@ -95,5 +97,6 @@ impl ReadProbe {
         self.error = self.first_failure_time.filter(|time| now >= *time + timeout).map(|_| {
             format!("reads fail in {error_count} of {file_count} files, such as {}", errors[0])
         });
+        self.is_disk_unreadable = self.error.is_some() && error_count == *file_count;
     }
 }

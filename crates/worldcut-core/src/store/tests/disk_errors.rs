@@ -168,14 +168,43 @@ fn a_store_whose_reads_fail_reports_a_disk_error_and_no_whole_group_until_they_s
             cluster.complete_snapshot(false);
             cluster.run_for(SECOND / 2);
         }
-        // The store still counts for a quorum, so a fault on every disk stops no snapshot.
-        cluster.kill_store(2);
-        cluster.complete_snapshot(true);
-        cluster.start_store(2);
         set_failing_reads(&cluster, 0..0);
         cluster.assert_replicas_converge();
         assert_eq!(cluster.get_status(0).disk_error, None);
     }
+}
+
+#[test]
+fn a_store_whose_reads_all_fail_counts_for_no_quorum_until_they_succeed() {
+    for is_full in [false, true] {
+        let mut cluster = build_cluster_without_scrubbing();
+        cluster.disks[0].set_unreadable("", 0..u64::MAX);
+        cluster.run_for(4 * SECOND);
+        let blocks = cluster.build_snapshot(is_full);
+        for _ in 0..50 {
+            let replies = cluster.send_write(&[0, 1], &blocks);
+            assert_eq!(Vec::from_iter(replies.into_keys()), [1], "is_full = {is_full}");
+        }
+        cluster.disks[0].set_unreadable("", 0..0);
+        cluster.run_for(4 * SECOND);
+        assert_eq!(cluster.send_write(&[0], &blocks)[&0].incomplete, []);
+    }
+}
+
+#[test]
+fn a_store_with_a_corrupt_block_in_every_file_counts_again_once_it_has_a_new_file() {
+    let mut cluster = build_cluster_without_scrubbing();
+    let blocks = cluster.build_snapshot(false);
+    cluster.send_write(&[0, 1], &blocks);
+    cluster.run_for(3 * SECOND);
+    for (name, length) in cluster.disks[0].list_files().unwrap() {
+        if length > 0 && !name.starts_with("pins") {
+            cluster.disks[0].corrupt_byte(&name, 0);
+        }
+    }
+    cluster.run_for(10 * SECOND);
+    // A retransmission has no new block, so it creates no file.
+    assert_eq!(cluster.send_write(&[0], &blocks)[&0].incomplete, []);
 }
 
 #[test]
