@@ -23,13 +23,13 @@ struct ProbeResult {
 }
 
 impl ProbeResult {
-    fn read_files(files: &[Arc<File>], must_bypass_cache: bool) -> Self {
+    fn read_files(files: Vec<Arc<File>>, must_bypass_cache: bool) -> Self {
         let mut result = Self { file_count: 0, errors: Vec::new() };
         for file in files {
             if must_bypass_cache {
                 file.disk.release_cache(&file.name);
             }
-            match Frame::read(file, 0, file.length.load(Relaxed)) {
+            match Frame::read(&file, 0, file.length.load(Relaxed)) {
                 // A frame that was never synced may be torn.
                 Err(FrameError::Corrupt) if file.synced_length.load(Relaxed) == 0 => continue,
                 Err(error) => result.errors.push(format!("{}: {error}", file.name)),
@@ -78,11 +78,13 @@ impl ReadProbe {
         let must_bypass_cache =
             self.first_failure_time.is_some() || corrupt_block_count > self.corrupt_block_count;
         self.corrupt_block_count = corrupt_block_count;
-        let files = files.list_files().rev().filter(|file| file.length.load(Relaxed) > 0);
+        // Slow probes follow each other without a gap, and would keep an unused file from removal.
+        let files = files.list_files().rev().filter(|file| Arc::strong_count(file) > 1);
+        let files = files.filter(|file| file.length.load(Relaxed) > 0);
         let files = Vec::from_iter(files.take(MAX_FILE_COUNT).cloned());
         let slot = self.running_probe.insert(Arc::default()).clone();
         effects.spawn(JobClass::Background, move || {
-            slot.get_or_init(|| ProbeResult::read_files(&files, must_bypass_cache));
+            slot.get_or_init(|| ProbeResult::read_files(files, must_bypass_cache));
             StoreEvent(Event::Finished)
         });
     }

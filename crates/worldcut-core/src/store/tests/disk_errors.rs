@@ -260,3 +260,15 @@ fn a_slower_store_reports_when_it_has_every_snapshot_that_a_retiring_store_can_h
         assert!(snapshot_count >= Some(2 * MAX_OPEN_SNAPSHOTS), "{snapshot_count:?}");
     }
 }
+
+#[test]
+fn a_read_probe_that_outlasts_its_period_keeps_no_unused_file() {
+    let mut cluster = build_cluster_without_scrubbing();
+    let old_names = cluster.list_file_names(0);
+    cluster.job_duration = SECOND;
+    cluster.complete_snapshot(true);
+    cluster.run_for(30 * SECOND);
+    let is_kept = |name: &String| name.starts_with('0') && old_names.contains(name);
+    let kept_names = Vec::from_iter(cluster.list_file_names(0).into_iter().filter(is_kept));
+    assert!(kept_names.is_empty(), "{kept_names:?}");
+}
