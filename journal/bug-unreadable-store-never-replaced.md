@@ -12,7 +12,7 @@ and the store counted as whole again.
 `disk_error` and no whole group. So it is replaced, it is no successor, and no retiring store deletes a copy on its account. One bad block fails at
 most one file. After any other read error the probe bypasses the page cache.
 
-Two choices protect a cluster whose reads fail everywhere for a while. The store still acknowledges writes. And the probe always runs: if only a failed
+Two choices protect a cluster whose reads fail everywhere for a while. The store still acknowledges writes, which [a later fix](bug-unreadable-store-counts-for-quorum.md) ended. And the probe always runs: if only a failed
 compaction started it, stores that had not noticed the fault yet would replace those that had. [Their recovery](bug-common-disk-error-moves-replicas.md)
 moves no replica either. With all six stores unreadable for 25 s, no group changed, and the slowest payment took 3.4 s both before and after the fix.
 
@@ -21,7 +21,7 @@ moves no replica either. With all six stores unreadable for 25 s, no group chang
 
 **Cost.** Up to 64 small reads in each `T`, in an idle world too. A group that has an unreadable store and no replacement for it keeps its retiring stores.
 
-**Limits.** Until it is replaced, after about 6 `T`, the store's acknowledgements count for a quorum. A fault that the page cache hides shows only once
+**Limits.** A fault that the page cache hides shows only once
 a compaction, a fetch or scrubbing meets it.
 
 **A seed-dependent test.** The probe's jobs change the simulator's random draws, and `no_payment_waits_for_a_lossy_router_once_its_machine_is_empty` failed
