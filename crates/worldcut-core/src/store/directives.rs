@@ -131,6 +131,7 @@ impl Store {
             }
         };
         requirements.placement = placement.clone();
+        self.is_repair_due |= requirements.record_handoff(directive.complete);
         requirements.record_complete(now, directive.complete);
         self.completions.record_complete(placement.first_epoch, requirements.complete);
         if is_new {

@@ -50,10 +50,13 @@ impl Target {
 }
 
 fn list_missing_targets(
+    shard: ShardId,
     graph: &Graph,
     requirements: &Requirements,
 ) -> impl Iterator<Item = Target> {
-    let head = requirements.find_head(graph).is_none().then_some(Target::Head);
+    let lacks_head = requirements.find_head(graph).is_none()
+        || requirements.find_late_source(shard, graph).is_some();
+    let head = lacks_head.then_some(Target::Head);
     let open_gap = requirements.find_open_gap(graph).map(Target::Open);
     head.into_iter().chain(open_gap).chain(requirements.list_missing_pins(graph).map(Target::Pin))
 }
@@ -125,13 +128,14 @@ impl Repairer {
             }
             fetch.is_unavailable()
                 || !requirements.assigned_shards.contains(shard)
-                || list_missing_targets(index.get_graph(*shard), requirements).all(|t| t != *target)
+                || list_missing_targets(*shard, index.get_graph(*shard), requirements)
+                    .all(|t| t != *target)
         });
         self.ended_fetches.extend(ended.map(|(_, repair)| repair.fetch));
         let mut candidates = Vec::new();
         for shard in requirements.assigned_shards.iter().copied() {
             let graph = index.get_graph(shard);
-            for target in list_missing_targets(graph, requirements) {
+            for target in list_missing_targets(shard, graph, requirements) {
                 let retry_time = match target {
                     // If the next delta only awaits this store's disk, another copy would not help.
                     Target::Head
@@ -203,6 +207,11 @@ impl Repairer {
         let mut stores: Vec<_> = holders.filter(|store| *store != self.id).collect();
         let rotation = self.random.random_range(0..stores.len().max(1));
         stores.rotate_left(rotation);
+        if let Some(source) = requirements.find_late_source(shard, graph) {
+            // What has delayed that server's writes may also delay the store on its machine.
+            let topology = &requirements.placement.topology;
+            stores.sort_by_key(|it| topology.get_machine(*it) == topology.get_machine(source));
+        }
         let fetch_id = self.random.random();
         let to = requirements.placement.lineage.locate(to);
         let fetch = Fetch::from_origins(fetch_id, shard, origins, to, stores);

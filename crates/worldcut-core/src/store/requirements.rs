@@ -39,6 +39,8 @@ pub(super) struct Requirements {
     recent: Epoch,
     /// Layers of this generation up to this epoch are old enough to merge.
     horizon: Epoch,
+    /// The last epoch of the newest handoff that has one, and a placement that shows it.
+    last_handoff: Option<(Epoch, Arc<Placement>)>,
 }
 
 /// Returns whether two placements have the same generation and assign shards to the same stores.
@@ -71,6 +73,7 @@ impl Requirements {
             history,
             recent: complete,
             horizon: 0,
+            last_handoff: None,
         }
     }
 
@@ -101,6 +104,25 @@ impl Requirements {
             (self.complete, self.last_completion) = (complete, now);
         }
         self.history.push_back((now, self.complete));
+    }
+
+    /// Records the placement's handoff. Returns whether `complete`, which is not recorded yet, is the
+    /// first to reach its last epoch.
+    pub(super) fn record_handoff(&mut self, complete: Epoch) -> bool {
+        if let Some(epoch) = self.placement.handoff.as_ref().and_then(|it| it.last_epoch) {
+            self.last_handoff = Some((epoch, self.placement.clone()));
+        }
+        let epochs = self.complete + 1..=complete;
+        self.last_handoff.as_ref().is_some_and(|(last_epoch, _)| epochs.contains(last_epoch))
+    }
+
+    /// Returns the server that has handed off `shard`, if its last snapshot is complete and `graph`
+    /// lacks it. Its writes are about to be refused, so waiting for them would only delay the repair.
+    pub(super) fn find_late_source(&self, shard: ShardId, graph: &Graph) -> Option<NodeId> {
+        let (epoch, placement) = self.last_handoff.as_ref().filter(|it| it.0 <= self.complete)?;
+        let source = placement.get_owner(shard, *epoch);
+        let has_moved = source != placement.get_owner(shard, epoch + 1);
+        (has_moved && self.find_newest(graph) < Some(*epoch)).then_some(source)
     }
 
     /// Advances the epochs that trail `complete` in time.

@@ -11,6 +11,7 @@ use worldcut_sim::{Congestion, Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;
 
+const SEED: u64 = 9;
 const DELAY: Duration = milliseconds(150);
 
 const fn seconds(count: u64) -> Duration {
@@ -27,7 +28,7 @@ enum Slowness {
 }
 
 fn build_plan(machine_count: u32, server_count: u32) -> Plan {
-    let plan = Plan { machine_count, server_count, has_views: false, ..Plan::without_faults(9) };
+    let plan = Plan { machine_count, server_count, has_views: false, ..Plan::without_faults(SEED) };
     Plan { mean_action_gap: milliseconds(100), ..plan }
 }
 
@@ -138,7 +139,11 @@ fn measure_latencies(simulation: &mut Simulation, duration: Duration) -> Result<
 
 /// Returns a grid of routers in which each player uses the gateway of its actor's machine.
 fn start_grid() -> Result<Simulation> {
-    let plan = Plan { player_count: 16, credits_per_tick: 8, ..build_plan(16, 16) };
+    start_seeded_grid(SEED)
+}
+
+fn start_seeded_grid(seed: u64) -> Result<Simulation> {
+    let plan = Plan { seed, player_count: 16, credits_per_tick: 8, ..build_plan(16, 16) };
     let mut simulation = start_cluster(plan.with_routers())?;
     for index in 0..16 {
         simulation.connect_player(index as usize, NodeId::new(Role::Gateway, index))?;
@@ -176,13 +181,17 @@ fn machines_bypass_the_only_router_while_it_stalls() {
 
 #[test]
 fn no_payment_waits_for_a_lossy_router_once_its_machine_is_empty() -> Result {
-    let mut simulation = start_grid()?;
+    [SEED, 25, 81, 84, 92].into_iter().try_for_each(check_lossy_router)
+}
+
+fn check_lossy_router(seed: u64) -> Result {
+    let mut simulation = start_seeded_grid(seed)?;
     slow_down_machine(&mut simulation, 3, Slowness::PacketLoss, seconds(6));
     let servers = list_servers(&simulation, &[3]);
     wait_for_empty_servers(&mut simulation, &servers)?;
     simulation.connect_player(3, GATEWAYS[0])?;
     let latencies = measure_latencies(&mut simulation, seconds(3))?;
-    assert!(latencies[0] < milliseconds(60), "{:?}", &latencies[..10]);
+    assert!(latencies[0] < milliseconds(60), "seed {seed}: {:?}", &latencies[..10]);
     Ok(())
 }
 

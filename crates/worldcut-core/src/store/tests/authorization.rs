@@ -9,7 +9,7 @@ use crate::archive::{Block, LayerId, ShardImage};
 use crate::ids::{Epoch, NodeId, Role, ShardId};
 use crate::placement::Handoff;
 use crate::store::authorization::BASE_TIMEOUT;
-use crate::timeouts::MAX_WRITE_TIMEOUT;
+use crate::timeouts::{MAX_REPLICA_LAG, MAX_WRITE_TIMEOUT};
 
 const OTHER_SERVER: NodeId = NodeId::new(Role::Server, 1);
 
@@ -120,4 +120,19 @@ fn a_write_that_precedes_its_placement_needs_no_retransmission_until_it_expires(
         cluster.is_placement_sent = true;
         assert_eq!(cluster.can_restore(&[0], delta[0].layer.to), is_expected, "after {delay:?}");
     }
+}
+
+#[test]
+fn a_store_that_misses_the_last_write_before_a_handoff_repairs_it_at_once() {
+    let mut cluster = build_cluster(5, 1);
+    let (preload, last_epoch) = (cluster.complete, Some(cluster.complete + 1));
+    let targets = BTreeMap::from(SHARDS.map(|shard| (shard, OTHER_SERVER)));
+    cluster.change_placement(|it| it.handoff = Some(Handoff { targets, preload, last_epoch }));
+    cluster.run_for(SECOND);
+    let delta = cluster.build_snapshot(false);
+    assert_eq!(cluster.send_write(&[1, 2], &delta).len(), 2);
+    (cluster.complete, cluster.writer) = (cluster.complete + 1, OTHER_SERVER);
+    cluster.run_for(MAX_REPLICA_LAG / 4);
+    let delta = cluster.build_snapshot(false);
+    assert_eq!(cluster.send_write(&[0], &delta)[&0].incomplete, []);
 }
