@@ -122,13 +122,16 @@ impl Catalog {
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|it| self.list_pins(it));
         let newest = self.snapshots.keys().next_back().max(self.recovered_cuts.last()).copied();
-        let given_up = self.find_given_up_epochs();
-        pinned.chain(newest.filter(|epoch| given_up.is_none_or(|it| !it.contains(epoch)))).collect()
+        let head = newest.map(|newest| match self.find_given_up_epochs() {
+            Some(given_up) if given_up.contains(&newest) => given_up.start - 1,
+            _ => newest,
+        });
+        pinned.chain(head).collect()
     }
 
     /// Returns the epochs between the current history and its base, if an operator has given up a
-    /// complete snapshot among them. The stores had then dropped copies of that base.
-    pub(super) fn find_given_up_epochs(&self) -> Option<Range<Epoch>> {
+    /// complete snapshot among them.
+    fn find_given_up_epochs(&self) -> Option<Range<Epoch>> {
         let history = self.get_placement()?.lineage.get_current();
         let epochs = history.base.epoch + 1..history.first_epoch;
         let has_snapshot = self.snapshots.range(epochs.clone()).next().is_some();

@@ -1,6 +1,7 @@
 //! One checker for each promise. They see only what an outside observer could: the messages
 //! between nodes, the bytes on disks and the frames that clients receive.
 
+mod adopted_base;
 mod catalog;
 mod causes;
 mod disk_index;
@@ -15,6 +16,7 @@ mod ticks;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use adopted_base::AdoptedBase;
 pub(crate) use catalog::Catalog;
 pub(crate) use history::Origin;
 pub use recount::{Location, Snapshot};
@@ -106,6 +108,9 @@ pub(crate) struct Checker {
     /// The stores whose last status had corrupt blocks, and every one of their groups as whole.
     repaired_stores: BTreeSet<NodeId>,
     flipped_bit_counts: BTreeMap<NodeId, u32>,
+    /// The operator's last choice for a recovery had `--accept-data-loss`.
+    is_data_loss_accepted: bool,
+    adopted_base: Option<AdoptedBase>,
     /// Each shard as of the snapshot that was read last, so that the next costs only its delta.
     images: Vec<(Epoch, ShardImage)>,
 }
@@ -121,6 +126,8 @@ impl Checker {
             server_epochs: BTreeMap::new(),
             repaired_stores: BTreeSet::new(),
             flipped_bit_counts: BTreeMap::new(),
+            is_data_loss_accepted: false,
+            adopted_base: None,
             images: vec![Default::default(); plan.get_map().get_shard_count()],
             plan,
         }
@@ -130,7 +137,10 @@ impl Checker {
         match request {
             AdminRequest::RestoreSnapshot { .. } => self.causes.record_restore(),
             AdminRequest::RestoreSnapshotOnce { id } => self.causes.record_restore_once(*id),
-            AdminRequest::FinishRecovery(_) => self.causes.record_choice(),
+            AdminRequest::FinishRecovery(choice) => {
+                self.is_data_loss_accepted = choice.accepts_data_loss;
+                self.causes.record_choice();
+            }
             _ => {}
         }
     }
@@ -230,6 +240,11 @@ impl Checker {
         if let Some(history) = recovery {
             if history.cause == Cause::Fork {
                 self.history.record_fork();
+                if self.is_data_loss_accepted
+                    && !self.catalog.list_kept_epochs().contains(&history.base.epoch)
+                {
+                    self.adopted_base = Some(AdoptedBase::new(history.base.epoch));
+                }
             }
             self.check_recovered_cut(history.base.epoch, history.cause, cluster)?;
             self.catalog.add_recovery(placement, history)?;
@@ -319,16 +334,17 @@ impl Checker {
     /// Repair would hide a copy that a store has wrongly removed, so this cannot wait for the end.
     fn check_kept_snapshots(&mut self, cluster: &Cluster) -> Result<(), Violation> {
         self.replicas.read_disks(cluster);
-        for epoch in self.catalog.list_kept_epochs() {
-            if self.catalog.is_recovered_cut(epoch) {
-                continue;
-            }
-            if self.catalog.find_given_up_epochs().is_some_and(|it| it.start == epoch + 1) {
-                self.replicas.read_snapshot(epoch, cluster)?;
-                continue;
-            }
+        let mut epochs = self.catalog.list_kept_epochs().into_iter();
+        epochs.try_for_each(|epoch| self.check_kept_snapshot(epoch, cluster))
+    }
+
+    fn check_kept_snapshot(&mut self, epoch: Epoch, cluster: &Cluster) -> Result<(), Violation> {
+        if !self.catalog.is_recovered_cut(epoch) {
             for shard in self.plan.get_map().list_shards() {
-                self.replicas.check_quorum(shard, epoch, &cluster.topology)?;
+                match self.adopted_base.as_ref().is_some_and(|it| it.needs_repair(shard, epoch)) {
+                    true => self.replicas.check_copy(shard, epoch)?,
+                    false => self.replicas.check_quorum(shard, epoch, &cluster.topology)?,
+                }
             }
         }
         Ok(())
@@ -354,6 +370,11 @@ impl Checker {
                     || status.newest_known.0 > placement.generation)
         }) {
             self.causes.record_store_ahead(now);
+        }
+        if let (Some(base), Some(placement)) =
+            (&mut self.adopted_base, self.catalog.get_placement())
+        {
+            base.record_status(store, status, placement);
         }
         let groups = self.catalog.get_placement().into_iter().flat_map(|current| &current.groups);
         let group_count = groups.filter(|group| group.stores.contains(&store)).count();

@@ -68,6 +68,12 @@ impl Replicas {
         }
     }
 
+    pub(super) fn check_copy(&mut self, shard: ShardId, epoch: Epoch) -> Result<(), Violation> {
+        let has_copy = self.disks.values_mut().any(|index| index.has_chain((shard, epoch)));
+        ensure!(has_copy, Replication, "snapshot {epoch} is kept, but shard {shard} has no copy");
+        Ok(())
+    }
+
     pub(super) fn check_quorum(
         &mut self,
         shard: ShardId,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use worldcut_client::Outcome;
 use worldcut_core::api::Stored;
+use worldcut_core::disk::Disk;
 use worldcut_core::ids::{ObjectId, Role};
 use worldcut_core::inventory::Inventory;
 use worldcut_core::lineage::{History, HistoryId, Lineage};
@@ -266,5 +267,33 @@ fn only_a_snapshot_that_was_cut_after_a_fault_ends_its_excuse() {
             is_explained,
             "complete = {complete}"
         );
+    }
+}
+
+#[test]
+fn a_base_adopted_with_data_loss_needs_two_copies_once_two_stores_were_whole() {
+    for whole_store_count in 0..=2 {
+        let Simulation { mut checker, cluster, .. } = run_payment();
+        let epoch = checker.catalog.get_newest_epoch();
+        checker.adopted_base = Some(AdoptedBase::new(epoch));
+        let placement = Arc::clone(checker.catalog.get_placement().unwrap());
+        let stores = Vec::from_iter(cluster.topology.list_nodes(Role::Store));
+        for (index, store) in stores.iter().enumerate() {
+            // The other stores report for an earlier placement.
+            let status = StoreStatus {
+                placement_version: placement.version - u64::from(index >= whole_store_count),
+                synced_generation: Some((placement.get_id().0, placement.generation)),
+                whole_groups: (0..placement.groups.len() as u32).collect(),
+                ..Default::default()
+            };
+            checker.record_store_status(*store, &status, cluster.get_time());
+        }
+        let results = stores.iter().map(|store| {
+            let disk = cluster.get_disk(*store);
+            disk.list_files().unwrap().iter().for_each(|it| disk.remove_file(&it.0).unwrap());
+            checker.replicas.read_disks(&cluster);
+            checker.check_kept_snapshot(epoch, &cluster).is_ok()
+        });
+        assert_eq!(Vec::from_iter(results), [true, whole_store_count < 2, false]);
     }
 }
