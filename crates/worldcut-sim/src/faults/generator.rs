@@ -39,6 +39,8 @@ pub enum FaultKind {
     TopologyChange,
     ReadErrors,
     HungDisk,
+    MarkerLoss,
+    FileLoss,
 }
 
 impl FaultKind {
@@ -139,7 +141,10 @@ impl FaultGenerator {
     ) -> Option<(Fault, Duration)> {
         let topology = &*cluster.topology;
         let fault = match self.random.choose_weighted(&self.plan.fault_weights)? {
-            FaultKind::DiskLoss | FaultKind::DiskCorruption | FaultKind::TopologyChange
+            FaultKind::DiskLoss
+            | FaultKind::FileLoss
+            | FaultKind::DiskCorruption
+            | FaultKind::TopologyChange
                 if self.is_transient_only =>
             {
                 return None;
@@ -199,6 +204,16 @@ impl FaultGenerator {
                 node: self.choose_disk(target, topology),
                 includes_writes: self.random.draw_bool(0.5),
             },
+            FaultKind::MarkerLoss => Fault::TruncateSyncMarker {
+                node: self.choose_node(topology, Role::Store),
+                index: self.random.draw_index(4),
+                byte_count: self.random.choose_one(&[1, 2, 10, u64::MAX]),
+            },
+            FaultKind::FileLoss => {
+                let store = self.choose_node(topology, Role::Store);
+                let node = self.choose_disk_to_damage(store, cluster, checker)?;
+                Fault::RemoveArchiveFile { node, index: self.random.draw_index(4) }
+            }
             FaultKind::SlowJobs => Fault::SlowJobs(target),
             FaultKind::Reconnect => match self.random.draw_index(self.plan.player_count) {
                 player if self.random.draw_bool(0.5) => Fault::Reconnect { player },

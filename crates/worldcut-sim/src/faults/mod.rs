@@ -2,6 +2,7 @@
 
 mod generator;
 mod machine_losses;
+mod sync_markers;
 
 use std::time::Duration;
 
@@ -41,6 +42,18 @@ pub enum Fault {
     BackUpDisks,
     /// Flips one bit while the node runs.
     CorruptDisk(NodeId),
+    /// The store loses power, and one of its sync markers, counted from the newest, loses its last
+    /// `byte_count` bytes. If it has fewer, it is removed.
+    TruncateSyncMarker {
+        node: NodeId,
+        index: usize,
+        byte_count: u64,
+    },
+    /// The store loses power and one archive file, counted from the newest, but not its sync marker.
+    RemoveArchiveFile {
+        node: NodeId,
+        index: usize,
+    },
     /// Each write and sync fails with this probability.
     FailDisk(NodeId, f64),
     /// Reads from `offset` on fail in the files whose names end with `suffix`. With `restarts`, the
@@ -123,6 +136,15 @@ impl Simulation {
                 let byte = self.cluster.get_disk(node).corrupt_random_byte();
                 tracing::info!(?byte, "flipped a bit");
                 self.checker.record_corruption(node, &self.cluster);
+            }
+            Fault::TruncateSyncMarker { node, index, byte_count } => {
+                self.stop_node(node, StopMode::PowerLoss, duration);
+                sync_markers::truncate_marker(self.cluster.get_disk(node), index, byte_count);
+            }
+            Fault::RemoveArchiveFile { node, index } => {
+                let disk = self.cluster.copy_disk(node);
+                sync_markers::remove_marked_file(&disk, index);
+                self.replace_disk(node, Some(disk), duration);
             }
             Fault::FailDisk(node, probability) => {
                 self.cluster.get_disk(node).set_error_probability(probability);

@@ -16,6 +16,13 @@ fn every_promise_holds_under_read_errors_and_hung_disks() {
 }
 
 #[test]
+fn every_promise_holds_when_sync_markers_or_their_files_are_lost() {
+    use FaultKind::{ClusterRestart, DiskCorruption, FileLoss, MarkerLoss, Snapshot};
+    let faults = [MarkerLoss, MarkerLoss, FileLoss, DiskCorruption, ClusterRestart, Snapshot];
+    assert!(run_seeds(0..60, |seed| focus_faults(seed, &faults)).rollback_count > 0);
+}
+
+#[test]
 fn a_rollback_ends_while_the_reads_of_any_one_store_hang() -> Result {
     for node in STORES {
         let mut simulation = start_loaded_cluster(Plan::without_faults(1))?;
