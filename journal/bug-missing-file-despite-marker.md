@@ -12,6 +12,10 @@ and so reports `read_error`. The marker gets its first byte after the directory 
 
 A directory sync before the marker's creation would need no such byte. But each file's first write would take three syncs, and a slow disk would count as failing sooner.
 
+A store's `disk_bytes` includes the markers, and its garbage fractions do not. My first version also left them out of the store's own test for low space, which
+had always omitted `pins`. The store then stopped freeing space while its status still said that it was low, 29 bytes short. Both now use one number.
+`a_store_that_pins_have_filled_leaves_a_reserve_and_recovers_when_they_are_released` showed that.
+
 **Tests.** `a_missing_file_whose_marker_remains_is_reported`, `the_marker_of_a_file_that_was_never_durable_is_no_loss_and_is_removed`.
 
 **Cost.** One directory sync for each batch of removals, and one sync to close a file of a single frame, both in background jobs. Neither was measured.

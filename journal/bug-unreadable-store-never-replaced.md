@@ -25,4 +25,4 @@ moves no replica either. With all six stores unreadable for 25 s, no group chang
 a compaction, a fetch or scrubbing meets it.
 
 **A seed-dependent test.** The probe's jobs change the simulator's random draws, and `no_payment_waits_for_a_lossy_router_once_its_machine_is_empty` failed
-on one intermediate commit. Of seeds 1 to 60, four fail it without the probe and six with it, at 60 to 140 ms. That cause is not traced.
+on one intermediate commit. Of seeds 1 to 60, four fail it without the probe and six with it, at 60 to 140 ms. The cause was [a gap after a handoff](bug-handoff-leaves-replica-gap.md).
