@@ -256,6 +256,25 @@ impl Lineage {
         self.0.iter().rfind(|history| history.cause.is_revoking())
     }
 
+    /// Returns whether a restore of snapshot `id` has finished, or `None` if none has and none is
+    /// under way. `highest_epoch` is the newest complete snapshot.
+    pub fn is_restore_finished(&self, id: Epoch, highest_epoch: Epoch) -> Option<bool> {
+        let mut is_restoring = false;
+        for history in &self.0 {
+            // A cold start continues an unfinished restore in a history with the same base.
+            is_restoring =
+                history.base.epoch == id && (is_restoring || history.cause == Cause::Restore);
+            let last_epoch = match history.id == self.get_current().id {
+                true => highest_epoch,
+                false => history.end.map_or(Epoch::MAX, |(_, epoch)| epoch),
+            };
+            if is_restoring && last_epoch >= history.first_epoch {
+                return Some(true);
+            }
+        }
+        is_restoring.then_some(false)
+    }
+
     /// Returns whether a recovery adopted snapshot `epoch`, which may then be on only one store.
     pub fn is_recovered(&self, epoch: Epoch) -> bool {
         let mut later = self.0.iter().rev().take_while(|history| history.first_epoch > epoch);

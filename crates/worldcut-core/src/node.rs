@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::defect::Defects;
-use crate::ids::{Generation, Incarnation, NodeId};
+use crate::ids::{Epoch, Generation, Incarnation, NodeId};
 use crate::lineage::WorldId;
 use crate::protocol::Message;
 use crate::protocol::control::BatchCounts;
@@ -76,6 +76,11 @@ pub trait Node {
     /// Returns the counters of the game's handlers since the start of the process.
     fn list_handler_usage(&self) -> Vec<HandlerUsage> {
         Vec::new()
+    }
+
+    /// Returns the newest snapshot that a store knows to be complete, and 0 for other roles.
+    fn get_complete_epoch(&self) -> Epoch {
+        0
     }
 
     /// Does a bounded amount of work, and returns the time of the next call. A time that is not

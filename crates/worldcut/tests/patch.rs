@@ -446,29 +446,71 @@ fn check_refused_upgrade(root: &Path) -> Result<()> {
     Ok(())
 }
 
-/// The local stores' newest snapshot is not the one that the world will run.
-fn check_outdated_stores(root: &Path) -> Result<()> {
+/// Leaves a stopped world that `first` cannot read, as if an earlier engine had written it. Returns
+/// that release, and an older snapshot that it can read. If `is_restored`, that was restored once.
+fn prepare_refused_upgrade(root: &Path, is_restored: bool) -> Result<(Release, Value)> {
     let (unsigned, first) = (Release::install(root, "unsigned")?, Release::install(root, "first")?);
-    let forget_engine =
-        |index| std::fs::remove_file(first.directory.join(format!("run/store-{index}.engine")));
     unsigned.run_json("up --detach --no-restart --set cluster.shards_per_server=1")?;
     let id = unsigned.run_json("snapshot create")?["id"].take();
+    if is_restored {
+        unsigned.run_json(&format!("snapshot restore {id} --yes"))?;
+    }
     let cluster = Cluster::open(&first.directory)?;
     let start = cluster.run_operator_action(json!({"kind": "start"}));
     tokio::runtime::Runtime::new()?.block_on(start)?;
     unsigned.run_json("down")?;
-    (0..3).try_for_each(forget_engine)?;
+    (0..3).try_for_each(|index| forget_engine(&first, index))?;
     first.expect_error("up --detach --no-restart", "no node was started")?;
+    Ok((first, id))
+}
 
-    let outdated = root.join("outdated");
-    let data = first.directory.join("data/store-0");
-    ensure!(Command::new("cp").arg("-R").args([&data, &outdated]).status()?.success());
+fn forget_engine(release: &Release, store_index: u32) -> Result<()> {
+    Ok(std::fs::remove_file(release.directory.join(format!("run/store-{store_index}.engine")))?)
+}
+
+/// The local stores' newest snapshot is not the one that the world will run.
+fn check_outdated_stores(root: &Path) -> Result<()> {
+    let (first, id) = prepare_refused_upgrade(root, false)?;
+    let (outdated, data) = (root.join("outdated"), first.directory.join("data/store-0"));
+    let copy_directory = |source: &Path, target: &Path| {
+        ensure!(Command::new("cp").arg("-R").args([source, target]).status()?.success());
+        Ok(())
+    };
+    let revert_store = || {
+        first.run_json("node stop store-0")?;
+        std::fs::remove_dir_all(&data)?;
+        copy_directory(&outdated, &data)?;
+        forget_engine(&first, 0)
+    };
+    copy_directory(&data, &outdated)?;
     first.run_json(&format!("up --detach --no-restart --restore {id}"))?;
-    first.run_json("node stop store-0")?;
-    std::fs::remove_dir_all(&data)?;
-    std::fs::rename(outdated, data)?;
-    forget_engine(0)?;
-    first.run_json("up --detach --no-restart --machine machine-0").map(drop)
+    revert_store()?;
+    first.run_json("up --detach --no-restart --machine machine-0")?;
+
+    // Without a leader, only the other stores know that the world has gone on.
+    let cluster = Cluster::open(&first.directory)?;
+    let mut managers = cluster.list_nodes(None)?;
+    managers.retain(|node| node.to_string().starts_with("manager"));
+    cluster.stop_nodes(&managers)?;
+    revert_store()?;
+    let (_, error) = first.run_command("up --detach --no-wait --no-restart --machine machine-0")?;
+    ensure!(error.is_none(), "{error:?}");
+    cluster.stop_all()
+}
+
+fn check_unavoidable_refusal(root: &Path) -> Result<()> {
+    let (first, _) = prepare_refused_upgrade(root, false)?;
+    first.expect_error("up --detach --no-restart --restore 987654", "no node was started")?;
+    let stores = (0..3).map(|index| first.directory.join(format!("data/store-{index}")));
+    let locks = stores.map(std::fs::File::open).collect::<Result<Vec<_>, _>>()?;
+    locks.iter().try_for_each(std::fs::File::lock)?;
+    first.expect_error("up --detach --no-restart", "another command is checking").map(drop)
+}
+
+fn check_ignored_restore(root: &Path) -> Result<()> {
+    let (first, id) = prepare_refused_upgrade(root, true)?;
+    let up = format!("up --detach --no-restart --restore {id}");
+    first.expect_error(&up, "no node was started").map(drop)
 }
 
 /// Succeeds while the machines that store none of the unreadable shards convert their files.
@@ -524,6 +566,11 @@ fn main() -> ExitCode {
                     "an_outdated_snapshot_does_not_refuse_an_upgrade",
                     check_outdated_stores,
                 ),
+                build_trial(
+                    "an_unknown_snapshot_or_a_second_up_skips_no_check",
+                    check_unavoidable_refusal,
+                ),
+                build_trial("an_ignored_restore_skips_no_check", check_ignored_restore),
                 build_trial("a_refused_upgrade_keeps_the_old_format", check_refused_upgrade),
                 build_trial("a_rolling_patch_replaces_every_node", check_rolling_patch),
                 build_trial(

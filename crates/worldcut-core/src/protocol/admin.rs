@@ -143,6 +143,8 @@ pub enum AdminReply {
     Routing {
         routing: (TransportMode, u32),
         has_followed_leader: bool,
+        /// See [`crate::node::Node::get_complete_epoch`].
+        complete: Epoch,
     },
 }
 

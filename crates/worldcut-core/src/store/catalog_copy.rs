@@ -49,7 +49,7 @@ enum Loss {
     Damaged,
 }
 
-fn read_copy(disk: &dyn Disk) -> CatalogRead {
+pub(super) fn read_copy(disk: &dyn Disk) -> CatalogRead {
     let Some((version, records)) = FILE.read(disk)? else { return Ok(None) };
     let records = &mut records.as_slice();
     match version {

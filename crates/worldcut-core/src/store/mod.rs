@@ -72,7 +72,7 @@ use self::scrub::{ScrubStep, Scrubber};
 use self::streams::{ChunkRead, ReadClass, Streams};
 use crate::bulk::{Budget, Work};
 use crate::disk::Disk;
-use crate::ids::{Generation, NodeId};
+use crate::ids::{Epoch, Generation, NodeId};
 use crate::node::{Effects, Node, NodeConfig, Time};
 use crate::placement::Placement;
 use crate::protocol::Message;
@@ -338,6 +338,10 @@ impl Node for Store {
 
     fn handle_refusal(&mut self, now: Time, peer: NodeId) {
         self.repairer.handle_refusal(now, peer);
+    }
+
+    fn get_complete_epoch(&self) -> Epoch {
+        self.watermark.complete
     }
 
     fn poll(&mut self, now: Time, effects: &mut Effects<StoreEvent>) -> Time {

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use super::catalog_copy::read_copy;
 use super::index::Index;
 use super::recovery::Recovery;
 use crate::archive::Block;
@@ -11,6 +12,7 @@ use crate::ids::{Epoch, ShardId};
 
 /// What a store would find on a disk if it started now. It never writes.
 pub struct ArchiveReader {
+    disk: Arc<dyn Disk>,
     index: Index,
     complete: Epoch,
 }
@@ -18,13 +20,19 @@ pub struct ArchiveReader {
 impl ArchiveReader {
     /// Reads the frame directories of `disk`. It fails as [`super::Store::open`] does.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let Recovery { index, watermark, .. } = Recovery::read(disk)?;
-        Ok(Self { index, complete: watermark.complete })
+        let Recovery { index, watermark, .. } = Recovery::read(disk.clone())?;
+        Ok(Self { disk, index, complete: watermark.complete })
     }
 
     /// Returns the newest snapshot that the store knows to be complete.
     pub fn get_complete_epoch(&self) -> Epoch {
         self.complete
+    }
+
+    /// Returns whether the store has a readable record of a finished restore of snapshot `id`.
+    pub fn has_finished_restore(&self, id: Epoch) -> bool {
+        let placement = read_copy(&*self.disk).ok().and_then(|copy| copy?.placement);
+        placement.and_then(|it| it.lineage.is_restore_finished(id, self.complete)) == Some(true)
     }
 
     /// Lists each shard, and the newest epoch to which the disk has a path.

@@ -87,7 +87,7 @@ impl Cluster {
         // The caller may be in a runtime.
         let replies = std::thread::scope(|scope| scope.spawn(|| block_on(probe_stores())).join());
         let routings = replies.ok()?.ok()?.into_values().filter_map(|reply| match reply? {
-            AdminReply::Routing { routing, has_followed_leader } => {
+            AdminReply::Routing { routing, has_followed_leader, .. } => {
                 (has_followed_leader || is_first_start).then_some(routing)
             }
             _ => None,

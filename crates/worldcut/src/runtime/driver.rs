@@ -197,7 +197,8 @@ impl<N: Node> Driver<N> {
                 message: Message::AdminRequest { request_id, request: AdminRequest::GetTopology },
             } if self.role != Role::Manager => {
                 let (routing, has_followed_leader) = (self.routing, self.has_followed_leader);
-                let reply = AdminReply::Routing { routing, has_followed_leader };
+                let complete = self.node.get_complete_epoch();
+                let reply = AdminReply::Routing { routing, has_followed_leader, complete };
                 self.effects.send(from, Message::AdminReply { request_id, reply });
             }
             Delivery::Message { from, message } => {

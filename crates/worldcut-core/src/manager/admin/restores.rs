@@ -6,7 +6,6 @@ use std::time::Duration;
 use super::{Evaluator, NOT_STARTED, Step, StepResult, WaitingRequest};
 use crate::ids::Epoch;
 use crate::inventory::{has_snapshot, is_up_to_date};
-use crate::lineage::Cause;
 use crate::manager::catalog::{
     Change, Hold, KeptSnapshot, Operation, OrderStage, SUPERSEDED_RESTORE, SnapshotOrder,
 };
@@ -191,23 +190,13 @@ impl Evaluator<'_> {
         id: Epoch,
     ) -> Option<StepResult> {
         let LeaderContext { catalog, placement, .. } = self.context;
-        let current_id = placement.lineage.get_current().id;
-        let mut is_restoring = false;
-        for history in placement.lineage.list_histories() {
-            // A cold start continues an unfinished restore in a history with the same base.
-            is_restoring =
-                history.base.epoch == id && (is_restoring || history.cause == Cause::Restore);
-            let last_epoch = match history.id == current_id {
-                true => catalog.highest_epoch,
-                false => history.end.map_or(Epoch::MAX, |(_, epoch)| epoch),
-            };
-            if is_restoring && last_epoch >= history.first_epoch {
-                return Some(Ok(Step::Reply(AdminReply::Done)));
+        match placement.lineage.is_restore_finished(id, catalog.highest_epoch) {
+            Some(true) => return Some(Ok(Step::Reply(AdminReply::Done))),
+            Some(false) => {
+                waiting.restore.is_following = true;
+                return Some(Ok(NOT_STARTED));
             }
-        }
-        if is_restoring {
-            waiting.restore.is_following = true;
-            return Some(Ok(NOT_STARTED));
+            None => {}
         }
         // A repeat of the request must not undo the restore that has superseded the awaited one.
         let failure =
