@@ -40,6 +40,17 @@ fn start_three_of_four_hosts() -> (TestCluster, TestCluster) {
     (cluster, host)
 }
 
+fn restart_edited_host_without_leader() -> (TestCluster, TestCluster) {
+    let (cluster, host) = start_three_of_four_hosts();
+    host.run_command("up --detach --machine machine-3");
+    host.run_command("down --machine machine-3");
+    for index in 0..3 {
+        cluster.run_command(&format!("node stop manager-{index}"));
+    }
+    host.run_command("up --detach --no-wait --machine machine-3 --set transport.mode=relay");
+    (cluster, host)
+}
+
 #[test]
 fn a_node_that_crashes_after_an_edit_keeps_the_transport_mode_of_the_others() {
     let cluster = TestCluster::start("--set cluster.machines=3");
@@ -85,13 +96,7 @@ fn a_host_that_first_starts_after_an_edit_keeps_the_transport_mode_of_the_others
 
 #[test]
 fn a_host_that_restarts_after_an_edit_without_a_leader_keeps_the_transport_mode_of_the_others() {
-    let (cluster, host) = start_three_of_four_hosts();
-    host.run_command("up --detach --machine machine-3");
-    host.run_command("down --machine machine-3");
-    for index in 0..3 {
-        cluster.run_command(&format!("node stop manager-{index}"));
-    }
-    host.run_command("up --detach --no-wait --machine machine-3 --set transport.mode=relay");
+    let (cluster, host) = restart_edited_host_without_leader();
     assert_eq!(read_routing(&host), read_routing(&cluster));
 }
 
@@ -135,4 +140,38 @@ fn a_host_with_a_corrected_transport_mode_restarts_with_that_of_the_majority() {
     first.run_command("up --detach --machine machine-0 --set transport.mode=auto");
     first.run_command("machine restart machine-0");
     assert_eq!(read_routing(&first), read_routing(&cluster));
+}
+
+#[test]
+#[should_panic(expected = "the hosts have different transport modes")]
+fn known_issue_a_host_passes_on_the_transport_mode_that_it_has_adopted_without_a_leader() {
+    let (cluster, host) = restart_edited_host_without_leader();
+    wait_until_listening(&host, "store-3");
+    for index in 0..3 {
+        cluster.run_command(&format!("down --machine machine-{index}"));
+    }
+    cluster.run_command("up --detach --no-wait --machine machine-0 --set transport.mode=relay");
+    assert_same_routing(&cluster, &host);
+}
+
+#[test]
+#[should_panic(expected = "the hosts have different transport modes")]
+fn known_issue_hosts_with_different_files_start_with_one_transport_mode() {
+    let (cluster, host) = start_three_of_four_hosts();
+    host.run_command("up --detach --machine machine-3");
+    cluster.run_command("down");
+    host.run_command("down --machine machine-3");
+    host.run_command("up --detach --no-wait --machine machine-3 --set transport.mode=direct");
+    for index in 0..3 {
+        cluster.run_command(&format!("up --detach --no-wait --machine machine-{index}"));
+    }
+    for index in 0..4 {
+        wait_for_mode(&cluster, format!("store-{index}").parse().unwrap());
+    }
+    assert_same_routing(&cluster, &host);
+}
+
+fn assert_same_routing(first: &TestCluster, second: &TestCluster) {
+    let [first, second] = [first, second].map(read_routing);
+    assert_eq!(first, second, "the hosts have different transport modes");
 }
