@@ -6,7 +6,7 @@
 use anyhow::Result;
 
 use super::objects::catch_unreadable;
-use super::{Backup, Manifest, SNAPSHOTS_PREFIX};
+use super::{Backup, Manifest};
 use crate::cluster::Config;
 
 impl Backup {
@@ -18,7 +18,7 @@ impl Backup {
         manifest: &Manifest,
         prepare: impl Fn(Config) -> Result<Config>,
     ) -> Result<Option<(Config, String)>> {
-        let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
+        let ids = self.list_manifest_ids().await?;
         let mut rejected_text = manifest.config.clone();
         for id in ids.into_iter().rev().filter(|id| *id < manifest.snapshot.id) {
             let Ok(earlier) = catch_unreadable(self.read_manifest(id).await)? else { continue };

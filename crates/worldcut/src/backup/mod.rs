@@ -7,6 +7,7 @@
 //! | `displaced/ID.json` | A replaced cluster's manifest, whose id would hide the new cluster's. |
 //! | `pending/ID.NONCE` | An empty marker of a push that is about to write the manifest `ID`. |
 //! | `pending/ID.json` | A second manifest of a copy that a push has named recently. |
+//! | `fences/ID.json` | A marker: the manifest `ID` is a replaced cluster's, and is ignored. |
 //! | `forks/ID.json` | A marker: a second cluster continues the copy `ID`, and has been refused. |
 //! | `origins/GENERATION.json` | The numbers that a restored cluster has claimed. |
 //!
@@ -16,6 +17,7 @@ mod check;
 mod clones;
 mod config;
 mod directory;
+mod fences;
 mod forks;
 mod lineages;
 mod location;
@@ -47,6 +49,7 @@ use worldcut_core::protocol::admin::SnapshotInfo;
 const SNAPSHOTS_PREFIX: &str = "snapshots";
 const ORIGINS_PREFIX: &str = "origins";
 const DISPLACED_PREFIX: &str = "displaced";
+const FENCES_PREFIX: &str = "fences";
 const FORKS_PREFIX: &str = "forks";
 const PENDING_PREFIX: &str = "pending";
 const LAYERS_PREFIX: &str = "layers";
@@ -88,7 +91,7 @@ impl Backup {
                 async move { (id, backup.read_manifest(id).await) },
             ))
         };
-        let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
+        let ids = self.list_manifest_ids().await?;
         let mut results = stream::iter(ids).map(spawn_read).buffered(MAX_CONCURRENT_REQUESTS);
         let (mut listing, mut previous_start) = (Listing::default(), None);
         while let Some((id, result)) = results.next().await.transpose()? {
@@ -104,7 +107,7 @@ impl Backup {
             }
         }
         // A manifest that a concurrent prune has deleted is not damaged.
-        let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
+        let ids = self.list_manifest_ids().await?;
         listing.damaged.retain(|(id, _)| ids.binary_search(id).is_ok());
         listing.fork_ids = self.list_numbers(FORKS_PREFIX).await?;
         Ok(listing)
@@ -113,7 +116,7 @@ impl Backup {
     /// Returns the manifest of snapshot `id`, or of the newest copied one. An older copy never
     /// stands in for a damaged one.
     pub(crate) async fn find_manifest(&self, id: Option<Epoch>) -> Result<Manifest> {
-        let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
+        let ids = self.list_manifest_ids().await?;
         let id = id.or(ids.last().copied()).context("the backup has no snapshot")?;
         if !ids.contains(&id) {
             let is_displaced = self.list_numbers(DISPLACED_PREFIX).await?.contains(&id);

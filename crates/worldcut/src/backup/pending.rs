@@ -34,6 +34,12 @@ impl Backup {
         Ok(markers.iter().any(|marker| marker.location == *path))
     }
 
+    /// Returns the ids that have a marker.
+    pub(super) async fn collect_pending_ids(&self) -> Result<BTreeSet<Epoch>> {
+        let markers = self.list_objects(&PENDING_PREFIX.into()).await?;
+        Ok(markers.iter().filter_map(|marker| parse_marker_id(&marker.location)).collect())
+    }
+
     /// Replaces the manifest of a copy. The caller has a marker, and has since listed that copy.
     pub(super) async fn replace_manifest(&self, manifest: &Manifest) -> Result<()> {
         let (id, name) = (manifest.snapshot.id, &manifest.snapshot.name);
@@ -68,10 +74,13 @@ impl Backup {
             SystemTime::from(marker.last_modified).elapsed().is_ok_and(|age| age > MAX_MARKER_AGE)
         });
         self.delete_objects(expired.into_iter().map(|marker| marker.location).collect()).await?;
-        let parse_id = |path: &Path| path.filename()?.split_once('.')?.0.parse::<Epoch>().ok();
-        let ids = markers.iter().filter_map(|marker| parse_id(&marker.location));
+        let ids = markers.iter().filter_map(|marker| parse_marker_id(&marker.location));
         // A take-over writes a displaced manifest before it deletes the original.
         let ids = ids.chain(self.list_numbers(SNAPSHOTS_PREFIX).await?);
         Ok(ids.chain(self.list_numbers(DISPLACED_PREFIX).await?).collect())
     }
+}
+
+fn parse_marker_id(path: &Path) -> Option<Epoch> {
+    path.filename()?.split_once('.')?.0.parse().ok()
 }

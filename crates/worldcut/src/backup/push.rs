@@ -105,7 +105,12 @@ impl Push<'_> {
     /// Checks the newest copy, and returns its snapshot if nothing is left to do. Otherwise copies
     /// what is missing, until a concurrent push commits first.
     async fn run_pass(&mut self, scrub_duration: Duration) -> Result<Option<SnapshotInfo>> {
-        self.known_ids = self.backup.list_numbers(SNAPSHOTS_PREFIX).await?;
+        // In this order, another cluster's commit shows in at least one of the two listings.
+        let pending_ids = match self.may_take_over {
+            true => self.backup.collect_pending_ids().await?,
+            false => BTreeSet::new(),
+        };
+        self.known_ids = self.backup.list_manifest_ids().await?;
         let newest = self.backup.find_last_intact_manifest(&self.known_ids).await?;
         let status = self.admin.get_status().await?;
         self.disk_ids.extend(collect_disk_ids(&status));
@@ -159,7 +164,11 @@ impl Push<'_> {
             && let Some(newest) = parent.as_ref().filter(|newest| is_whole(newest))
             && is_sufficient(newest.locate_snapshot(lineage))
         {
-            return Ok(Some(newest.snapshot.clone()));
+            let max_own_id = status.newest_complete_snapshot.max(own_id);
+            let foreign_ids = pending_ids.into_iter().filter(|id| *id > max_own_id).collect();
+            // A fenced push may have committed since the listing.
+            let needs_pass = self.backup.create_fences(foreign_ids).await?;
+            return Ok((!needs_pass).then(|| newest.snapshot.clone()));
         }
         // Without a sufficient retained snapshot, the last copy is of the newest complete one.
         let is_last = |id: &Epoch| self.unchanged_since.is_none() || *id == self.end_id;
@@ -365,15 +374,17 @@ impl Push<'_> {
         let marker = self.backup.create_marker(manifest.snapshot.id).await?;
         let is_committed = self.write_manifest(manifest, &marker).await?;
         self.backup.delete_objects(vec![marker]).await?;
+        self.backup.check_fence(manifest.snapshot.id).await?;
         Ok(is_committed)
     }
 
     async fn write_manifest(&mut self, manifest: &Manifest, marker: &Path) -> Result<bool> {
         let id = manifest.snapshot.id;
         let is_unknown = |id| self.known_ids.binary_search(id).is_err();
-        let ids = self.backup.list_numbers(SNAPSHOTS_PREFIX).await?;
+        let ids = self.backup.list_manifest_ids().await?;
         let is_pruned = !is_unknown(&id) && !ids.contains(&id);
-        if is_pruned || ids.iter().any(is_unknown) {
+        let is_displaced = ids.last() < self.known_ids.last();
+        if is_pruned || is_displaced || ids.iter().any(is_unknown) {
             return Ok(false);
         }
         let path = get_json_path(SNAPSHOTS_PREFIX, id);
@@ -386,7 +397,7 @@ impl Push<'_> {
         }
         // After a pause that outlasted the marker, a prune may have deleted layers.
         if !self.backup.has_marker(marker).await?
-            && self.backup.list_numbers(SNAPSHOTS_PREFIX).await?.last() > self.known_ids.last()
+            && self.backup.list_manifest_ids().await?.last() > self.known_ids.last()
             && self.backup.check_chains(manifest, Duration::ZERO).await?.iter().any(Result::is_err)
         {
             return self.backup.delete_manifests(&[id]).await.map(|()| false);

@@ -95,7 +95,7 @@ impl Backup {
     /// Reserves generations and epochs for a cluster that starts from `restored`. They are above
     /// those of every copied snapshot, and of every cluster that was restored from this backup.
     pub(crate) async fn claim_origin(&self, restored: &Manifest) -> Result<Origin> {
-        let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
+        let ids = self.list_manifest_ids().await?;
         let displaced_ids = self.list_numbers(DISPLACED_PREFIX).await?;
         // A take-over that was interrupted may have displaced every manifest.
         let newest =

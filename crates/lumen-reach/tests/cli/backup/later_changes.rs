@@ -60,8 +60,9 @@ fn a_restored_cluster_keeps_an_operators_quarantine() {
     assert_eq!(get_quarantined(&backup.restore_cluster(&id)), expected);
 }
 
-#[test]
-fn a_take_over_displaces_the_copies_whose_ids_have_passed_the_new_clusters() {
+/// Returns a cluster, one that was restored from its backup, that backup, and the id of its newest
+/// copy, which is the first cluster's and above the second's ids.
+fn push_past_restored_cluster() -> (TestCluster, TestCluster, TestBackup, Value) {
     let (original, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
     let base_id = original.run_json("snapshot create")["id"].take();
     backup.push_from(&original);
@@ -78,7 +79,33 @@ fn a_take_over_displaces_the_copies_whose_ids_have_passed_the_new_clusters() {
     original.run_command(&format!("snapshot restore {base_id}"));
     let displaced_id = original.run_json("snapshot create --name late")["id"].take();
     backup.push_from(&original);
+    (original, restored, backup, displaced_id)
+}
 
+#[test]
+fn a_manifest_that_a_paused_push_writes_after_a_take_over_does_not_undo_it() {
+    let (original, restored, backup, late_id) = push_past_restored_cluster();
+    // The push has written its marker and listed the manifests.
+    let path = backup.0.path().join(format!("snapshots/{late_id}.json"));
+    let manifest = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    fs::write(backup.0.path().join(format!("pending/{late_id}.0123456789abcdef")), "").unwrap();
+    restored.run_command(&format!("backup push {backup} --take-over"));
+    let expected = backup.list_copies();
+
+    fs::write(path, manifest).unwrap();
+    assert_eq!(backup.list_copies(), expected);
+    original.expect_error(&format!("backup push {backup}"), "another cluster's");
+    restored.run_command("snapshot create");
+    backup.push_from(&restored);
+    backup.prune_old_copies();
+    restored.run_command(&format!("backup verify {backup} --compare"));
+}
+
+#[test]
+fn a_take_over_displaces_the_copies_whose_ids_have_passed_the_new_clusters() {
+    let (original, restored, backup, displaced_id) = push_past_restored_cluster();
+    let generation = restored.run_json("status")["generation"].take();
     restored.expect_error(&format!("backup push {backup}"), "--take-over");
     restored.run_command(&format!("backup push {backup} --take-over"));
     original.expect_error(&format!("backup push {backup}"), "another cluster's");
