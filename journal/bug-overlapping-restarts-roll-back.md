@@ -6,8 +6,8 @@
 
 **Cause.** A restart drained once, and assumed that the drain lasted.
 
-**Fix.** A restart holds a lock, and a second one of that machine fails at once. It also repeats the drain before each step.
+**Fix.** A restart holds a lock, and a second one of that machine fails at once. It also repeated the drain before each step, until [a lease](bug-concurrent-restarts.md) replaced that.
 
-**Tests.** `a_second_restart_of_a_machine_is_refused_while_the_first_runs`, `a_restart_drains_a_machine_again_that_an_operator_has_undrained`.
+**Tests.** `a_second_restart_of_a_machine_is_refused_while_the_first_runs`, `an_undrain_during_a_restart_causes_no_rollback`.
 
-**Cost.** One more request for each server and step. A restart overrides an undrain that arrives before its last step. One that lands between a drain's reply and the kill is not excluded.
+**Cost.** None.

@@ -1,10 +1,10 @@
 //! `machine restart` causes no rollback when another command overlaps it.
 
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use worldcut::cluster::Cluster;
 
-use crate::support::{TestCluster, expect_success, wait_until};
+use crate::support::{TestCluster, expect_failure, expect_success, wait_until};
 
 /// Returns a cluster, and a restart of machine-1 that has just killed the manager. It then waits for
 /// the failure timeout before it kills the server.
@@ -27,7 +27,7 @@ fn a_second_restart_of_a_machine_is_refused_while_the_first_runs() {
 }
 
 #[test]
-fn a_restart_drains_a_machine_again_that_an_operator_has_undrained() {
+fn an_undrain_during_a_restart_causes_no_rollback() {
     let (cluster, restart) = start_restart();
     cluster.run_command("machine undrain machine-1");
     expect_success(restart.wait_with_output().unwrap());
@@ -48,4 +48,51 @@ fn a_repeated_restart_does_not_start_a_machine_that_down_has_stopped() {
     cluster.run_command("up --detach --machine machine-1");
     cluster.run_command("machine restart machine-1");
     assert_eq!(cluster.get_node("server-1")["drained"], false);
+}
+
+fn get_pid(cluster: &TestCluster, node: &str) -> Option<u32> {
+    Cluster::open(cluster.get_directory()).unwrap().get_pid(node.parse().unwrap()).unwrap()
+}
+
+#[test]
+fn an_undrain_waits_until_a_running_restart_has_replaced_the_server() {
+    let (cluster, restart) = start_restart();
+    let old_pid = get_pid(&cluster, "server-1");
+    cluster.run_command("machine undrain machine-1");
+    let pid = get_pid(&cluster, "server-1");
+    expect_success(restart.wait_with_output().unwrap());
+    assert_ne!(pid, old_pid, "the restart has killed a server that was undrained");
+}
+
+#[test]
+fn concurrent_restarts_of_two_machines_take_turns() {
+    let (cluster, first) = start_restart();
+    let list_pids = || ["gateway-1", "manager-2"].map(|node| get_pid(&cluster, node));
+    let old_pids = list_pids();
+    let second = cluster.build_command("machine restart machine-2").spawn().unwrap();
+    wait_until(|| list_pids() != old_pids);
+    let pids = list_pids();
+    let outputs = [first, second].map(|restart| restart.wait_with_output().unwrap());
+    assert_ne!(pids[0], old_pids[0], "manager-2 was killed during the restart of machine-1");
+    outputs.into_iter().for_each(|output| _ = expect_success(output));
+    assert_eq!(cluster.run_json("status")["generation"], 1);
+}
+
+#[test]
+fn a_paused_restart_loses_its_lease_and_then_kills_no_node() {
+    for command in ["machine undrain machine-1", "machine restart machine-2"] {
+        let (cluster, restart) = start_restart();
+        let signal_restart = |signal| {
+            let mut kill = Command::new("sh");
+            kill.args(["-c", &format!("kill -{signal} {}", restart.id())]);
+            expect_success(kill.output().unwrap());
+        };
+        signal_restart("STOP");
+        let old_pid = get_pid(&cluster, "server-1");
+        let output = cluster.build_command(command).output().unwrap();
+        signal_restart("CONT");
+        expect_failure(restart.wait_with_output().unwrap(), "has lost its lease");
+        expect_success(output);
+        assert_eq!(get_pid(&cluster, "server-1"), old_pid);
+    }
 }

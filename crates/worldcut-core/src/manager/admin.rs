@@ -3,6 +3,7 @@
 //! A request is evaluated against the catalog again and again until it has an answer. Whatever it
 //! has done so far is in the catalog, so a repeat, even at a new leader, continues from there.
 
+mod restart_lease;
 mod restores;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,6 +79,7 @@ pub(super) struct Admin {
     /// In order of arrival.
     waiting: Vec<WaitingRequest>,
     ordered_versions: OrderedVersions,
+    lease_renewal_time: Duration,
     /// Something has changed since the waiting requests were evaluated.
     pub needs_evaluation: bool,
     /// The highest epoch for whose snapshot a request without an order has waited.
@@ -156,6 +158,7 @@ impl Admin {
             are_completions_paused: false,
             is_restore_saving: false,
             ordered_versions: &mut self.ordered_versions,
+            lease_renewal_time: &mut self.lease_renewal_time,
         });
         let mut proposal = None;
         self.waiting.retain_mut(|waiting| {
@@ -214,6 +217,7 @@ struct Evaluator<'a> {
     /// An earlier request to restore waits for a snapshot that no operator has retained.
     is_restore_saving: bool,
     ordered_versions: &'a mut OrderedVersions,
+    lease_renewal_time: &'a mut Duration,
 }
 
 impl<'a> Evaluator<'a> {
@@ -259,7 +263,10 @@ impl<'a> Evaluator<'a> {
                     false => Ok(Step::Reply(AdminReply::Done)),
                 }
             }
-            AdminRequest::UndrainServer { server } => self.undrain_server(*server),
+            &AdminRequest::UndrainServer { server } => {
+                self.wait_for_restart(server).map_or_else(|| self.undrain_server(server), Ok)
+            }
+            &AdminRequest::RestartLease { store, action } => self.change_lease(store, action),
             AdminRequest::SplitZone { cell_count, .. }
                 if !(2..=MAX_CELL_COUNT).contains(cell_count) =>
             {

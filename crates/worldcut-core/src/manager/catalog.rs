@@ -94,7 +94,8 @@ pub(super) enum Operation {
     ForkedBranch(Arc<Placement>),
     /// [`Catalog::newest`] lacks no change up to this tick. It ends with that snapshot.
     IdleTick(Tick),
-    /// The server in the key is drained only for a restart.
+    /// The server in the key is drained only for a restart. For a store, its machine has the lease
+    /// of a restart.
     RestartDrain,
 }
 
@@ -355,6 +356,14 @@ impl Catalog {
     /// See [`Operation::RestartDrain`].
     pub(super) fn is_drained_for_restart(&self, server: NodeId) -> bool {
         self.find_operation(get_restart_drain_key(server)).is_some()
+    }
+
+    /// See [`Operation::RestartDrain`].
+    pub(super) fn find_restarting_store(&self) -> Option<NodeId> {
+        self.operations.iter().find_map(|((node, _), operation)| {
+            matches!((node.role, operation), (Role::Store, Operation::RestartDrain))
+                .then_some(*node)
+        })
     }
 
     fn remove_restart_drain(&mut self, server: NodeId) {

@@ -89,6 +89,18 @@ pub enum AdminRequest {
     DrainForRestart { server: NodeId },
     /// Like `UndrainServer` if that record exists. `DrainServer` and `UndrainServer` delete it.
     UndrainAfterRestart { server: NodeId },
+    /// Changes the lease under which the machine of `store` restarts. Answered by `Done`.
+    RestartLease { store: NodeId, action: LeaseAction },
+}
+
+/// At most one machine has the restart lease. `UndrainServer` for its servers waits until it ends.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum LeaseAction {
+    /// Waits until another machine's lease is released or has expired.
+    Acquire,
+    /// Fails if another request has ended the lease.
+    Renew,
+    Release,
 }
 
 /// An operator's confirmation of a recovery that may lose durable actions.

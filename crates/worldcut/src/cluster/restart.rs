@@ -1,6 +1,9 @@
 //! Restarts the nodes of one machine without a rollback.
 
+mod lease;
+
 use std::fs::{File, TryLockError};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +16,7 @@ use worldcut_core::router::Grid;
 use worldcut_core::settings::TransportSettings;
 use worldcut_core::topology::MachineIndex;
 
+use self::lease::RestartLease;
 use super::{Cluster, format_machine, is_present, remove_if_present, write_durably};
 use crate::admin::AdminClient;
 use crate::runtime::{format_build, hash_file};
@@ -70,11 +74,33 @@ impl Cluster {
             "{name} is stopped; run `up --machine {name}` first"
         );
         let _lock = self.lock_restart(&name)?;
-        // It marks an interrupted restart, which may have left a node stopped.
-        let progress_path = self.directory.join(format!("run/{name}.restarting"));
-        if is_present(&progress_path)? {
+        if is_present(&self.get_progress_path(&name))? {
             self.resume_nodes(&nodes, &mut stopped).await?;
         }
+        let store = nodes.iter().find(|node| node.role == Role::Store);
+        let store = *store.with_context(|| format!("{name} has no store"))?;
+        let lease =
+            RestartLease::acquire(admin, store, timeout).await.context("nothing was restarted")?;
+        let result = self.restart_under_lease(admin, machine, &lease, stopped, timeout).await;
+        lease.release().await;
+        result
+    }
+
+    /// Returns the marker of an interrupted restart, which may have left a node stopped.
+    fn get_progress_path(&self, name: &str) -> PathBuf {
+        self.directory.join(format!("run/{name}.restarting"))
+    }
+
+    async fn restart_under_lease(
+        &self,
+        admin: &AdminClient,
+        machine: MachineIndex,
+        lease: &RestartLease,
+        mut stopped: Vec<NodeId>,
+        timeout: Duration,
+    ) -> Result<()> {
+        let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
+        let progress_path = self.get_progress_path(&name);
         self.wait_until_healthy(admin, timeout).await.context("nothing was restarted")?;
         let generation = self.refresh_topology(admin).await?.generation;
         let status = admin.get_status().await?;
@@ -83,12 +109,11 @@ impl Cluster {
         write_durably(&progress_path, "")?;
         let restart_nodes = async {
             let build_request = |server| AdminRequest::DrainForRestart { server };
-            let drain_admin = admin.with_step_timeout(timeout);
+            self.request_drains(&admin.with_step_timeout(timeout), machine, build_request).await?;
             // A small cluster can have several voters on one machine, so each restarts by itself.
             let is_same_step = |a: &NodeId, b: &NodeId| a.role == b.role && a.role != Role::Manager;
             for step in nodes.chunk_by(is_same_step) {
-                // An operator may have undrained the machine since the previous step.
-                self.request_drains(&drain_admin, machine, build_request).await?;
+                lease.renew().await?;
                 self.replace_processes(step, &mut stopped).await?;
                 self.wait_until_healthy(admin, timeout).await?;
                 self.wait_for_build(admin, step, timeout).await?;

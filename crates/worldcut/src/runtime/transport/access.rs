@@ -84,6 +84,7 @@ pub(super) fn may_request(
         | AdminRequest::ReportHandler(HandlerReport { server, .. }) => {
             is_own_node(certificate, *server, topology)
         }
+        AdminRequest::RestartLease { store, .. } => is_own_node(certificate, *store, topology),
         AdminRequest::FinishRecovery(_) | AdminRequest::RecordBackup { .. } => {
             certificate.role == CertificateRole::Manager
         }
