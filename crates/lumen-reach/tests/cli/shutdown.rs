@@ -1,7 +1,7 @@
 //! `down` exits with 0 only if every accepted action is saved and every node has stopped.
 
 use std::pin::pin;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -146,6 +146,24 @@ fn down_does_not_succeed_for_a_machine_whose_nodes_restart_after_its_wait() {
     assert!(!(down.status.success() && is_running), "a node runs although `down` has succeeded");
 }
 
+/// Starts `command`, and kills all nodes of machine `index` while it waits for that machine's server.
+fn crash_machine_during(hosts: &Hosts, index: usize, command: &str) -> Child {
+    let nodes = Cluster::open(hosts.machines[index].get_directory()).unwrap();
+    nodes.signal_node(format!("server-{index}").parse().unwrap(), Signal::STOP).unwrap();
+    let child = hosts.operator.build_command(command).spawn().unwrap();
+    std::thread::sleep(Duration::from_millis(900));
+    hosts.signal_machine(index, Signal::KILL);
+    child
+}
+
+#[test]
+fn down_succeeds_only_with_stop_markers_on_a_machine_that_crashes_after_it_has_answered() {
+    let hosts = Hosts::start(3, "--no-restart");
+    let status = crash_machine_during(&hosts, 2, "down --machine machine-2").wait().unwrap();
+    let has_marker = hosts.machines[2].get_directory().join("run/store-2.stopped").exists();
+    assert!(has_marker || !status.success(), "a supervisor would restart the nodes");
+}
+
 #[test]
 fn down_names_a_machine_that_does_not_confirm_its_stop_and_stops_the_others() {
     let hosts = Hosts::start(4, "--no-restart");
@@ -198,7 +216,18 @@ fn a_machine_restart_starts_a_drained_server_that_was_stopped_before_it() {
 fn a_removal_stops_a_machine_on_which_every_node_waits_for_its_restart() {
     let hosts = Hosts::start(4, "--no-restart");
     hosts.signal_machine(3, Signal::KILL);
-    let mut removal = hosts.operator.build_command("machine remove machine-3").spawn().unwrap();
+    let removal = hosts.operator.build_command("machine remove machine-3").spawn().unwrap();
+    check_stop_after_removal(&hosts, removal);
+}
+
+#[test]
+fn a_removal_stops_a_machine_that_crashes_during_it() {
+    let hosts = Hosts::start(4, "--no-restart");
+    check_stop_after_removal(&hosts, crash_machine_during(&hosts, 3, "machine remove machine-3"));
+}
+
+/// Restarts the crashed nodes of machine-3 once `removal` has taken it out of the topology.
+fn check_stop_after_removal(hosts: &Hosts, mut removal: Child) {
     wait_until(|| hosts.operator.list_nodes().iter().all(|node| node["name"] != "store-3"));
     // This is the supervisor's restart delay.
     std::thread::sleep(Duration::from_secs(2));

@@ -290,6 +290,7 @@ impl<'a> Evaluator<'a> {
             AdminRequest::ReportHandler(report) => self.await_quarantine(report.handler),
             // The catalog is authoritative again, so the recovery has finished.
             AdminRequest::FinishRecovery(_) => Ok(Step::Reply(AdminReply::Done)),
+            AdminRequest::StopMachine => Err("only a node's process can stop its machine".into()),
             AdminRequest::GetStatus | AdminRequest::GetTopology | AdminRequest::ListSnapshots => {
                 unreachable!("the leader answers reads on arrival")
             }

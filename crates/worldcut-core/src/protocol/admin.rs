@@ -91,6 +91,9 @@ pub enum AdminRequest {
     UndrainAfterRestart { server: NodeId },
     /// Changes the lease under which the machine of `store` restarts. Answered by `Done`.
     RestartLease { store: NodeId, action: LeaseAction },
+    /// Like [`super::Message::Stop`], for any node. It first answers `Done`, once no supervisor can
+    /// restart a node of its machine.
+    StopMachine,
 }
 
 /// At most one machine has the restart lease. `UndrainServer` for its servers waits until it ends.

@@ -196,6 +196,16 @@ impl AdminClient {
         expect_done(self.send_request(AdminRequest::FinishRecovery(choice)).await?)
     }
 
+    /// Like [`Self::collect_replies`], with [`AdminRequest::StopMachine`].
+    pub(crate) async fn stop_machines(
+        &self,
+        nodes: Vec<NodeId>,
+    ) -> BTreeMap<NodeId, Option<AdminReply>> {
+        let build =
+            |request_id| Message::AdminRequest { request_id, request: AdminRequest::StopMachine };
+        self.collect_replies(nodes, build).await
+    }
+
     /// Asks `nodes` to exit, and returns those that were not seen to have exited in the timeout.
     pub(crate) async fn stop_nodes(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
         let mut mailbox = self.connection.open_mailbox();

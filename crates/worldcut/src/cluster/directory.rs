@@ -78,6 +78,10 @@ impl ClusterDirectory {
 
     pub(super) fn mark_stopped(&self, node: NodeId) -> Result<()> {
         let path = self.get_stop_marker(node);
+        // A write can wait for a busy disk, and every node of a machine repeats this.
+        if path.is_file() {
+            return Ok(());
+        }
         fs::write(&path, []).with_context(|| format!("cannot create {}", path.display()))
     }
 

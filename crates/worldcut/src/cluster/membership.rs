@@ -216,10 +216,11 @@ impl Cluster {
         ensure!(removed.machines.contains_key(&machine), "the cluster has no {name}");
         let old_admin =
             AdminClient::new(removed.clone(), &self.credentials).with_timeout(STOP_TIMEOUT);
-        let mut stop = MachineStop::prepare(self, &old_admin, removed, Some(machine)).await?;
+        let mut stop = MachineStop::new(self, &old_admin, removed, Some(machine));
         stop.stop_nodes(|_| true).await?;
-        // The leader has stopped a machine that was up, so none of its nodes answers any more.
-        let result = if is_down { stop.finish().await } else { stop.check_reachable() };
+        // A machine that the leader has stopped cannot be told from one that has crashed meanwhile.
+        let result = stop.finish().await;
+        let result = if is_down { result } else { stop.check_reachable() };
         result.unwrap_or_else(|error| tracing::warn!("{name} is removed; {error}"));
         self.revoke_certificates(&name).await
     }

@@ -3,6 +3,7 @@
 mod quarantine;
 mod store;
 
+use std::net::{TcpListener, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -21,7 +22,9 @@ use super::identity::ExcludedNode;
 use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory, is_present, remove_if_present};
 use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
-use crate::runtime::{FaultHooks, FileDisk, bind_public_listener, run_node, run_server};
+use crate::runtime::{
+    FaultHooks, FileDisk, bind_public_listener, run_node, run_server, set_stop_hook,
+};
 
 const CREATION_POLL_PERIOD: Duration = Duration::from_millis(100);
 const DIRECTORY_CHECK_PERIOD: Duration = Duration::from_secs(1);
@@ -101,14 +104,35 @@ impl NodeProcess {
         tracing::info!(node = %id, pid = std::process::id(), "starting");
 
         let process = Self { cluster: cluster.clone(), config, hooks };
+        let hook_process = process.clone();
+        set_stop_hook(Box::new(move || hook_process.prepare_machine_stop()));
         process.run_role(options, build_game)?;
         tracing::info!(node = %id, "stopping at an operator's request");
-        process.stop_machine()
+        let neighbors = process.mark_machine_stopped()?;
+        // `down` stops the managers first, and then still needs the gateways.
+        if id.role == Role::Manager { Ok(()) } else { cluster.kill_nodes(&neighbors) }
+    }
+
+    /// Also kills the neighbors that do not listen yet, since a tool takes those for stopped.
+    fn prepare_machine_stop(&self) -> Result<()> {
+        let mut neighbors = self.mark_machine_stopped()?;
+        let topology = self.cluster.get_topology();
+        neighbors.retain(|node| {
+            matches!(self.cluster.get_pid(*node), Ok(Some(_)))
+                && topology.nodes.get(node).is_some_and(|address| {
+                    let host = topology.machines[&address.machine].host.as_str();
+                    // A node listens only on its host's first address.
+                    let first = (host, address.port).to_socket_addrs().into_iter().flatten().next();
+                    first.is_some_and(|it| TcpListener::bind(it).is_ok())
+                })
+        });
+        self.cluster.kill_nodes(&neighbors)
     }
 
     /// A request to stop is for a whole machine. Its sender cannot reach a node that waits for its
-    /// restart, and may not know one that was added since it read the topology.
-    fn stop_machine(&self) -> Result<()> {
+    /// restart, and may not know one that was added since it read the topology. Returns the
+    /// machine's other nodes.
+    fn mark_machine_stopped(&self) -> Result<Vec<NodeId>> {
         let Self { cluster, config: NodeConfig { id, topology, .. }, .. } = self;
         let marked = cluster.directory.mark_stopped(*id);
         cluster.reload_topology().unwrap_or_else(|error| tracing::warn!("{error:#}"));
@@ -122,8 +146,7 @@ impl NodeProcess {
             tracing::error!("ending the supervisor: {error:#}");
             cluster.release_supervisors([machine, None])?;
         }
-        // `down` stops the managers first, and then still needs the gateways.
-        if id.role == Role::Manager { Ok(()) } else { cluster.kill_nodes(&neighbors) }
+        Ok(neighbors)
     }
 
     fn run_role(

@@ -42,7 +42,7 @@ impl Cluster {
         let saved = tokio::time::timeout(timeout, self.take_final_snapshot(admin, timeout)).await;
         let saved = saved.unwrap_or_else(|_| bail!("no snapshot completed in {timeout:?}"));
 
-        let mut stop = MachineStop::prepare(self, admin, self.get_topology(), None).await?;
+        let mut stop = MachineStop::new(self, admin, self.get_topology(), None);
         stop.stop_nodes(|node| node.role == Role::Manager).await?;
         // No client can connect without a leader, so this last check is conclusive.
         let saved = match saved {
@@ -162,8 +162,7 @@ impl Cluster {
         self.list_nodes(Some(machine))?;
         self.stop_supervisor(Some(machine))?;
         let admin = admin.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT);
-        let mut stop =
-            MachineStop::prepare(self, &admin, self.get_topology(), Some(machine)).await?;
+        let mut stop = MachineStop::new(self, &admin, self.get_topology(), Some(machine));
         stop.stop_nodes(|_| true).await?;
         self.stop_remaining_nodes(Some(machine))?;
         stop.finish().await
@@ -179,24 +178,6 @@ impl Cluster {
             }
         }
         Ok(())
-    }
-
-    /// Stops the nodes of this directory and PID namespace with a signal, and others with a
-    /// message. Returns those that do not react.
-    async fn stop_everywhere(
-        &self,
-        admin: &AdminClient,
-        nodes: Vec<NodeId>,
-    ) -> Result<Vec<NodeId>> {
-        let (mut local, mut remote) = (Vec::new(), Vec::new());
-        for node in nodes {
-            match self.can_signal(node)? {
-                true => local.push(node),
-                false => remote.push(node),
-            }
-        }
-        self.shut_down_nodes(&local)?;
-        Ok(admin.stop_nodes(remote).await)
     }
 
     fn can_signal(&self, node: NodeId) -> Result<bool> {

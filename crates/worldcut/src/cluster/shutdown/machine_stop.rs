@@ -11,6 +11,7 @@ use anyhow::{Result, ensure};
 use tokio::time::sleep;
 use worldcut_core::ids::NodeId;
 use worldcut_core::names::join_names;
+use worldcut_core::protocol::admin::AdminReply;
 use worldcut_core::topology::{MachineIndex, Topology};
 
 use crate::admin::AdminClient;
@@ -27,48 +28,58 @@ pub(in crate::cluster) struct MachineStop<'a> {
     topology: Arc<Topology>,
     /// The machines to which [`Self::stop_nodes`] applies.
     targets: BTreeSet<MachineIndex>,
-    /// The remote machines on which no node has answered.
+    /// The machines that are not known to have stop markers.
     unconfirmed: BTreeSet<MachineIndex>,
     /// The nodes that have not reacted to a request to stop.
     unreachable: Vec<NodeId>,
 }
 
 impl<'a> MachineStop<'a> {
-    /// Probes `machine`, or all machines of `topology`, unless their nodes can be signaled.
-    pub(in crate::cluster) async fn prepare(
+    /// Applies to `machine`, or to all machines of `topology`.
+    pub(in crate::cluster) fn new(
         cluster: &'a Cluster,
         admin: &'a AdminClient,
         topology: Arc<Topology>,
         machine: Option<MachineIndex>,
-    ) -> Result<Self> {
-        let mut unconfirmed = BTreeSet::from_iter(topology.machines.keys().copied());
-        unconfirmed.retain(|index| machine.is_none_or(|it| it == *index));
-        let mut targets = BTreeSet::new();
-        for (node, address) in &topology.nodes {
-            if unconfirmed.contains(&address.machine) && cluster.can_signal(*node)? {
-                targets.extend(unconfirmed.take(&address.machine));
-            }
-        }
-        let mut stop =
-            Self { cluster, admin, topology, targets, unconfirmed, unreachable: Vec::new() };
-        stop.probe_machines().await;
-        Ok(stop)
+    ) -> Self {
+        let mut targets = BTreeSet::from_iter(topology.machines.keys().copied());
+        targets.retain(|index| machine.is_none_or(|it| it == *index));
+        let unconfirmed = targets.clone();
+        Self { cluster, admin, topology, targets, unconfirmed, unreachable: Vec::new() }
     }
 
-    /// Stops the nodes for which `is_selected` holds, on the machines that may have a running node.
+    /// Stops the nodes for which `is_selected` holds: those of this directory and PID namespace with
+    /// a signal, and others with a request.
     pub(in crate::cluster) async fn stop_nodes(
         &mut self,
         is_selected: impl Fn(&NodeId) -> bool,
     ) -> Result<()> {
-        let mut nodes = self.list_nodes(&self.targets);
-        nodes.retain(is_selected);
-        self.unreachable.extend(self.cluster.stop_everywhere(self.admin, nodes).await?);
+        let get_machine = |node: &NodeId| self.topology.nodes[node].machine;
+        let (mut local, mut remote) = (Vec::new(), Vec::new());
+        for node in self.list_nodes(&self.targets).into_iter().filter(is_selected) {
+            match self.cluster.can_signal(node)? {
+                true => local.push(node),
+                false => remote.push(node),
+            }
+        }
+        self.cluster.shut_down_nodes(&local)?;
+        let replies = self.admin.stop_machines(remote.clone()).await;
+        let is_done = |node: &&NodeId| matches!(replies.get(node), Some(Some(AdminReply::Done)));
+        for node in remote.iter().filter(is_done).chain(&local) {
+            self.unconfirmed.remove(&get_machine(node));
+        }
+        self.unreachable.extend(remote.extract_if(.., |node| !replies.contains_key(node)));
+        // A node that has restarted on an unconfirmed machine would obey without confirming.
+        remote.retain(|node| {
+            replies[node].is_some() || !self.unconfirmed.contains(&get_machine(node))
+        });
+        self.unreachable.extend(self.admin.stop_nodes(remote).await);
         Ok(())
     }
 
     /// Stops each remaining machine as soon as its supervisor restarts a node. Fails if a node is
     /// unreachable, or if no node of a machine answers within [`RESTART_TIMEOUT`].
-    pub(in crate::cluster) async fn finish(mut self) -> Result<()> {
+    pub(in crate::cluster) async fn finish(&mut self) -> Result<()> {
         let start = Instant::now();
         // With an unreachable node the command fails, and has to be repeated.
         while !self.unconfirmed.is_empty()
@@ -76,8 +87,7 @@ impl<'a> MachineStop<'a> {
             && start.elapsed() < RESTART_TIMEOUT
         {
             sleep(CHECK_PERIOD).await;
-            self.targets.clear();
-            self.probe_machines().await;
+            self.targets.clone_from(&self.unconfirmed);
             self.stop_nodes(|_| true).await?;
         }
         self.check_reachable()?;
@@ -85,7 +95,7 @@ impl<'a> MachineStop<'a> {
             self.unconfirmed.is_empty(),
             "no node of {} has answered, so a supervisor may still restart one; unless that machine \
              was stopped already, run `down --machine` on its host",
-            join_names(self.unconfirmed.into_iter().map(format_machine))
+            join_names(self.unconfirmed.iter().copied().map(format_machine))
         );
         Ok(())
     }
@@ -95,22 +105,6 @@ impl<'a> MachineStop<'a> {
         let nodes = &self.unreachable;
         ensure!(nodes.is_empty(), "not reachable, so not stopped: {}", join_names(nodes));
         Ok(())
-    }
-
-    /// Confirms the machines on which a node answers, and adds to `targets` all but those that only
-    /// refuse. A node that restarted on one of those would obey a stop without confirming it.
-    async fn probe_machines(&mut self) {
-        let nodes = self.list_nodes(&self.unconfirmed);
-        let replies = self.admin.probe_nodes(nodes.clone()).await;
-        for node in nodes {
-            let machine = self.topology.nodes[&node].machine;
-            match replies.get(&node) {
-                Some(None) => continue,
-                Some(Some(_)) => _ = self.unconfirmed.remove(&machine),
-                None => {}
-            }
-            self.targets.insert(machine);
-        }
     }
 
     fn list_nodes(&self, machines: &BTreeSet<MachineIndex>) -> Vec<NodeId> {

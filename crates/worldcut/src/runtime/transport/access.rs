@@ -85,6 +85,7 @@ pub(super) fn may_request(
             is_own_node(certificate, *server, topology)
         }
         AdminRequest::RestartLease { store, .. } => is_own_node(certificate, *store, topology),
+        AdminRequest::StopMachine => is_own_node(certificate, receiver, topology),
         AdminRequest::FinishRecovery(_) | AdminRequest::RecordBackup { .. } => {
             certificate.role == CertificateRole::Manager
         }

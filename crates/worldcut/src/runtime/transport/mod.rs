@@ -17,6 +17,7 @@ mod retransmissions;
 mod ring;
 mod ring_links;
 mod router_thread;
+mod stop_requests;
 #[cfg(test)]
 mod tests;
 
@@ -44,6 +45,8 @@ use self::read_schedule::schedule_read;
 pub use self::rejection::CertificateRejection;
 pub(crate) use self::retransmissions::RetransmissionMeter;
 use self::ring::WakeOn;
+use self::stop_requests::StopRequests;
+pub(crate) use self::stop_requests::set_stop_hook;
 use super::faults::convert_delay;
 use super::threads::{Task, count_cores, get_io_runtime, run_on_io_thread};
 use super::{Credentials, FaultHooks};
@@ -147,6 +150,7 @@ pub(super) struct Transport {
     last_ring_input: Time,
     has_ring_input: bool,
     listener: Option<Task>,
+    stop_requests: StopRequests,
 }
 
 impl Transport {
@@ -180,6 +184,7 @@ impl Transport {
             last_ring_input: Time::ZERO,
             has_ring_input: false,
             listener: None,
+            stop_requests: StopRequests::default(),
         }
     }
 
@@ -294,12 +299,16 @@ impl Transport {
         let mut inputs = std::mem::take(&mut self.inputs);
         let queued_count = self.input_receiver.len();
         inputs.extend((0..queued_count).map_while(|_| self.input_receiver.try_recv().ok()));
+        let mut stop_requests = std::mem::take(&mut self.stop_requests);
+        stop_requests.take_due_stop(now).into_iter().for_each(&mut deliver);
         let shared = self.shared.clone();
         let mut deliver = |delivery| match &delivery {
             // The port has handled it.
             Delivery::Message { message: Message::KeyShare(_) | Message::CopyRequest, .. } => {}
             Delivery::Message { from, message }
                 if !access::may_send(from.role, message) || !shared.admit_message(message) => {}
+            Delivery::Message { from, message } if stop_requests.handle_request(*from, message) => {
+            }
             _ => deliver(delivery),
         };
         for input in inputs.drain(..) {
@@ -312,6 +321,10 @@ impl Transport {
                 shared.deliver_packet(port, self.last_ring_input, router, frames, &mut deliver);
             }
         });
+        for (tool, reply) in stop_requests.replies.drain(..) {
+            self.links.send_message(tool, reply);
+        }
+        self.stop_requests = stop_requests;
     }
 
     fn handle_input(&mut self, now: Time, input: Input, deliver: &mut impl FnMut(Delivery)) {
