@@ -70,6 +70,8 @@ fn down_stops_the_nodes_of_another_pid_namespace() {
     expect_success(run_isolated("down --machine machine-3"));
     wait_until(|| cluster.get_node("store-3")["pid"].is_null());
     wait_until(|| cluster.run_json("status")["generation"].as_u64() > Some(1));
+    // `down` exits with 1 during a rollback.
+    wait_until(|| cluster.run_json("status")["state"] == "running");
     assert!(expect_success(run_isolated("down")).contains("Stopped after snapshot"));
     wait_until(|| cluster.list_nodes().iter().all(|node| node["pid"].is_null()));
 }
