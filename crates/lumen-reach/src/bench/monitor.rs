@@ -92,7 +92,11 @@ impl StatusMonitor {
         self.generation.send_modify(|newest| *newest = generation.max(*newest));
         let mut completed = status.recent_snapshots.iter().map(|snapshot| snapshot.id);
         let is_in_range = completed.clone().next().is_some_and(|oldest| oldest <= base);
-        if base > status.newest_complete_snapshot || is_in_range && !completed.any(|id| id == base)
+        // A later restore lowers `newest_complete_snapshot` to its own base.
+        let is_replaced =
+            status.rollbacks.iter().any(|it| it.generation > generation && it.base < base);
+        if base > status.newest_complete_snapshot && !is_replaced
+            || is_in_range && !completed.any(|id| id == base)
         {
             let example =
                 format_args!("generation {generation} has base {base}, which never completed");
@@ -306,6 +310,25 @@ mod tests {
             monitor
                 .add_status(&ClusterStatus { rollbacks: vec![rollback], ..create_status() }, 1.0);
             assert_eq!(monitor.observations.violations.list_rules().is_empty(), is_complete);
+        }
+    }
+
+    #[test]
+    fn a_later_restore_does_not_make_a_base_incomplete() {
+        for (bases, is_complete) in
+            [([9, 7], true), ([8, 7], false), ([10, 7], false), ([7, 9], false)]
+        {
+            let rollbacks = (2..).zip(bases).map(|(generation, base)| {
+                let (cause, lost_servers) = Default::default();
+                RollbackInfo { generation, base, unix_time_ms: 0, cause, lost_servers }
+            });
+            let rollbacks = rollbacks.collect();
+            let status =
+                ClusterStatus { rollbacks, newest_complete_snapshot: 7, ..create_status() };
+            let mut monitor = StatusMonitor::new(1, 10.0);
+            monitor.add_status(&status, 1.0);
+            let rules = monitor.observations.violations.list_rules();
+            assert_eq!(rules.is_empty(), is_complete, "bases {bases:?}");
         }
     }
 
