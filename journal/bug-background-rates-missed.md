@@ -16,10 +16,12 @@ No zone dropped a spawn, migration, payload write or transfer in the span, and t
 
 **Fix.** The benchmark reads `get_fractional_counters`, whose counts include the remainders. It is a new action because a patch may not change a reply's type.
 The time between two readings of a zone is that of the ticks between them. Ticks alone would accept a zone whose world time has stopped,
-so a time that is 100 ms or more from the wall clock is replaced by it. The difference carries over to the next reading, so slow drift is counted too.
+so a time that is 100 ms before the request or after the result is replaced by the result's. The difference carries over to the next reading, so slow drift is counted too.
+A first version compared only with the result's time. Then the old build had 121,500 of 127,837 transfers in `peak-pause-leader-then-kill`, where results took up to 0.4 s
+outside faults. That is exactly 40.5 ticks' transfers, and no tick gap exceeded 62 ms, so late results had probably stretched the span by 106 ms.
 The limit of 98% and the workloads are unchanged.
 
-**Test.** `each_zone_reports_its_exact_share_of_a_low_rate_at_every_tick` and `the_phase_of_a_reading_within_a_tick_does_not_change_the_rate` fail without the fix.
+**Test.** `each_zone_reports_its_exact_share_of_a_low_rate_at_every_tick`, `a_late_result_does_not_change_the_rate` and `the_phase_of_a_reading_within_a_tick_does_not_change_the_rate` fail without the fix.
 So does `dropped_operations_are_a_violation_at_any_phase`: a 41st tick used to hide dropped operations. `world_time_that_stops_or_runs_slowly_is_a_violation` passes before and after.
 
-**Cost.** Two more stored types in the reference game. The rule `rate` does not see lost world time while a zone stays within 100 ms of the wall clock; `tick_rate` and `tick_gap` are unchanged.
+**Cost.** Two more stored types in the reference game. The rule `rate` does not see lost world time while a zone stays within 100 ms of a reading's round trip; `tick_rate` and `tick_gap` are unchanged.

@@ -26,12 +26,14 @@ pub struct ZoneReading {
 
 impl ZoneReading {
     /// Counters advance once a tick, so results that arrive 2 s apart can differ by 39 or 41 ticks.
-    /// This makes the time since `earlier` that of the counted ticks. The time stays within a tick
-    /// gap of the arrival, so a zone whose world time falls behind still misses its rates.
-    fn align_time(&mut self, earlier: &Self) {
+    /// This makes the time since `earlier` that of the counted ticks. The counters were read between
+    /// `request_time_s` and the arrival. The time stays within a tick gap of that interval, so a zone
+    /// whose world time falls behind still misses its rates.
+    fn align_time(&mut self, earlier: &Self, request_time_s: f64) {
         let tick_count = self.counters.tick as f64 - earlier.counters.tick as f64;
         let time_s = earlier.time_s + tick_count * TICK_PERIOD.as_secs_f64();
-        if (time_s - self.time_s).abs() * 1e3 < f64::from(MAX_TICK_GAP_MS) {
+        let max_gap_s = f64::from(MAX_TICK_GAP_MS) / 1e3;
+        if request_time_s - max_gap_s < time_s && time_s < self.time_s + max_gap_s {
             self.time_s = time_s;
         }
     }
@@ -48,7 +50,7 @@ impl Reading {
     /// Adds the expected and actual count of each rate since `earlier` to `log`.
     pub fn log_rates(&mut self, earlier: &Self, workload: &Workload, log: &mut RateLog) {
         for (zone, earlier_zone) in self.zones.iter_mut().zip(&earlier.zones) {
-            zone.align_time(earlier_zone);
+            zone.align_time(earlier_zone, self.span.start_s);
         }
         let get_mean_time_s = |it: &Self| it.sum_zones(|zone| zone.time_s) / it.zones.len() as f64;
         let interval = Interval::new(get_mean_time_s(earlier), get_mean_time_s(self));
@@ -93,29 +95,30 @@ mod tests {
     use crate::bench::check::pace::{SteadyState, check_rates};
 
     /// Checks a zone that should make 5 migrations in each tick. Each of `periods` has the ticks and
-    /// migrations between two results that arrive 2 s apart. Returns the rate reached, and if it is valid.
-    fn check_periods(periods: &[(u64, f64)]) -> (f64, bool) {
+    /// migrations between two requests that are 2 s apart. Each result but the first takes
+    /// `latency_s`. Returns the fraction of the rate that was reached, and whether that is valid.
+    fn check_periods(periods: &[(u64, f64)], latency_s: f64) -> (f64, bool) {
         let workload = json!({
             "cluster": {"machines": 1, "servers": 2},
             "world": {"objects": 100, "kind_mix": {"character": 1}},
             "load": {"migrations_per_min": 6_000},
         });
         let (workload, mut log) = (Workload::parse(&workload).unwrap(), RateLog::default());
-        let create_reading = |counters, time_s| Reading {
+        let create_reading = |counters, start_s, time_s| Reading {
             zones: vec![ZoneReading { counters, time_s }],
-            span: Interval::new(time_s, time_s),
+            span: Interval::new(start_s, time_s),
         };
         let (mut counters, mut time_s) = (FractionalCounters::default(), 0.7);
-        let mut earlier = create_reading(counters, time_s);
+        let mut earlier = create_reading(counters, time_s, time_s);
         for (tick_count, migration_count) in periods {
             counters.tick += tick_count;
             counters.migrations += migration_count;
             time_s += 2.0;
-            let mut reading = create_reading(counters, time_s);
+            let mut reading = create_reading(counters, time_s, time_s + latency_s);
             reading.log_rates(&earlier, &workload, &mut log);
             earlier = reading;
         }
-        let steady_state = SteadyState { duration_s: time_s + 1.0, disturbances: Vec::new() };
+        let steady_state = SteadyState { duration_s: time_s + 2.0, disturbances: Vec::new() };
         let mut violations = Violations::default();
         let fractions = check_rates([&log].into_iter(), &steady_state, &mut violations);
         (fractions[&Rate::Migrations], violations.list_rules().is_empty())
@@ -124,7 +127,7 @@ mod tests {
     #[test]
     fn the_phase_of_a_reading_within_a_tick_does_not_change_the_rate() {
         for period in [(39, 195.0), (40, 200.0), (41, 205.0)] {
-            let (fraction, is_valid) = check_periods(&[period]);
+            let (fraction, is_valid) = check_periods(&[period], 0.0);
             assert!(is_valid && (fraction - 1.0).abs() < 1e-9, "{period:?} reached {fraction}");
         }
     }
@@ -132,14 +135,23 @@ mod tests {
     #[test]
     fn dropped_operations_are_a_violation_at_any_phase() {
         for period in [(39, 190.0), (40, 194.0), (41, 199.0)] {
-            assert!(!check_periods(&[period]).1, "{period:?} is valid");
+            assert!(!check_periods(&[period], 0.0).1, "{period:?} is valid");
+        }
+    }
+
+    #[test]
+    fn a_late_result_does_not_change_the_rate() {
+        let (fraction, is_valid) = check_periods(&[(40, 200.0)], 0.4);
+        assert!(is_valid && (fraction - 1.0).abs() < 1e-9, "reached {fraction}");
+        for period in [(40, 194.0), (37, 185.0)] {
+            assert!(!check_periods(&[period], 0.4).1, "{period:?} is valid");
         }
     }
 
     #[test]
     fn world_time_that_stops_or_runs_slowly_is_a_violation() {
         for periods in [&[(0, 0.0)][..], &[(37, 185.0)], &[(39, 195.0); 15]] {
-            assert!(!check_periods(periods).1, "{periods:?} is valid");
+            assert!(!check_periods(periods, 0.0).1, "{periods:?} is valid");
         }
     }
 }
