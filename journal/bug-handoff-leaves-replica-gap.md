@@ -12,6 +12,6 @@ Until then each snapshot needed both other stores, and one of those was on the l
 Accepting the late writes instead would let a server write to shards that it no longer owns, and would still wait for the lossy link.
 
 **Tests.** `a_store_that_misses_the_last_write_before_a_handoff_repairs_it_at_once`. The simulator's test now also runs four of the seeds that failed.
-It was not shown on real processes.
+All 200 seeds now pass. It was not shown on real processes.
 
 **Cost.** A store may fetch a few deltas that were about to arrive. One that misses the handoff's placement repairs after the usual delay.

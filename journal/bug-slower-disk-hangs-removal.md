@@ -16,4 +16,4 @@ My first version only let such a store count as whole within the usual 500 ms. T
 **Tests.** `a_store_is_replaced_while_another_trails_the_newest_snapshot`,
 `a_slower_store_reports_when_it_has_every_snapshot_that_a_retiring_store_can_have_counted_for`.
 
-**Cost.** One field in a store's status. A store that trails by over 500 ms is [still not replaced](bug-lagging-store-never-replaced.md).
+**Cost.** One field in a store's status. A store that trails by over 500 ms was not replaced until [a later fix](bug-lagging-store-never-replaced.md).

@@ -12,6 +12,7 @@ use super::handoff_links::HandoffLinks;
 use super::lost_chains::is_chain_lost;
 use super::observations::LeaderContext;
 use super::probation::is_on_slow_machine;
+use super::slow_disks::SlowDisks;
 use crate::ids::{Epoch, NodeId, Role};
 use crate::placement::{ReplicaGroup, ShardPlacement};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
@@ -86,6 +87,7 @@ pub(super) struct GroupMaintenance {
     full_times: BTreeMap<NodeId, Duration>,
     /// The stores that have reported a disk error within the failure timeout, and when they last did.
     error_times: BTreeMap<NodeId, Duration>,
+    slow_disks: SlowDisks,
     /// No later snapshot can have counted a store that the last change retired.
     last_affected_epoch: Option<Epoch>,
     /// Must be cut whatever the interval, and in an idle world too, since only a write tells servers
@@ -120,6 +122,7 @@ impl GroupMaintenance {
                 }
             }
         }
+        self.slow_disks.record_statuses(health);
         let mut planner = Planner::new(context, self);
         let mut groups = context.placement.groups.clone();
         for (index, group) in groups.iter_mut().enumerate() {
@@ -172,6 +175,7 @@ struct Planner<'a> {
     group_size: usize,
     recently_full_stores: BTreeSet<NodeId>,
     recently_failing_stores: BTreeSet<NodeId>,
+    slow_disk_stores: BTreeSet<NodeId>,
 }
 
 impl<'a> Planner<'a> {
@@ -192,6 +196,7 @@ impl<'a> Planner<'a> {
             group_size: machines.len().min(REPLICA_COUNT),
             recently_full_stores: maintenance.full_times.keys().copied().collect(),
             recently_failing_stores: maintenance.error_times.keys().copied().collect(),
+            slow_disk_stores: maintenance.slow_disks.list_stores(),
         }
     }
 
@@ -209,6 +214,7 @@ impl<'a> Planner<'a> {
     /// every store would lose periodic snapshots.
     fn has_space(&self, store: NodeId, byte_count: u64) -> bool {
         !self.recently_full_stores.contains(&store)
+            && !self.slow_disk_stores.contains(&store)
             && self.context.health.stores[&store].status.has_space_for(byte_count)
     }
 
@@ -252,7 +258,14 @@ impl<'a> Planner<'a> {
     fn choose_surplus(&self, stores: &[NodeId]) -> NodeId {
         let surplus = stores.iter().max_by_key(|store| {
             let load = self.loads.get(store);
-            (load.is_none(), self.shares_rack(**store, stores), self.is_slow(**store), load)
+            let has_slow_disk = self.slow_disk_stores.contains(store);
+            (
+                load.is_none(),
+                self.shares_rack(**store, stores),
+                has_slow_disk,
+                self.is_slow(**store),
+                load,
+            )
         });
         *surplus.expect("a group has a store")
     }
@@ -431,13 +444,38 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Starts to move one replica to a rack that its group lacks, or else to the least loaded store,
-    /// such as a new or returned one.
+    /// Returns the store of `group` that has had a slow disk for long, if the other disks are fast.
+    /// Otherwise the cause is probably an overload, which a further copy would make worse.
+    fn find_lagging_store(&self, group: &ReplicaGroup) -> Option<NodeId> {
+        let mut stores = group.stores.iter().copied().filter(|it| self.reports_slow_disk(*it));
+        stores.next().filter(|it| self.slow_disk_stores.contains(it) && stores.next().is_none())
+    }
+
+    fn reports_slow_disk(&self, store: NodeId) -> bool {
+        self.context.health.stores.get(&store).is_some_and(|it| it.status.has_slow_disk)
+    }
+
+    /// Chooses a successor for the lagging store of `group`, unless the group would lose a rack.
+    fn choose_faster_successor(&self, group: &ReplicaGroup) -> Option<NodeId> {
+        let lagging = self.find_lagging_store(group)?;
+        let others = Vec::from_iter(group.stores.iter().copied().filter(|it| *it != lagging));
+        self.choose_store(&others, &[]).filter(|store| {
+            !self.reports_slow_disk(*store)
+                && self.has_space(*store, self.estimate_group_bytes(&others))
+                && self.choose_surplus(&[group.stores.as_slice(), &[*store]].concat()) == lagging
+        })
+    }
+
+    /// Starts to move one replica away from a slow disk or to a rack that its group lacks, or else to
+    /// the least loaded store, such as a new or returned one.
     fn balance_stores(&mut self, groups: &mut [ReplicaGroup]) {
         let LeaderContext { health, placement, .. } = self.context;
         let is_steady = |(index, group): (usize, &ReplicaGroup)| {
-            let is_intact =
-                |store: &NodeId| self.loads.contains_key(store) && health.is_whole(*store, index);
+            let lagging = self.find_lagging_store(group);
+            let is_intact = |store: &NodeId| {
+                self.loads.contains_key(store)
+                    && (health.is_whole(*store, index) || lagging == Some(*store))
+            };
             group.retiring.is_empty()
                 && group.stores.len() == self.group_size
                 && group.stores.iter().all(is_intact)
@@ -452,7 +490,10 @@ impl<'a> Planner<'a> {
         }
         let group_count = groups.len();
         for group in groups.iter_mut() {
-            if let Some(store) = self.choose_rack_successor(group, group_count) {
+            let successor = self.choose_faster_successor(group);
+            if let Some(store) =
+                successor.or_else(|| self.choose_rack_successor(group, group_count))
+            {
                 return self.add_store(group, store);
             }
         }

@@ -67,6 +67,7 @@ mod recovery;
 mod retention;
 mod rounds;
 mod self_test;
+mod slow_disks;
 mod snapshot_age;
 mod splitter;
 mod standbys;

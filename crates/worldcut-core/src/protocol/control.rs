@@ -289,6 +289,8 @@ pub struct StoreStatus {
     /// The bytes of blocks fetched from other stores since the process started.
     pub repaired_bytes: u64,
     pub corrupt_block_count: u64,
+    /// The last write of the log took over `MAX_REPLICA_LAG`, so the store cannot be whole in a busy world.
+    pub has_slow_disk: bool,
     /// Why the disk is failing: writes or reads fail, or a job hangs.
     pub disk_error: Option<String>,
     /// Why `newest_known` and `inventory` may omit what the store has acknowledged: it has unread or

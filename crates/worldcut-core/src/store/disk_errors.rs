@@ -46,6 +46,7 @@ impl Store {
         let needs_frame = self.synced_watermark.0 < self.watermark
             || self.write_failure.is_some()
             || self.scrubber.probe.is_disk_unreadable
+            || self.was_log_slow
             || self.was_log_overdue;
         if needs_frame && self.log.is_idle_for(now, EMPTY_FRAME_DELAY) {
             self.log.enqueue(Vec::new(), None);

@@ -150,6 +150,8 @@ pub struct Store {
     synced_watermark: (Watermark, Option<Arc<File>>),
     /// The last log frame took longer than the failure timeout, so the next one probably does too.
     was_log_overdue: bool,
+    /// The last log frame took over `MAX_REPLICA_LAG`.
+    was_log_slow: bool,
     write_failure: Option<WriteFailure>,
     disk_error: Option<String>,
     heartbeat_count: u64,
@@ -204,6 +206,7 @@ impl Store {
             completions: Completions::default(),
             synced_watermark: (recovery.watermark, recovery.watermark_file),
             was_log_overdue: false,
+            was_log_slow: false,
             write_failure: None,
             disk_error: None,
             heartbeat_count: 0,

@@ -39,6 +39,7 @@ impl Store {
             written_bytes: self.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,
             corrupt_block_count: self.scrubber.corrupt_block_count,
+            has_slow_disk: self.was_log_slow,
             disk_error: self.disk_error.clone().or_else(|| self.describe_fence()),
             read_error: (self.catalog.describe_loss())
                 .or_else(|| self.read_retry.get_error().cloned())

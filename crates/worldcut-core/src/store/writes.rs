@@ -14,6 +14,7 @@ use crate::node::{Effects, JobClass, Time};
 use crate::protocol::Message;
 use crate::protocol::bulk::Signal;
 use crate::protocol::storage::{Write, Written};
+use crate::timeouts::MAX_REPLICA_LAG;
 
 impl Store {
     pub(super) fn handle_write(
@@ -90,6 +91,7 @@ impl Store {
         let duration = appender.get_frame_duration(now);
         if is_log {
             self.was_log_overdue = duration > self.config.settings.failure.get_timeout();
+            self.was_log_slow = duration > MAX_REPLICA_LAG;
         }
         self.record_write_success(now, commit.byte_count);
         if is_log {

@@ -338,26 +338,52 @@ fn no_store_is_replaced_after_a_disk_error_that_all_stores_had() {
     assert_eq!(cluster.get_placement().groups, expected_groups);
 }
 
-/// Makes store 1 report what a store does whose syncs take over `MAX_REPLICA_LAG` in a busy world.
-fn launch_with_lagging_store() -> Cluster {
-    let mut cluster = Cluster::launch(5, 5);
-    cluster.edit_store_status(to_store(1), |status| {
+/// Makes the store at `index` report what one does whose syncs take over `MAX_REPLICA_LAG` in a busy world.
+fn slow_down_disk(cluster: &mut Cluster, index: u32) {
+    cluster.edit_store_status(to_store(index), |status| {
+        status.has_slow_disk = true;
         status.trailing_groups = std::mem::take(&mut status.whole_groups);
     });
+}
+
+fn launch_with_lagging_store() -> Cluster {
+    let mut cluster = Cluster::launch(5, 5);
+    slow_down_disk(&mut cluster, 1);
     cluster
 }
 
 #[test]
-#[should_panic(expected = "the lagging store is still a member")]
-fn known_issue_a_store_that_keeps_lagging_is_replaced() {
+fn a_store_that_keeps_lagging_is_replaced() {
     let mut cluster = launch_with_lagging_store();
     cluster.run_for(120 * SECOND);
     assert_eq!(count_groups(&cluster, to_store(1)), 0, "the lagging store is still a member");
+    let expected_groups = cluster.get_placement().groups.clone();
+    assert!(expected_groups.iter().all(|it| it.stores.len() == 3 && it.retiring.is_empty()));
+
+    cluster.edit_store_status(to_store(1), |_| {});
+    cluster.run_for(300 * SECOND);
+    assert_eq!(cluster.get_placement().groups, expected_groups);
+    cluster.run_for(360 * SECOND);
+    assert!(count_groups(&cluster, to_store(1)) > 0, "the backoff does not end");
 }
 
 #[test]
-#[should_panic(expected = "the returned store gets no group")]
-fn known_issue_groups_are_balanced_while_a_store_keeps_lagging() {
+fn no_replica_moves_if_a_disk_is_slow_briefly_or_no_faster_store_is_free() {
+    for (machine_count, slow_count, duration_s) in [(5, 1, 10), (5, 5, 120), (3, 1, 120)] {
+        let mut cluster = Cluster::launch(machine_count, machine_count);
+        let expected_groups = cluster.get_placement().groups.clone();
+        (0..slow_count).for_each(|index| slow_down_disk(&mut cluster, index));
+        cluster.run_for(duration_s * SECOND);
+        assert_eq!(
+            cluster.get_placement().groups,
+            expected_groups,
+            "{slow_count} of {machine_count}"
+        );
+    }
+}
+
+#[test]
+fn groups_are_balanced_while_a_store_keeps_lagging() {
     let mut cluster = launch_with_lagging_store();
     cluster.kill_node(to_store(4));
     cluster.run_for(30 * SECOND);

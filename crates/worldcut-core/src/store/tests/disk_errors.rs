@@ -272,3 +272,17 @@ fn a_read_probe_that_outlasts_its_period_keeps_no_unused_file() {
     let kept_names = Vec::from_iter(cluster.list_file_names(0).into_iter().filter(is_kept));
     assert!(kept_names.is_empty(), "{kept_names:?}");
 }
+
+#[test]
+fn a_store_reports_a_slow_disk_until_a_write_is_fast_also_in_an_idle_world() {
+    let mut cluster = build_cluster_without_scrubbing();
+    assert!(!cluster.get_status(0).has_slow_disk);
+    cluster.job_duration = SECOND * 3 / 5;
+    cluster.complete_snapshot(false);
+    cluster.run_for(5 * SECOND);
+    let status = cluster.get_status(0);
+    assert!(status.has_slow_disk && status.disk_error.is_none(), "{status:?}");
+    cluster.job_duration = SECOND / 10;
+    cluster.run_for(3 * SECOND);
+    assert!(!cluster.get_status(0).has_slow_disk);
+}
