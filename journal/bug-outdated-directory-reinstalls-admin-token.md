@@ -14,5 +14,4 @@ Refusing the input, as for `token.secret`, would have blocked the renewal of cer
 **Tests.** `a_host_keeps_its_token_when_outdated_directories_renew_it`, `a_replaced_token_ends_on_a_host_that_missed_its_replacement`.
 Three older tests now renew without that record, which would otherwise hide the mechanisms that they check.
 
-**Cost.** A replaced token cannot be used again, and ends on all hosts once the leader's is renewed. Only the new `install-directory` records a replacement, and only on a host that has
-a directory from `issue`.
+**Cost.** A replaced token cannot be used again, and ends on all hosts once the leader's is renewed. Only the new `install-directory` records a replacement.

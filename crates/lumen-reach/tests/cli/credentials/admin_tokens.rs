@@ -191,3 +191,36 @@ fn a_replaced_token_ends_on_a_host_that_missed_its_replacement() {
     expect_success(install_directory(&issue_host(&alice, 0), &hosts[0]));
     wait_until(|| request_snapshots(&operator, 0, new_token) == 200);
 }
+
+/// Replaces the cluster's token before the host first starts, and then installs the old one.
+fn check_outdated_renewal(prepare_host: impl Fn(&TestCluster, &TestCluster)) {
+    let [authority, host] = [(); 2].map(|()| TestCluster::new());
+    authority.run_command(&format!("init --workload {WORKLOAD} --hosts 127.0.0.1"));
+    copy_directory(&authority.get_directory(), &host.get_directory());
+    fs::remove_file(host.get_directory().join("credentials/authority.key")).unwrap();
+    let outdated = issue_directory(&authority, "--machine machine-0");
+    let tokens = [read_token(&authority), "operator-second".into()];
+    fs::write(authority.get_directory().join(TOKEN_PATH), &tokens[1]).unwrap();
+    renew_host(&authority, &host);
+    prepare_host(&authority, &host);
+    expect_success(install_directory(&outdated, &host));
+    host.run_command("up --detach --machine machine-0");
+    assert_eq!(tokens.map(|token| request_snapshots(&authority, 0, &token)), [401, 200]);
+}
+
+#[test]
+fn a_host_that_had_a_whole_copy_keeps_the_token_that_replaced_that_copys() {
+    check_outdated_renewal(|_, _| {});
+}
+
+#[test]
+fn a_host_keeps_its_token_if_only_its_revocations_have_the_replaced_one() {
+    check_outdated_renewal(|authority, host| {
+        let record_path = host.get_directory().join("credentials/replaced-verifiers");
+        host.run_command("up --detach --machine machine-0");
+        authority.run_command("credentials list");
+        authority.run_command("down");
+        fs::remove_file(record_path).unwrap();
+        renew_host(authority, host);
+    });
+}
