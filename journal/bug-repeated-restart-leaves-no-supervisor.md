@@ -8,6 +8,9 @@
 
 **Fix.** `machine restart` refuses a machine whose nodes all have stop markers, and names `up --machine`.
 
-**Test.** `a_repeated_restart_does_not_start_a_machine_that_down_has_stopped`.
+A second tester showed the same after a reboot, which writes no marker, and after `node start`, which removes one. A restart now records that its machine has a supervisor,
+and a repeat starts no node while that is missing.
+
+**Tests.** `a_repeated_restart_does_not_start_a_machine_that_down_has_stopped`, `a_repeated_restart_starts_no_node_of_a_machine_that_has_lost_its_supervisor`.
 
 **Cost.** None.

@@ -96,3 +96,18 @@ fn a_paused_restart_loses_its_lease_and_then_kills_no_node() {
         assert_eq!(get_pid(&cluster, "server-1"), old_pid);
     }
 }
+
+#[test]
+fn a_repeated_restart_starts_no_node_of_a_machine_that_has_lost_its_supervisor() {
+    let (cluster, mut restart) = start_restart();
+    restart.kill().unwrap();
+    restart.wait().unwrap();
+    // As after a reboot, there is neither a supervisor nor a stop marker.
+    cluster.run_command("up --detach --no-restart");
+    let store = "store-1".parse().unwrap();
+    Cluster::open(cluster.get_directory()).unwrap().kill_nodes(&[store]).unwrap();
+    cluster.expect_error("machine restart machine-1", "has lost its supervisor");
+    assert_eq!(get_pid(&cluster, "store-1"), None);
+    cluster.run_command("up --detach --no-restart");
+    cluster.run_command("machine restart machine-1");
+}

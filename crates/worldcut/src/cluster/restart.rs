@@ -17,11 +17,13 @@ use worldcut_core::settings::TransportSettings;
 use worldcut_core::topology::MachineIndex;
 
 use self::lease::RestartLease;
-use super::{Cluster, format_machine, is_present, remove_if_present, write_durably};
+use super::{Cluster, format_machine, is_present, read_file, remove_if_present, write_durably};
 use crate::admin::AdminClient;
 use crate::runtime::{format_build, hash_file};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// The contents of the marker of a restart that began under a supervisor.
+const SUPERVISED: &str = "supervised";
 
 impl Cluster {
     /// Moves every shard off `machine`.
@@ -75,6 +77,7 @@ impl Cluster {
         );
         let _lock = self.lock_restart(&name)?;
         if is_present(&self.get_progress_path(&name))? {
+            self.check_supervisor(machine, &nodes)?;
             self.resume_nodes(&nodes, &mut stopped).await?;
         }
         let store = nodes.iter().find(|node| node.role == Role::Store);
@@ -84,6 +87,22 @@ impl Cluster {
         let result = self.restart_under_lease(admin, machine, &lease, stopped, timeout).await;
         lease.release().await;
         result
+    }
+
+    /// Fails if a repeat would start one of `nodes` without the supervisor that the machine had.
+    fn check_supervisor(&self, machine: MachineIndex, nodes: &[NodeId]) -> Result<()> {
+        let name = format_machine(machine);
+        if read_file(&self.get_progress_path(&name))?.trim() == SUPERVISED
+            && !self.has_supervisor(machine)?
+        {
+            for node in nodes {
+                ensure!(
+                    self.directory.get_lock(node).is_held()?,
+                    "{name} has lost its supervisor; run `up --machine {name}` first"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Returns the marker of an interrupted restart, which may have left a node stopped.
@@ -106,7 +125,7 @@ impl Cluster {
         let status = admin.get_status().await?;
         self.check_routing(&status, &nodes)?;
         self.correct_routing(&status)?;
-        write_durably(&progress_path, "")?;
+        write_durably(&progress_path, if self.has_supervisor(machine)? { SUPERVISED } else { "" })?;
         let restart_nodes = async {
             let build_request = |server| AdminRequest::DrainForRestart { server };
             self.request_drains(&admin.with_step_timeout(timeout), machine, build_request).await?;

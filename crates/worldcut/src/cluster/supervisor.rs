@@ -158,6 +158,11 @@ impl Cluster {
         self.processes.wait_for_locks(vec![(name, child)])
     }
 
+    pub(super) fn has_supervisor(&self, machine: MachineIndex) -> Result<bool> {
+        let is_running = |scope| self.directory.get_lock(get_supervisor_name(scope)).is_held();
+        Ok(is_running(Some(machine))? || is_running(None)?)
+    }
+
     /// Returns whether a foreground `up --machine` supervises `machine`.
     pub(crate) fn has_service(&self, machine: Option<MachineIndex>) -> Result<bool> {
         let lock = self.directory.get_lock(get_supervisor_name(machine));
