@@ -58,6 +58,8 @@ pub(crate) struct TickProgress {
     excluded_objects: BTreeSet<ObjectId>,
     /// The last timer that a tick listed, if more were due.
     timer_cursor: Option<(Tick, ObjectId, u64)>,
+    /// The skipped ticks that the next tick reports, if a resumed one has only deferred handlers left.
+    next_skipped_count: u64,
 }
 
 /// Snapshots store it.
@@ -79,7 +81,7 @@ impl Dispatcher<'_> {
     /// Returns the next task of the current tick. The call after `None` starts another tick.
     #[inline]
     pub(crate) fn take_tick_task(&mut self, progress: &mut TickProgress) -> Option<TickTask> {
-        let TickProgress { phase, tasks, ticking_objects, excluded_objects, timer_cursor } =
+        let TickProgress { phase, tasks, ticking_objects, excluded_objects, timer_cursor, .. } =
             progress;
         while tasks.is_empty() {
             match phase {
@@ -124,7 +126,8 @@ impl Dispatcher<'_> {
                 }
                 Phase::Systems => {
                     *phase = Phase::Finished;
-                    self.shard.skipped_tick_count = 0;
+                    self.shard.skipped_tick_count =
+                        std::mem::take(&mut progress.next_skipped_count);
                     return None;
                 }
             }

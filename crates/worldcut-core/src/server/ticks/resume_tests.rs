@@ -221,6 +221,32 @@ fn a_resumed_tick_reports_the_ticks_that_were_skipped_before_it() {
 }
 
 #[test]
+fn deferred_handlers_at_a_cut_do_not_hide_the_ticks_that_were_skipped_before_the_next() {
+    for resume_count in 1..=2 {
+        let (recorder, seen) = (Arc::new(Recorder::default()), Arc::new(Mutex::new(Vec::new())));
+        let (mut game, system_seen) = (create_game(&recorder, 3_000), seen.clone());
+        game.add_system(move |zone| {
+            system_seen.lock().unwrap().push((zone.get_tick(), zone.get_skipped_tick_count()));
+        });
+        let mut server = recorder.start_server(game);
+        while server.run.ticker.is_in_tick() || server.run.tick_queue.deferred.is_empty() {
+            recorder.run_step(&mut server);
+        }
+        // The server's tick has skipped two, and other shards precede this one.
+        let shard = &mut server.shards[0].shard;
+        (shard.summary.tick, shard.skipped_tick_count) = (shard.summary.tick + 2, 2);
+        let tick = shard.summary.tick;
+        server.executor.tick = tick;
+        seen.lock().unwrap().clear();
+        (0..resume_count).for_each(|_| resume_from_cut(&mut server));
+        while seen.lock().unwrap().is_empty() {
+            recorder.run_step(&mut server);
+        }
+        assert_eq!(seen.lock().unwrap()[0], (tick + 1, 2), "after {resume_count} cuts");
+    }
+}
+
+#[test]
 fn the_tick_of_an_object_never_goes_back_while_its_deferred_handler_catches_up() {
     let recorder = Arc::new(Recorder::default());
     // The handler falls behind only if it takes longer than the systems.

@@ -61,7 +61,8 @@ impl Shard {
     ) {
         let id = ObjectId::from_zone(self.id);
         let has_ended = progress.phase == Phase::Systems && progress.tasks.is_empty();
-        let count = if has_ended { 0 } else { self.skipped_tick_count };
+        let count =
+            progress.next_skipped_count + if has_ended { 0 } else { self.skipped_tick_count };
         if count != self.read_skipped_tick_count() {
             let row = (count > 0).then(|| Value::encode(&count, &mut Vec::new()));
             self.table.write_row(id, SKIPPED_TICKS_KEY, row);
@@ -112,6 +113,11 @@ impl Shard {
 
     fn build_progress(&mut self, row: UnfinishedTick, system_count: usize) -> TickProgress {
         let UnfinishedTick { phase, mut tasks, mut deferred_tasks, .. } = row;
+        // The systems of this tick have all run, so a count is of the ticks before the next one.
+        let has_run_systems =
+            phase == Phase::Systems && !matches!(tasks.first(), Some(TickTask::System(_)));
+        let next_skipped_count =
+            if has_run_systems { std::mem::take(&mut self.skipped_tick_count) } else { 0 };
         // The indexes name other systems if a patch has changed their number, and none may run twice.
         if matches!(tasks.first(), Some(TickTask::System(last)) if last + 1 != system_count) {
             tasks.retain(|task| !matches!(task, TickTask::System(_)));
@@ -127,7 +133,14 @@ impl Shard {
         if phase != Phase::Timers {
             excluded_objects.clear();
         }
-        TickProgress { phase, tasks, ticking_objects, excluded_objects, timer_cursor: None }
+        TickProgress {
+            phase,
+            tasks,
+            ticking_objects,
+            excluded_objects,
+            timer_cursor: None,
+            next_skipped_count,
+        }
     }
 }
 
