@@ -275,6 +275,19 @@ fn an_object_that_emigrates_before_the_first_round_after_a_load_stays_in_sight()
 }
 
 #[test]
+fn a_game_without_views_does_not_keep_an_object_that_emigrates_just_after_a_load() {
+    for tick_count in 0..25 {
+        let mut world = create_world(16, 0);
+        let [observer, walker] = [(95.0, 105.0), (99.0, 105.0)]
+            .map(|(x, y)| create_monster(&mut world, Position { x, y }));
+        world.run_ticks(tick_count);
+        world.run_handler(walker, |cx| cx.set_position(Position { x: 105.0, y: 105.0 })).unwrap();
+        world.run_ticks(3);
+        assert_eq!(list_seen(&mut world, observer), [], "after {tick_count} ticks");
+    }
+}
+
+#[test]
 fn a_split_hides_no_neighbor_in_a_game_without_views() {
     let mut world = create_world(16, 0);
     let positions = (0..10).map(|index| Position { x: 30.0 + 3.0 * index as f32, y: 50.0 });

@@ -27,6 +27,8 @@ use crate::topology::{Area, Position, WorldMap, ZONE_SIZE};
 
 /// How long a zone shows an emigrant of which no newer copy arrives.
 const DEPARTURE_TICKS: Tick = 20;
+/// A game with views runs a shard's first round within this many ticks of its load.
+const FIRST_ROUND_TICKS: Tick = 2;
 /// A set that is not empty is confirmed this often even if it has not changed.
 const HEARTBEAT_ROUNDS: u64 = 4;
 /// The rounds after which a neighbor's set is dropped, if nothing has confirmed it.
@@ -411,8 +413,15 @@ impl Dispatcher<'_> {
     /// Runs a round among the cells of split zones if the game runs none, so that a split hides no
     /// object from the others of its zone.
     pub(super) fn refresh_cell_mirrors(&mut self) {
+        let was_starting = self.is_first_round_expected();
+        self.shard.mirrors.tick_count += 1;
+        if was_starting && !self.is_first_round_expected() {
+            let Mirrors { store, departures, .. } = &mut self.shard.mirrors;
+            std::mem::take(departures)
+                .into_keys()
+                .for_each(|id| store.remove_copy(self.shard.id, id));
+        }
         let shard = &mut *self.shard;
-        shard.mirrors.tick_count += 1;
         let is_due = shard.is_period_due(2, 0) || shard.mirrors.round_count == 0;
         let is_idle = shard.mirrors.round_count == 0 && shard.is_whole_zone();
         if self.executor.process.has_views
@@ -477,6 +486,14 @@ impl Dispatcher<'_> {
         }
     }
 
+    /// Returns whether the shard has just been loaded, and may yet run its first round.
+    fn is_first_round_expected(&self) -> bool {
+        let Mirrors { round_count, tick_count, .. } = self.shard.mirrors;
+        let has_views = self.executor.process.has_views;
+        round_count == 0
+            && tick_count <= if has_views { DEPARTURE_TICKS } else { FIRST_ROUND_TICKS }
+    }
+
     /// Rounds may have stopped, so they cannot be what bounds the departures and immigrants.
     fn limit_migration_records(&mut self) {
         if self.executor.tick >= self.shard.mirrors.departure_check_tick + DEPARTURE_TICKS {
@@ -496,11 +513,9 @@ impl Dispatcher<'_> {
     /// Keeps showing an object that is about to emigrate to `target`.
     pub(super) fn record_departure(&mut self, id: ObjectId, target: ShardId) {
         self.limit_migration_records();
+        let is_starting = self.is_first_round_expected();
         let (shard, tick) = (&mut *self.shard, self.executor.tick);
         let has_rounds = self.executor.process.has_views && shard.mirrors.round_count > 0;
-        // Just after a load, the first round may be yet to come.
-        let is_starting =
-            shard.mirrors.round_count == 0 && shard.mirrors.tick_count < DEPARTURE_TICKS;
         if (has_rounds || is_starting || shard.mirrors.subscribers.contains_key(&target))
             && let Some(position) = shard.table.get_position(id)
             && let Some(object) = shard.table.get_object(id)
