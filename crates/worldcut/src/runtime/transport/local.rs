@@ -22,6 +22,9 @@ use tokio_rustls::TlsStream;
 
 use super::ring::RingPair;
 
+/// Each read first zeroes its part of the buffer, which for a large frame is far more than a socket holds.
+const MAX_READ_BYTES: usize = 256 << 10;
+
 /// Returns the name, in Linux's abstract namespace, that stands for a TCP address.
 fn format_name((host, port): &(String, u16)) -> String {
     format!("\0worldcut-{:x}-{port}", xxhash_rust::xxh3::xxh3_64(host.as_bytes()))
@@ -119,13 +122,14 @@ impl AsyncRead for LocalStream {
     ) -> Poll<io::Result<()>> {
         loop {
             let mut guard = ready!(self.socket.poll_read_ready(context))?;
-            let Ok(count) = guard.try_io(|it| it.get_ref().read(buffer.initialize_unfilled()))
-            else {
-                continue;
-            };
-            buffer.advance(count?);
+            let length = buffer.remaining().min(MAX_READ_BYTES);
+            let result =
+                guard.try_io(|it| it.get_ref().read(buffer.initialize_unfilled_to(length)));
+            let Ok(count) = result else { continue };
+            let count = count?;
+            buffer.advance(count);
             // A short read has emptied the socket, which saves the call that would find it so.
-            if buffer.remaining() > 0 {
+            if count < length {
                 guard.clear_ready();
             }
             return Poll::Ready(Ok(()));
@@ -160,5 +164,30 @@ impl AsyncWrite for LocalStream {
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
         Poll::Ready(self.socket.get_ref().shutdown(std::net::Shutdown::Write))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_reads_of_a_large_frame_zero_no_more_than_a_part_of_its_buffer_each() {
+        let frame = Vec::from_iter((0..8 << 20).map(|index: u32| (index % 251) as u8));
+        let (mut writer, reader) = UnixStream::pair().unwrap();
+        rustix::net::sockopt::set_socket_send_buffer_size(&writer, 4 * MAX_READ_BYTES).unwrap();
+        reader.set_nonblocking(true).unwrap();
+        let (mut stream, sent) = (LocalStream::new(reader).unwrap(), frame.clone());
+        let sender = std::thread::spawn(move || writer.write_all(&sent).map(|()| writer));
+        let (mut bytes, mut received) = (vec![MaybeUninit::uninit(); frame.len()], Vec::new());
+        while received.len() < frame.len() {
+            let mut buffer = ReadBuf::uninit(&mut bytes);
+            let read = std::future::poll_fn(|cx| Pin::new(&mut stream).poll_read(cx, &mut buffer));
+            read.await.unwrap();
+            assert!(buffer.initialized().len() <= MAX_READ_BYTES);
+            received.extend_from_slice(buffer.filled());
+        }
+        sender.join().unwrap().unwrap();
+        assert!(received == frame);
     }
 }
