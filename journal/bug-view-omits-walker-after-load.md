@@ -11,4 +11,4 @@ The first frames after a rollback did the same.
 
 **Test.** `an_object_that_emigrates_before_the_first_round_after_a_load_stays_in_sight` fails without the fix.
 
-**Cost.** In a game without views, each migration in the first second after a load copies its object's visible components.
+**Cost.** In a game without views, each migration in the first two ticks after a load copies its object's visible components. At first [those copies stayed](bug-find-nearby-keeps-emigrant.md).
