@@ -176,7 +176,7 @@ struct State {
     unflushed_byte_count: Option<usize>,
     /// Whether the last view frame was dropped, so that no difference applies.
     has_dropped_view: bool,
-    /// The size of the last keyframe or whole update, which the next one is likely to have.
+    /// The size of the last keyframe, which the next one is likely to have.
     keyframe_byte_count: usize,
     /// The number of unsent bytes up to the end of the last update. Its size is not the client's choice.
     update_byte_count: usize,
@@ -204,12 +204,14 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
     ) {
         let byte_count = self.stream.borrow().count_unsent_bytes() + encoder.frames.len();
         let update = match output {
-            Output::Frame(GatewayFrame::View(frame)) => Some((frame.len(), is_keyframe(frame))),
+            Output::Frame(GatewayFrame::View(frame)) => {
+                Some((self.record_view_size(frame), is_keyframe(frame)))
+            }
             Output::Frame(GatewayFrame::Update(json)) => Some((json.len(), true)),
             _ => None,
         };
         let is_lagging = update.is_some_and(|(frame_byte_count, is_keyframe)| {
-            !self.admit_update(frame_byte_count, is_keyframe)
+            !self.admit_update(frame_byte_count)
                 || byte_count >= LAGGING_BYTES + self.count_exempt_bytes(is_keyframe)
         });
         if let Output::Frame(GatewayFrame::View(frame)) = output {
@@ -262,15 +264,17 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         if is_keyframe || state.has_dropped_view { 0 } else { state.fragmented_byte_count }
     }
 
-    /// Returns whether the gateway has memory for an update of `byte_count` bytes, or else for the
-    /// keyframe that must precede it.
-    fn admit_update(&self, byte_count: usize, is_keyframe: bool) -> bool {
+    /// Records the size of a keyframe. Returns that of `view`, or of the keyframe that must precede it.
+    fn record_view_size(&self, view: &[u8]) -> usize {
         let state = &mut *self.state.borrow_mut();
-        if is_keyframe {
-            state.keyframe_byte_count = byte_count;
+        if is_keyframe(view) {
+            state.keyframe_byte_count = view.len();
         }
-        let byte_count =
-            if state.has_dropped_view { state.keyframe_byte_count } else { byte_count };
+        if state.has_dropped_view { state.keyframe_byte_count } else { view.len() }
+    }
+
+    /// Returns whether the gateway has memory for an update of `byte_count` bytes.
+    fn admit_update(&self, byte_count: usize) -> bool {
         byte_count < LAGGING_BYTES || self.total_byte_count.get() < MAX_TOTAL_BYTES_FOR_UPDATES
     }
 
@@ -569,6 +573,20 @@ mod tests {
             assert!(!is_ready || silent_bytes == 0, "no `pong` follows the difference");
             assert!(views == expected, "{} views have arrived", views.len());
         }
+    }
+
+    #[test]
+    fn a_pong_follows_each_difference_of_a_large_view_after_a_notification() {
+        let mailboxes = Mailboxes::new();
+        let mailbox = mailboxes.add_mailbox(SocketId(0));
+        mailbox.set_fragments_accepted(true);
+        mailboxes.set_ready(true);
+        deliver_frame(&mailboxes, GatewayFrame::View(vec![0; LAGGING_BYTES].into()));
+        read_backlog(&mailbox);
+        deliver_frame(&mailboxes, GatewayFrame::Update("{}".into()));
+        deliver_frame(&mailboxes, GatewayFrame::View(vec![1, 1].into()));
+        let last_message = split_messages(read_backlog(&mailbox)).pop().unwrap();
+        assert_eq!(last_message, serde_json::to_vec(&GatewayFrame::Pong).unwrap());
     }
 
     #[test]
