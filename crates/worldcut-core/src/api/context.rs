@@ -85,7 +85,7 @@ impl<'a> Context<'a> {
 
     /// Returns world time, which is saved and is comparable between servers.
     pub fn get_tick(&self) -> Tick {
-        self.shard.get_object_tick(self.id).min(self.shard.summary.tick - self.executor.tick_lag)
+        self.shard.get_object_tick(self.id).min(self.executor.max_object_tick)
     }
 
     /// Returns whether a client is connected to this object.

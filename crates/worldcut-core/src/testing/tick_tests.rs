@@ -104,6 +104,50 @@ fn a_tick_handler_sees_each_tick_once_however_its_object_migrates() {
 }
 
 #[test]
+fn the_tick_of_an_object_never_decreases_whichever_shard_is_ahead() {
+    for seed in 0..200 {
+        let register = |game: &mut Game| {
+            game.add_component::<Visits>();
+            game.add_tick_handler("monster", |context| record_visit(context, 0));
+            game.add_handler("monster", |context, Retry| {
+                record_visit(context, 0)?;
+                context.start_timer(2, Retry);
+                context.reply(())
+            });
+        };
+        let mut world = TestWorld::with_options(register, Json::Null, WorldMap::new(16, 1), seed);
+        let monster = create_monster(&mut world, ShardId(0));
+        world.run_handler(monster, |context| Ok(context.start_timer(1, Retry))).unwrap();
+        let mut progress: [TickProgress; 3] = Default::default();
+        for _ in 0..600 {
+            let random = &mut world.executor.process.random;
+            let (shard, choice) = (ShardId(random.random_range(0..3)), random.random_range(0..40));
+            let (target, is_ticking) = (ShardId(random.random_range(0..3)), choice != 0);
+            let progress = &mut progress[shard.to_index()];
+            let migrate = |context: &mut Context| {
+                record_visit(context, 0)?;
+                context.set_ticking(is_ticking);
+                context.migrate_to(target)
+            };
+            match choice {
+                0..8 => {
+                    _ = world.run_system(shard, |it| it.dispatcher.run_handler(monster, migrate))
+                }
+                8..18 => _ = world.deliver_message(),
+                // An overloaded server skips ticks.
+                18 if !progress.is_in_tick() => {
+                    world.shards[shard.to_index()].summary.tick += [10, 150][seed as usize % 2];
+                }
+                _ => _ = world.run_system(shard, |zone| zone.dispatcher.run_tick_step(progress)),
+            }
+        }
+        world.deliver_all_messages();
+        let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
+        assert!(visits.is_sorted(), "seed {seed}: {visits:?}");
+    }
+}
+
+#[test]
 fn an_object_that_leaves_in_the_first_tick_after_a_rollback_misses_no_tick() {
     let mut world = create_recording_world();
     let [source, target] = [ShardId(0), ShardId(1)];

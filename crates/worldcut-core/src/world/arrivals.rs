@@ -38,6 +38,12 @@ impl Shard {
         self.table.indexes.arrivals.get(&id).is_some_and(|tick| *tick >= self.summary.tick)
     }
 
+    /// Returns this shard's tick, or the later one at which `id` has left another shard.
+    #[inline]
+    pub(super) fn get_latest_tick(&self, id: ObjectId) -> Tick {
+        self.table.indexes.arrivals.get(&id).copied().unwrap_or(0).max(self.summary.tick)
+    }
+
     /// Removes the rows that no longer hide their objects.
     pub(super) fn remove_past_arrivals(&mut self) {
         let past =

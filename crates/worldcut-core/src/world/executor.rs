@@ -68,8 +68,8 @@ pub(crate) struct Executor {
     pub tick: Tick,
     /// A system is running.
     pub is_in_tick_function: bool,
-    /// While a tick handler runs for a missed tick, how far that is behind its shard's.
-    pub tick_lag: u64,
+    /// The tick for which a tick handler is running, or else `Tick::MAX`.
+    pub max_object_tick: Tick,
     pub lineage: Lineage,
     pub quarantined: BTreeSet<HandlerId>,
     pub pressure: Pressure,
@@ -123,7 +123,7 @@ impl Executor {
             low_budget_epoch: None,
             tick: 0,
             is_in_tick_function: false,
-            tick_lag: 0,
+            max_object_tick: Tick::MAX,
             lineage: Lineage::default(),
             quarantined: BTreeSet::new(),
             pressure: Pressure::Normal,

@@ -37,10 +37,10 @@ impl Shard {
     }
 
     /// Returns the tick that the handlers of `id` see: the first one that its tick handler has missed,
-    /// or else the shard's. An object's tick therefore never goes back when those are made up for.
+    /// or else [`Self::get_latest_tick`]. It therefore decreases neither in a catch-up nor in a migration.
     #[inline]
     pub(crate) fn get_object_tick(&self, id: ObjectId) -> Tick {
-        let tick = self.summary.tick;
+        let tick = self.get_latest_tick(id);
         let next_tick = self.table.indexes.handled_ticks.get(&id).map(|handled| handled + 1);
         next_tick.filter(|next| *next < tick && tick - next <= MAX_MISSED_TICKS).unwrap_or(tick)
     }
@@ -60,7 +60,7 @@ impl Shard {
         if self.table.get_object(id).is_some_and(|it| it.is_ticking && it.tick_stamp != stamp)
             && !self.table.indexes.handled_ticks.contains_key(&id)
         {
-            self.write_handled_tick(id, self.summary.tick.saturating_sub(1));
+            self.write_handled_tick(id, self.get_latest_tick(id).saturating_sub(1));
         }
     }
 
@@ -77,9 +77,10 @@ impl Shard {
         let object = self.table.get_object(id).expect("a handler just ran on the object");
         if object.is_ticking && !self.table.indexes.handled_ticks.contains_key(&id) {
             // The current tick may not have reached the object yet.
-            let previous_tick = self.summary.tick.saturating_sub(1);
+            let tick = self.get_latest_tick(id);
+            let previous_tick = tick.saturating_sub(1);
             let is_waiting = object.tick_stamp == get_tick_stamp(previous_tick);
-            self.write_handled_tick(id, if is_waiting { previous_tick } else { self.summary.tick });
+            self.write_handled_tick(id, if is_waiting { previous_tick } else { tick });
         }
     }
 
@@ -111,6 +112,8 @@ impl Shard {
         let is_hidden = self.has_had_tick(id);
         match self.table.indexes.handled_ticks.get(&id) {
             Some(&handled) if handled >= tick || is_hidden && handled + 1 < tick => return false,
+            // It is over `MAX_MISSED_TICKS` behind the shard that it came from.
+            Some(_) if tick < self.get_object_tick(id) => return false,
             // Regular ticks omit a hidden object, so its row has to last.
             Some(_) if tick < self.summary.tick || is_hidden => self.write_handled_tick(id, tick),
             Some(_) => self.table.write_row(id, HANDLED_TICK_KEY, None),
@@ -144,12 +147,12 @@ impl Dispatcher<'_> {
         let slot = table.find_object(id).filter(|slot| table.get_slot(*slot).1.is_ticking);
         let Some(slot) = slot.filter(|_| self.shard.advance_handled_tick(id, tick)) else { return };
         self.shard.table.set_tick_stamp(slot, get_tick_stamp(tick));
-        self.executor.tick_lag = self.shard.summary.tick - tick;
+        self.executor.max_object_tick = tick;
         // A tick handler has no caller to report an error to, so nobody knows a failed one's ids.
         let counters = self.shard.summary.counters;
         if self.run_handler(id, |context| game.run_tick_handler(context)).is_err() {
             self.shard.summary.counters = counters;
         }
-        self.executor.tick_lag = 0;
+        self.executor.max_object_tick = Tick::MAX;
     }
 }
