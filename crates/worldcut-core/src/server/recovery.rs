@@ -10,7 +10,7 @@ use crate::ids::{Epoch, ShardId};
 use crate::node::Time;
 use crate::placement::{Member, Placement};
 use crate::protocol::control::Preload;
-use crate::world::peek_shard;
+use crate::world::{peek_migration, peek_shard};
 
 /// Undoing this much takes a few milliseconds. Minutes of play take seconds, for which the tick
 /// thread would send no heartbeat, so that one rollback would cause the next.
@@ -169,6 +169,8 @@ impl Server {
             self.executor.push_message(peek_shard(message), message);
         }
         self.executor.tick = self.executor.tick.max(tail.summary.tick);
+        owned.shard.mirrors.expected_immigrants =
+            tail.in_flight.iter().filter_map(peek_migration).collect();
         if self.placement.as_ref().is_some_and(|placement| epoch > placement.base) {
             owned.shard.mirrors.has_moved = true;
         }

@@ -390,7 +390,7 @@ mod tests {
     }
 
     /// Returns a running server that has every shard of `map`.
-    fn start_server_with_map(game: Game, map: WorldMap) -> Server {
+    pub(super) fn start_server_with_map(game: Game, map: WorldMap) -> Server {
         let machines = vec![Machine { host: "localhost".into(), rack: 0 }];
         let topology = Arc::new(Topology::new(machines, map, |_| 0));
         let (id, settings, defects) =

@@ -91,10 +91,13 @@ pub(crate) struct Mirrors {
     /// The ticks that have started since the shard was loaded.
     tick_count: u64,
     /// Each neighbor's first set has arrived, or is overdue. Until then a view could have a gap.
-    pub(super) is_complete: bool,
+    pub(crate) is_complete: bool,
     /// The shard has come from another server, without its `departures`. Its neighbors therefore keep
     /// their old copies until it [is complete](Self::is_complete), when the new holders have reported them.
     pub has_moved: bool,
+    /// The objects whose migration to this shard was in flight at its load, and is not yet applied.
+    /// No source shows them any more, so the first round waits for them.
+    pub expected_immigrants: BTreeSet<ObjectId>,
     sources: BTreeMap<ShardId, Source>,
     /// The sources whose full set the next round requests, and the version that did not apply.
     missed: BTreeMap<ShardId, Option<Version>>,
@@ -407,7 +410,10 @@ impl Dispatcher<'_> {
     /// Runs one round, for observers that see as far as `radius`.
     pub(crate) fn refresh_mirrors(&mut self, radius: f32) {
         self.executor.process.has_views = true;
-        self.run_mirror_round(self.shard.list_neighbors(self.executor.map, radius));
+        let Mirrors { expected_immigrants, tick_count, .. } = &self.shard.mirrors;
+        if expected_immigrants.is_empty() || tick_count + FIRST_ROUND_TICKS > DEPARTURE_TICKS {
+            self.run_mirror_round(self.shard.list_neighbors(self.executor.map, radius));
+        }
     }
 
     /// Runs a round among the cells of split zones if the game runs none, so that a split hides no
@@ -503,6 +509,7 @@ impl Dispatcher<'_> {
 
     pub(super) fn record_immigrant(&mut self, id: ObjectId, source: ShardId) {
         self.limit_migration_records();
+        self.shard.mirrors.expected_immigrants.remove(&id);
         let object = self.shard.table.get_object(id).filter(|it| it.get_position().is_some());
         if let Some(meta) = object.and_then(|object| object.get_meta()) {
             let arrival = (self.executor.tick, meta.migration_count);

@@ -2,7 +2,9 @@
 
 use smallvec::SmallVec;
 
+use crate::codec;
 use crate::ids::{Currency, NodeId, ObjectId, Role, ShardId};
+use crate::rows::{Body, Envelope};
 use crate::varint::{push_long_varint, push_slice, push_varint};
 use crate::varint::{take_long_varint, take_slice, take_varint};
 
@@ -78,6 +80,15 @@ pub(crate) fn peek_credit(mut message: &[u8]) -> Option<(Currency, u64)> {
     (message == CREDIT_SUFFIX).then_some(cargo)
 }
 
+/// Returns the migrating object, if the encoded envelope `message` is a migration.
+pub(crate) fn peek_migration(message: &[u8]) -> Option<ObjectId> {
+    if peek_credit(message).is_some() {
+        return None;
+    }
+    let envelope: Envelope = codec::decode(message).expect("only the engine writes envelopes");
+    matches!(envelope.body, Body::Migration { .. }).then_some(envelope.to)
+}
+
 /// In a large cluster a batch has one or two messages, and this takes one cache line.
 type BatchBuffer = SmallVec<[u8; 56]>;
 
@@ -141,8 +152,7 @@ mod tests {
     use rand_pcg::Pcg64Mcg;
 
     use super::*;
-    use crate::codec;
-    use crate::rows::{Body, Cargo, Envelope};
+    use crate::rows::Cargo;
 
     #[test]
     fn only_a_credit_of_one_amount_is_peeked() {

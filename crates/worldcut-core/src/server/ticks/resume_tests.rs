@@ -5,12 +5,13 @@ use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 
-use super::tests::start_server;
+use super::tests::{start_server, start_server_with_map};
 use super::*;
-use crate::api::{Context, Game, Message};
+use crate::api::{Context, Game, Message, Position, WorldMap};
 use crate::archive::Tail;
 use crate::server::cut::OwnedShard;
 use crate::server::{Effects, Run};
+use crate::world::peek_shard;
 
 const OBJECT_COUNT: usize = 40;
 const SYSTEM_COUNT: usize = 2;
@@ -261,4 +262,45 @@ fn the_tick_of_an_object_never_goes_back_while_its_deferred_handler_catches_up()
     assert!(object_ticks.is_sorted(), "{object_ticks:?}");
     let ticks = recorder.ticks.lock().unwrap();
     assert_eq!(ticks["handler 16384"][..38], Vec::from_iter(1..=38));
+}
+
+#[test]
+fn the_first_views_after_a_load_have_an_object_whose_migration_was_in_flight() {
+    for (first_tick, x, y) in
+        [0, 1].into_iter().flat_map(|it| [(it, 105.0, 95.0), (it, 95.0, 105.0)])
+    {
+        let (mut game, counts) = (Game::new(Default::default()), Arc::new(Mutex::new(Vec::new())));
+        let (system_counts, corner) = (counts.clone(), Position { x: 100.0, y: 100.0 });
+        game.enable_views(30.0);
+        game.add_system(move |zone| {
+            let has_views = zone.dispatcher.shard.mirrors.is_complete;
+            if has_views && [0, 1, 4, 5].contains(&zone.get_shard().0) {
+                system_counts.lock().unwrap().push(zone.find_nearby(corner, 20.0).count());
+            }
+        });
+        let mut server = start_server_with_map(game, WorldMap::new(16, 1));
+        server.executor.owners = vec![server.config.id; 16];
+        server.shards.values_mut().for_each(|owned| owned.shard.summary.tick = first_tick);
+        let (game, executor) = (&*server.game, &mut server.executor);
+        let mut dispatcher = Dispatcher { game, shard: &mut server.shards[0].shard, executor };
+        let walker = dispatcher.get_zone().create_object("walker", |_| Ok(())).unwrap();
+        dispatcher.run_handler(walker, |cx| cx.set_position(Position { x, y })).unwrap();
+        server.flush_outputs(&mut Effects::default());
+        let in_flight = server.run.inbox.share_messages();
+        server.run = Run { is_running: true, ..Run::default() };
+        for (id, OwnedShard { mut shard, .. }) in std::mem::take(&mut server.shards) {
+            let mut tail = Tail { summary: shard.summary.clone(), ..Tail::default() };
+            let messages = in_flight.list_messages().filter(|it| peek_shard(it) == id);
+            messages.for_each(|message| tail.in_flight.push_message(message));
+            shard.mirrors = Default::default();
+            server.activate_shard(OwnedShard::new(shard, 0, tail), 0);
+        }
+        server.set_clock(Arc::new(|| Duration::ZERO));
+        for time_ms in 0..500 {
+            server.run_world(Time::from_millis(time_ms));
+            server.flush_outputs(&mut Effects::default());
+        }
+        let counts = counts.lock().unwrap();
+        assert_eq!(*counts, vec![1; counts.len().max(16)], "from tick {first_tick} to ({x}, {y})");
+    }
 }
