@@ -15,4 +15,4 @@ Reporting such outcomes as unknown would do so for ever in a game that has stopp
 
 **Tests.** `an_outcome_from_after_a_restore_waits_until_the_game_has_read_the_notice`, and its C# twin in `test_threads.py`. `known_issue_an_outcome_waits_for_a_notice_that_is_unread_for_many_seconds` shows what remains.
 
-**Cost.** After a notice, the first durable outcomes come 1 to 6 s later in Rust, and a frame later in C#. A C# context that stalls for 2 s at that time costs a reconnect.
+**Cost.** After a notice, the first durable outcomes come 1 to 6 s later in Rust, and a frame later in C#.

@@ -1,6 +1,7 @@
 """The order of outcomes and notices in a C# game that reads them on different threads."""
 
 import threading
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -43,6 +44,25 @@ def test_a_csharp_outcome_from_after_a_restore_waits_for_the_notice(cleanup: Exi
     driver.wait_for_event("sync", restored=8)
     assert not driver.has_preceded_last_event("outcome", id=action_ids[1])
     assert list(map(driver.wait_for_status, action_ids)) == ["revoked", "durable"]
+
+
+def test_the_wait_of_a_csharp_notice_does_not_count_as_silence(cleanup: ExitStack) -> None:
+    def run_script(socket: ServerConnection) -> None:
+        receive_actions(socket, 1)
+        # The client would handle a buffered frame before it starts the timeout.
+        time.sleep(0.3)
+        send_sync(socket, 2, restored=8, revoked_seq=1)
+        receive_actions(socket, 1)
+        confirm_action(socket, 1)
+
+    driver = start_driver("csharp", cleanup, run_script, driver_options={"frame_period_ms": 5})
+    driver.submit_line("pause")
+    driver.submit_action(kind="pay")
+    time.sleep(3.5)
+    driver.submit_line("resume")
+    driver.wait_for_event("sync", restored=8)
+    # Only the first connection confirms actions.
+    assert driver.wait_for_status(driver.submit_action(kind="pay")) == "durable"
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a Task cannot change")

@@ -46,6 +46,7 @@ namespace Worldcut
         private TimeSpan lastFrameTime;
         /// <summary>Doubles after each handshake that times out, until one succeeds.</summary>
         private int handshakeFactor = 1;
+        private Sync? pendingSync;
         private ClientException? stopReason;
         private bool isPingDue;
 
@@ -222,7 +223,24 @@ namespace Worldcut
                     ending.Cancel();
                 }
             }
-            await reader;
+            try
+            {
+                await reader;
+            }
+            finally
+            {
+                ReportPendingSync();
+            }
+        }
+
+        /// <summary>A notice waits for the game, so this must run outside the silence timeout.</summary>
+        private void ReportPendingSync()
+        {
+            if (pendingSync is not { } sync) return;
+            pendingSync = null;
+            if (sync.RevokesActions) session.Completions.WaitForReaders(sync);
+            callbacks.PostSync(sync);
+            started.TrySetResult(true);
         }
 
         /// <summary>A gateway that lost the archive manager may still send other frames.</summary>
@@ -310,7 +328,6 @@ namespace Worldcut
             var isUpdate = text.StartsWith(View.UpdatePrefix, StringComparison.Ordinal);
             var frame = Json.ParseFrame(isUpdate ? View.UpdatePrefix + "}" : text);
             var type = (string?)frame["type"];
-            Sync? sync = null;
             ClientException? error = null;
             lock (session)
             {
@@ -318,7 +335,7 @@ namespace Worldcut
                 switch (type)
                 {
                     case "sync":
-                        sync = session.HandleSync(frame);
+                        pendingSync = session.HandleSync(frame);
                         reconnectDelayMs = FirstReconnectDelayMs;
                         SignalOutput();
                         break;
@@ -333,15 +350,9 @@ namespace Worldcut
                         var code = (string)frame["code"]!;
                         if (code == "session_expired") session.Restart((bool?)frame["history_lost"] == true);
                         error = new ClientException(code, (string)frame["message"]!);
-                        if (!IsTransient(error)) sync = session.TakePendingNotice();
+                        if (!IsTransient(error)) pendingSync = session.TakePendingNotice();
                         break;
                 }
-            }
-            if (sync != null)
-            {
-                if (sync.RevokesActions) session.Completions.WaitForReaders(sync);
-                callbacks.PostSync(sync);
-                started.TrySetResult(true);
             }
             if (error != null) throw error;
             if (type == "update") callbacks.PostUpdate(text);
