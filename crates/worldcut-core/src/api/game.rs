@@ -30,6 +30,15 @@ pub(crate) struct System {
     pub run: ZoneFunction,
     /// The game registered it, so it may expect to see exactly the objects of its zone.
     is_from_game: bool,
+    /// The hash of the function's Rust name, by which another build resumes an interrupted tick.
+    pub name_hash: u64,
+}
+
+impl System {
+    fn new<F: Fn(&mut Zone) + Send + Sync + 'static>(run: F, is_from_game: bool) -> Self {
+        let name_hash = xxh3_64_with_seed(type_name::<F>().as_bytes(), 0);
+        Self { run: Box::new(run), is_from_game, name_hash }
+    }
 }
 
 /// What the engine knows about one of the game's stored types.
@@ -267,7 +276,7 @@ impl Game {
     /// No zone of a game with a system is split, unless it calls [`Game::allow_zone_splits`].
     /// If an earlier build split one, the system skips the shards with its cells until it is merged.
     pub fn add_system(&mut self, system: impl Fn(&mut Zone) + Send + Sync + 'static) {
-        self.push_system(System { run: Box::new(system), is_from_game: true });
+        self.push_system(System::new(system, true));
     }
 
     /// Lets the engine split crowded zones although this game has systems.
@@ -297,7 +306,7 @@ impl Game {
                 zone.refresh_views(radius, 64);
             }
         };
-        self.push_system(System { run: Box::new(refresh_views), is_from_game: false });
+        self.push_system(System::new(refresh_views, false));
     }
 
     /// Sets the function that populates each zone of a new world. It may take as long as it needs.

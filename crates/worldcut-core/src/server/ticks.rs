@@ -135,13 +135,14 @@ impl Server {
         let mut deferred = self.run.tick_queue.list_handlers(get_tick);
         for (id, owned) in self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id)) {
             let progress = self.run.ticker.progress.entry(*id).or_default();
-            owned.shard.save_unfinished_tick(progress, deferred.remove(id).unwrap_or_default());
+            let handlers = deferred.remove(id).unwrap_or_default();
+            owned.shard.save_unfinished_tick(&self.game, progress, handlers);
         }
     }
 
     /// Makes `shard` continue with the tick that its snapshot has interrupted, if any.
     pub(super) fn resume_unfinished_tick(&mut self, shard: &mut Shard) {
-        let progress = shard.load_unfinished_tick(self.game.systems.len());
+        let progress = shard.load_unfinished_tick(&self.game);
         self.run.ticker.progress.insert(shard.id, progress);
     }
 

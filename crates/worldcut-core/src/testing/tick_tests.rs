@@ -156,7 +156,7 @@ fn an_object_that_leaves_in_the_first_tick_after_a_rollback_misses_no_tick() {
     world.take_snapshot();
     (0..3).for_each(|_| run_shard_tick(&mut world, source));
     world.roll_back();
-    world.shards[0].load_unfinished_tick(0);
+    world.shards[0].load_unfinished_tick(&world.game);
     // Tick 2 has started, and has yet to reach the object.
     world.shards[0].summary.tick += 1;
     world.run_handler(monster, |context| context.migrate_to(target)).unwrap();

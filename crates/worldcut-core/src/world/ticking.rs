@@ -1,5 +1,6 @@
 //! One shard's work in one tick, as a sequence of tasks between which the server can do other work.
 
+mod system_names;
 mod unfinished;
 
 use std::collections::BTreeSet;

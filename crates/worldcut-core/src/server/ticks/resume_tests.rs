@@ -190,6 +190,52 @@ fn a_patch_repeats_no_system_that_was_too_slow_for_the_cut() {
     }
 }
 
+/// Adds a system of 80 ms, whose Rust name contains `INDEX`.
+fn add_named_system<const INDEX: usize>(game: &mut Game, recorder: Arc<Recorder>) {
+    game.add_system(move |zone| {
+        recorder.record_run(format!("system {INDEX}"), zone.get_tick(), 80_000)
+    });
+}
+
+#[test]
+fn a_patch_resumes_the_systems_that_were_too_slow_for_the_cut_by_their_names() {
+    let registrations = [
+        add_named_system::<0>,
+        add_named_system::<1>,
+        add_named_system::<2>,
+        add_named_system::<3>,
+        add_named_system::<4>,
+    ];
+    for new_indexes in [&[4, 0, 1, 2, 3][..], &[3, 2, 1, 0], &[1, 2, 3], &[0, 1, 3]] {
+        for step_count in 0..20 {
+            let recorder = Arc::new(Recorder::default());
+            let [old_game, new_game] = [&[0, 1, 2, 3], new_indexes].map(|indexes| {
+                let mut game = Game::new(Default::default());
+                indexes.iter().for_each(|index| registrations[*index](&mut game, recorder.clone()));
+                game
+            });
+            let mut server = recorder.start_server(old_game);
+            (0..step_count).for_each(|_| recorder.run_step(&mut server));
+            let (epoch, cut_tick) = (server.executor.epoch, server.executor.tick);
+            server.advance_epoch(epoch + 1, &mut Effects::default());
+            server.game = Arc::new(new_game);
+            activate_last_cut(&mut server, epoch);
+            resume_from_cut(&mut server);
+            (0..50).for_each(|_| recorder.run_step(&mut server));
+            for index in new_indexes.iter().filter(|index| **index < 4) {
+                let ticks = &recorder.ticks.lock().unwrap()[&format!("system {index}")];
+                // The overloaded server may skip a later tick.
+                let expected = Vec::from_iter(1..=cut_tick + 1);
+                assert_eq!(
+                    ticks[..expected.len()],
+                    expected,
+                    "system {index} of {new_indexes:?} after {step_count} steps"
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn a_resumed_tick_reports_the_ticks_that_were_skipped_before_it() {
     for step_count in 0..40 {

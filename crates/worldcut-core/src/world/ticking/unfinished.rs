@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::system_names::find_system;
 use super::{Phase, TickProgress, TickTask};
+use crate::api::Game;
 use crate::codec;
 use crate::ids::{ObjectId, Tick};
 use crate::rows::{RowKey, tag};
@@ -18,8 +20,12 @@ const UNFINISHED_TICK_KEY: RowKey = RowKey::new(tag::LOCATION, 4);
 /// The key of [`Shard::skipped_tick_count`] in a zone object, if that is not 0.
 const SKIPPED_TICKS_KEY: RowKey = RowKey::new(tag::LOCATION, 20);
 
+/// The key of the tick and [`list_name_hashes`] in a zone object, if that tick has systems left to run.
+const SYSTEM_NAMES_KEY: RowKey = RowKey::new(tag::LOCATION, 21);
+
 /// The rows that a cut writes. They are no change of the world.
-pub(crate) const CUT_ROW_KEYS: [RowKey; 2] = [UNFINISHED_TICK_KEY, SKIPPED_TICKS_KEY];
+pub(crate) const CUT_ROW_KEYS: [RowKey; 3] =
+    [UNFINISHED_TICK_KEY, SKIPPED_TICKS_KEY, SYSTEM_NAMES_KEY];
 
 /// The tick handlers that a server has taken out of a shard's tick.
 #[derive(Default)]
@@ -56,6 +62,7 @@ impl Shard {
     /// Writes what remains of the current tick, or removes the row if nothing does.
     pub(crate) fn save_unfinished_tick(
         &mut self,
+        game: &Game,
         progress: &TickProgress,
         DeferredHandlers { tasks: deferred_tasks, mut handled_objects }: DeferredHandlers,
     ) {
@@ -66,6 +73,12 @@ impl Shard {
         if count != self.read_skipped_tick_count() {
             let row = (count > 0).then(|| Value::encode(&count, &mut Vec::new()));
             self.table.write_row(id, SKIPPED_TICKS_KEY, row);
+        }
+        let has_systems = matches!(progress.tasks.first(), Some(TickTask::System(_)));
+        if has_systems || self.table.get_row(id, SYSTEM_NAMES_KEY).is_some() {
+            let names = has_systems.then(|| (self.summary.tick, list_name_hashes(game)));
+            let row = names.map(|names| Value::encode(&names, &mut Vec::new()));
+            self.table.write_row(id, SYSTEM_NAMES_KEY, row);
         }
         let is_before_systems = matches!(progress.phase, Phase::Timers | Phase::TickHandlers);
         if !is_before_systems && progress.tasks.is_empty() && deferred_tasks.is_empty() {
@@ -93,14 +106,14 @@ impl Shard {
     }
 
     /// Returns the progress at the cut of the snapshot that the shard is at.
-    pub(crate) fn load_unfinished_tick(&mut self, system_count: usize) -> TickProgress {
+    pub(crate) fn load_unfinished_tick(&mut self, game: &Game) -> TickProgress {
         self.skipped_tick_count = self.read_skipped_tick_count();
         let row = self.table.get_row(ObjectId::from_zone(self.id), UNFINISHED_TICK_KEY);
         let row = row.map(|row| {
             codec::decode::<UnfinishedTick>(row).expect("only the engine writes unfinished ticks")
         });
         let row = row.filter(|row| row.tick == self.summary.tick);
-        let progress = row.map(|row| self.build_progress(row, system_count)).unwrap_or_default();
+        let progress = row.map(|row| self.build_progress(row, game)).unwrap_or_default();
         let pending = progress.tasks.iter().filter_map(TickTask::get_ticking_object);
         let pending = pending.chain(progress.ticking_objects.iter().map(|(id, _)| *id));
         let pending = BTreeSet::from_iter(pending);
@@ -111,16 +124,32 @@ impl Shard {
         progress
     }
 
-    fn build_progress(&mut self, row: UnfinishedTick, system_count: usize) -> TickProgress {
+    /// Returns [`list_name_hashes`] of the build that saved the current tick, unless that stored none.
+    fn read_name_hashes(&self) -> Option<Vec<u64>> {
+        let row = self.table.get_row(ObjectId::from_zone(self.id), SYSTEM_NAMES_KEY)?;
+        let (tick, hashes): (Tick, _) =
+            codec::decode(row).expect("only the engine writes system names");
+        (tick == self.summary.tick).then_some(hashes)
+    }
+
+    fn build_progress(&mut self, row: UnfinishedTick, game: &Game) -> TickProgress {
         let UnfinishedTick { phase, mut tasks, mut deferred_tasks, .. } = row;
         // The systems of this tick have all run, so a count is of the ticks before the next one.
         let has_run_systems =
             phase == Phase::Systems && !matches!(tasks.first(), Some(TickTask::System(_)));
         let next_skipped_count =
             if has_run_systems { std::mem::take(&mut self.skipped_tick_count) } else { 0 };
-        // The indexes name other systems if a patch has changed their number, and none may run twice.
-        if matches!(tasks.first(), Some(TickTask::System(last)) if last + 1 != system_count) {
-            tasks.retain(|task| !matches!(task, TickTask::System(_)));
+        if let Some(&TickTask::System(last_index)) = tasks.first() {
+            let (old_hashes, new_hashes) = (self.read_name_hashes(), list_name_hashes(game));
+            let find_index = |index| match &old_hashes {
+                Some(old_hashes) => find_system(old_hashes, &new_hashes, index),
+                // The indexes name other systems if a patch has changed their number.
+                None => (last_index + 1 == new_hashes.len()).then_some(index),
+            };
+            tasks = Vec::from_iter(tasks.into_iter().filter_map(|task| match task {
+                TickTask::System(index) => find_index(index).map(TickTask::System),
+                task => Some(task),
+            }));
         }
         let deferred_objects = deferred_tasks.iter().filter_map(TickTask::get_ticking_object);
         let mut excluded_objects = BTreeSet::from_iter(deferred_objects.chain(row.handled_objects));
@@ -144,6 +173,10 @@ impl Shard {
     }
 }
 
+fn list_name_hashes(game: &Game) -> Vec<u64> {
+    game.systems.iter().map(|system| system.name_hash).collect()
+}
+
 impl TickTask {
     pub(crate) fn get_ticking_object(&self) -> Option<ObjectId> {
         self.get_object().filter(|_| matches!(self, Self::TickHandler(_)))
@@ -156,7 +189,7 @@ mod tests {
 
     #[test]
     fn an_unfinished_tick_keeps_its_stored_form() {
-        assert_eq!(CUT_ROW_KEYS, [4, 20].map(|key| RowKey::new(tag::LOCATION, key)));
+        assert_eq!(CUT_ROW_KEYS, [4, 20, 21].map(|key| RowKey::new(tag::LOCATION, key)));
         for (phase, index) in [(Phase::Timers, 1), (Phase::TickHandlers, 2), (Phase::Systems, 3)] {
             let row = UnfinishedTick {
                 tick: 30,
