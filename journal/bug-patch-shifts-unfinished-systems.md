@@ -10,8 +10,12 @@
 It starts none after 75 ms, since the server serves no network meanwhile. The rest is stored as before, and a build with another number of systems omits it.
 The same restarts now repeat and omit none.
 
-**Still open:** if one zone's remaining systems take over 75 ms, such a patch omits them once, and one that only reorders systems can run the wrong ones.
-Running all of them at the cut could exceed the failure timeout, and names for systems would change the API of every game.
+**Second fix.** A cut that leaves systems also stores a hash of each one's `type_name`, in a row that older builds ignore. The next build finds them by that, and a renamed one by its index.
+Named functions therefore survive any addition, removal or reordering (`a_patch_resumes_the_systems_that_were_too_slow_for_the_cut_by_their_names`).
+
+**Still open:** the closures of one function share a name. If the remaining ones take over 75 ms, a patch that changes their number omits them once, and one that reorders them can run the wrong ones.
+So can a patch that both renames and moves a system. A source line is no identity, since patches shift lines.
+Running all systems at the cut could exceed the failure timeout, and explicit names would change the API of every game.
 
 **Tests.** `a_patch_that_adds_a_system_makes_no_other_miss_or_repeat_a_tick` and `a_patch_repeats_no_system_that_was_too_slow_for_the_cut` fail without the fix.
 `known_issue_a_patch_omits_no_system_that_was_too_slow_for_the_cut` shows the open case.
