@@ -8,7 +8,7 @@ so the link then carried one keyframe after another.
 **Cause.** A client gets no `pong` within a WebSocket message, and a browser reports no progress.
 
 **Fix.** A client that sends `view_fragments` gets a large view in parts of 16 KiB, each followed by a `pong` while the gateway is ready. Differences wait behind such a keyframe, up to
-the usual 256 KiB. A WebSocket ping follows each part too, since the gateway's periodic one waits behind the keyframe. A limit on a view's bytes would have hidden objects.
+the usual 256 KiB. The gateway's periodic WebSocket ping waits behind the keyframe, so at first one followed each part too. [The SDKs now ping instead](bug-fragment-pings-hide-replaced.md). A limit on a view's bytes would have hidden objects.
 
 **Failed.** Counting the progress of the backlog as a sign of the client. Behind a proxy of 100 kB/s the keyframe lay in socket buffers, and did not arrive in 115 s.
 With the pings it arrived, but the Python SDK timed out while it applied the differences that had queued behind it. Those of a large view now bring a `pong` too.
@@ -18,4 +18,4 @@ With the pings it arrived, but the Python SDK timed out while it applied the dif
 **Tests.** `each_frame_of_a_large_view_arrives_within_the_silence_timeout` replaces the known issue's test, which measured the server's frame before the gateway.
 `test_a_keyframe_in_fragments_outlasts_the_timeout_without_a_reconnect` covers the SDKs.
 
-**Cost.** 23 bytes and a WebSocket pong for each part. Clients that do not ask for parts behave as before.
+**Cost.** 21 bytes for each part. Clients that do not ask for parts behave as before.

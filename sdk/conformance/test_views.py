@@ -1,7 +1,9 @@
 """How every SDK reads binary views, with frames that the test encodes from `docs/protocol.md`."""
 
+import asyncio
 import json
 import struct
+import threading
 import time
 from contextlib import ExitStack, suppress
 from typing import Any
@@ -12,6 +14,7 @@ from websockets.sync.server import ServerConnection
 
 from harness import DRIVER_COMMANDS, Driver, start_mock_gateway, wait_until
 from scripted_gateway import receive_actions, send_frame, send_sync, start_driver
+from worldcut import Client
 
 ENTERED, MOVED, EDITED = 1, 2, 4
 REMOVE, REPLACE, INSERT = 0, 1, 2
@@ -229,3 +232,71 @@ def test_the_timeout_stays_doubled_while_each_fragment_outlasts_the_initial_one(
     cleanup.callback(driver.kill_process)
     driver.wait_for_event("update")
     assert len(hellos) <= 2
+
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_the_timeout_stays_doubled_until_a_keyframe_is_complete(
+    language: str, cleanup: ExitStack
+) -> None:
+    keyframe = encode_keyframe(1, 1, 0) + encode_record(0, ENTERED, 9, KIND)
+
+    def send_with_stall(socket: ServerConnection) -> None:
+        for byte in keyframe[:12]:
+            socket.send(bytes([FRAGMENT, byte]))
+            send_frame(socket, "pong")
+            time.sleep(0.2)
+        time.sleep(2.4)
+        socket.send(bytes([LAST_FRAGMENT]) + keyframe[12:])
+
+    driver = start_driver(language, cleanup, send_with_stall, send_with_stall)
+    driver.wait_for_event("update")
+    assert driver.count_events("sync") <= 1
+
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_a_client_that_gets_unrequested_pongs_still_sends_pings(
+    language: str, cleanup: ExitStack
+) -> None:
+    ping_indexes: list[int] = []
+
+    def send_pongs(socket: ServerConnection) -> None:
+        for index in range(80):
+            send_frame(socket, "pong")
+            with suppress(TimeoutError):
+                assert json.loads(socket.recv(timeout=0.1))["type"] == "ping"
+                ping_indexes.append(index)
+        send_sync(socket, 2)
+
+    start_driver(language, cleanup, send_pongs).wait_for_event("sync", generation=2)
+    assert 2 <= len(ping_indexes) < 20, ping_indexes
+
+
+def test_python_reads_many_buffered_notifications_in_one_iteration(cleanup: ExitStack) -> None:
+    has_connected, has_sent = threading.Event(), threading.Event()
+    updates: list[object] = []
+
+    def serve_connection(socket: ServerConnection) -> None:
+        socket.recv()
+        send_sync(socket, 1)
+        has_connected.wait(30)
+        for _ in range(500):
+            send_frame(socket, "update", event={})
+        has_sent.set()
+        with suppress(ConnectionClosed):
+            receive_actions(socket, 1)
+
+    async def count_iterations() -> int:
+        gateways, iteration_count = [start_mock_gateway(serve_connection, cleanup)], 0
+        async with Client(gateways, "t", on_update=updates.append, silence_timeout_s=60):
+            has_connected.set()
+            assert has_sent.wait(30)
+            while len(updates) < 500 and iteration_count < 100:
+                iteration_count += 1
+                render_frame()
+                await asyncio.sleep(0)
+        return iteration_count
+
+    def render_frame() -> None:
+        time.sleep(0.01)
+
+    assert asyncio.run(count_iterations()) < 100

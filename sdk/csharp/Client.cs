@@ -22,6 +22,8 @@ namespace Worldcut
         /// <summary>A frame of this size can take the whole silence timeout on a slow link.</summary>
         private const int LargeFrameBytes = 64 << 10;
         private const int MaxHandshakeFactor = 4;
+        /// <summary>A gateway's own ping waits behind a view in parts, whose pongs cause a ping this often.</summary>
+        private const long KeepaliveIntervalMs = 5_000;
         /// <summary>How long hints are ignored after a move, and after the start of one that fails.</summary>
         private const long MoveIntervalMs = 1_000;
         private const long FailedMoveIntervalMs = 30_000;
@@ -37,7 +39,7 @@ namespace Worldcut
         private readonly Stopwatch clock = Stopwatch.StartNew();
         private GatewaySocket socket = null!;
         private (GatewaySocket Target, Task Handshake, int Location)? pendingMove;
-        private long nextMoveTimeMs;
+        private long nextMoveTimeMs, keepaliveTimeMs;
         private double reconnectDelayMs = FirstReconnectDelayMs;
         /// <summary>Doubles after each silent connection, so that a large frame can cross a slow link.</summary>
         private int silenceFactor = 1;
@@ -200,6 +202,12 @@ namespace Worldcut
             }
         }
 
+        private void QueuePing()
+        {
+            (isPingDue, keepaliveTimeMs) = (true, clock.ElapsedMilliseconds + KeepaliveIntervalMs);
+            SignalOutput();
+        }
+
         private void SignalOutput()
         {
             if (hasOutput.CurrentCount == 0) hasOutput.Release();
@@ -211,11 +219,7 @@ namespace Worldcut
             var halfTimeout = TimeSpan.FromTicks(options.SilenceTimeout.Ticks * silenceFactor / 2);
             if (!await WaitForAsync(reader, halfTimeout))
             {
-                lock (session)
-                {
-                    isPingDue = true;
-                    SignalOutput();
-                }
+                lock (session) QueuePing();
                 // The reader must end before the next connection's begins.
                 if (!await WaitForAsync(reader, halfTimeout))
                 {
@@ -249,7 +253,7 @@ namespace Worldcut
             while (true)
             {
                 var type = HandleFrame(await ReceiveFrameAsync(token), token);
-                var mayPrecedeLargeFrame = type == "sync" || socket.LastByteCount >= LargeFrameBytes;
+                var mayPrecedeLargeFrame = type == "sync" || socket.LastByteCount >= LargeFrameBytes || socket.HasPartialKeyframe;
                 // The next fragment will take as long.
                 var isSlowFragment = type == "fragment"
                     && (clock.Elapsed - lastFrameTime).Ticks >= options.SilenceTimeout.Ticks / 2;
@@ -345,6 +349,9 @@ namespace Worldcut
                     case "durable":
                         session.HandleDurable(frame);
                         SignalOutput();
+                        break;
+                    case "pong" when clock.ElapsedMilliseconds >= keepaliveTimeMs:
+                        QueuePing();
                         break;
                     case "error":
                         var code = (string)frame["code"]!;

@@ -18,6 +18,8 @@ namespace Worldcut
         /// <summary>The size of the last message, as it was transferred.</summary>
         public int LastByteCount { get; private set; }
 
+        public bool HasPartialKeyframe => view.HasPartialKeyframe;
+
         public async Task ConnectAsync(Uri gateway, TimeSpan timeout, CancellationToken token)
         {
             using var timer = CancellationTokenSource.CreateLinkedTokenSource(token);

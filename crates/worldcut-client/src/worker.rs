@@ -17,7 +17,7 @@ use crate::events::EventSender;
 use crate::protocol::{AffinityHint, ClientFrame, GatewayFrame};
 use crate::revocations::Revocations;
 use crate::tcp::{WebSocket, connect_websocket};
-use crate::view::FRAGMENT_TYPE;
+use crate::view::{FRAGMENT_TYPE, is_keyframe};
 use crate::{
     ActionId, ActionResult, ClientError, ClientOptions, Event, Json, Outcome, Session,
     SessionOptions,
@@ -28,6 +28,8 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const MAX_SILENCE_FACTOR: u32 = 32;
 /// A frame of this size can take the whole silence timeout on a slow link.
 const LARGE_FRAME_BYTES: usize = 64 << 10;
+/// A gateway's own ping waits behind a view in parts, whose `pong`s therefore cause a ping this often.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKE_FACTOR: u32 = 4;
 /// How long a socket is still read after a write has failed.
 const LAST_FRAME_TIMEOUT: Duration = Duration::from_millis(100);
@@ -86,6 +88,8 @@ pub(crate) struct Worker {
     /// Until then the factor stays, since a keyframe follows a `sync`, and one large frame another.
     silence_reset_at: Instant,
     last_frame_at: Instant,
+    /// Whether the view frame that has arrived in part is a keyframe.
+    is_partial_keyframe: Option<bool>,
     /// Doubles after each handshake that times out, until one succeeds.
     handshake_factor: u32,
     next_move_at: Instant,
@@ -121,6 +125,7 @@ impl Worker {
             silence_factor: 1,
             silence_reset_at: Instant::now(),
             last_frame_at: Instant::now(),
+            is_partial_keyframe: None,
             handshake_factor: 1,
             next_move_at: Instant::now(),
         }
@@ -180,8 +185,11 @@ impl Worker {
         self.session.set_token(self.token.borrow().clone());
         let mut control_frame = Some(self.session.start_connection());
         let mut timer = pin!(sleep(self.get_ping_delay()));
-        let mut is_ping_unanswered = false;
+        let (mut is_ping_unanswered, mut keepalive_at) = (false, Instant::now());
         loop {
+            if let Some(ClientFrame::Ping) = control_frame {
+                keepalive_at = Instant::now() + KEEPALIVE_INTERVAL;
+            }
             if let Err(interruption) = self.send_frames(&mut socket, control_frame.take()).await {
                 // The gateway may have said why it closed, and a reconnect may then be wrong.
                 let deadline = Instant::now() + LAST_FRAME_TIMEOUT;
@@ -203,6 +211,9 @@ impl Worker {
                     if frame.proves_liveness() {
                         is_ping_unanswered = false;
                         timer.as_mut().reset(Instant::now() + self.get_ping_delay());
+                    }
+                    if matches!(frame, GatewayFrame::Pong) && Instant::now() >= keepalive_at {
+                        control_frame = Some(ClientFrame::Ping);
                     }
                     if let GatewayFrame::Affinity(hint) = &frame
                         && let Some(handshake) = self.follow_hint(hint.clone())
@@ -287,8 +298,16 @@ impl Worker {
         // The next fragment will take as long.
         let is_slow_fragment = last_frame_at.elapsed() >= self.options.silence_timeout / 2
             && matches!(frame, GatewayFrame::View(bytes) if bytes.starts_with(&[FRAGMENT_TYPE]));
+        self.is_partial_keyframe = match frame {
+            GatewayFrame::View(bytes) => bytes
+                .strip_prefix(&[FRAGMENT_TYPE])
+                .map(|part| self.is_partial_keyframe.unwrap_or(is_keyframe(part))),
+            GatewayFrame::Sync(_) => None,
+            _ => self.is_partial_keyframe,
+        };
         if byte_count >= LARGE_FRAME_BYTES
             || is_slow_fragment
+            || self.is_partial_keyframe == Some(true)
             || matches!(frame, GatewayFrame::Sync(_))
         {
             self.silence_reset_at = Instant::now() + self.options.silence_timeout;

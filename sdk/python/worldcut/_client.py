@@ -22,6 +22,10 @@ MAX_SILENCE_FACTOR = 32
 # A frame of this size can take the whole silence timeout on a slow link.
 LARGE_FRAME_BYTES = 64 << 10
 MAX_HANDSHAKE_FACTOR = 4
+# A gateway's own ping waits behind a view in parts, whose `pong`s cause a ping this often.
+KEEPALIVE_INTERVAL_S = 5.0
+# The reader yields to the event loop after it has decoded frames for this long.
+MAX_DECODE_TIME_S = 0.05
 # After these, a reconnect would fail again or displace the actor's newer client.
 FATAL_CODES = frozenset({"unauthorized", "malformed", "replaced"})
 # A gateway that has lost the archive manager may still send results and updates.
@@ -95,6 +99,8 @@ class Client:
         # Until then the factor stays: a keyframe follows a `sync`, and one large frame another.
         self._silence_reset_time_s = 0.0
         self._last_frame_time_s = 0.0
+        self._keepalive_time_s = 0.0
+        self._decode_time_s = 0.0
         # Doubles after each handshake that times out, until one succeeds.
         self._handshake_factor = 1
         self._has_output = asyncio.Event()
@@ -248,8 +254,7 @@ class Client:
         try:
             await self._read_until_liveness(socket)
         except TimeoutError:
-            self._is_ping_due = True
-            self._has_output.set()
+            self._queue_ping()
             try:
                 await self._read_until_liveness(socket)
             except TimeoutError:
@@ -259,13 +264,21 @@ class Client:
     async def _read_until_liveness(self, socket: ClientConnection) -> None:
         async with asyncio.timeout(self._silence_timeout_s * self._silence_factor / 2):
             while True:
-                frame = self._decode_frame(await socket.recv())
+                message, start_time_s = await socket.recv(), time.monotonic()
+                frame = self._decode_frame(message)
+                self._decode_time_s += time.monotonic() - start_time_s
                 self._handle_frame(frame)
                 if frame["type"] in LIVENESS_TYPES:
                     return
-                if frame["type"] == "update":
+                if self._decode_time_s >= MAX_DECODE_TIME_S:
+                    self._decode_time_s = 0.0
                     # Buffered frames come without a yield, and their whole views would pile up.
                     await asyncio.sleep(0)
+
+    def _queue_ping(self) -> None:
+        self._keepalive_time_s = time.monotonic() + KEEPALIVE_INTERVAL_S
+        self._is_ping_due = True
+        self._has_output.set()
 
     def _postpone_silence_reset(self) -> None:
         self._silence_reset_time_s = time.monotonic() + self._silence_timeout_s
@@ -279,7 +292,9 @@ class Client:
         last_frame_time_s, self._last_frame_time_s = self._last_frame_time_s, time.monotonic()
         is_slow = self._last_frame_time_s - last_frame_time_s >= self._silence_timeout_s / 2
         # The next fragment will take as long.
-        if len(message) >= LARGE_FRAME_BYTES or (is_slow and frame["type"] == "fragment"):
+        is_slow_fragment = is_slow and frame["type"] == "fragment"
+        is_large = len(message) >= LARGE_FRAME_BYTES or self._view.has_partial_keyframe()
+        if is_large or is_slow_fragment:
             self._postpone_silence_reset()
         return frame
 
@@ -305,6 +320,8 @@ class Client:
                 self._has_output.set()
             case "pong":
                 self._reset_silence_factor()
+                if time.monotonic() >= self._keepalive_time_s:
+                    self._queue_ping()
             case "update" if self._on_update:
                 call_soon(self._on_update, frame)
             case "affinity":

@@ -79,6 +79,9 @@ class View:
         # The parts so far of a large frame.
         self.fragments: list[bytes] = []
 
+    def has_partial_keyframe(self) -> bool:
+        return bool(self.fragments) and self.fragments[0].startswith(bytes([KEYFRAME]))
+
     def add_message(self, message: bytes) -> dict[str, Any]:
         """Returns an `update` if `message` is or completes a frame."""
         if message[0] < FRAGMENT:

@@ -13,6 +13,8 @@ const MAX_SILENCE_FACTOR = 32;
 const LARGE_FRAME_BYTES = 64 << 10;
 /** After many failures, Chromium delays each handshake by up to 5 s. */
 const MAX_HANDSHAKE_FACTOR = 4;
+/** A gateway's own ping waits behind a view in parts, whose `pong`s cause a ping this often. */
+const KEEPALIVE_INTERVAL_MS = 5_000;
 /** After these, a reconnect would fail again or displace the actor's newer client. */
 const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
 /** A gateway that has lost the archive manager may still send results and updates. */
@@ -82,6 +84,7 @@ export class Client {
   /** Until then the factor stays: a keyframe follows a `sync`, and one large frame another. */
   #silenceResetTimeMs = 0;
   #lastFrameTimeMs = 0;
+  #keepaliveTimeMs = 0;
   /** Doubles after each handshake that times out, until one succeeds. */
   #handshakeFactor = 1;
   /** The next reconnect, ping or silence timeout. */
@@ -155,6 +158,9 @@ export class Client {
       const frame = isText ? (JSON.parse(data) as Frame) : this.#view.addMessage(data);
       this.#updateSilenceFactor(frame, isText ? data.length : data.byteLength);
       if (LIVENESS_TYPES.includes(frame.type)) this.#restartSilenceTimer(socket);
+      if (frame.type === "pong" && performance.now() >= this.#keepaliveTimeMs) {
+        this.#sendPing(socket);
+      }
       this.#handleFrame(frame);
     };
   }
@@ -162,18 +168,24 @@ export class Client {
   #updateSilenceFactor({ type }: Frame, byteCount: number): void {
     const isSlow = performance.now() - this.#lastFrameTimeMs >= this.#silenceTimeoutMs / 2;
     this.#lastFrameTimeMs = performance.now();
+    const isLarge = byteCount >= LARGE_FRAME_BYTES || this.#view.hasPartialKeyframe();
     // The next fragment will take as long.
-    if (type === "sync" || byteCount >= LARGE_FRAME_BYTES || (isSlow && type === "fragment")) {
+    if (type === "sync" || isLarge || (isSlow && type === "fragment")) {
       this.#silenceResetTimeMs = performance.now() + this.#silenceTimeoutMs;
     } else if (type === "durable" || type === "pong") {
       if (performance.now() >= this.#silenceResetTimeMs) this.#silenceFactor = 1;
     }
   }
 
+  #sendPing(socket: WebSocket): void {
+    this.#keepaliveTimeMs = performance.now() + KEEPALIVE_INTERVAL_MS;
+    socket.send('{"type":"ping"}');
+  }
+
   #restartSilenceTimer(socket: WebSocket): void {
     const halfTimeoutMs = (this.#silenceTimeoutMs * this.#silenceFactor) / 2;
     this.#setTimer(halfTimeoutMs, () => {
-      socket.send('{"type":"ping"}');
+      this.#sendPing(socket);
       this.#setTimer(halfTimeoutMs, () => {
         this.#silenceFactor = Math.min(this.#silenceFactor * 2, MAX_SILENCE_FACTOR);
         this.#reconnect();

@@ -119,6 +119,10 @@ export class View {
   /** The parts so far of a large frame. */
   fragments: Uint8Array[] = [];
 
+  hasPartialKeyframe(): boolean {
+    return this.fragments[0]?.[0] === KEYFRAME;
+  }
+
   /** Returns an `update` if `message` is or completes a frame. */
   addMessage(message: ArrayBuffer): { type: "update" | "fragment" } {
     const messageType = new DataView(message).getUint8(0);

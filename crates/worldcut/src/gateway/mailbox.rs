@@ -131,15 +131,16 @@ struct Encoder {
 }
 
 impl Encoder {
-    /// The answer to the client's `ping`, and the gateway's own WebSocket ping, would wait behind the
-    /// whole view. So each part brings both, and neither side takes the other for silent.
+    /// The answer to the client's `ping` would wait behind the whole view, so each part brings a `pong`.
+    ///
+    /// It brings no WebSocket ping. A library answers that within a read, which fails on a closed
+    /// socket, and the client would never reach a buffered `replaced`.
     fn encode_fragments(&mut self, view: &[u8]) {
         let mut parts = view.chunks(FRAGMENT_BYTES);
         while let Some(part) = parts.next() {
             let part_type = if parts.len() == 0 { LAST_FRAGMENT_TYPE } else { FRAGMENT_TYPE };
             let payload = [&[part_type], part].concat();
             append_frame(&mut self.frames, OpCode::Data(Data::Binary), &payload);
-            append_frame(&mut self.frames, OpCode::Control(Control::Ping), &[]);
             if self.is_ready {
                 self.encode_frame(&GatewayFrame::Pong);
             }
@@ -560,7 +561,7 @@ mod tests {
             let (mut fragments, mut views, mut silent_bytes) = (Fragments::default(), vec![], 0);
             let (pings, messages): (Vec<_>, _) =
                 split_messages(read_backlog(&mailbox)).into_iter().partition(Vec::is_empty);
-            assert!(pings.len() * MAX_FRAME_BYTES >= keyframe.len(), "{} pings", pings.len());
+            assert_eq!(pings.len(), 0, "the answer to a WebSocket ping can fail a read");
             for message in messages {
                 silent_bytes += message.len();
                 assert!(!is_ready || silent_bytes <= MAX_FRAME_BYTES, "{silent_bytes} bytes");

@@ -109,6 +109,9 @@ export class View {
     #objects = new Map();
     /** The parts so far of a large frame. */
     fragments = [];
+    hasPartialKeyframe() {
+        return this.fragments[0]?.[0] === KEYFRAME;
+    }
     /** Returns an `update` if `message` is or completes a frame. */
     addMessage(message) {
         const messageType = new DataView(message).getUint8(0);
