@@ -8,6 +8,9 @@ or all files had been edited, and it started while the last host with the old mo
 **Cause.** A start adopts the mode of a store only if that has followed a leader, so that a host which missed an edit cannot undo it. A host that has started first, without a leader, is therefore
 ignored by the others, and never reconsiders its own mode.
 
-**Open.** No fix has been built. A host could pass on a mode that it has adopted, which would end the second case. The first needs a host to restart its nodes with the leader's mode.
+**Fix.** Nodes already report their mode to the leader every 2 s. If it differs, the leader answers with the one that at least half of all nodes have reported in the last 4 s.
+The node, and the leader itself, then rebuild their routes as after a change of the topology. The leader's own mode was not taken, because its host may be the one with the outdated file.
 
-**Tests.** `known_issue_a_host_passes_on_the_transport_mode_that_it_has_adopted_without_a_leader`, `known_issue_hosts_with_different_files_start_with_one_transport_mode`.
+**Tests.** `a_host_that_started_with_the_old_transport_mode_changes_to_that_of_the_majority`, `hosts_with_different_files_run_with_one_transport_mode`, `a_majority_needs_recent_reports_of_half_the_nodes`.
+
+**Cost.** One more message type. Such a host's nodes can be cut off for about 2 s after each start, until its file is corrected. If no setting has half of the nodes, none changes.

@@ -143,20 +143,21 @@ fn a_host_with_a_corrected_transport_mode_restarts_with_that_of_the_majority() {
 }
 
 #[test]
-#[should_panic(expected = "the hosts have different transport modes")]
-fn known_issue_a_host_passes_on_the_transport_mode_that_it_has_adopted_without_a_leader() {
+fn a_host_that_started_with_the_old_transport_mode_changes_to_that_of_the_majority() {
     let (cluster, host) = restart_edited_host_without_leader();
     wait_until_listening(&host, "store-3");
     for index in 0..3 {
         cluster.run_command(&format!("down --machine machine-{index}"));
     }
-    cluster.run_command("up --detach --no-wait --machine machine-0 --set transport.mode=relay");
-    assert_same_routing(&cluster, &host);
+    for index in 0..3 {
+        let options = format!("--machine machine-{index} --set transport.mode=relay");
+        cluster.run_command(&format!("up --detach --no-wait {options}"));
+    }
+    wait_for_common_mode(&cluster, TransportMode::Relay);
 }
 
 #[test]
-#[should_panic(expected = "the hosts have different transport modes")]
-fn known_issue_hosts_with_different_files_start_with_one_transport_mode() {
+fn hosts_with_different_files_run_with_one_transport_mode() {
     let (cluster, host) = start_three_of_four_hosts();
     host.run_command("up --detach --machine machine-3");
     cluster.run_command("down");
@@ -165,13 +166,12 @@ fn known_issue_hosts_with_different_files_start_with_one_transport_mode() {
     for index in 0..3 {
         cluster.run_command(&format!("up --detach --no-wait --machine machine-{index}"));
     }
-    for index in 0..4 {
-        wait_for_mode(&cluster, format!("store-{index}").parse().unwrap());
-    }
-    assert_same_routing(&cluster, &host);
+    wait_for_common_mode(&cluster, TransportMode::Auto);
 }
 
-fn assert_same_routing(first: &TestCluster, second: &TestCluster) {
-    let [first, second] = [first, second].map(read_routing);
-    assert_eq!(first, second, "the hosts have different transport modes");
+fn wait_for_common_mode(cluster: &TestCluster, mode: TransportMode) {
+    wait_until(|| {
+        get_leader_status(cluster).nodes.values().all(|node| node.routing == Some((mode, 0)))
+    });
+    cluster.run_command("snapshot create");
 }

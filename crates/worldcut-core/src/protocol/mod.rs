@@ -99,6 +99,8 @@ pub enum Message {
     RecoveryRecord(Arc<RecoveryRecord>),
     /// Store to a leader whose directive it ignores, since it follows a forced leader of `term`.
     Superseded { term: u64 },
+    /// Manager to any node's driver: the `transport.mode` and `transport.relay_count` of most nodes.
+    Routing((crate::settings::TransportMode, u32)),
 }
 
 /// `manager recover` raises the Raft term by at least this much, which elections never do.

@@ -9,18 +9,17 @@ use anyhow::Result;
 use rand::seq::SliceRandom;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::admin::{AdminReply, ClusterStatus};
-use worldcut_core::settings::{Settings, TransportMode};
+use worldcut_core::settings::Settings;
 
 use super::{Cluster, read_file, remove_if_present, write_durably};
 use crate::runtime::block_on;
+use crate::runtime::routing_majority::Routing;
 
 const ROUTING_FILE: &str = "run/routing.json";
 /// How long a first start, or one with edited settings, waits for a host that does not answer.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most hosts that such a start asks, since all hosts of a large cluster may start at once.
 const SAMPLE_SIZE: usize = 16;
-
-type Routing = (TransportMode, u32);
 
 impl Cluster {
     /// Returns the configured settings, with the routing of the running cluster.

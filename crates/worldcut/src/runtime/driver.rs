@@ -8,16 +8,16 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use worldcut_core::ids::Role;
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::node::{Effects, Job, JobClass, Node, NodeConfig};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_core::protocol::telemetry::Telemetry;
 use worldcut_core::protocol::trust::Trust;
-use worldcut_core::settings::TransportMode;
 
 use super::builds::hash_executable;
 use super::expiry::read_public_expiry;
+use super::routing_majority::{Routing, RoutingReports};
 use super::telemetry::TelemetryExchange;
 use super::threads::{abort_on_panic, block_on, spawn_background_job, spawn_urgent_job};
 use super::transport::{Delivery, Transport};
@@ -51,8 +51,9 @@ pub fn run_node<N: Node + 'static>(
 /// Drives a node inside [`block_on`], where other tasks can share its thread.
 pub struct Driver<N: Node> {
     node: N,
-    role: Role,
-    routing: (TransportMode, u32),
+    id: NodeId,
+    routing: Routing,
+    routing_reports: RoutingReports,
     has_followed_leader: bool,
     start: Instant,
     transport: Transport,
@@ -90,8 +91,9 @@ impl<N: Node> Driver<N> {
         let telemetry = TelemetryExchange::new(config.id, report);
         Ok(Self {
             node,
-            role: config.id.role,
+            id: config.id,
             routing,
+            routing_reports: RoutingReports::default(),
             has_followed_leader: false,
             start,
             transport,
@@ -169,6 +171,7 @@ impl<N: Node> Driver<N> {
         let mut flow = ControlFlow::Continue(());
         let now = Instant::now();
         let time = now - self.start;
+        let (node_count, mut new_routing) = (self.transport.count_nodes(), self.routing);
         self.transport.receive_all(now, |delivery| match delivery {
             Delivery::Message { from, message: Message::Stop }
                 if matches!(from.role, Role::Tool | Role::Manager) =>
@@ -179,6 +182,16 @@ impl<N: Node> Driver<N> {
                 if report.trust_hash != self.credentials.get_state().trust_hash {
                     let trust = Box::new(self.credentials.get_trust());
                     self.effects.send(from, Message::Trust { request_id: None, trust });
+                }
+                if let (Role::Manager, Some(routing)) = (self.id.role, report.routing) {
+                    self.routing_reports.record_routing(now, self.id, self.routing);
+                    self.routing_reports.record_routing(now, from, routing);
+                    if routing != self.routing
+                        && let Some(majority) = self.routing_reports.find_majority(now, node_count)
+                    {
+                        new_routing = majority;
+                        self.effects.send(from, Message::Routing(majority));
+                    }
                 }
                 self.credentials.record_role(from, report.certificate.role);
                 self.telemetry.record_report(from, *report);
@@ -195,12 +208,13 @@ impl<N: Node> Driver<N> {
             Delivery::Message {
                 from,
                 message: Message::AdminRequest { request_id, request: AdminRequest::GetTopology },
-            } if self.role != Role::Manager => {
+            } if self.id.role != Role::Manager => {
                 let (routing, has_followed_leader) = (self.routing, self.has_followed_leader);
                 let complete = self.node.get_complete_epoch();
                 let reply = AdminReply::Routing { routing, has_followed_leader, complete };
                 self.effects.send(from, Message::AdminReply { request_id, reply });
             }
+            Delivery::Message { message: Message::Routing(routing), .. } => new_routing = routing,
             Delivery::Message { from, message } => {
                 self.has_followed_leader |= matches!(message, Message::Directive(_));
                 self.node.handle_message(time, from, message, &mut self.effects);
@@ -209,6 +223,7 @@ impl<N: Node> Driver<N> {
             Delivery::ForeignPeer(peer) => self.node.handle_foreign_peer(time, peer),
             Delivery::Rejection(..) => {}
         });
+        self.adopt_routing(new_routing);
         if let Some(world) = self.credentials.identity.get_world() {
             self.node.set_world(world);
         }
@@ -218,6 +233,17 @@ impl<N: Node> Driver<N> {
             self.node.handle_event(time, event, &mut self.effects);
         }
         flow
+    }
+
+    fn adopt_routing(&mut self, routing @ (mode, relay_count): Routing) {
+        if std::mem::replace(&mut self.routing, routing) != routing {
+            tracing::warn!(
+                "changing to transport.mode = {mode:?} and transport.relay_count = {relay_count}, \
+                 which most nodes use"
+            );
+            self.transport.set_routing(routing);
+            self.telemetry.set_routing(routing);
+        }
     }
 
     fn handle_event(&mut self, event: N::Event) {

@@ -15,6 +15,7 @@ mod memory;
 mod priority;
 mod public_listener;
 #[cfg(target_os = "linux")]
+pub(crate) mod routing_majority;
 mod stall_monitor;
 mod telemetry;
 mod thread_monitor;

@@ -10,9 +10,10 @@ use worldcut_core::protocol::admin::AdminReply;
 use worldcut_core::protocol::telemetry::{HandlerCounters, HandlerUsage, Telemetry};
 
 use super::Credentials;
+use super::routing_majority::Routing;
 
 /// A report may be lost, and a manager that restarts forgets it, so each one is complete.
-const REPORT_PERIOD: Duration = Duration::from_secs(2);
+pub(super) const REPORT_PERIOD: Duration = Duration::from_secs(2);
 
 pub(super) struct TelemetryExchange {
     id: NodeId,
@@ -32,6 +33,10 @@ impl TelemetryExchange {
 
     pub(super) fn set_disk_id(&mut self, disk_id: u64) {
         self.reports.entry(self.id).or_default().disk_id = Some(disk_id);
+    }
+
+    pub(super) fn set_routing(&mut self, routing: Routing) {
+        self.reports.entry(self.id).or_default().routing = Some(routing);
     }
 
     pub(super) fn record_credentials(&mut self, credentials: &Credentials) {

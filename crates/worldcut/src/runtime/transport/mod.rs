@@ -48,6 +48,7 @@ use self::ring::WakeOn;
 use self::stop_requests::StopRequests;
 pub(crate) use self::stop_requests::set_stop_hook;
 use super::faults::convert_delay;
+use super::routing_majority::Routing;
 use super::threads::{Task, count_cores, get_io_runtime, run_on_io_thread};
 use super::{Credentials, FaultHooks};
 
@@ -79,6 +80,8 @@ pub enum Delivery {
 struct Shared {
     id: NodeId,
     settings: Settings,
+    /// Overrides `settings`. Each change also marks `topology` as changed.
+    routing: watch::Sender<Routing>,
     credentials: Credentials,
     hooks: FaultHooks,
     topology: watch::Sender<Arc<Topology>>,
@@ -87,6 +90,12 @@ struct Shared {
 }
 
 impl Shared {
+    fn build_current_settings(&self) -> Settings {
+        let mut settings = self.settings.clone();
+        (settings.transport.mode, settings.transport.relay_count) = *self.routing.borrow();
+        settings
+    }
+
     fn find_address(&self, node: NodeId) -> Option<(String, u16)> {
         let topology = self.topology.borrow();
         let address = topology.nodes.get(&node)?;
@@ -165,6 +174,7 @@ impl Transport {
         let shared = Arc::new(Shared {
             id,
             settings: settings.clone(),
+            routing: watch::Sender::new((settings.transport.mode, settings.transport.relay_count)),
             credentials: credentials.clone(),
             hooks: hooks.clone(),
             topology: watch::Sender::new(topology.clone()),
@@ -204,16 +214,31 @@ impl Transport {
 
     pub(super) fn set_topology(&mut self, topology: Arc<Topology>) {
         if topology != *self.shared.topology.borrow() {
-            self.flush_port(false);
-            let Shared { id, settings, .. } = &*self.shared;
-            let port = Port::new(*id, count_cores(), &topology, settings, create_authenticator());
-            if let (Some(previous), Some(port)) =
-                (std::mem::replace(&mut self.port, port), &mut self.port)
-            {
-                port.inherit_peers(previous);
-            }
-            self.shared.topology.send_replace(topology);
+            self.rebuild_routes(topology);
         }
+    }
+
+    pub(super) fn count_nodes(&self) -> usize {
+        self.shared.topology.borrow().nodes.len()
+    }
+
+    pub(super) fn set_routing(&mut self, routing: Routing) {
+        self.shared.routing.send_replace(routing);
+        let topology = self.shared.topology.borrow().clone();
+        self.rebuild_routes(topology);
+    }
+
+    fn rebuild_routes(&mut self, topology: Arc<Topology>) {
+        self.flush_port(false);
+        let (id, settings) = (self.shared.id, self.shared.build_current_settings());
+        let port = Port::new(id, count_cores(), &topology, &settings, create_authenticator());
+        self.has_ring_input &= port.is_some();
+        if let (Some(previous), Some(port)) =
+            (std::mem::replace(&mut self.port, port), &mut self.port)
+        {
+            port.inherit_peers(previous);
+        }
+        self.shared.topology.send_replace(topology);
     }
 
     /// Queues the messages of `sends`, and leaves it empty. A link writes once the caller yields to

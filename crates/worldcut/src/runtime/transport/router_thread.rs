@@ -51,8 +51,9 @@ async fn run_router(shared: Arc<Shared>, mut links: Links, mut inputs: mpsc::Rec
     let mut delayed = VecDeque::<(Time, Endpoint, Vec<u8>)>::new();
     loop {
         if topology.has_changed().unwrap_or(false) {
-            let settings = &shared.settings.transport;
-            router = Router::new(shared.id, count_cores(), &topology.borrow_and_update(), settings);
+            let topology = topology.borrow_and_update().clone();
+            let settings = shared.build_current_settings().transport;
+            router = Router::new(shared.id, count_cores(), &topology, &settings);
             placement.mark_changed();
         }
         if placement.has_changed().unwrap_or(false)
