@@ -6,7 +6,7 @@
 
 **Cause.** The target was 11 ticks behind the source. It kept the object from tick handlers and systems until it had caught up, but timers, actions and messages saw the target's tick.
 
-**Fix.** Those handlers see the tick at which the object left its source, until the target has passed it. The migration already carried that tick.
+**Fix.** Those handlers see the tick at which the object left its source, until the target has passed it. The migration already carried that tick. Two runs of the tester's script then had no such decrease, against 10 without the fix.
 
 **Test.** `the_tick_of_an_object_never_decreases_whichever_shard_is_ahead` fails without the fix.
 

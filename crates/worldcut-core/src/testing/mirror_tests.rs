@@ -240,6 +240,67 @@ fn an_object_that_is_destroyed_just_after_a_crossing_disappears_at_once() {
 }
 
 #[test]
+fn an_emigrant_stays_in_sight_when_the_tick_of_its_server_jumps_after_a_pause() {
+    let mut world = create_world(16, 0);
+    let [observer, walker] =
+        [90.0, 99.0].map(|x| create_monster(&mut world, Position { x, y: 50.0 }));
+    run_reliable_rounds(&mut world, 3);
+    move_monster(&mut world, walker, 105.0);
+    // A directive carries the tick of the other servers.
+    world.executor.tick += 20;
+    refresh_all_mirrors(&mut world);
+    assert_eq!(list_seen(&mut world, observer).len(), 1);
+}
+
+/// Returns a world whose shard 1 sends one full set in each round, and two observers beside that shard.
+fn create_dense_world() -> (TestWorld, [ObjectId; 2]) {
+    let mut world = create_world(16, 0);
+    (0..1_100).for_each(|_| _ = create_monster(&mut world, Position { x: 125.0, y: 75.0 }));
+    let observers = [95.0, 105.0].map(|x| create_monster(&mut world, Position { x, y: 105.0 }));
+    (world, observers)
+}
+
+#[test]
+fn an_immigrant_of_a_dense_shard_that_has_moved_stays_in_sight_of_its_other_neighbors() {
+    let (mut world, observers) = create_dense_world();
+    let walker = create_monster(&mut world, Position { x: 99.0, y: 95.0 });
+    run_reliable_rounds(&mut world, 12);
+    world.take_snapshot();
+    world.shards[1].mirrors = Mirrors::default();
+    world.shards[1].mirrors.has_moved = true;
+    world.run_handler(walker, |cx| cx.set_position(Position { x: 105.0, y: 95.0 })).unwrap();
+    for round in 0..15 {
+        run_reliable_rounds(&mut world, 1);
+        assert_eq!(observers.map(|id| list_seen(&mut world, id).len()), [2, 2], "in round {round}");
+    }
+    world.run_handler(walker, |context| context.destroy_object()).unwrap();
+    run_reliable_rounds(&mut world, 1);
+    assert_eq!(observers.map(|id| list_seen(&mut world, id).len()), [1, 1]);
+}
+
+#[test]
+fn the_first_views_wait_for_a_dense_neighbor_that_is_sending_other_sets() {
+    let (mut world, observers) = create_dense_world();
+    create_monster(&mut world, Position { x: 105.0, y: 95.0 });
+    for round in 0..20 {
+        let mut sets = run_round(&mut world);
+        // The dense shard starts late.
+        if round < 9 {
+            world.shards[1].mirrors = Mirrors::default();
+            sets.retain(|set| set.from != ShardId(1));
+        }
+        let shards = [95.0, 105.0].map(|x| world.executor.map.find_shard(Position { x, y: 105.0 }));
+        for (observer, shard) in observers.into_iter().zip(shards) {
+            if world.shards[shard.to_index()].mirrors.is_complete || round == 19 {
+                assert_eq!(list_seen(&mut world, observer).len(), 2, "in round {round}");
+            }
+        }
+        deliver_sets(&mut world, sets);
+    }
+    assert!(world.shards.iter().all(|shard| shard.mirrors.is_complete));
+}
+
+#[test]
 fn an_emigrant_stays_in_sight_while_its_old_shard_moves() {
     let mut world = create_world(16, 0);
     let [observer, walker] =

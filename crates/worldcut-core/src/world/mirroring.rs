@@ -38,6 +38,10 @@ const EXPIRY_ROUNDS: u64 = 20;
 const ROUND_COPY_COUNT: usize = 1024;
 /// The most rounds for which a shard waits for the first set of each neighbor.
 const STARTUP_ROUNDS: u64 = 10;
+/// A neighbor counts as backlogged for this many rounds after its [`Content::Backlog`].
+const BACKLOG_ROUNDS: u64 = 3;
+/// [`DEPARTURE_TICKS`] and [`STARTUP_ROUNDS`] are this many times as long for a backlogged neighbor.
+const BACKLOG_FACTOR: u64 = 5;
 /// Neighbors that run answer within this many rounds.
 const PROMPT_ROUNDS: u64 = 4;
 
@@ -48,7 +52,7 @@ type Version = (Epoch, u64);
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct BorderSet {
     pub to: ShardId,
-    from: ShardId,
+    pub from: ShardId,
     content: Content,
 }
 
@@ -67,6 +71,8 @@ enum Content {
     EndDeparture { id: ObjectId, migration_count: u64 },
     /// Asks for the full set. `missed` is the version of an update that did not apply.
     Request { missed: Option<Version> },
+    /// The sender's round has reached [`ROUND_COPY_COUNT`], so some of its neighbors lack its current set.
+    Backlog,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -88,7 +94,8 @@ enum Operation {
 pub(crate) struct Mirrors {
     pub(super) store: MirrorStore,
     pub(crate) round_count: u64,
-    /// The ticks that have started since the shard was loaded.
+    /// The ticks that have started since the shard was loaded, without those of a catch-up. Unlike the
+    /// server's tick it never jumps, so the other ticks of this struct are values of it.
     tick_count: u64,
     /// Each neighbor's first set has arrived, or is overdue. Until then a view could have a gap.
     pub(crate) is_complete: bool,
@@ -99,6 +106,8 @@ pub(crate) struct Mirrors {
     /// No source shows them any more, so the first round waits for them.
     pub expected_immigrants: BTreeSet<ObjectId>,
     sources: BTreeMap<ShardId, Source>,
+    /// The round of the last [`Content::Backlog`] of each backlogged neighbor.
+    backlogs: BTreeMap<ShardId, u64>,
     /// The sources whose full set the next round requests, and the version that did not apply.
     missed: BTreeMap<ShardId, Option<Version>>,
     subscribers: BTreeMap<ShardId, Subscriber>,
@@ -133,6 +142,7 @@ struct Subscriber {
 }
 
 struct Departure {
+    target: ShardId,
     tick: Tick,
     position: Position,
     mirror: Mirror,
@@ -237,6 +247,13 @@ impl Mirrors {
                     self.store.remove_copy(to, id);
                 }
             }
+            Content::Backlog => {
+                self.backlogs.insert(from, self.round_count);
+                if let Some(Source { expiry_round: Some(round), .. }) = self.sources.get_mut(&from)
+                {
+                    *round = self.round_count + EXPIRY_ROUNDS;
+                }
+            }
             Content::Request { missed } => {
                 // A full set after `missed` may still be on its way.
                 if let Some(subscriber) = self.subscribers.get_mut(&from)
@@ -278,13 +295,16 @@ impl Mirrors {
     /// Starts a round in which the shard has `neighbors`.
     fn update_neighbors(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
         self.round_count += 1;
+        self.backlogs.retain(|_, round| self.round_count < *round + BACKLOG_ROUNDS);
         let mut unknown = neighbors.keys().filter(|shard| !self.sources.contains_key(shard));
         if self.round_count == 1 {
             self.missed.extend(unknown.map(|shard| (*shard, None)));
         } else if !self.is_complete {
-            self.is_complete = unknown.next().is_none() || self.round_count > STARTUP_ROUNDS;
+            self.is_complete = unknown.all(|shard| {
+                self.round_count > STARTUP_ROUNDS * get_wait_factor(&self.backlogs, *shard)
+            });
         }
-        if self.is_complete && std::mem::take(&mut self.has_moved) {
+        if self.is_complete && self.backlogs.is_empty() && std::mem::take(&mut self.has_moved) {
             self.subscribers.values_mut().for_each(|subscriber| subscriber.version = None);
         }
         let is_expired = |_: &ShardId, source: &mut Source| {
@@ -321,6 +341,10 @@ impl Mirrors {
         own_changes.extend(self.reported_departures.iter().copied().map(describe_addition));
         own_changes
     }
+}
+
+fn get_wait_factor(backlogs: &BTreeMap<ShardId, u64>, neighbor: ShardId) -> u64 {
+    if backlogs.contains_key(&neighbor) { BACKLOG_FACTOR } else { 1 }
 }
 
 /// Returns the packet for an entry of the [`Mirrors::immigrants`] of shard `from`.
@@ -388,15 +412,22 @@ impl Shard {
         sets.extend(unseen.map(|immigrant| build_departure_end(self.id, immigrant)));
     }
 
-    /// Forgets the emigrants that have expired or returned, or that a neighbor now reports.
-    fn drop_outdated_departures(&mut self, tick: Tick) {
-        let Mirrors { store, departures, immigrants, departure_check_tick, .. } = &mut self.mirrors;
+    /// Forgets the emigrants that have expired or returned, or that a neighbor now reports to all its own.
+    fn drop_outdated_departures(&mut self) {
+        let tick = self.mirrors.tick_count;
+        let Mirrors { store, backlogs, departures, immigrants, departure_check_tick, .. } =
+            &mut self.mirrors;
         *departure_check_tick = tick;
         immigrants.retain(|_, (arrival_tick, _)| tick < *arrival_tick + DEPARTURE_TICKS);
         departures.retain(|id, departure| {
             let newest = store.get_mirror(*id);
-            let is_outdated = tick >= departure.tick + DEPARTURE_TICKS
-                || newest.is_some_and(|(_, newest)| newest.is_newer_than(&departure.mirror))
+            let has_newer_copy =
+                newest.is_some_and(|(_, newest)| newest.is_newer_than(&departure.mirror));
+            let holder =
+                store.get_source(*id).filter(|_| has_newer_copy).unwrap_or(departure.target);
+            let is_outdated = tick
+                >= departure.tick + DEPARTURE_TICKS * get_wait_factor(backlogs, holder)
+                || has_newer_copy && !backlogs.contains_key(&holder)
                 || self.table.find_object(*id).is_some();
             if is_outdated {
                 store.remove_copy(self.id, *id);
@@ -420,7 +451,7 @@ impl Dispatcher<'_> {
     /// object from the others of its zone.
     pub(super) fn refresh_cell_mirrors(&mut self) {
         let was_starting = self.is_first_round_expected();
-        self.shard.mirrors.tick_count += 1;
+        self.shard.mirrors.tick_count += u64::from(!self.shard.is_catching_up);
         if was_starting && !self.is_first_round_expected() {
             let Mirrors { store, departures, .. } = &mut self.shard.mirrors;
             std::mem::take(departures)
@@ -447,7 +478,7 @@ impl Dispatcher<'_> {
 
     fn run_mirror_round(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
         let (game, from, sets) = (self.game, self.shard.id, &mut self.executor.border_sets);
-        self.shard.drop_outdated_departures(self.executor.tick);
+        self.shard.drop_outdated_departures();
         self.shard.mirrors.update_neighbors(neighbors);
         self.shard.report_unseen_immigrants(sets);
         let (table, mirrors) = (&mut self.shard.table, &mut self.shard.mirrors);
@@ -490,6 +521,10 @@ impl Dispatcher<'_> {
                 sets.push(BorderSet { to, from, content });
             }
         }
+        if mirrors.subscribers.values().any(|subscriber| subscriber.version.is_none()) {
+            let neighbors = mirrors.subscribers.keys();
+            sets.extend(neighbors.map(|&to| BorderSet { to, from, content: Content::Backlog }));
+        }
     }
 
     /// Returns whether the shard has just been loaded, and may yet run its first round.
@@ -502,8 +537,9 @@ impl Dispatcher<'_> {
 
     /// Rounds may have stopped, so they cannot be what bounds the departures and immigrants.
     fn limit_migration_records(&mut self) {
-        if self.executor.tick >= self.shard.mirrors.departure_check_tick + DEPARTURE_TICKS {
-            self.shard.drop_outdated_departures(self.executor.tick);
+        let Mirrors { tick_count, departure_check_tick, .. } = self.shard.mirrors;
+        if tick_count >= departure_check_tick + DEPARTURE_TICKS {
+            self.shard.drop_outdated_departures();
         }
     }
 
@@ -512,7 +548,7 @@ impl Dispatcher<'_> {
         self.shard.mirrors.expected_immigrants.remove(&id);
         let object = self.shard.table.get_object(id).filter(|it| it.get_position().is_some());
         if let Some(meta) = object.and_then(|object| object.get_meta()) {
-            let arrival = (self.executor.tick, meta.migration_count);
+            let arrival = (self.shard.mirrors.tick_count, meta.migration_count);
             self.shard.mirrors.immigrants.insert((id, source), arrival);
         }
     }
@@ -521,7 +557,7 @@ impl Dispatcher<'_> {
     pub(super) fn record_departure(&mut self, id: ObjectId, target: ShardId) {
         self.limit_migration_records();
         let is_starting = self.is_first_round_expected();
-        let (shard, tick) = (&mut *self.shard, self.executor.tick);
+        let (tick, shard) = (self.shard.mirrors.tick_count, &mut *self.shard);
         let has_rounds = self.executor.process.has_views && shard.mirrors.round_count > 0;
         if (has_rounds || is_starting || shard.mirrors.subscribers.contains_key(&target))
             && let Some(position) = shard.table.get_position(id)
@@ -529,7 +565,7 @@ impl Dispatcher<'_> {
         {
             let mirror = Mirror::new(self.game, object);
             shard.mirrors.store.put_copy(shard.id, id, position, mirror.clone());
-            shard.mirrors.departures.insert(id, Departure { tick, position, mirror });
+            shard.mirrors.departures.insert(id, Departure { target, tick, position, mirror });
         }
     }
 }

@@ -101,6 +101,10 @@ impl MirrorStore {
         Some((newest.position?, &newest.mirror))
     }
 
+    pub(super) fn get_source(&self, id: ObjectId) -> Option<ShardId> {
+        self.newest.get(id).map(|newest| newest.source)
+    }
+
     /// Prefetches what [`Self::move_copy`] touches for a chunk of `ids`.
     #[inline]
     pub(super) fn prefetch_copies(&self, ids: impl Iterator<Item = ObjectId> + Clone) {
