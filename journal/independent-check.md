@@ -535,3 +535,23 @@ The golden archive `format-3` has blocks of format 2, but no golden backup had. 
 
 On five virtual machines with routers, `attach` found no violation at 9cf04ab under nine faults, which included a power loss of all five.
 [The manual](../docs/performance-cluster.md#the-independent-check-on-5-machines) has its counts.
+
+## Faults, scenarios and defects at 45e9bd8
+
+A release build ran on 8 of 32 cores, which other work shared, at a load average of 130 to 330.
+
+The checker's 17 runs had every fault, the acceptance tests and upgrades from e7b341b and acc2ba4: 244 faults, 174 rollbacks, 389,542 durable actions and 1,537 exports.
+Only the run with 28 servers had violations: 29 servers, replacements included, had tick gaps of up to 626 ms. With more than two servers for each core, late ticks get no real-time priority.
+The run queue accounts for all but 60 ms in 521 of the 526 logged gaps. Three more were pauses, and two, of 131 and 238 ms, were not isolated. The same faults on 14 servers gave no violation.
+
+Of the 149 fault scenarios, run directly and with relays, 286 of 298 were valid. Eleven [missed a background rate](bug-background-rates-missed.md), and one met
+[a wrong check](bug-bench-base-before-restore.md). With those fixes, eleven of the twelve were valid in two of two runs of a dev build.
+`peak-pause-leader-then-kill` reached only 60% of its transfers with that build, and was not repeated with a release build.
+
+A scratch build enabled one deliberate defect in each run, under faults that were chosen for it.
+
+| Result | Defects |
+|---|---|
+| Caught: 19 | The 13 that were caught before, `ReportBrokenChain`, `SkipReportQuorum`, `ReuseConnectionTerms`, `CompareRestoresByNumber`, `SealOnlyByMarkers`, `AcknowledgeByOwnSeal` |
+| Missed in one or two runs: 7 | `SkipTermFence`, `SkipColdStartHistory`, `IgnoreFork`, `RecoverWithoutProof`, `RecoverRecordedSnapshot`, `ConfirmRecoveredSnapshot`, `RunUnrecordedGeneration`. No fault of the checker is written to cause a fork. |
+| Not tested: 6 | The two of mirrors. The scratch build passed no defect to routers, which `KeepLostRouter`, `RequireForwarder`, `SkipDirectCopies` and `SealPartialMarker` need. |
