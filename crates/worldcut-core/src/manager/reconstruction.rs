@@ -324,10 +324,16 @@ fn adopt_snapshots(
             && (cause == Cause::Recovery || catalog.placement.iter().any(|it| is_void(**id, it)))
     };
     let released = catalog.kept.keys().filter(is_released).map(|id| Change::Release(*id));
-    let unknown = pins.iter().filter(|id| !catalog.kept.contains_key(id));
+    // An operator may since have retained a snapshot that the catalog keeps only for a while.
+    let lacks_hold = |id: Epoch| {
+        catalog.kept.get(&id).is_none_or(|kept| {
+            kept.hold < Hold::Manual && branches.find_snapshot_info(id).is_some()
+        })
+    };
+    let unknown = pins.iter().filter(|id| lacks_hold(**id));
     let others = branches.branches.iter().filter(|branch| branch.get_id() != chosen.get_id());
     let abandoned = others.flat_map(|branch| {
-        let is_unknown = |id: &Epoch| !catalog.kept.contains_key(id) && !pins.contains(id);
+        let is_unknown = |id: &Epoch| lacks_hold(*id) && !pins.contains(id);
         let last = Some(branch.snapshot).filter(|id| *id != chosen.snapshot);
         let ids = branch.pins.snapshots.iter().copied().filter(is_unknown).chain(last);
         ids.filter(|id| branches.is_whole(branch, *id) && !is_void(*id, &branch.placement))
