@@ -192,6 +192,7 @@ mod tests {
     #[tokio::test]
     async fn an_empty_manager_joins_neither_of_two_managers_with_different_worlds() {
         assert_eq!(adopt_from_managers(&[2, 1]).await, None);
+        assert_eq!(adopt_from_managers(&[1, 2]).await, None);
     }
 
     /// Returns the world that an empty manager adopts from a foreign manager, which comes first, and
@@ -215,6 +216,6 @@ mod tests {
     #[should_panic(expected = "the empty manager has adopted the foreign world")]
     async fn known_issue_an_empty_manager_does_not_join_a_foreign_one_that_is_its_only_peer() {
         let world = adopt_after_foreign_manager(&[]).await;
-        assert_eq!(world, Some(WorldId(1)), "the empty manager has adopted the foreign world");
+        assert_ne!(world, Some(WorldId(2)), "the empty manager has adopted the foreign world");
     }
 }
