@@ -239,3 +239,13 @@ fn known_issue_a_removed_host_cannot_sign_a_players_token() {
     let error = result.err().expect("a gateway has accepted a token of a removed host");
     assert!(matches!(error, ClientError::Refused(_)), "{error}");
 }
+
+#[test]
+#[should_panic(expected = "the host has installed the replaced token.secret")]
+fn known_issue_a_new_host_refuses_a_token_secret_that_was_replaced_before_it() {
+    let operator = initialize_cluster();
+    let outdated = issue_directory(&operator, "--machine machine-0");
+    fs::write(operator.get_directory().join("credentials/token.secret"), "7".repeat(64)).unwrap();
+    let output = install_directory(&outdated, &issue_directory(&operator, "--machine machine-0"));
+    assert!(!output.status.success(), "the host has installed the replaced token.secret");
+}
