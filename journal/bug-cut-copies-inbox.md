@@ -8,7 +8,7 @@
 
 **Fix.** The inbox and the open snapshots share reference-counted batches. A cut copies under 64 KiB, and the deferred messages below 512 bytes. Large logs and queues are freed by a job. A query is served one result at a time.
 
-A migration still encodes its whole object, with up to 64 MiB of results, in one step. `known_issue_a_migration_encodes_a_large_object_in_several_steps` counts that step's bytes.
+A migration still encodes its whole object, with up to 64 MiB of results, in one step. `known_issue_a_migration_encodes_a_large_object_in_several_steps` counts that step's bytes ([measurements](bug-large-migration-stalls-ticks.md)).
 
 **Tests.** `cuts_and_handoffs_share_the_bytes_of_a_backlog` compares addresses. `a_query_is_served_one_result_at_a_time`.
 

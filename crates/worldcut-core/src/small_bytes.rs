@@ -3,6 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{self, Slice};
@@ -30,6 +31,14 @@ impl<const CAPACITY: usize> SmallBytes<CAPACITY> {
         scratch.clear();
         codec::encode_into(value, scratch);
         Self::from(&scratch[..])
+    }
+
+    /// Encodes a long `value` of exactly `byte_count` bytes, with no temporary buffer.
+    pub(crate) fn encode_in_place(value: &impl Serialize, byte_count: usize) -> Self {
+        let mut bytes = Self::Shared(std::iter::repeat_n(0, byte_count).collect());
+        let length = postcard::to_slice(value, bytes.make_mut()).ok().map(|it| it.len());
+        assert_eq!(length, Some(byte_count), "`byte_count` must be the length of the encoding");
+        bytes
     }
 
     /// Concatenates `parts`, using `scratch` as a temporary buffer.
@@ -65,6 +74,14 @@ impl<const CAPACITY: usize> SmallBytes<CAPACITY> {
                 bytes.copy_from_slice(new_bytes);
             }
             (target, _) => *target = source.clone(),
+        }
+    }
+
+    /// Copies only an inline string.
+    pub(crate) fn to_bytes(&self) -> Bytes {
+        match self {
+            Self::Inline { .. } => Bytes::copy_from_slice(self),
+            Self::Shared(bytes) => Bytes::from_owner(bytes.clone()),
         }
     }
 

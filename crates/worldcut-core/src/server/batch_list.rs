@@ -2,10 +2,11 @@
 //! copy a backlog.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 
-use crate::world::{list_messages, split_message};
+use crate::world::{MIN_LARGE_MESSAGE_BYTES, list_messages, split_message};
 
 /// Copying fewer bytes costs less than sharing them.
 pub(super) const MIN_SHARED_BYTES: usize = 512;
@@ -32,6 +33,15 @@ impl BatchList {
     /// Returns the oldest messages. It is empty only if the list is.
     pub(super) fn get_first_batch(&self) -> &[u8] {
         self.shared.front().map_or(&self.open[self.start..], |batch| batch)
+    }
+
+    /// Returns `range` of [`Self::get_first_batch`]. A short one is copied, so that it does not keep
+    /// a large batch in memory.
+    pub(super) fn slice_first_batch(&self, range: Range<usize>) -> Bytes {
+        match self.shared.front() {
+            Some(batch) if range.len() >= MIN_LARGE_MESSAGE_BYTES => batch.slice(range),
+            _ => Bytes::copy_from_slice(&self.get_first_batch()[range]),
+        }
     }
 
     pub(super) fn list_messages(&self) -> impl Iterator<Item = &[u8]> {

@@ -3,8 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::batch_list::{BatchList, MIN_SHARED_BYTES};
 use super::counter::BatchCounter;
 use super::meter::Usage;
@@ -15,6 +13,7 @@ use crate::defect::{Defect, Defects};
 use crate::ids::{Epoch, Tick};
 use crate::protocol::control::BatchTotal;
 use crate::protocol::marker::{Marker, ServerSet};
+use crate::protocol::traffic::Batch;
 use crate::world::{Journal, Mirrors, Shard};
 
 /// A shard keeps this many released journals of up to this size, whose memory later epochs reuse.
@@ -192,7 +191,7 @@ impl Server {
     }
 
     /// Logs a batch as in flight in every snapshot that was cut between its sending and now.
-    pub(super) fn log_late_batch(&mut self, color: Epoch, batch: &[u8]) {
+    pub(super) fn log_late_batch(&mut self, color: Epoch, batch: &Batch) {
         let (cuts, defects) = (&mut self.run.cuts, self.config.defects);
         if color <= cuts.counter.get_sealed() {
             self.run.fault = Some(format!("a message of epoch {color} arrived after its seal"));
@@ -204,9 +203,7 @@ impl Server {
         for part in cuts.open_parts.iter_mut().filter(|part| part.epoch >= color) {
             match batch.len() < MIN_SHARED_BYTES {
                 true => part.in_flight.push_batch(batch),
-                false => part
-                    .in_flight
-                    .push_shared(shared.get_or_insert_with(|| Bytes::copy_from_slice(batch))),
+                false => part.in_flight.push_shared(shared.get_or_insert_with(|| batch.to_bytes())),
             }
             if defects.contains(Defect::LogInOneSnapshot) {
                 break;

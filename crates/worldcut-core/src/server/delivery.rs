@@ -9,8 +9,8 @@ use crate::defect::Defect;
 use crate::ids::{Epoch, NodeId};
 use crate::protocol::Message;
 use crate::protocol::session::SessionEvents;
-use crate::protocol::traffic::{Payload, Traffic};
-use crate::world::BorderSet;
+use crate::protocol::traffic::{Batch, Payload, Traffic};
+use crate::world::{BorderSet, DrainedBatch};
 
 impl Server {
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic, effects: &mut Effects) {
@@ -31,7 +31,7 @@ impl Server {
     }
 
     /// The two rules of the cut: a later color forces it, and an earlier color is in flight.
-    fn receive_batch(&mut self, color: Epoch, batch: &[u8], effects: &mut Effects) {
+    pub(super) fn receive_batch(&mut self, color: Epoch, batch: &Batch, effects: &mut Effects) {
         if !self.config.defects.contains(Defect::SkipColorCheck) {
             self.advance_epoch(color, effects);
         }
@@ -44,7 +44,7 @@ impl Server {
                 return self.run.inbox.push_batch(&kept);
             }
         }
-        self.run.inbox.push_batch(batch);
+        self.run.inbox.push_shared_batch(batch);
     }
 
     /// Sends what handlers have produced.
@@ -88,11 +88,12 @@ impl Server {
     pub(super) fn flush_outbox(&mut self, effects: &mut Effects) {
         let (own_id, color, run) = (self.config.id, self.executor.epoch, &mut self.run);
         run.cuts.has_sent_messages |= !self.executor.outbox.is_empty();
-        self.executor.outbox.drain_batches(|server, batch| match server == own_id {
-            true => run.inbox.push_batch(batch),
-            false => {
+        self.executor.outbox.drain_batches(|server, batch| match (server == own_id, batch) {
+            (true, DrainedBatch::Open(bytes)) => run.inbox.push_batch(bytes),
+            (true, DrainedBatch::Full(batch)) => run.inbox.push_shared_batch(batch),
+            (false, _) => {
                 run.cuts.counter.count_sent(server);
-                run.channels.send_batch(server, color, batch.into(), &mut effects.sends);
+                run.channels.send_batch(server, color, batch.to_batch(), &mut effects.sends);
             }
         });
     }

@@ -15,10 +15,10 @@ use super::step::Step;
 use crate::codec;
 use crate::ids::{Currency, ObjectId, ShardId};
 use crate::node::Time;
-use crate::protocol::traffic::Flow;
+use crate::protocol::traffic::{Batch, Flow};
 use crate::rows::{Body, Envelope};
 use crate::settings::TICK_PERIOD;
-use crate::world::{Dispatcher, PREFETCH_COUNT, peek_credit};
+use crate::world::{Dispatcher, MIN_LARGE_MESSAGE_BYTES, PREFETCH_COUNT, peek_credit};
 use crate::world::{list_messages, peek_destination, peek_shard, push_message, split_message};
 
 /// What a message counts for in the limit, beside its bytes. It keeps a backlog of small messages
@@ -95,6 +95,15 @@ impl Inbox {
         self.arrivals.push_batch(batch);
     }
 
+    /// Like [`Self::push_batch`], without a copy if `batch` is large.
+    pub(super) fn push_shared_batch(&mut self, batch: &Batch) {
+        if batch.len() < MIN_LARGE_MESSAGE_BYTES {
+            return self.push_batch(batch);
+        }
+        self.arrival_count += list_messages(batch).count();
+        self.arrivals.push_shared(&batch.to_bytes());
+    }
+
     pub(super) fn release_held(&mut self) {
         let held = std::mem::take(&mut self.held);
         self.push_batch(&held);
@@ -147,12 +156,11 @@ impl Inbox {
         }
     }
 
-    pub(super) fn defer_message(&mut self, flow: Flow, message: &[u8]) {
+    /// `batch` has one message.
+    pub(super) fn defer_message(&mut self, flow: Flow, batch: Bytes) {
         self.deferred_count += 1;
-        self.deferred_byte_count += message.len();
-        let mut batch = Vec::new();
-        push_message(&mut batch, message);
-        self.deferred.push_item(flow, DeferredMessage { batch: batch.into(), time: self.time });
+        self.deferred_byte_count += list_messages(&batch).map(<[u8]>::len).sum::<usize>();
+        self.deferred.push_item(flow, DeferredMessage { batch, time: self.time });
     }
 
     /// Removes the oldest `count` arrivals, of `byte_count` bytes.
@@ -176,6 +184,7 @@ impl Server {
             && let Some(&Arrival { message, end, shard, object, credit, location }) =
                 upcoming.get(count)
         {
+            let range = byte_count..end;
             (count, byte_count) = (count + 1, end);
             let expensive_flow = self.run.inbox.find_expensive_flow(object, || {
                 let shard = location.map(|(shard_index, _)| &self.shards[shard_index].shard);
@@ -197,7 +206,7 @@ impl Server {
             }
             self.charge_credits(&std::mem::take(&mut credited_shards), step);
             if let Some(flow) = expensive_flow {
-                self.run.inbox.defer_message(flow, message);
+                self.run.inbox.defer_message(flow, arrivals.slice_first_batch(range));
                 step.measure_cost();
                 continue;
             }
@@ -348,7 +357,7 @@ mod tests {
         push_message(&mut batch, &message);
         for _ in 0..10 {
             inbox.push_batch(&batch);
-            inbox.defer_message(Flow::Object(ObjectId(0)), &message);
+            inbox.defer_message(Flow::Object(ObjectId(0)), batch.clone().into());
         }
         let list_addresses =
             |list: &BatchList| Vec::from_iter(list.list_messages().map(<[u8]>::as_ptr));

@@ -1,6 +1,8 @@
 //! The tick loop. A tick is a sequence of short steps, and the queued work runs between them.
 
 #[cfg(test)]
+mod migration_tests;
+#[cfg(test)]
 mod resume_tests;
 
 use std::collections::BTreeMap;
@@ -563,7 +565,8 @@ mod tests {
         let mut server = start_server(Game::new(Default::default()));
         server.run.channels.set_unacknowledged_bytes(5 << 20);
         // Its shard is not loaded, so the server only moves it out of the queue.
-        server.run.inbox.defer_message(Flow::Type(ShardId(1), 1), &[1; 32]);
+        let batch = crate::codec::encode(&crate::codec::Slice(&[1; 32]));
+        server.run.inbox.defer_message(Flow::Type(ShardId(1), 1), batch.into());
         for time_ms in 0..700 {
             server.executor.record_large_reply();
             server.run_world(Time::from_millis(time_ms));

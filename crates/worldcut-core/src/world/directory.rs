@@ -9,9 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use super::arrivals::{ARRIVAL_KEY, decode_arrival};
 use super::dispatch::Dispatcher;
+use super::object::get_row_bytes;
+use super::outbox::{MIN_LARGE_MESSAGE_BYTES, encode_batch, list_messages};
 use super::session::pack_results;
 use super::{Invocation, Value};
 use crate::api::Error;
+use crate::audit::Tally;
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
 use crate::ids::{ObjectId, ShardId};
@@ -81,9 +84,15 @@ impl Dispatcher<'_> {
         let meta: Meta = codec::decode(&rows[0].1).expect("only the engine writes meta rows");
         let migration_count = meta.migration_count;
         let new_meta = codec::encode(&Meta { migration_count: migration_count + 1, ..meta });
+        let byte_count: usize = rows.iter().map(|(_, row)| get_row_bytes(Some(row))).sum();
         let other_rows = rows[1..].iter().map(|(key, value)| (*key, Slice(value)));
         let rows = [(RowKey::META, Slice(&new_meta))].into_iter().chain(other_rows).collect();
-        self.send_body(target, id, Body::Migration { rows });
+        let (cargo, body) = (Cargo::default(), Body::Migration { rows });
+        let envelope = Envelope { shard: target, to: id, stamp: None, cargo, body };
+        match byte_count < MIN_LARGE_MESSAGE_BYTES {
+            true => self.send_envelope(&envelope),
+            false => self.send_large_envelope(&envelope),
+        }
         if id.get_home() == self.shard.id {
             self.set_location(id, Some(Location { shard: self.shard.id, migration_count }));
         }
@@ -218,5 +227,14 @@ impl Dispatcher<'_> {
         codec::encode_into(envelope, &mut buffer);
         self.send_message(envelope.shard, &buffer);
         self.executor.scratch = buffer;
+    }
+
+    /// Like [`Self::send_envelope`], but encodes `envelope` directly into a batch of its own.
+    fn send_large_envelope(&mut self, envelope: &Envelope) {
+        let batch = encode_batch(envelope);
+        let message = list_messages(&batch).next().expect("the batch has one message");
+        self.shard.summary.outstanding += Tally::from_bytes(message);
+        let owner = self.executor.route_message(envelope.shard);
+        self.executor.outbox.push_batch(owner, batch);
     }
 }

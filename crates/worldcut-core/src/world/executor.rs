@@ -207,8 +207,15 @@ impl Executor {
 
     /// Queues an encoded envelope for the owner of `shard`. The caller has counted it as sent.
     pub(crate) fn push_message(&mut self, shard: ShardId, message: &[u8]) {
+        let owner = self.route_message(shard);
+        self.outbox.push_message(owner, message);
+    }
+
+    /// Counts a message for `shard`, and returns the server to which it goes.
+    #[inline]
+    pub(super) fn route_message(&mut self, shard: ShardId) -> NodeId {
         let owner = self.owners[shard.to_index()];
         self.process.statistics.cross_server_message_count += u64::from(owner != self.server);
-        self.outbox.push_message(owner, message);
+        owner
     }
 }

@@ -44,8 +44,8 @@ pub(crate) use mirroring::{BorderSet, Mirrors};
 pub(crate) use missed_ticks::MAX_MISSED_TICKS;
 pub(crate) use object::Object;
 pub(crate) use outbox::{
-    list_messages, peek_credit, peek_destination, peek_migration, peek_shard, push_message,
-    split_message,
+    DrainedBatch, MIN_LARGE_MESSAGE_BYTES, list_messages, peek_credit, peek_destination,
+    peek_migration, peek_shard, push_message, split_message,
 };
 pub(crate) use prefetch::{PREFETCH_COUNT, prefetch_value};
 pub(crate) use scan::RowImage;

@@ -4,12 +4,16 @@ use smallvec::SmallVec;
 
 use crate::codec;
 use crate::ids::{Currency, NodeId, ObjectId, Role, ShardId};
+use crate::protocol::traffic::Batch;
 use crate::rows::{Body, Envelope};
-use crate::varint::{push_long_varint, push_slice, push_varint};
+use crate::varint::{measure_varint, push_long_varint, push_slice, push_varint};
 use crate::varint::{take_long_varint, take_slice, take_varint};
 
 /// A batch ends with the message that takes it past this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
+
+/// A migration, a batch or a deferred message of this size is passed on by reference.
+pub(crate) const MIN_LARGE_MESSAGE_BYTES: usize = TARGET_BATCH_BYTES;
 
 /// A server's buffer keeps its allocation if the capacity is in this range. A smaller batch is
 /// likely to fit inline the next time, which saves a cache miss.
@@ -20,6 +24,12 @@ const CREDIT_SUFFIX: [u8; 2] = [0, 2];
 
 pub(crate) fn push_message(batch: &mut Vec<u8>, message: &[u8]) {
     push_slice(batch, message);
+}
+
+/// Returns a batch whose only message is `envelope`, whose bytes it copies once.
+pub(super) fn encode_batch(envelope: &Envelope) -> Batch {
+    let length = postcard::serialized_size(envelope).expect("Envelope supports postcard");
+    Batch::encode_in_place(&(length, envelope), measure_varint(length as u64) + length)
 }
 
 /// Removes the first message from `batch`.
@@ -92,6 +102,32 @@ pub(crate) fn peek_migration(message: &[u8]) -> Option<ObjectId> {
 /// In a large cluster a batch has one or two messages, and this takes one cache line.
 type BatchBuffer = SmallVec<[u8; 56]>;
 
+/// A batch that leaves the [`Outbox`].
+pub(crate) enum DrainedBatch<'a> {
+    Open(&'a [u8]),
+    Full(Batch),
+}
+
+impl DrainedBatch<'_> {
+    pub(crate) fn to_batch(&self) -> Batch {
+        match self {
+            Self::Open(bytes) => Batch::from(*bytes),
+            Self::Full(batch) => batch.clone(),
+        }
+    }
+}
+
+impl std::ops::Deref for DrainedBatch<'_> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Open(bytes) => bytes,
+            Self::Full(batch) => batch,
+        }
+    }
+}
+
 /// The messages that handlers have sent since the last flush.
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -100,7 +136,7 @@ pub(crate) struct Outbox {
     /// The servers whose open batch is not empty.
     destinations: Vec<u32>,
     /// Oldest first.
-    full_batches: Vec<(NodeId, BatchBuffer)>,
+    full_batches: Vec<(NodeId, Batch)>,
 }
 
 impl Outbox {
@@ -113,7 +149,7 @@ impl Outbox {
         if batch.is_empty() {
             self.destinations.push(server.index);
         } else if batch.len() > TARGET_BATCH_BYTES {
-            self.full_batches.push((server, std::mem::take(batch)));
+            self.full_batches.push((server, Batch::from(&std::mem::take(batch)[..])));
         }
         match message.len() {
             length @ ..0x80 => batch.push(length as u8),
@@ -122,20 +158,32 @@ impl Outbox {
         batch.extend_from_slice(message);
     }
 
+    /// Queues `batch` without a copy, after the earlier messages for `server`.
+    pub(super) fn push_batch(&mut self, server: NodeId, batch: Batch) {
+        if let Some(index) = self.destinations.iter().position(|it| *it == server.index) {
+            self.destinations.remove(index);
+            let open_batch = std::mem::take(&mut self.batches[server.index as usize]);
+            self.full_batches.push((server, Batch::from(&open_batch[..])));
+        }
+        self.full_batches.push((server, batch));
+    }
+
     pub(super) fn prefetch_batches(&self) {
         super::prefetch_value(&self.batches[..]);
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.destinations.is_empty()
+        self.destinations.is_empty() && self.full_batches.is_empty()
     }
 
     /// Removes the messages as batches, in the order of sending for each server.
-    pub(crate) fn drain_batches(&mut self, mut visit: impl FnMut(NodeId, &[u8])) {
-        self.full_batches.drain(..).for_each(|(server, batch)| visit(server, &batch));
+    pub(crate) fn drain_batches(&mut self, mut visit: impl FnMut(NodeId, &DrainedBatch)) {
+        for (server, batch) in self.full_batches.drain(..) {
+            visit(server, &DrainedBatch::Full(batch));
+        }
         for server in self.destinations.drain(..) {
             let batch = &mut self.batches[server as usize];
-            visit(NodeId::new(Role::Server, server), batch);
+            visit(NodeId::new(Role::Server, server), &DrainedBatch::Open(batch));
             match KEPT_CAPACITIES.contains(&batch.capacity()) {
                 true => batch.clear(),
                 false => *batch = BatchBuffer::new(),
@@ -198,5 +246,24 @@ mod tests {
             });
             assert!(actual == expected && outbox.is_empty(), "flush {flush}");
         }
+    }
+
+    #[test]
+    fn a_pushed_batch_has_the_encoding_of_its_envelope_and_keeps_its_order() {
+        let (mut outbox, server) = (Outbox::default(), NodeId::new(Role::Server, 2));
+        let row = vec![7; MIN_LARGE_MESSAGE_BYTES];
+        let (cargo, body) = (Cargo::default(), Body::Split { row: codec::Slice(&row) });
+        let envelope = Envelope { shard: ShardId(0), to: ObjectId(1), stamp: None, cargo, body };
+        let (mut expected, mut actual) = (Vec::new(), Vec::new());
+        for index in 0..3 {
+            outbox.push_batch(server, encode_batch(&envelope));
+            assert!(!outbox.is_empty());
+            outbox.push_message(server, &[index]);
+            expected.extend([vec![codec::encode(&envelope)], vec![vec![index]]]);
+        }
+        outbox.drain_batches(|_, batch| {
+            actual.push(Vec::from_iter(list_messages(batch).map(Vec::from)));
+        });
+        assert!(actual == expected && outbox.is_empty());
     }
 }

@@ -18,6 +18,8 @@ use crate::world::Value;
 const PAGE_LENGTH: usize = 64;
 /// Larger rows are not packed, which bounds the time that reading one result of a page takes.
 const MAX_PACKED_ROW_BYTES: usize = 1 << 10;
+/// One migration compresses about this much at most, and leaves the other results to later ones.
+const MAX_PACKED_BYTES: usize = 1 << 20;
 
 /// The value of a [`tag::ACTION`] row. It is part of the archive format.
 #[derive(Serialize, Deserialize)]
@@ -64,12 +66,17 @@ impl ActionRow<'_> {
     }
 }
 
-/// Replaces each run of [`PAGE_LENGTH`] small results in `rows`, which are sorted, by a page.
+/// Replaces each run of [`PAGE_LENGTH`] small results in `rows`, which are sorted, by a page,
+/// up to [`MAX_PACKED_BYTES`].
 pub(crate) fn pack_results(rows: Vec<(RowKey, Value)>) -> Vec<(RowKey, Value)> {
+    if rows.iter().filter(|(key, _)| key.tag == tag::ACTION).count() < PAGE_LENGTH {
+        return rows;
+    }
     let mut packed: Vec<(RowKey, Value)> = Vec::with_capacity(rows.len());
-    let mut run_start = 0;
+    let (mut run_start, mut packed_bytes) = (0, 0);
     for (key, row) in rows {
         let is_packable = key.tag == tag::ACTION
+            && packed_bytes < MAX_PACKED_BYTES
             && row.len() <= MAX_PACKED_ROW_BYTES
             && matches!(
                 codec::decode(&row),
@@ -84,6 +91,7 @@ pub(crate) fn pack_results(rows: Vec<(RowKey, Value)>) -> Vec<(RowKey, Value)> {
         if packed.len() - run_start == PAGE_LENGTH {
             let mut bytes = Vec::new();
             packed.drain(run_start..).for_each(|(_, row)| bytes.extend_from_slice(&row));
+            packed_bytes += bytes.len();
             let compressed = lz4_flex::block::compress_prepend_size(&bytes);
             let page = ActionRow::Page { row_count: PAGE_LENGTH as u64, rows: Slice(&compressed) };
             packed.push((key, Value::encode(&page, &mut bytes)));
@@ -125,6 +133,19 @@ mod tests {
         for is_ok in [true, false] {
             let result = ActionRow::Finished { epoch: 9, is_ok, json: Slice(b"1") }.copy_result();
             assert_eq!(result.map(|it| (it.start_epoch, it.epoch)), Some((0, 9)));
+        }
+    }
+
+    #[test]
+    fn each_migration_packs_a_bounded_part_of_many_results() {
+        let result = ActionRow::Finished { epoch: 9, is_ok: true, json: Slice(&[b'1'; 1_000]) };
+        let row = Value::encode(&result, &mut Vec::new());
+        let mut rows =
+            Vec::from_iter((0..10_000).map(|key| (RowKey::new(tag::ACTION, key), row.clone())));
+        let page_count = MAX_PACKED_BYTES.div_ceil(PAGE_LENGTH * row.len());
+        for migration_count in 1..4 {
+            rows = pack_results(rows);
+            assert_eq!(rows.len(), 10_000 - migration_count * page_count * (PAGE_LENGTH - 1));
         }
     }
 }

@@ -128,7 +128,8 @@ impl Links {
     pub(super) fn send_message(&mut self, to: NodeId, message: Message) {
         let id = LinkId { peer: Endpoint::Node(to), lane: message.get_lane() };
         match id.lane {
-            Lane::Control | Lane::World => self.get_outbox(id).push_frame(&message),
+            Lane::Control => self.get_outbox(id).push_frame(&message),
+            Lane::World => self.get_outbox(id).push_world_message(message),
             Lane::Archive | Lane::Bulk => self.get_outbox(id).push_message(message),
         }
     }

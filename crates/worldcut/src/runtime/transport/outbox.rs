@@ -5,8 +5,12 @@ use std::sync::Mutex;
 use tokio::sync::Notify;
 use worldcut_core::codec;
 use worldcut_core::protocol::Message;
+use worldcut_core::protocol::traffic::{Payload, Traffic};
 
 use super::frame::append_frame;
+
+/// The tick thread encodes a batch up to this size. Normally only a migration exceeds it.
+const MAX_INLINE_TRAFFIC_BYTES: usize = 2 << 20;
 
 /// Frames that wait to be written.
 #[derive(Default)]
@@ -18,6 +22,16 @@ pub(super) struct Batch {
 }
 
 impl Batch {
+    fn push_frame(&mut self, value: &impl serde::Serialize) {
+        append_frame(&mut self.frames, |body| codec::encode_into(value, body));
+    }
+
+    fn push_message(&mut self, message: Message) {
+        self.message_bytes +=
+            postcard::serialized_size(&message).expect("Message supports postcard");
+        self.messages.push(message);
+    }
+
     fn count_bytes(&self) -> usize {
         self.frames.len() + self.message_bytes
     }
@@ -37,7 +51,7 @@ impl Outbox {
 
     /// Queues a frame whose body is the encoding of `value`.
     pub(super) fn push_frame(&self, value: &impl serde::Serialize) {
-        self.push(|batch| append_frame(&mut batch.frames, |body| codec::encode_into(value, body)));
+        self.push(|batch| batch.push_frame(value));
     }
 
     /// Queues the whole frames in `frames`, and leaves it empty.
@@ -51,10 +65,18 @@ impl Outbox {
 
     /// Queues `message` without copying its bytes.
     pub(super) fn push_message(&self, message: Message) {
-        let byte_count = postcard::serialized_size(&message).expect("Message supports postcard");
-        self.push(|batch| {
-            batch.messages.push(message);
-            batch.message_bytes += byte_count;
+        self.push(|batch| batch.push_message(message));
+    }
+
+    /// Encodes `message` at once, unless it has a large batch or follows one. Its frame would
+    /// overtake that batch, which the receiver would then report as missing.
+    pub(super) fn push_world_message(&self, message: Message) {
+        let is_large = matches!(&message,
+            Message::Traffic(Traffic { payload: Payload::Batch { messages, .. }, .. })
+                if messages.len() > MAX_INLINE_TRAFFIC_BYTES);
+        self.push(|batch| match !is_large && batch.messages.is_empty() {
+            true => batch.push_frame(&message),
+            false => batch.push_message(message),
         });
     }
 
@@ -85,6 +107,7 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
+    use super::super::tests::harness::{create_batch, create_large_batch, get_sequence};
     use super::*;
 
     #[test]
@@ -98,5 +121,16 @@ mod tests {
         assert_eq!((batch.frames.len(), batch.messages.len()), (120, 0));
         outbox.push_message(Message::Stop);
         assert_eq!(outbox.take_batch(Vec::new()).messages.len(), 1);
+    }
+
+    #[test]
+    fn a_large_batch_and_its_successors_are_left_for_the_writer_to_encode() {
+        let outbox = Outbox::new(32 << 20);
+        for message in [create_batch(0, false), create_large_batch(1), create_batch(2, false)] {
+            outbox.push_world_message(message);
+        }
+        let batch = outbox.take_batch(Vec::new());
+        assert!((1..100).contains(&batch.frames.len()));
+        assert!(batch.messages.iter().filter_map(get_sequence).eq([1, 2]));
     }
 }

@@ -47,7 +47,7 @@ impl RingStream {
     }
 
     /// This and the next two methods return whether the peer needs a wake-up.
-    fn write_frames(&mut self, frames: &[u8], is_urgent: bool) -> Result<bool, CorruptRing> {
+    fn write_frames(&mut self, frames: &mut Vec<u8>, is_urgent: bool) -> Result<bool, CorruptRing> {
         if !self.unsent_packet.is_empty() {
             if self.queued_frames.len() < MAX_UNSENT_BYTES {
                 self.queued_frames.extend_from_slice(frames);
@@ -55,7 +55,11 @@ impl RingStream {
             return Ok(false);
         }
         let transfer = self.rings.write_packet(frames, is_urgent)?;
-        self.unsent_packet.extend_from_slice(&frames[transfer.byte_count..]);
+        if frames.len() - transfer.byte_count > MAX_RETAINED_BYTES {
+            (self.unsent_packet, self.sent_bytes) = (std::mem::take(frames), transfer.byte_count);
+        } else {
+            self.unsent_packet.extend_from_slice(&frames[transfer.byte_count..]);
+        }
         Ok(transfer.must_wake_peer)
     }
 
@@ -214,5 +218,21 @@ mod tests {
             links.poll(|_, frames| panic!("delivered {frames:?}"));
             assert!(frames == [1] && !links.request_wake_up(WakeOn::AnyWrite));
         }
+    }
+
+    #[test]
+    fn a_large_packet_waits_for_the_ring_without_a_copy() {
+        let (first, second, _) = create_ends();
+        let [(mut writer, _first), (mut reader, _second)] = [first, second].map(build_links);
+        let expected = Vec::from_iter((0..4 << 20).map(|index: u32| (index % 251) as u8));
+        let (mut packet, mut received) = (expected.clone(), Vec::new());
+        let address = packet.as_ptr();
+        writer.write_frames(PEER, &mut packet, false);
+        assert_eq!(writer.streams[0].1.unsent_packet.as_ptr(), address);
+        while reader.request_wake_up(WakeOn::AnyWrite) {
+            reader.poll(|_, frames| received.extend_from_slice(frames));
+            writer.poll(|_, _| {});
+        }
+        assert!(packet.is_empty() && received == expected);
     }
 }

@@ -67,6 +67,16 @@ fn a_message_larger_than_its_queue_arrives_intact() {
 }
 
 #[test]
+fn no_batch_overtakes_a_large_one() {
+    let (_cluster, [a, b]) = start_pair();
+    for sequence in [0, 2, 4] {
+        a.send(b.id, create_large_batch(sequence));
+        a.send(b.id, create_batch(sequence + 1, false));
+    }
+    assert!((0..6).filter_map(|_| get_sequence(&b.receive_message().1)).eq(0..6));
+}
+
+#[test]
 fn each_job_class_returns_its_event_and_a_node_can_send_to_itself() {
     let (_cluster, [node, _]) = start_pair();
     for (sequence, class) in (0..).zip([JobClass::Inline, JobClass::Urgent, JobClass::Background]) {

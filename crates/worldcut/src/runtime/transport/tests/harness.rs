@@ -211,6 +211,16 @@ pub(crate) fn create_batch(sequence: u64, is_retransmission: bool) -> Message {
     })
 }
 
+/// Returns a batch of 3 MiB.
+pub(crate) fn create_large_batch(sequence: u64) -> Message {
+    let mut message = create_batch(sequence, false);
+    if let Message::Traffic(Traffic { payload: Payload::Batch { messages, .. }, .. }) = &mut message
+    {
+        *messages = vec![1; 3 << 20][..].into();
+    }
+    message
+}
+
 pub(crate) fn get_sequence(message: &Message) -> Option<u64> {
     match message {
         Message::Traffic(Traffic { payload: Payload::Batch { sequence, .. }, .. }) => {
