@@ -360,7 +360,13 @@ impl Node for Store {
             && self.catalog.unsynced_markers.is_empty()
             && let Some(requirements) = &self.requirements
         {
-            self.repairer.schedule_repairs(now, &self.index, requirements, &self.log);
+            self.repairer.schedule_repairs(
+                now,
+                &self.index,
+                requirements,
+                &self.log,
+                self.was_log_slow,
+            );
         }
         let (budget, sends) = (&mut self.budget, &mut effects.sends);
         deadline = deadline.min(self.repairer.poll(now, budget, &mut self.bulk, sends));

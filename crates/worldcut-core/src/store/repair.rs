@@ -18,6 +18,7 @@ use crate::node::{NodeConfig, Time};
 use crate::protocol::Message;
 use crate::protocol::control::UnavailablePins;
 use crate::protocol::storage::FetchReply;
+use crate::timeouts::MAX_REPLICA_LAG;
 
 const MAX_CONCURRENT_REPAIRS: usize = 8;
 /// The delay after no store could supply a snapshot.
@@ -98,13 +99,15 @@ impl Repairer {
         }
     }
 
-    /// Ends the repairs that are obsolete or stuck, and starts others, heads first.
+    /// Ends the repairs that are obsolete or stuck, and starts others, heads first. With `has_slow_disk`
+    /// the head is always missing while snapshots complete, so the pins before it then come first.
     pub(super) fn schedule_repairs(
         &mut self,
         now: Time,
         index: &Index,
         requirements: &Requirements,
         log: &Appender,
+        has_slow_disk: bool,
     ) {
         self.unavailable_pins.retain(|(pin, _), _| requirements.placement.pinned.contains(pin));
         self.retry_times.retain(|&(target, shard), retry_time| {
@@ -132,6 +135,7 @@ impl Repairer {
                     .all(|t| t != *target)
         });
         self.ended_fetches.extend(ended.map(|(_, repair)| repair.fetch));
+        let is_trailing = has_slow_disk && now < requirements.last_completion + MAX_REPLICA_LAG;
         let mut candidates = Vec::new();
         for shard in requirements.assigned_shards.iter().copied() {
             let graph = index.get_graph(shard);
@@ -143,6 +147,9 @@ impl Repairer {
                             graph.is_reachable(layer.from) && layer.to <= requirements.complete
                         }) =>
                     {
+                        if is_trailing {
+                            continue;
+                        }
                         break;
                     }
                     // A reordered or retransmitted write usually fills this gap first.
@@ -153,12 +160,14 @@ impl Repairer {
                 };
                 // No snapshot waits for a shard whose server has written a new base.
                 let has_new_base = graph.has_written_base(requirements.complete + 1);
-                candidates.push((retry_time, target, has_new_base, shard));
+                let precedes_head = is_trailing
+                    && matches!(target, Target::Pin(pin) if Some(pin) < requirements.find_newest(graph));
+                candidates.push((retry_time, !precedes_head, target, has_new_base, shard));
             }
         }
         // Those that have failed come last, so that an unavailable snapshot starves no other.
         candidates.sort_unstable();
-        for (retry_time, target, _, shard) in candidates {
+        for (retry_time, _, target, _, shard) in candidates {
             if self.repairs.len() >= MAX_CONCURRENT_REPAIRS || now < retry_time {
                 break;
             }

@@ -32,6 +32,8 @@ impl ProbeResult {
             match Frame::read(&file, 0, file.length.load(Relaxed)) {
                 // A frame that was never synced may be torn.
                 Err(FrameError::Corrupt) if file.synced_length.load(Relaxed) == 0 => continue,
+                // A newer file is intact, so this is past damage, which the store may have to keep.
+                Err(FrameError::Corrupt) if result.errors.len() < result.file_count => continue,
                 Err(error) => result.errors.push(format!("{}: {error}", file.name)),
                 Ok(_) => {}
             }

@@ -286,3 +286,39 @@ fn a_store_reports_a_slow_disk_until_a_write_is_fast_also_in_an_idle_world() {
     cluster.run_for(3 * SECOND);
     assert!(!cluster.get_status(0).has_slow_disk);
 }
+
+#[test]
+fn a_store_that_stays_behind_repairs_its_pins() {
+    let mut cluster = build_cluster(1, 3);
+    cluster.kill_store(0);
+    cluster.complete_snapshots(3);
+    let pin = cluster.pin_snapshot();
+    cluster.complete_snapshot(true);
+    cluster.job_duration = SECOND * 3 / 5;
+    cluster.start_store(0);
+    for _ in 0..400 {
+        let blocks = cluster.build_snapshot(false);
+        cluster.send_write(&[0, 1, 2], &blocks);
+        cluster.complete = blocks[0].layer.to;
+    }
+    (1..3).for_each(|store| cluster.kill_store(store));
+    cluster.job_duration = Duration::ZERO;
+    assert!(cluster.can_restore(&[0], pin));
+}
+
+#[test]
+fn damaged_files_that_no_repair_can_replace_are_no_disk_error() {
+    let mut cluster = build_cluster(1, 5);
+    cluster.pin_snapshot();
+    cluster.complete_snapshot(true);
+    cluster.complete_snapshots(3);
+    (1..3).for_each(|store| cluster.kill_store(store));
+    let mut files = cluster.disks[0].list_files().unwrap();
+    files.retain(|(name, _)| name.starts_with('0'));
+    for (name, length) in files {
+        (0..length).step_by(37).for_each(|offset| cluster.disks[0].corrupt_byte(&name, offset));
+    }
+    cluster.run_for(20 * SECOND);
+    let status = cluster.get_status(0);
+    assert!(status.corrupt_block_count > 0 && status.disk_error.is_none(), "{status:?}");
+}
