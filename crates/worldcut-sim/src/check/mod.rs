@@ -108,6 +108,7 @@ pub(crate) struct Checker {
     /// The stores whose last status had corrupt blocks, and every one of their groups as whole.
     repaired_stores: BTreeSet<NodeId>,
     flipped_bit_counts: BTreeMap<NodeId, u32>,
+    pub stores_with_lost_files: BTreeSet<NodeId>,
     /// The operator's last choice for a recovery had `--accept-data-loss`.
     is_data_loss_accepted: bool,
     adopted_base: Option<AdoptedBase>,
@@ -126,6 +127,7 @@ impl Checker {
             server_epochs: BTreeMap::new(),
             repaired_stores: BTreeSet::new(),
             flipped_bit_counts: BTreeMap::new(),
+            stores_with_lost_files: BTreeSet::new(),
             is_data_loss_accepted: false,
             adopted_base: None,
             images: vec![Default::default(); plan.get_map().get_shard_count()],
@@ -390,6 +392,11 @@ impl Checker {
         !cluster.get_disk(store).has_corruption()
             || self.flipped_bit_counts.get(&store) == Some(&1)
                 && self.repaired_stores.contains(&store)
+    }
+
+    /// Returns whether a fault has flipped a bit of `store`, or removed one of its files.
+    pub fn is_damaged(&self, store: NodeId, cluster: &Cluster) -> bool {
+        cluster.get_disk(store).has_corruption() || self.stores_with_lost_files.contains(&store)
     }
 
     pub fn record_corruption(&mut self, node: NodeId, cluster: &Cluster) {

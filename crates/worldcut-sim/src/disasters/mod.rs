@@ -106,7 +106,7 @@ impl Simulation {
         let (survivors, mut late_nodes): (Vec<_>, Vec<_>) =
             managers.iter().partition(|it| **it == first || self.random.draw_bool(0.5));
         let was_recovering = self.get_placement().lineage.is_recovered(self.get_placement().base);
-        let is_corrupt = |it: NodeId| self.cluster.get_disk(it).has_corruption();
+        let is_corrupt = |it: NodeId| self.checker.is_damaged(it, &self.cluster);
         let running =
             self.cluster.topology.list_nodes(Role::Store).filter(|it| Some(*it) != late_store);
         let corrupt_stores = Vec::from_iter(running.filter(|it| is_corrupt(*it)));
@@ -184,7 +184,7 @@ impl Simulation {
         self.run_random_interval()?;
         self.wait_for_repairs()?;
         let late_store = self.choose_store();
-        if self.cluster.get_disk(late_store).has_corruption() {
+        if self.checker.is_damaged(late_store, &self.cluster) {
             // A restart may take the store's proof of the fork.
             return Ok(());
         }
