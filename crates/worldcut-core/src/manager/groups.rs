@@ -353,9 +353,9 @@ impl<'a> Planner<'a> {
             || health.get_store_outage(store) > health.timeout * REPLACEMENT_TIMEOUTS
     }
 
-    /// Returns whether `store` is dead, and an operator has removed it.
+    /// Returns whether `store` has failed, and an operator has removed it.
     fn is_abandoned(&self, store: NodeId) -> bool {
-        self.context.catalog.is_departing(store) && self.is_dead(store)
+        self.context.catalog.is_departing(store) && self.has_failed(store)
     }
 
     /// A quorum hides one slow store. Of two, one gets a successor.

@@ -300,6 +300,13 @@ fn a_live_or_dead_machine_is_replaced_and_only_a_dead_server_costs_a_rollback() 
     }
 }
 
+fn fill_disk(cluster: &mut Cluster, store: NodeId) {
+    cluster.edit_store_status(store, |status| {
+        status.disk_error = Some("no space".into());
+        status.whole_groups.clear();
+    });
+}
+
 /// Adds store 3 on a new machine, and removes the store `removed`.
 fn replace_store(cluster: &mut Cluster, removed: NodeId) {
     let mut change_topology = |edit: &dyn Fn(&mut Topology)| {
@@ -339,13 +346,20 @@ fn a_dead_store_is_replaced_while_another_of_the_three_is_dead() {
 }
 
 #[test]
+fn one_of_two_full_stores_of_three_is_replaced_while_it_runs() {
+    let full_stores = [1, 2].map(to_store);
+    for removed in full_stores {
+        let mut cluster = Cluster::launch(3, 3);
+        full_stores.into_iter().for_each(|store| fill_disk(&mut cluster, store));
+        replace_store(&mut cluster, removed);
+    }
+}
+
+#[test]
 fn a_dead_store_is_replaced_while_the_disk_of_another_of_the_three_is_failing() {
     for [failing, removed] in [[1, 2], [2, 1]].map(|indices| indices.map(to_store)) {
         let mut cluster = Cluster::launch(3, 3);
-        cluster.edit_store_status(failing, |status| {
-            status.disk_error = Some("no space".into());
-            status.whole_groups.clear();
-        });
+        fill_disk(&mut cluster, failing);
         cluster.kill_node(removed);
         replace_store(&mut cluster, removed);
     }
