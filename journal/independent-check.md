@@ -546,7 +546,7 @@ The run queue accounts for all but 60 ms in 521 of the 526 logged gaps. Three mo
 
 Of the 149 fault scenarios, run directly and with relays, 286 of 298 were valid. Eleven [missed a background rate](bug-background-rates-missed.md), and one met
 [a wrong check](bug-bench-base-before-restore.md). With those fixes, eleven of the twelve were valid in two of two runs of a dev build.
-`peak-pause-leader-then-kill` reached only 60% of its transfers with that build, and was not repeated with a release build.
+`peak-pause-leader-then-kill` reached only 60% of its transfers with that build, whose servers logged overload. At a load average of 20 to 77 it was valid twice.
 
 A scratch build enabled one deliberate defect in each run, under faults that were chosen for it.
 
