@@ -11,6 +11,3 @@
 **Test.** `a_snapshot_that_an_operator_has_retained_replaces_a_weaker_hold_of_an_outdated_catalog`.
 
 **Cost.** None.
-
-**Open.** The converse: a snapshot that was deleted after the surviving catalog is retained again if a reader still pins it
-(`known_issue_a_recovery_does_not_retain_a_deleted_snapshot_that_a_reader_pins`). No fix has been built. A newer record of the stores could release it.

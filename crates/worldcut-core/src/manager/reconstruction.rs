@@ -16,6 +16,7 @@ use super::generations::{
 use super::health::Health;
 use super::join_names;
 use super::observations::Observations;
+use super::retention::stop_retaining;
 use super::topology_change::compute_recovered_target;
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, Role};
@@ -324,10 +325,17 @@ fn adopt_snapshots(
             && (cause == Cause::Recovery || catalog.placement.iter().any(|it| is_void(**id, it)))
     };
     let released = catalog.kept.keys().filter(is_released).map(|id| Change::Release(*id));
+    // The records of a fork's branches have no order.
+    let record = branches.find_record(chosen).filter(|_| cause == Cause::Recovery);
+    let is_deleted = |id: Epoch| record.is_some_and(|record| proves_deletion(record, catalog, id));
+    let deleted = catalog
+        .kept
+        .iter()
+        .filter(|(id, kept)| kept.hold == Hold::Manual && pins.contains(id) && is_deleted(**id));
     // An operator may since have retained a snapshot that the catalog keeps only for a while.
     let lacks_hold = |id: Epoch| {
         catalog.kept.get(&id).is_none_or(|kept| {
-            kept.hold < Hold::Manual && branches.find_snapshot_info(id).is_some()
+            kept.hold < Hold::Manual && branches.find_snapshot_info(id).is_some() && !is_deleted(id)
         })
     };
     let unknown = pins.iter().filter(|id| lacks_hold(**id));
@@ -339,9 +347,20 @@ fn adopt_snapshots(
         ids.filter(|id| branches.is_whole(branch, *id) && !is_void(*id, &branch.placement))
     });
     released
+        .chain(deleted.map(|(_, kept)| stop_retaining(&kept.info)))
         .chain(unknown.map(|id| keep("recovered", *id)))
         .chain(abandoned.map(|id| keep("abandoned", id)))
         .collect()
+}
+
+/// Returns whether `record` lacks snapshot `id`, although it is later than any hold of an operator
+/// that `catalog` has on it. Only the newest snapshot can get that hold without a new version.
+fn proves_deletion(record: &RecoveryRecord, catalog: &Catalog, id: Epoch) -> bool {
+    let has_ended = catalog.placement.as_ref().is_some_and(|it| {
+        it.get_id().0 != record.history && it.lineage.find_history(record.history).is_some()
+    });
+    let is_later = (record.version.catalog, catalog.newest.id) > (catalog.get_version(), id);
+    is_later && !has_ended && record.snapshots.iter().all(|info| info.id != id)
 }
 
 #[cfg(test)]

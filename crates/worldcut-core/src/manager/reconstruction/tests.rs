@@ -209,12 +209,18 @@ fn a_snapshot_is_whole_if_one_store_has_the_layer_that_another_has_lost() {
 }
 
 /// Returns the entry of a pinned snapshot after a recovery from a catalog that has it under `hold`.
-/// With `saved_name`, the stores record that an operator has retained it.
-fn recover_pinned_snapshot(hold: Option<Hold>, saved_name: Option<&str>) -> Option<KeptSnapshot> {
+/// With `saved_name`, the stores record that an operator has retained it. That record is from the
+/// time of snapshot `record_epoch`, and the catalog from that of the pinned one.
+fn recover_pinned_snapshot(
+    hold: Option<Hold>,
+    saved_name: Option<&str>,
+    record_epoch: Epoch,
+) -> Option<KeptSnapshot> {
     let info = SnapshotInfo { id: 9, ..Default::default() };
     let (topology, mut statuses) = (build_topology(), [build_status(9, true)]);
     let record = Arc::make_mut(&mut statuses[0].inventory.as_mut().unwrap().record);
     (record.history, record.version.sequence) = (HistoryId(7), 1);
+    record.version.catalog.1 = record_epoch;
     record
         .snapshots
         .extend(saved_name.map(|it| SnapshotInfo { name: Some(it.into()), ..info.clone() }));
@@ -222,6 +228,7 @@ fn recover_pinned_snapshot(hold: Option<Hold>, saved_name: Option<&str>) -> Opti
     let mut chosen = branches.find_chosen(RecoveryChoice::from_history(HistoryId(7))).unwrap();
     chosen.pins.snapshots.insert(9);
     let (mut catalog, lineage) = (Catalog::default(), &chosen.placement.lineage);
+    catalog.newest = info.clone();
     catalog.kept.extend(hold.map(|hold| (9, KeptSnapshot { info, hold })));
     catalog.apply_changes(adopt_snapshots(&catalog, &branches, &chosen, lineage, Cause::Recovery));
     catalog.kept.remove(&9)
@@ -231,15 +238,16 @@ fn recover_pinned_snapshot(hold: Option<Hold>, saved_name: Option<&str>) -> Opti
 fn a_snapshot_that_an_operator_has_retained_replaces_a_weaker_hold_of_an_outdated_catalog() {
     for hold in [Hold::Reading, Hold::Automatic] {
         for (name, expected) in [(None, hold), (Some("before-restore-of-2"), Hold::Manual)] {
-            let kept = recover_pinned_snapshot(Some(hold), name).unwrap();
+            let kept = recover_pinned_snapshot(Some(hold), name, 10).unwrap();
             assert_eq!((kept.hold, kept.info.name.as_deref()), (expected, name));
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "the deleted snapshot is retained again")]
-fn known_issue_a_recovery_does_not_retain_a_deleted_snapshot_that_a_reader_pins() {
-    let hold = recover_pinned_snapshot(Some(Hold::Manual), None).map(|kept| kept.hold);
-    assert_ne!(hold, Some(Hold::Manual), "the deleted snapshot is retained again");
+fn a_recovery_does_not_retain_a_deleted_snapshot_that_a_reader_pins() {
+    for (record_epoch, expected) in [(8, Hold::Manual), (9, Hold::Manual), (10, Hold::Reading)] {
+        let kept = recover_pinned_snapshot(Some(Hold::Manual), None, record_epoch).unwrap();
+        assert_eq!(kept.hold, expected, "record_epoch={record_epoch}");
+    }
 }
