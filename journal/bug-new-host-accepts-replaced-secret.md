@@ -6,6 +6,9 @@
 
 **Cause.** Only a host that installs a replacement records the old secret, in `credentials/replaced-secrets`. This host records the current secret instead.
 
-**Open.** No fix has been built. The issuing directory could record each secret that it has issued, and pass on the replaced ones.
+**Fix.** A directory records the hash of each secret that it issues, in `credentials/issued-secrets`. An operator's directory inherits that list, and a machine's gets the earlier ones as its `replaced-secrets`.
+The installer merges them with the host's.
 
-**Test.** `known_issue_a_new_host_refuses_a_token_secret_that_was_replaced_before_it`.
+**Test.** `a_new_host_refuses_a_token_secret_that_was_replaced_before_it`.
+
+**Cost.** One more file. A secret that was replaced before this release's first `credentials issue` is in no list.

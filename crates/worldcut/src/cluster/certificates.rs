@@ -14,6 +14,7 @@ use worldcut_core::topology::MachineIndex;
 
 use super::config_file::{CONFIG_FILE, SHAPE_FILE};
 use super::origin::{ORIGIN_FILE, SOURCE_FILE};
+use super::replaced_secrets::record_issued_secret;
 use super::{
     CREDENTIALS_DIRECTORY, Cluster, TOPOLOGY_FILE, WORLD_MARKER_FILE, format_machine, is_present,
     read_file, remove_if_present,
@@ -138,6 +139,7 @@ impl Cluster {
         created.with_context(|| format!("cannot create directory {}", target.display()))?;
         authority.issue_certificate(&target, (holder, role), lifetime, &trust)?;
         copy_files(&source, &target, &[AUTHORITY_FILE, SECRET_FILE])?;
+        record_issued_secret(&source, &target, role == CertificateRole::Operator)?;
         if role != CertificateRole::Operator {
             copy_files(&source, &target, &[SOURCE_FILE])?;
         }

@@ -22,6 +22,7 @@ mod origin;
 mod ports;
 mod processes;
 mod recovery;
+mod replaced_secrets;
 mod replacement;
 mod restart;
 mod routing;

@@ -241,8 +241,7 @@ fn known_issue_a_removed_host_cannot_sign_a_players_token() {
 }
 
 #[test]
-#[should_panic(expected = "the host has installed the replaced token.secret")]
-fn known_issue_a_new_host_refuses_a_token_secret_that_was_replaced_before_it() {
+fn a_new_host_refuses_a_token_secret_that_was_replaced_before_it() {
     let operator = initialize_cluster();
     let outdated = issue_directory(&operator, "--machine machine-0");
     fs::write(operator.get_directory().join("credentials/token.secret"), "7".repeat(64)).unwrap();
