@@ -16,7 +16,10 @@ A store's `disk_bytes` includes the markers, and its garbage fractions do not. M
 had always omitted `pins`. The store then stopped freeing space while its status still said that it was low, 29 bytes short. Both now use one number.
 `a_store_that_pins_have_filled_leaves_a_reserve_and_recovers_when_they_are_released` showed that.
 
-**Tests.** `a_missing_file_whose_marker_remains_is_reported`, `the_marker_of_a_file_that_was_never_durable_is_no_loss_and_is_removed`.
+It also removed the files if the directory sync had failed. A power loss then brought only their markers back, and `manager recover` refused
+a store that had lost nothing (simulator seed 291000437). Such a removal is now retried, unless the disk is full.
+
+**Tests.** `a_removal_that_fails_before_a_power_loss_leaves_no_marker_without_its_file`, `a_missing_file_whose_marker_remains_is_reported`, `the_marker_of_a_file_that_was_never_durable_is_no_loss_and_is_removed`.
 
 **Cost.** One directory sync for each batch of removals, and one sync to close a file of a single frame, both in background jobs. Neither was measured.
 

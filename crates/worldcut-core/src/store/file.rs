@@ -128,9 +128,12 @@ impl File {
     pub(super) fn remove_all(files: Vec<Arc<Self>>) -> Vec<Arc<Self>> {
         let results =
             Vec::from_iter(files.iter().map(|it| it.remove_entry(&it.get_sync_marker_name())));
-        // A full disk must still free space. At worst, a start then reports a loss until it is whole.
         if let Some(Err(error)) = files.first().map(|file| file.disk.sync_directory()) {
             tracing::warn!(%error, "cannot sync the removal of sync markers");
+            // A full disk must still free space. At worst, a start then reports a loss until it is whole.
+            if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+                return files;
+            }
         }
         let results = files.into_iter().zip(results);
         results.filter_map(|(file, result)| (!file.remove(result)).then_some(file)).collect()

@@ -7,6 +7,7 @@ use super::cluster::{Cluster, get_store_id};
 use super::{SECOND, build_cluster};
 use crate::disk::{Disk, MemoryDisk};
 use crate::lineage::HistoryId;
+use crate::store::file::{File, FileKind, FileTable};
 use crate::store::read_retry::{ADOPTION_DELAY, MIN_UNREAD_FILE_AGE};
 use crate::store::recovery::Recovery;
 use crate::store::space::SHARED_RESERVE_BYTES;
@@ -375,4 +376,19 @@ fn a_missing_file_whose_marker_remains_is_reported() {
     cluster.assert_replicas_converge();
     assert_eq!(cluster.get_status(0).read_error, None);
     assert!(!cluster.list_file_names(0).contains(&format!("{name}.synced")));
+}
+
+#[test]
+fn a_removal_that_fails_before_a_power_loss_leaves_no_marker_without_its_file() {
+    for seed in 0..200 {
+        let disk = Arc::new(MemoryDisk::new(seed));
+        let file = FileTable::new(disk.clone()).create_file(FileKind::Log);
+        disk.append(&file.name, &[&[0]]).unwrap();
+        file.mark_frame_synced(0).and_then(|()| file.finish_sync_marker()).unwrap();
+        disk.set_error_probability(0.3);
+        File::remove_all(vec![file.clone()]);
+        disk.set_error_probability(0.0);
+        disk.lose_power();
+        assert_ne!(disk.list_files().unwrap(), [(file.get_sync_marker_name(), 1)], "seed {seed}");
+    }
 }
