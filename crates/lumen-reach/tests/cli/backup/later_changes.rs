@@ -103,6 +103,17 @@ fn a_manifest_that_a_paused_push_writes_after_a_take_over_does_not_undo_it() {
 }
 
 #[test]
+fn a_fence_does_not_stop_the_cluster_to_which_a_location_is_returned() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    backup.push_from(&cluster);
+    let id = cluster.run_json("snapshot create --name fenced")["id"].take();
+    fs::create_dir_all(backup.0.path().join("fences")).unwrap();
+    fs::write(backup.0.path().join(format!("fences/{id}.json")), "{}").unwrap();
+    backup.push_from(&cluster);
+    backup.restore_cluster(&id);
+}
+
+#[test]
 fn a_take_over_displaces_the_copies_whose_ids_have_passed_the_new_clusters() {
     let (original, restored, backup, displaced_id) = push_past_restored_cluster();
     let generation = restored.run_json("status")["generation"].take();
