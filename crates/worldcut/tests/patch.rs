@@ -456,8 +456,10 @@ fn prepare_refused_upgrade(root: &Path, is_restored: bool) -> Result<(Release, V
         unsigned.run_json(&format!("snapshot restore {id} --yes"))?;
     }
     let cluster = Cluster::open(&first.directory)?;
-    let start = cluster.run_operator_action(json!({"kind": "start"}));
-    tokio::runtime::Runtime::new()?.block_on(start)?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        cluster.connect_admin().await?.create_snapshot(false, false, None).await?;
+        cluster.run_operator_action(json!({"kind": "start"})).await
+    })?;
     unsigned.run_json("down")?;
     (0..3).try_for_each(|index| forget_engine(&first, index))?;
     first.expect_error("up --detach --no-restart", "no node was started")?;
@@ -499,8 +501,12 @@ fn check_outdated_stores(root: &Path) -> Result<()> {
 }
 
 fn check_unavoidable_refusal(root: &Path) -> Result<()> {
-    let (first, _) = prepare_refused_upgrade(root, false)?;
-    first.expect_error("up --detach --no-restart --restore 987654", "no node was started")?;
+    let (first, id) = prepare_refused_upgrade(root, false)?;
+    // The next snapshot is complete and readable, but not retained.
+    for id in [id.as_u64().context("the id is not a number")? + 1, 987_654] {
+        let up = format!("up --detach --no-restart --restore {id}");
+        first.expect_error(&up, "no node was started")?;
+    }
     let stores = (0..3).map(|index| first.directory.join(format!("data/store-{index}")));
     let locks = stores.map(std::fs::File::open).collect::<Result<Vec<_>, _>>()?;
     locks.iter().try_for_each(std::fs::File::lock)?;

@@ -35,6 +35,12 @@ impl ArchiveReader {
         placement.and_then(|it| it.lineage.is_restore_finished(id, self.complete)) == Some(true)
     }
 
+    /// Returns whether the store has a readable record that pins snapshot `id`.
+    pub fn is_pinned(&self, id: Epoch) -> bool {
+        read_copy(&*self.disk)
+            .is_ok_and(|copy| copy.is_some_and(|it| it.pins.snapshots.contains(&id)))
+    }
+
     /// Lists each shard, and the newest epoch to which the disk has a path.
     pub fn list_newest_epochs(&self) -> impl Iterator<Item = (ShardId, Epoch)> {
         let graphs = self.index.graphs.iter();
