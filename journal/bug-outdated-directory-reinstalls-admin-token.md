@@ -7,11 +7,11 @@ directory, from an earlier output of `issue`, from another operator while the cl
 
 **Cause.** Nothing recorded a replacement, so no host or directory could order two tokens.
 
-**Fix.** `install-directory` appends the old verifier to `credentials/replaced-verifiers`, and keeps the host's own if the input has one of those. Nodes add that file to their
-revocations, which the leader passes on, so the token also ends on a host that was down or is new. `issue` prefers a manager's verifier that is not revoked.
+**Fix.** An operator's directory records its token's verifier. When `credentials issue` finds another token there, it revokes the recorded one and the managers'. Issued directories and
+the leader pass that on, so the token also ends on a host that was down or is new. `install-directory` keeps the host's token if the input's is revoked. `issue` prefers a manager's verifier that is not revoked.
 Refusing the input, as for `token.secret`, would have blocked the renewal of certificates by operators who do not have the cluster's token.
 
 **Tests.** `a_host_keeps_its_token_when_outdated_directories_renew_it`, `a_replaced_token_ends_on_a_host_that_missed_its_replacement`.
 Three older tests now renew without that record, which would otherwise hide the mechanisms that they check.
 
-**Cost.** A replaced token cannot be used again, and ends on all hosts once the leader's is renewed. Only the new `install-directory` records a replacement.
+**Cost.** A replaced token cannot be used again, and can end before the hosts have the new one. A replacement before this release's first command in that directory revokes nothing.

@@ -1,14 +1,14 @@
 # A renewal made a leaked admin token valid, and revoked its replacement
 
-**Found by** an independent model tester of the fix in `bug-outdated-directory-reinstalls-admin-token.md`.
+**Found by** two independent model testers of the fix in `bug-outdated-directory-reinstalls-admin-token.md`. No release had it.
 
-**How it showed.** Hosts moved from whole copies to issued directories with a new token. A later renewal with the old token installed that, and revoked the new one for good.
-A host that was issued after a replacement took the revoked token too, and refused the current one.
+**How it showed.** A renewal with the old token reached a host that had never had it, or had had it in a whole copy. The host installed it, and revoked the new one for good.
+A directory that had learned of the replacement issued no token, and hosts then accepted none.
 
-**Cause.** `install-directory` recorded a replacement only from a verifier, and a whole copy has the token itself. It also kept the host's token only if the input's was in that record.
+**Cause.** The first fix let `install-directory` revoke whatever it replaced, so it took every unknown token for the newer one. Teaching it about whole copies only moved the fault.
 
-**Fix.** The script computes the verifier of a whole copy's token. It keeps the host's token whenever the host knows the input's to be revoked.
+**Fix.** Hosts revoke nothing. The directory in which an operator writes the token does, since only that knows the order. A host keeps its token if the input has none.
 
-**Tests.** `a_host_that_had_a_whole_copy_keeps_the_token_that_replaced_that_copys`, `a_host_keeps_its_token_if_only_its_revocations_have_the_replaced_one`.
+**Tests.** `a_host_whose_first_directory_has_the_new_token_keeps_it`, `a_host_that_had_a_whole_copy_keeps_the_token_that_replaced_that_copys`, `a_host_keeps_its_token_if_only_its_revocations_have_the_replaced_one`.
 
-**Cost.** None.
+**Cost.** A host that has not heard of a replacement still installs the old token, which works until the revocation reaches it.

@@ -88,6 +88,7 @@ impl Cluster {
             check_rejections(&admin)?;
         }
         self.credentials.update_inherited_verifier(&replies)?;
+        self.credentials.revoke_replaced_tokens(&replies)?;
         Ok(has_leader)
     }
 

@@ -6,6 +6,7 @@ pub(crate) mod files;
 pub(crate) mod signature;
 #[cfg(test)]
 mod tests;
+mod token_replacement;
 mod trust_file;
 
 use std::collections::BTreeMap;
@@ -103,6 +104,7 @@ impl Credentials {
         }
         let state = TlsState::new(files, true)
             .with_context(|| format!("invalid certificate or key in {}", directory.display()))?;
+        token_replacement::record_first_verifier(directory, &state);
         let shared = Arc::new(Shared {
             directory: directory.to_owned(),
             trust_copy_path,

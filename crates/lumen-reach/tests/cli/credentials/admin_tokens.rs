@@ -24,13 +24,15 @@ fn request_snapshots(operator: &TestCluster, index: u32, token: &str) -> u16 {
     let topology = Cluster::open(operator.get_directory()).unwrap().get_topology();
     let node: NodeId = format!("manager-{index}").parse().unwrap();
     let port = topology.nodes[&node].public_port.unwrap();
+    // `up` does not wait for the HTTP port of a manager that is not the leader.
+    wait_until(|| std::net::TcpStream::connect(("127.0.0.1", port)).is_ok());
     send_request("GET", &format!("http://127.0.0.1:{port}/api/snapshots"), token, "").0
 }
 
-/// Renews `host` like the `install-directory` of an earlier release, which recorded no replaced token.
-fn install_without_record(issued: &TestCluster, host: &TestCluster) {
-    fs::remove_file(host.get_directory().join("credentials/admin-token.verifier")).unwrap();
-    expect_success(install_directory(issued, host));
+/// Replaces the token as under an earlier release, which did not revoke the previous one.
+fn replace_without_record(operator: &TestCluster, token: &str) {
+    fs::write(operator.get_directory().join(TOKEN_PATH), token).unwrap();
+    fs::remove_file(operator.get_directory().join("credentials/known-token.verifier")).unwrap();
 }
 
 #[test]
@@ -90,8 +92,8 @@ fn a_renewal_does_not_reinstall_the_token_of_a_revoked_operator() {
     let restore_snapshot = build_restorer(&alice);
     alice.run_command("credentials rotate");
     let outdated = issue_directory(&alice, "--machine machine-0");
-    fs::write(alice.get_directory().join(TOKEN_PATH), "operator-second").unwrap();
-    install_without_record(&issue_directory(&alice, "--machine machine-0"), &host);
+    replace_without_record(&alice, "operator-second");
+    renew_host(&alice, &host);
     alice.run_command("credentials retire");
     alice.run_command("credentials revoke operator");
     for issued in [issue_directory(&alice, "--machine machine-0"), outdated] {
@@ -109,10 +111,10 @@ fn a_renewal_by_another_operator_does_not_reinstall_a_replaced_token() {
     let alice = issue_directory(&authority, "--operator alice");
     let restore_snapshot = build_restorer(&alice);
     let (old_token, new_token) = (read_token(&authority), "operator-second");
-    fs::write(authority.get_directory().join(TOKEN_PATH), new_token).unwrap();
+    replace_without_record(&authority, new_token);
     for issuer in [&authority, &alice] {
         issuer.run_command("credentials rotate");
-        install_without_record(&issue_directory(issuer, "--machine machine-0"), &host);
+        renew_host(issuer, &host);
         issuer.run_command("down");
         host.run_command("up --detach --machine machine-0");
         assert_eq!([&old_token, new_token].map(&restore_snapshot), [401, 200]);
@@ -133,9 +135,9 @@ fn a_manager_that_missed_a_revocation_revokes_its_own_older_token() {
     assert_eq!(get_status_code(0, old_token), 200);
 
     hosts[0].run_command("down --machine machine-0");
-    fs::write(operator.get_directory().join(TOKEN_PATH), "shared-second").unwrap();
+    replace_without_record(&operator, "shared-second");
     for (index, host) in hosts.iter().enumerate().skip(1) {
-        install_without_record(&issue_host(index), host);
+        expect_success(install_directory(&issue_host(index), host));
     }
     for index in 1..4 {
         wait_until(|| get_status_code(index, "shared-second") == 200);
@@ -216,11 +218,34 @@ fn a_host_that_had_a_whole_copy_keeps_the_token_that_replaced_that_copys() {
 #[test]
 fn a_host_keeps_its_token_if_only_its_revocations_have_the_replaced_one() {
     check_outdated_renewal(|authority, host| {
-        let record_path = host.get_directory().join("credentials/replaced-verifiers");
+        let record_path = authority.get_directory().join("credentials/replaced-verifiers");
         host.run_command("up --detach --machine machine-0");
         authority.run_command("credentials list");
         authority.run_command("down");
         fs::remove_file(record_path).unwrap();
         renew_host(authority, host);
     });
+}
+
+#[test]
+fn a_host_whose_first_directory_has_the_new_token_keeps_it() {
+    let authority = TestCluster::new();
+    authority.run_command(&format!("init --workload {WORKLOAD} --hosts 127.0.0.1"));
+    let second_copy = TestCluster::new();
+    copy_directory(&authority.get_directory(), &second_copy.get_directory());
+    let tokens = [read_token(&authority), "operator-second".into()];
+    fs::write(authority.get_directory().join(TOKEN_PATH), &tokens[1]).unwrap();
+    let host = issue_directory(&authority, "--machine machine-0");
+    // The second time, the copy has learned of the replacement, and issues no verifier.
+    for _ in 0..2 {
+        expect_success(install_directory(
+            &issue_directory(&second_copy, "--machine machine-0"),
+            &host,
+        ));
+        host.run_command("up --detach --machine machine-0");
+        let codes = tokens.each_ref().map(|token| request_snapshots(&authority, 0, token));
+        assert_eq!(codes, [401, 200]);
+        second_copy.run_command("credentials list");
+        authority.run_command("down");
+    }
 }

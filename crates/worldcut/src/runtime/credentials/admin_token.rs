@@ -20,7 +20,7 @@ use crate::runtime::write_durably;
 
 /// Starts a cluster's token that only the first operator has, and its verifier. Earlier releases
 /// gave the cluster's token to every operator.
-const UNSHARED_PREFIX: &str = "operator-";
+pub(super) const UNSHARED_PREFIX: &str = "operator-";
 const PERSONAL_PREFIX: &str = "personal-";
 const SIGNED_TEXT: &str = "worldcut admin token";
 

@@ -31,8 +31,8 @@ const PREVIOUS_TRUST_FILE: &str = "trust-previous.json";
 const TOKEN_VERIFIER_FILE: &str = "admin-token.verifier";
 /// The same beside a personal token, so that the directory can issue machines' directories.
 pub(super) const OPERATOR_VERIFIER_FILE: &str = "cluster-token.verifier";
-/// The earlier contents of [`TOKEN_VERIFIER_FILE`], one per line, which `install-directory` appends.
-const REPLACED_VERIFIERS_FILE: &str = "replaced-verifiers";
+/// The verifiers of the tokens that an operator has replaced in this directory, one per line.
+pub(super) const REPLACED_VERIFIERS_FILE: &str = "replaced-verifiers";
 
 #[derive(Clone, PartialEq)]
 pub(super) struct CredentialFiles {
