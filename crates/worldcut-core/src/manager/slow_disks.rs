@@ -23,7 +23,7 @@ impl SlowDisks {
     pub(super) fn record_statuses(&mut self, health: &Health) {
         self.backoff_end_times.retain(|_, end_time| health.clock < *end_time);
         for (store, record) in &health.stores {
-            if !record.status.has_slow_disk || !health.is_writable(*store) {
+            if !record.status.has_slow_disk || !health.is_up(*store) {
                 self.start_times.remove(store);
                 continue;
             }

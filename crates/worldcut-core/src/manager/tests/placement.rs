@@ -368,6 +368,21 @@ fn a_store_that_keeps_lagging_is_replaced() {
 }
 
 #[test]
+fn a_lagging_store_is_replaced_although_some_of_its_writes_exceed_the_timeout() {
+    let mut cluster = launch_with_lagging_store();
+    for _ in 0..12 {
+        cluster.edit_store_status(to_store(1), |status| {
+            (status.has_slow_disk, status.disk_error) = (true, Some("a write is overdue".into()));
+            status.whole_groups.clear();
+        });
+        cluster.run_for(SECOND);
+        slow_down_disk(&mut cluster, 1);
+        cluster.run_for(9 * SECOND);
+    }
+    assert_eq!(count_groups(&cluster, to_store(1)), 0, "the lagging store is still a member");
+}
+
+#[test]
 fn no_replica_moves_if_a_disk_is_slow_briefly_or_no_faster_store_is_free() {
     for (machine_count, slow_count, duration_s) in [(5, 1, 10), (5, 5, 120), (3, 1, 120)] {
         let mut cluster = Cluster::launch(machine_count, machine_count);
