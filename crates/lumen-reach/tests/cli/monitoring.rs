@@ -51,3 +51,18 @@ fn full_disks_count_against_a_replica_groups_quorum() {
         value.is_some_and(|value| value.parse::<f64>().unwrap() > 0.0)
     });
 }
+
+#[test]
+fn a_hung_read_probe_is_a_disk_error_until_it_ends() {
+    let cluster = TestCluster::start("--set cluster.machines=3 --set store.scrub_period_ms=600000");
+    cluster.run_command("node stop store-0");
+    cluster.set_faults("store-0", &Faults::default());
+    cluster.run_command("node start store-0");
+    let get_warnings = || cluster.run_json("status")["warnings"].to_string();
+    cluster.run_command("snapshot create");
+    wait_until(|| get_warnings() == "[]");
+    cluster.set_faults("store-0", &Faults { hang_reads: true, ..Faults::default() });
+    wait_until(|| get_warnings().contains("store-0 is failing: a read probe is taking longer"));
+    cluster.set_faults("store-0", &Faults::default());
+    wait_until(|| !get_warnings().contains("store-0 is failing"));
+}

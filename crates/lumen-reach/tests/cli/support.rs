@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use worldcut::cluster::{Cluster, Signal};
+use worldcut::runtime::Faults;
 use worldcut_client::{ActionHandle, Client, ClientOptions, Outcome};
 
 pub const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/workload.toml");
@@ -70,6 +71,13 @@ impl TestCluster {
             let id = node["name"].as_str().unwrap().parse().unwrap();
             cluster.signal_node(id, Signal::KILL).unwrap();
         }
+    }
+
+    /// Replaces the faults of node `name`. Only nodes that start after the first call apply them.
+    pub fn set_faults(&self, name: &str, faults: &Faults) {
+        let (cluster, node) = (Cluster::open(self.get_directory()).unwrap(), name.parse().unwrap());
+        cluster.enable_fault_hooks().unwrap();
+        faults.write_file(&cluster.get_faults_path(node), cluster.get_pid(node).unwrap()).unwrap();
     }
 
     /// Creates a snapshot and exports it.

@@ -74,10 +74,12 @@ impl Store {
         let bulk_duration = self.bulk.is_writing().then(|| self.bulk.get_frame_duration(now));
         let read_start_times = [self.streams.get_read_start_time(), self.scrubber.read_start_time];
         let read_duration = read_start_times.into_iter().flatten().min().map(|time| now - time);
+        let probe_duration = self.scrubber.probe.get_read_start_time().map(|time| now - time);
         let jobs = [
             ("a bulk write", bulk_duration, JOB_TIMEOUTS),
             ("a write of pins", self.catalog.measure_write_duration(now), JOB_TIMEOUTS),
             ("a read", read_duration, JOB_TIMEOUTS),
+            ("a read probe", probe_duration, JOB_TIMEOUTS),
             ("a compaction", self.compactor.measure_stall(now), COMPACTION_TIMEOUTS),
         ];
         let (job, _, count) =

@@ -3,6 +3,7 @@
 //! Repair hides such a disk: it replaces each unreadable layer with a copy that nothing reads back.
 //! The probe also runs without any error, so that stores notice a common fault at the same time.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -23,9 +24,14 @@ struct ProbeResult {
 }
 
 impl ProbeResult {
-    fn read_files(files: Vec<Arc<File>>, must_bypass_cache: bool) -> Self {
+    fn read_files(
+        files: Vec<Arc<File>>,
+        must_bypass_cache: bool,
+        started_read_count: &AtomicUsize,
+    ) -> Self {
         let mut result = Self { file_count: 0, errors: Vec::new() };
         for file in files {
+            started_read_count.fetch_add(1, Relaxed);
             if must_bypass_cache {
                 file.disk.release_cache(&file.name);
             }
@@ -43,10 +49,18 @@ impl ProbeResult {
     }
 }
 
+/// The state that a probe's job shares with the store.
+#[derive(Default)]
+struct RunningProbe {
+    started_read_count: AtomicUsize,
+    result: OnceLock<ProbeResult>,
+}
+
 #[derive(Default)]
 pub(in crate::store) struct ReadProbe {
-    /// Where the running probe leaves its result.
-    running_probe: Option<Arc<OnceLock<ProbeResult>>>,
+    running_probe: Option<Arc<RunningProbe>>,
+    /// The running probe's `started_read_count`, and when a poll first saw that value.
+    progress: (usize, Time),
     next_probe_time: Time,
     /// The store's count of damaged blocks at the start of the last probe.
     corrupt_block_count: u64,
@@ -68,9 +82,14 @@ impl ReadProbe {
         corrupt_block_count: u64,
         effects: &mut Effects<StoreEvent>,
     ) {
-        let finished_probe = self.running_probe.take_if(|slot| slot.get().is_some());
-        if let Some(result) = finished_probe.as_deref().and_then(OnceLock::get) {
+        let finished_probe = self.running_probe.take_if(|probe| probe.result.get().is_some());
+        if let Some(result) = finished_probe.as_ref().and_then(|probe| probe.result.get()) {
             self.record_result(now, timeout, result);
+        }
+        let read_count =
+            self.running_probe.as_ref().map_or(0, |probe| probe.started_read_count.load(Relaxed));
+        if read_count != self.progress.0 {
+            self.progress = (read_count, now);
         }
         if self.running_probe.is_some() || now < self.next_probe_time {
             return;
@@ -84,11 +103,20 @@ impl ReadProbe {
         let files = files.list_files().rev().filter(|file| Arc::strong_count(file) > 1);
         let files = files.filter(|file| file.length.load(Relaxed) > 0);
         let files = Vec::from_iter(files.take(MAX_FILE_COUNT).cloned());
-        let slot = self.running_probe.insert(Arc::default()).clone();
+        let probe = self.running_probe.insert(Arc::default()).clone();
         effects.spawn(JobClass::Background, move || {
-            slot.get_or_init(|| ProbeResult::read_files(files, must_bypass_cache));
+            let RunningProbe { started_read_count, result } = &*probe;
+            result.get_or_init(|| {
+                ProbeResult::read_files(files, must_bypass_cache, started_read_count)
+            });
             StoreEvent(Event::Finished)
         });
+    }
+
+    /// Returns when the running read began. A probe that waits for a thread has none.
+    pub(in crate::store) fn get_read_start_time(&self) -> Option<Time> {
+        let (read_count, start_time) = self.progress;
+        (read_count > 0).then_some(start_time)
     }
 
     /// A failure begins when most files are unreadable, and lasts while more than one is.
