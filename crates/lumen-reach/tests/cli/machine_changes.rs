@@ -91,3 +91,18 @@ fn a_drain_that_makes_no_progress_fails() {
     let error = result.unwrap_err().to_string();
     assert!(error.contains("no progress for 1s"), "{error}");
 }
+
+#[test]
+fn a_removal_names_the_stopped_store_that_it_waits_for() {
+    let cluster = TestCluster::start("--set cluster.machines=4 --set manager.voter_count=3");
+    cluster.run_command("node stop store-2");
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let mut command = cluster.build_command("machine remove machine-3");
+    let mut removal = command.stderr(log.reopen().unwrap()).spawn().unwrap();
+    let expected = "cannot finish removing store-3 until store-2 works";
+    wait_until(|| std::fs::read_to_string(log.path()).unwrap().contains(expected));
+    wait_until(|| cluster.run_command("status").contains(expected));
+    cluster.run_command("node start store-2");
+    assert!(removal.wait().unwrap().success());
+    assert!(!cluster.run_command("status").contains("cannot finish removing"));
+}

@@ -9,7 +9,7 @@ use super::generations::StartError;
 use super::observations::{LeaderContext, Observations};
 use super::recovery::Recovery;
 use super::trace::TRACE_WINDOW;
-use super::{join_names, lost_chains, retention, splitter};
+use super::{join_names, lost_chains, retention, splitter, topology_change};
 use crate::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
 use crate::node::Time;
 use crate::placement::ReplicaGroup;
@@ -289,6 +289,7 @@ fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
             join_names(unavailable)
         ));
     }
+    warnings.extend(topology_change::describe_waiting_removal(context));
     if !degraded.is_empty() {
         warnings.push(format!("a replica is missing in groups {}", join_names(degraded)));
     }

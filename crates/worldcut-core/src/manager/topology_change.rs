@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::Event;
 use super::catalog::{Catalog, Change, Operation, RequestKey, edit_placement};
+use super::groups::REPLICA_COUNT;
 use super::observations::LeaderContext;
+use super::{Event, join_names};
 use crate::ids::{NodeId, Role};
 use crate::node::Effects;
 use crate::protocol::Message;
-use crate::protocol::admin::TOPOLOGY_CHANGED;
+use crate::protocol::admin::{REMOVAL_IS_WAITING, TOPOLOGY_CHANGED};
 use crate::settings::{ManagerSettings, VOTER_COUNTS};
 use crate::topology::{MachineIndex, Topology};
 
@@ -75,6 +76,28 @@ pub(super) fn count_staying_roles(
     let nodes = Vec::from_iter(stores.chain(placement.shards.iter().map(|shard| shard.server)));
     let staying_count = nodes.iter().filter(|node| !catalog.is_departing(**node)).count();
     (staying_count as u64, nodes.len() as u64)
+}
+
+/// Returns a warning if a working store cannot depart, because too few of the others work.
+pub(super) fn describe_waiting_removal(
+    LeaderContext { catalog, placement, health, .. }: LeaderContext,
+) -> Option<String> {
+    let staying = catalog.target_topology.as_ref()?.list_nodes(Role::Store);
+    let (failed, working): (Vec<_>, Vec<_>) =
+        staying.partition(|store| health.get_store_outage(*store) > health.timeout);
+    let holders = placement.groups.iter().flat_map(|group| group.list_holders());
+    let departing = holders.filter(|it| catalog.is_departing(*it) && health.is_writable(*it));
+    let departing = BTreeSet::from_iter(departing);
+    (working.len() < REPLICA_COUNT && !failed.is_empty() && !departing.is_empty()).then(|| {
+        let verb = if failed.len() == 1 { "works" } else { "work" };
+        format!(
+            "{REMOVAL_IS_WAITING} {} until {} {verb} or a machine is added: only {} working \
+             replicas would remain",
+            join_names(departing),
+            join_names(failed),
+            working.len()
+        )
+    })
 }
 
 fn check_topology(

@@ -27,6 +27,9 @@ pub const SHARDS_NEED_REWRITE: &str = "the stores have lost shards that need a r
 /// Starts the reason of a cluster that is blocked because a server's game is the wrong one.
 pub const INCOMPATIBLE_BUILD: &str = "the build cannot read the stored world";
 
+/// Starts the warning about a removal that waits for a store which does not work.
+pub const REMOVAL_IS_WAITING: &str = "cannot finish removing";
+
 /// The failure of a `SetTopology` that has lost to another change, and has had no effect.
 pub const TOPOLOGY_CHANGED: &str = "the topology has changed since it was read; try again";
 

@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{
-    AdminReply, AdminRequest, ClusterState, ClusterStatus, RecoveryChoice, SnapshotInfo, Suspension,
+    AdminReply, AdminRequest, ClusterState, ClusterStatus, REMOVAL_IS_WAITING, RecoveryChoice,
+    SnapshotInfo, Suspension,
 };
 use worldcut_core::protocol::trust::Trust;
 use worldcut_core::quarantine::HandlerReport;
@@ -25,6 +26,7 @@ const REPEAT_PERIOD: Duration = Duration::from_millis(50);
 /// A silent leader may be busy with earlier copies of the request, so the period grows to this.
 const MAX_REPEAT_PERIOD: Duration = Duration::from_millis(400);
 const STATUS_PERIOD: Duration = Duration::from_millis(500);
+const REMOVAL_WARNING_PERIOD: Duration = Duration::from_secs(3);
 /// A step may be the copy of a whole replica.
 const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_mins(10);
 
@@ -181,7 +183,24 @@ impl AdminClient {
     /// Replaces the topology if it still equals `expected`, and waits until the removed nodes hold
     /// no shard, replica or vote.
     pub async fn set_topology(&self, expected: Arc<Topology>, new: Arc<Topology>) -> Result<()> {
-        self.wait_until_done(AdminRequest::SetTopology { expected, topology: new }).await
+        let request = AdminRequest::SetTopology { expected, topology: new };
+        tokio::select! {
+            result = self.wait_until_done(request) => result,
+            never = self.warn_of_waiting_removal() => match never {},
+        }
+    }
+
+    /// Logs why a removal is waiting, whenever the leader reports another cause.
+    async fn warn_of_waiting_removal(&self) -> Infallible {
+        let mut last_warning = None;
+        loop {
+            sleep(REMOVAL_WARNING_PERIOD).await;
+            let Ok(status) = self.get_status().await else { continue };
+            let warning = status.warnings.into_iter().find(|it| it.starts_with(REMOVAL_IS_WAITING));
+            if warning != last_warning {
+                last_warning = warning.inspect(|warning| tracing::warn!("{warning}"));
+            }
+        }
     }
 
     /// Waits until no later generation can run the handler. Fails if it is not known to be fatal,
