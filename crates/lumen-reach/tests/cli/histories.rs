@@ -64,6 +64,21 @@ fn a_recovery_changes_nothing_if_the_quorum_returns_while_it_waits_for_stores() 
     assert_eq!(cluster.get_gold_gain(&payee), 4);
 }
 
+#[test]
+fn commands_name_the_recovery_that_has_not_rebuilt_the_catalog_yet() {
+    let cluster = start_cluster();
+    cut_power(&cluster, |_| true);
+    std::fs::remove_dir_all(cluster.get_directory().join("data/manager-0")).unwrap();
+    let mut command = cluster.build_command("node run manager-0 --forced-voters=manager-0");
+    let mut manager = command.spawn().unwrap();
+    wait_until(|| cluster.get_node("manager-0")["leader"] == true);
+    for command in ["machine replace machine-1", "machine remove machine-1"] {
+        cluster.expect_error(command, "the cluster is blocked: ");
+    }
+    manager.kill().unwrap();
+    manager.wait().unwrap();
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn a_recovery_changes_nothing_beside_a_leader_that_accepts_no_connection() {

@@ -12,8 +12,8 @@ use worldcut_core::protocol::session::{
     ConnectionId, EventKind, RequestKind, ResultKind, SavedResult, SessionRequest, SessionRequests,
 };
 
-use super::AdminClient;
 use super::connection::{Incoming, Mailbox};
+use super::{AdminClient, require_placement};
 
 /// How long an action may have no result.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -26,7 +26,7 @@ impl AdminClient {
     /// Runs the operator action `action`, and returns a snapshot in which its success is durable.
     pub(crate) async fn run_action(&self, action: &serde_json::Value) -> Result<Epoch> {
         let status = self.get_status().await?;
-        let Some(placement) = status.placement else { bail!("the world has not been created yet") };
+        let placement = require_placement(&status)?;
         let shard = ShardId(rand::random_range(0..placement.shards.len()) as u16);
         let mut mailbox = self.connection.open_mailbox();
         let request = SessionRequest {

@@ -18,7 +18,7 @@ use worldcut_core::topology::{Machine, MachineIndex, NodeAddress, Topology};
 use super::ports::PortAllocator;
 use super::shutdown::MachineStop;
 use super::{Cluster, LOOPBACK_HOST, check_host, format_machine};
-use crate::admin::AdminClient;
+use crate::admin::{AdminClient, require_placement};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// How long the nodes of a removed machine have to exit.
@@ -44,8 +44,7 @@ impl NodeAllocator for Cluster {
 impl Cluster {
     /// Copies the managers' topology, which supersedes this directory's, into the directory.
     pub async fn refresh_topology(&self, admin: &AdminClient) -> Result<Arc<Placement>> {
-        let placement = admin.get_status().await?.placement;
-        let placement = placement.context("the world has not been created yet")?;
+        let placement = require_placement(&admin.get_status().await?)?;
         self.save_topology(placement.topology.clone())?;
         Ok(placement)
     }

@@ -5,7 +5,7 @@ mod machine_stop;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use tokio::time::sleep;
 use worldcut_core::ids::{Generation, Incarnation, NodeId, Role};
 use worldcut_core::names::join_names;
@@ -15,7 +15,7 @@ use worldcut_core::topology::MachineIndex;
 
 pub(super) use self::machine_stop::MachineStop;
 use super::Cluster;
-use crate::admin::{AdminClient, GatewayState};
+use crate::admin::{AdminClient, GatewayState, require_placement};
 
 /// How long `down` waits for a cluster that is blocked, or for a remote node to exit.
 const SHUTDOWN_BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
@@ -79,7 +79,7 @@ impl Cluster {
         let status = admin.get_status().await?;
         let generation = find_running_generation(&status, start.elapsed());
         // Gateways may have been added from another machine's copy of the directory.
-        let placement = status.placement.context("the world has not been created yet")?;
+        let placement = require_placement(&status)?;
         self.save_topology(placement.topology.clone())?;
         // This one lets connected clients learn that their actions are durable.
         admin.create_snapshot(false, false, None).await?;
