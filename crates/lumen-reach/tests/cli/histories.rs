@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use rustix::process::Signal;
 use serde_json::Value;
 use worldcut::cluster::Cluster;
+use worldcut::runtime::Faults;
 
 use crate::support::{TestCluster, copy_directory, wait_until};
 
@@ -60,6 +61,26 @@ fn a_recovery_changes_nothing_if_the_quorum_returns_while_it_waits_for_stores() 
         wait_until(|| listener.accept().is_ok());
         drop(listener);
         cluster.run_command("up --detach --no-restart");
+    });
+    assert_eq!(cluster.get_gold_gain(&payee), 4);
+}
+
+#[test]
+fn a_recovery_waits_for_a_store_whose_read_error_ends() {
+    let (cluster, payee) = start_outdated_machine();
+    cluster.set_faults("store-1", &Faults { fail_reads: true, ..Faults::default() });
+    let topology = Cluster::open(cluster.get_directory()).unwrap().get_topology();
+    let address = ("127.0.0.1", topology.nodes[&"store-0".parse().unwrap()].port);
+    let listener = TcpListener::bind(address).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.run_command("manager recover"));
+        // The command is polling the stores once it connects to store-0.
+        wait_until(|| listener.accept().is_ok());
+        drop(listener);
+        cluster.run_command("node start store-1");
+        std::thread::sleep(std::time::Duration::from_millis(1_500));
+        cluster.set_faults("store-1", &Faults::default());
     });
     assert_eq!(cluster.get_gold_gain(&payee), 4);
 }

@@ -8,6 +8,7 @@ use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::manager::check_recovery;
 use worldcut_core::names::join_names;
 use worldcut_core::protocol::admin::{AdminReply, RecoveryChoice};
+use worldcut_core::protocol::control::StoreStatus;
 
 use super::Cluster;
 use super::local_nodes::StartMode;
@@ -121,7 +122,10 @@ impl Cluster {
         let mut has_waited = false;
         loop {
             let stores = topology.list_nodes(Role::Store);
-            let missing = Vec::from_iter(stores.filter(|store| !statuses.contains_key(store)));
+            // An error may be transient, and that of a repaired file lasts until the store's next sweep.
+            let has_error = |it: &StoreStatus| it.read_error.is_some() || it.disk_error.is_some();
+            let missing =
+                Vec::from_iter(stores.filter(|it| statuses.get(it).is_none_or(has_error)));
             for (store, reply) in admin.poll_nodes(&missing).await {
                 if let AdminReply::Store(status) = reply {
                     statuses.insert(store, *status);
