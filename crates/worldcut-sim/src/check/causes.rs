@@ -89,6 +89,15 @@ impl Causes {
         }
     }
 
+    /// Counts as wiped the groups of `placement` whose stores are all among `stopped_stores`.
+    pub fn record_stopped_groups(&mut self, stopped_stores: &[NodeId], placement: &Placement) {
+        for (index, group) in placement.groups.iter().enumerate() {
+            if group.stores.iter().all(|store| stopped_stores.contains(store)) {
+                self.wiped_stores.entry(index).or_default().extend(&group.stores);
+            }
+        }
+    }
+
     pub fn record_restore(&mut self) {
         self.unused_restore_count += 1;
     }

@@ -158,7 +158,7 @@ impl Simulation {
             early_stores.retain(|other| *other != store);
             store
         });
-        self.power_off(&early_stores);
+        self.power_off_until_replaced(&early_stores);
         let request = self.request_snapshot();
         self.wait_for_reply(request)?;
         let managers = Vec::from_iter(self.cluster.topology.list_nodes(Role::Manager));

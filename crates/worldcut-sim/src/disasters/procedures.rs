@@ -22,6 +22,8 @@ const DOWNTIME: Duration = Duration::from_secs(86_400);
 /// After this time, clients have received every frame of the gateways that stopped.
 const FRAME_LIFETIME: Duration = Duration::from_millis(200);
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The command's own timeout, which applies while a store reports a `read_error`.
+const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Every disk of a cluster at one instant.
 #[derive(Clone)]
@@ -64,6 +66,14 @@ impl Simulation {
             self.cluster.stop_node(node, StopMode::PowerLoss, start_time);
             self.cluster.reset_connections(node);
         }
+    }
+
+    /// As [`Self::power_off`], for stores that stay off until they are replaced. A group that loses
+    /// every store so needs a rewrite, as after wiped disks.
+    pub fn power_off_until_replaced(&mut self, stores: &[NodeId]) {
+        self.power_off(stores);
+        let placement = self.checker.catalog.get_placement().expect("the world exists");
+        self.checker.causes.record_stopped_groups(stores, placement);
     }
 
     /// Starts nodes that are off, after `delay`.
@@ -133,13 +143,15 @@ impl Simulation {
         choice: Option<RecoveryChoice>,
     ) -> Result<Result<(), String>, Violation> {
         let topology = Arc::clone(&self.cluster.topology);
-        let deadline = self.get_time() + STORE_TIMEOUT;
+        let start_time = self.get_time();
         self.operator.start_store_query();
         while let Err(reason) = {
             let statuses = &self.operator.store_statuses;
             check_recovery(&topology, &self.plan.settings, statuses, choice)
         } {
-            if self.get_time() > deadline {
+            let has_error = self.operator.store_statuses.values().any(|it| it.read_error.is_some());
+            let timeout = if has_error { READ_ERROR_TIMEOUT } else { STORE_TIMEOUT };
+            if self.get_time() > start_time + timeout {
                 return Ok(Err(reason));
             }
             self.operator.poll_stores(&mut self.cluster);

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_core::protocol::admin::{AdminRequest, SHARDS_NEED_REWRITE};
 use worldcut_sim::{Fault, Outage, Plan, Simulation, StopMode};
 
 use crate::support::*;
@@ -42,6 +42,25 @@ fn a_source_rewrites_the_shard_of_a_handoff_whose_last_snapshot_is_open() -> Res
     start_handoff(&mut simulation)?;
     wipe_stores(&mut simulation)?;
     check_rewrite(simulation, 15, 1)
+}
+
+/// From seed 191004250.
+#[test]
+fn a_handoff_whose_stores_all_stop_until_they_are_replaced_costs_one_rollback() -> Result {
+    let mut simulation =
+        start_loaded_cluster(Plan { machine_count: 6, ..Plan::without_faults(6) })?;
+    start_handoff(&mut simulation)?;
+    let stores = simulation.get_placement().get_group(ShardId(1)).stores.clone();
+    simulation.power_off_until_replaced(&stores);
+    simulation.run_for(milliseconds(400))?;
+    assert!(has_progress(&mut simulation, Duration::from_secs(20))?, "nothing is saved");
+    let rollbacks = simulation.get_status()?.rollbacks;
+    assert!(
+        matches!(&rollbacks[..], [it] if it.cause.starts_with(SHARDS_NEED_REWRITE)),
+        "{rollbacks:?}"
+    );
+    simulation.power_on(&stores, Duration::ZERO);
+    simulation.finish().map(drop)
 }
 
 #[test]

@@ -141,3 +141,23 @@ fn two_short_outages_in_a_row_cause_no_rollback_at_a_short_timeout() -> Result {
 fn a_retiring_store_keeps_the_newest_snapshot_until_the_others_hold_it() -> Result {
     worldcut_sim::run_plan(Plan::from_seed(715_876)).map(drop)
 }
+
+/// From seed 193000556. Both stores have repaired their files, but report a `read_error` until a sweep.
+#[test]
+fn a_recovery_waits_for_the_sweeps_of_two_stores_that_have_just_repaired_lost_files() -> Result {
+    let mut plan = build_manual_plan();
+    plan.settings.store.segment_age_ms = 20_000;
+    let mut simulation = start_loaded_cluster(plan)?;
+    for node in [STORES[0], STORES[2]] {
+        take_snapshot(&mut simulation)?;
+        simulation.inject_fault(Fault::RemoveArchiveFile { node, index: 0 }, milliseconds(10));
+        simulation.run_for(milliseconds(700))?;
+    }
+    let expected = take_snapshot(&mut simulation)?.epoch;
+    simulation.power_off(&MANAGERS);
+    simulation.replace_disks(&MANAGERS, None);
+    assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+    take_snapshot(&mut simulation)?;
+    assert_eq!(simulation.get_placement().base, expected);
+    simulation.finish().map(drop)
+}
