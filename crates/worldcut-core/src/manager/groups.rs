@@ -245,7 +245,7 @@ impl<'a> Planner<'a> {
                 !self.has_space(**store, group_bytes),
                 self.recently_failing_stores.contains(store),
                 self.shares_rack(**store, stores),
-                self.is_slow(**store),
+                self.is_slow(**store) || self.reports_slow_disk(**store),
                 !retiring.contains(store),
                 **load,
                 Reverse(**store),
@@ -398,20 +398,23 @@ impl<'a> Planner<'a> {
                 && health.stores[store].status.trailing_groups.contains(&(index as u32))
         };
         let quorum = group.get_quorum();
-        let are_all_ready = |stores: &[NodeId], is_ready: &dyn Fn(&NodeId) -> bool| {
+        let are_all_ready = |stores: &[NodeId], min_count, is_ready: &dyn Fn(&NodeId) -> bool| {
             let others = Vec::from_iter(stores.iter().filter(|store| !is_ready(store)));
             others.is_empty()
-                || stores.len() - others.len() >= quorum && others.into_iter().all(is_trailing)
+                || stores.len() - others.len() >= min_count && others.into_iter().all(is_trailing)
         };
         if group.stores.len() > self.group_size {
             let surplus = self.choose_surplus(&group.stores);
             let staying = group.stores.iter().copied().filter(|store| *store != surplus);
-            if are_all_ready(&Vec::from_iter(staying), &is_whole)
+            // While a departing store completes the quorum, no slower one becomes whole. It keeps its
+            // data as a retiring store until one has.
+            let min_whole_count = if catalog.is_departing(surplus) { 1 } else { quorum };
+            if are_all_ready(&Vec::from_iter(staying), min_whole_count, &is_whole)
                 && links.verify_retirement(self.context, index as u32, surplus)
             {
                 self.retire_store(group, surplus);
             }
-        } else if are_all_ready(&group.stores, &is_current) {
+        } else if are_all_ready(&group.stores, quorum, &is_current) {
             // A store that may have the last copy of a snapshot stays, until it is dead and removed.
             // One that lacks it may be running on a substitute for a disk that will return.
             let pins = group.stores.iter().filter_map(|it| health.get_unavailable_pins(*it, index));

@@ -5,6 +5,7 @@ mod restores;
 
 use std::sync::Arc;
 
+use super::placement::slow_down_disk;
 use super::{Cluster, SECOND, to_manager, to_server, to_store};
 use crate::ids::{Epoch, NodeId, Role};
 use crate::protocol::Message;
@@ -334,6 +335,25 @@ fn a_store_is_replaced_while_another_trails_the_newest_snapshot() {
         status.trailing_groups = std::mem::take(&mut status.whole_groups);
     });
     replace_store(&mut cluster, to_store(2));
+}
+
+#[test]
+fn a_removed_store_retires_beside_two_slow_ones_and_keeps_its_data_until_a_quorum_is_whole() {
+    let mut cluster = Cluster::launch(5, 5);
+    [1, 3].into_iter().for_each(|index| slow_down_disk(&mut cluster, index));
+    cluster.run_for(2 * SECOND);
+    let expected = cluster.topology.clone();
+    let mut topology = Topology::clone(&expected);
+    topology.nodes.remove(&to_store(2));
+    cluster.ask_managers(1, &AdminRequest::SetTopology { expected, topology: topology.into() });
+    cluster.run_for(20 * SECOND);
+    let groups = cluster.get_placement().groups.clone();
+    assert_eq!(groups[1].retiring, [to_store(2)], "{groups:?}");
+
+    // Snapshots now wait for one of the slow stores, which makes it whole.
+    cluster.edit_store_status(to_store(1), |status| status.has_slow_disk = true);
+    cluster.run_for(10 * SECOND);
+    assert!(!cluster.get_placement().topology.nodes.contains_key(&to_store(2)));
 }
 
 #[test]

@@ -339,7 +339,7 @@ fn no_store_is_replaced_after_a_disk_error_that_all_stores_had() {
 }
 
 /// Makes the store at `index` report what one does whose syncs take over `MAX_REPLICA_LAG` in a busy world.
-fn slow_down_disk(cluster: &mut Cluster, index: u32) {
+pub(super) fn slow_down_disk(cluster: &mut Cluster, index: u32) {
     cluster.edit_store_status(to_store(index), |status| {
         status.has_slow_disk = true;
         status.trailing_groups = std::mem::take(&mut status.whole_groups);
@@ -406,4 +406,16 @@ fn groups_are_balanced_while_a_store_keeps_lagging() {
     cluster.start_node(to_store(4));
     cluster.run_for(120 * SECOND);
     assert!(count_groups(&cluster, to_store(4)) > 0, "the returned store gets no group");
+}
+
+#[test]
+fn a_store_whose_disk_has_just_become_slow_is_no_successor_while_a_fast_one_is_free() {
+    for index in 1..8 {
+        let mut cluster = Cluster::launch(8, 8);
+        slow_down_disk(&mut cluster, index);
+        cluster.kill_node(to_store(0));
+        cluster.run_for(12 * SECOND);
+        let counts = [0, index].map(|index| count_groups(&cluster, to_store(index)));
+        assert_eq!(counts, [0, 3], "index = {index}");
+    }
 }
