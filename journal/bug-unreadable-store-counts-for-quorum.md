@@ -12,7 +12,7 @@ its reads will recover, and a `durable` notice cannot be withdrawn.
 It still writes, so a server's retransmission is acknowledged once the reads succeed.
 
 My first version hung if every file had a corrupt first frame: retransmissions add no block, so no readable file ever appeared. Such a store now writes
-empty frames, and counts again after at most `store.segment_age_ms` and one probe.
+empty frames [to a new file](bug-corrupt-first-frames-stop-saving.md), and counts again once a probe has read that.
 
 **Tests.** `a_store_whose_reads_all_fail_counts_for_no_quorum_until_they_succeed`, `a_store_with_a_corrupt_block_in_every_file_counts_again_once_it_has_a_new_file`.
 The first replaces an assertion of the opposite. On real processes the payment now waited for the fault's end, and was durable 0.5 s later.

@@ -196,6 +196,11 @@ impl Appender {
                 self.pending.remove(&(record.entry.key, record.entry.index));
             }
         }
+        self.rotate_file();
+    }
+
+    /// Makes later frames go to a new file.
+    pub(super) fn rotate_file(&mut self) {
         self.current.iter_mut().for_each(|current| current.deadline = Time::ZERO);
     }
 

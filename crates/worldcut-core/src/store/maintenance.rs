@@ -26,7 +26,12 @@ impl Store {
         self.scrubber.poll(now, &mut self.budget, &self.files, effects);
         let timeout = self.config.settings.failure.get_timeout();
         let block_count = self.scrubber.corrupt_block_count;
+        let was_unreadable = self.scrubber.probe.is_disk_unreadable;
         self.scrubber.probe.poll(now, timeout, &self.files, block_count, effects);
+        if self.scrubber.probe.is_disk_unreadable && !was_unreadable {
+            // The probe reads first frames, so only a new file can show that the damage has ended.
+            self.log.rotate_file();
+        }
         if self.files.space.is_low() {
             // Successive plans would fill the disk before the files that they have emptied are gone.
             self.remove_unused_files(now, effects);

@@ -193,7 +193,21 @@ fn a_store_whose_reads_all_fail_counts_for_no_quorum_until_they_succeed() {
 
 #[test]
 fn a_store_with_a_corrupt_block_in_every_file_counts_again_once_it_has_a_new_file() {
+    assert_acknowledgement_after_corruption(build_cluster_without_scrubbing());
+}
+
+#[test]
+fn a_store_with_a_corrupt_block_in_every_file_rotates_its_log_before_the_segment_age() {
     let mut cluster = build_cluster_without_scrubbing();
+    (cluster.settings.segment_bytes, cluster.settings.segment_age_ms) = (1 << 20, 600_000);
+    cluster.settings.merge_delay_ms = 600_000;
+    cluster.start_store(0);
+    cluster.run_for(3 * SECOND);
+    assert_acknowledgement_after_corruption(cluster);
+}
+
+/// Corrupts the first frame of each file of store 0, which must acknowledge a write 10 s later.
+fn assert_acknowledgement_after_corruption(mut cluster: Cluster) {
     let blocks = cluster.build_snapshot(false);
     cluster.send_write(&[0, 1], &blocks);
     cluster.run_for(3 * SECOND);
