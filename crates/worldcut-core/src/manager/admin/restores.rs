@@ -50,7 +50,7 @@ impl Evaluator<'_> {
         let step = match self.save_replaced_world(&mut waiting.restore) {
             None => self.await_stored_copies(&mut waiting.restore, id, is_repeated)?,
             step => {
-                self.is_restore_saving = true;
+                (self.is_restore_saving, waiting.restore.pause_deadline) = (true, None);
                 step
             }
         };

@@ -280,3 +280,30 @@ fn a_snapshot_that_is_not_retained_stays_while_its_restore_waits_for_the_stores(
     expect_snapshot(cluster.finish_request(1, request));
     assert_eq!(cluster.get_placement().base, snapshot.id);
 }
+
+#[test]
+fn a_restore_that_began_during_a_rollback_waits_anew_for_the_stores() {
+    let mut cluster = Cluster::launch(3, 3);
+    let request = AdminRequest::RestoreSnapshot { id: create_named(&mut cluster, "old") };
+    cluster.edit_server_status(to_server(0), |status| status.is_loaded &= status.generation == 1);
+    cluster.kill_node(to_server(2));
+    cluster.run_until(10 * SECOND, |cluster| cluster.get_placement().generation == 2);
+    for index in 0..3 {
+        cluster.edit_store_status(to_store(index), |status| status.lagging_groups = [0].into());
+    }
+    let expect_pending = |cluster: &mut Cluster, repeat_count| {
+        for _ in 0..repeat_count {
+            let replies = cluster.ask_managers(1, &request);
+            assert!(!replies.iter().any(|it| matches!(it, AdminReply::Failed(_))), "{replies:?}");
+            cluster.run_for(SECOND / 4);
+        }
+    };
+    expect_pending(&mut cluster, 1);
+    // The world runs again, and its next snapshot outlasts the first wait for the stores.
+    cluster.edit_server_status(to_server(0), |status| status.parts.clear());
+    expect_pending(&mut cluster, 12);
+    cluster.status_edits.remove(&to_server(0));
+    expect_pending(&mut cluster, 3);
+    cluster.status_edits.clear();
+    expect_snapshot(cluster.finish_request(1, request));
+}
