@@ -111,3 +111,20 @@ fn a_repeated_restart_starts_no_node_of_a_machine_that_has_lost_its_supervisor()
     cluster.run_command("up --detach --no-restart");
     cluster.run_command("machine restart machine-1");
 }
+
+#[test]
+fn a_restart_drains_a_server_again_to_which_a_rollback_has_given_shards() {
+    let (cluster, restart) = start_restart();
+    for index in [0, 2, 3] {
+        cluster.run_command(&format!("node stop server-{index}"));
+    }
+    cluster.run_command("snapshot create");
+    let generation = cluster.run_json("status")["generation"].take();
+    // After the failure timeout, the restart waits only for those servers.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    for index in [0, 2, 3] {
+        cluster.run_command(&format!("node start server-{index}"));
+    }
+    restart.wait_with_output().unwrap();
+    assert_eq!(cluster.run_json("status")["generation"], generation);
+}

@@ -186,15 +186,13 @@ impl Admin {
     }
 }
 
-/// Requests for one zone need no such rule, since they take turns.
+/// Requests for one zone need no such rule, since they take turns. An undrain that waits for a
+/// restart's lease outlasts that restart's drains.
 fn are_opposite(first: &AdminRequest, second: &AdminRequest) -> bool {
     use AdminRequest::{DrainForRestart, DrainServer, UndrainServer};
     match (first, second) {
         (DrainServer { server } | DrainForRestart { server }, UndrainServer { server: other })
-        | (
-            UndrainServer { server },
-            DrainServer { server: other } | DrainForRestart { server: other },
-        ) => server == other,
+        | (UndrainServer { server }, DrainServer { server: other }) => server == other,
         _ => false,
     }
 }

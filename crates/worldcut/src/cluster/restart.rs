@@ -128,10 +128,14 @@ impl Cluster {
         write_durably(&progress_path, if self.has_supervisor(machine)? { SUPERVISED } else { "" })?;
         let restart_nodes = async {
             let build_request = |server| AdminRequest::DrainForRestart { server };
-            self.request_drains(&admin.with_step_timeout(timeout), machine, build_request).await?;
+            let drain_admin = admin.with_step_timeout(timeout);
             // A small cluster can have several voters on one machine, so each restarts by itself.
             let is_same_step = |a: &NodeId, b: &NodeId| a.role == b.role && a.role != Role::Manager;
             for step in nodes.chunk_by(is_same_step) {
+                // Without the lease, a drain would undo an operator's undrain.
+                lease.renew().await?;
+                // A rollback gives shards to a drained server if no other is left.
+                self.request_drains(&drain_admin, machine, build_request).await?;
                 lease.renew().await?;
                 self.replace_processes(step, &mut stopped).await?;
                 self.wait_until_healthy(admin, timeout).await?;
