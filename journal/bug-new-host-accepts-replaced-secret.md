@@ -7,7 +7,7 @@
 **Cause.** Only a host that installs a replacement records the old secret, in `credentials/replaced-secrets`. This host records the current secret instead.
 
 **Fix.** A directory records the hash of each secret that it issues, in `credentials/issued-secrets`. An operator's directory inherits that list, and a machine's gets the earlier ones as its `replaced-secrets`.
-The installer merges them with the host's.
+The installer merges them with the host's. Another independent model tester found that the first version also listed the current secret, since it matched a newline that the reader had trimmed.
 
 **Test.** `a_new_host_refuses_a_token_secret_that_was_replaced_before_it`.
 

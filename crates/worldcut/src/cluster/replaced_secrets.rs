@@ -18,10 +18,12 @@ const REPLACED_FILE: &str = "replaced-secrets";
 
 /// Records in `source` the secret that it has copied to `target`, and gives `target` the earlier ones.
 pub(super) fn record_issued_secret(source: &Path, target: &Path, is_operator: bool) -> Result<()> {
-    let current_line = hash_secret(fs::read(target.join(SECRET_FILE))?) + "\n";
+    let current = hash_secret(fs::read(target.join(SECRET_FILE))?);
     let issued = read_optional_file(&source.join(ISSUED_FILE))?.unwrap_or_default();
-    let replaced = issued.replace(&current_line, "");
-    let issued = replaced.clone() + &current_line;
+    let replaced = String::from_iter(
+        issued.lines().filter(|hash| *hash != current).flat_map(|hash| [hash, "\n"]),
+    );
+    let issued = format!("{replaced}{current}\n");
     write_durably(&source.join(ISSUED_FILE), &issued)?;
     match is_operator {
         true => write_durably(&target.join(ISSUED_FILE), &issued),

@@ -245,6 +245,12 @@ fn a_new_host_refuses_a_token_secret_that_was_replaced_before_it() {
     let operator = initialize_cluster();
     let outdated = issue_directory(&operator, "--machine machine-0");
     fs::write(operator.get_directory().join("credentials/token.secret"), "7".repeat(64)).unwrap();
-    let output = install_directory(&outdated, &issue_directory(&operator, "--machine machine-0"));
-    assert!(!output.status.success(), "the host has installed the replaced token.secret");
+    for _ in 0..2 {
+        let host = issue_directory(&operator, "--machine machine-0");
+        let output = install_directory(&outdated, &host);
+        assert!(!output.status.success(), "the host has installed the replaced token.secret");
+        let replaced =
+            fs::read_to_string(host.get_directory().join("credentials/replaced-secrets"));
+        assert_eq!(replaced.unwrap().trim().len(), 64, "the current secret is listed too");
+    }
 }
