@@ -9,7 +9,9 @@ use tokio::sync::{oneshot, watch};
 use worldcut::admin::AdminClient;
 use worldcut::cluster::Cluster;
 use worldcut_core::ids::{Generation, Incarnation, NodeId};
-use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, RollbackInfo};
+use worldcut_core::protocol::admin::{
+    ClusterState, ClusterStatus, OPERATOR_RESTORED, RollbackInfo,
+};
 use worldcut_core::protocol::control::{ServerLoad, StoreStatus};
 
 use super::clock::RunClock;
@@ -93,8 +95,9 @@ impl StatusMonitor {
         let mut completed = status.recent_snapshots.iter().map(|snapshot| snapshot.id);
         let is_in_range = completed.clone().next().is_some_and(|oldest| oldest <= base);
         // A later restore lowers `newest_complete_snapshot` to its own base.
-        let is_replaced =
-            status.rollbacks.iter().any(|it| it.generation > generation && it.base < base);
+        let is_replaced = status.rollbacks.iter().any(|it| {
+            it.generation > generation && it.base < base && it.cause.starts_with(OPERATOR_RESTORED)
+        });
         if base > status.newest_complete_snapshot && !is_replaced
             || is_in_range && !completed.any(|id| id == base)
         {
@@ -315,11 +318,15 @@ mod tests {
 
     #[test]
     fn a_later_restore_does_not_make_a_base_incomplete() {
-        for (bases, is_complete) in
-            [([9, 7], true), ([8, 7], false), ([10, 7], false), ([7, 9], false)]
-        {
+        for (bases, cause, is_complete) in [
+            ([9, 7], OPERATOR_RESTORED, true),
+            ([9, 7], "server-0 exited", false),
+            ([8, 7], OPERATOR_RESTORED, false),
+            ([10, 7], OPERATOR_RESTORED, false),
+            ([7, 9], OPERATOR_RESTORED, false),
+        ] {
             let rollbacks = (2..).zip(bases).map(|(generation, base)| {
-                let (cause, lost_servers) = Default::default();
+                let (cause, lost_servers) = (cause.into(), Default::default());
                 RollbackInfo { generation, base, unix_time_ms: 0, cause, lost_servers }
             });
             let rollbacks = rollbacks.collect();

@@ -23,7 +23,7 @@ use super::{ManagerOptions, builds, reconstruction};
 use crate::ids::NodeId;
 use crate::lineage::Cause;
 use crate::node::Effects;
-use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
+use crate::protocol::admin::{OPERATOR_RESTORED, RecoveryChoice, SnapshotInfo};
 use crate::protocol::probe::{Probe, ProbePath};
 
 /// How long a rollback waits for the failure of the other servers of a failed machine.
@@ -167,7 +167,7 @@ impl Recovery {
             build_next_generation(context, &member_plan, &Targets::new(), &BTreeSet::new())?;
         placement.base = base.id;
         begin_next_history(context, &mut placement, Cause::Restore);
-        let cause = format!("an operator restored snapshot {}", base.id);
+        let cause = format!("{OPERATOR_RESTORED} {}", base.id);
         let mut changes =
             start_generation(context.catalog, context.unix_time_ms, placement, &member_plan, cause);
         changes.extend([Change::SetBase(base.clone()), Change::SetFault(None)]);

@@ -21,6 +21,9 @@ use crate::topology::Topology;
 /// Starts the failure of a full snapshot that a rollback interrupted.
 pub const ABANDONED_BY_ROLLBACK: &str = "the full snapshot was abandoned by a rollback";
 
+/// Starts the cause of a restore's rollback.
+pub const OPERATOR_RESTORED: &str = "an operator restored snapshot";
+
 /// Starts the cause of a rollback that lets servers write shards that no store has.
 pub const SHARDS_NEED_REWRITE: &str = "the stores have lost shards that need a rewrite";
 
