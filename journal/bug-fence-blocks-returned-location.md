@@ -4,10 +4,13 @@
 
 **How it showed.** After a take-over had fenced a named snapshot, an operator deleted the other cluster's copies. Every push of the original failed on that snapshot.
 
-**Cause.** Nothing ended a fence.
+**Cause.** The manual's procedure for that, which deletes the take-over's files by hand, omitted the new ones.
 
-**Fix.** A push lists the fences before the manifests. If those show that it may write, it deletes such an earlier fence before it commits that id. A paused push never saw its own fence.
+**Tried and undone.** A push deleted a fence that was older than its listing of the manifests. Another independent model tester showed that the listing can be outdated by then:
+the slower of two pushes deleted the named copy that the other had committed, and a refused push let a paused one undo a second take-over. That was worse than the bug.
 
-**Test.** `a_fence_does_not_stop_the_cluster_to_which_a_location_is_returned`.
+**Fix.** The procedure also deletes the fences, while no push runs. The first tester's script follows the earlier procedure, and so still fails.
 
-**Cost.** One more listing in each pass.
+**Test.** `only_an_operator_ends_a_fence`.
+
+**Cost.** One more step in that procedure.

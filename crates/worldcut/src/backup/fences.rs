@@ -33,12 +33,6 @@ impl Backup {
         Ok(has_new_fence)
     }
 
-    /// Deletes the manifest first, since a prune may have deleted its layers.
-    pub(super) async fn delete_fence(&self, id: Epoch) -> Result<()> {
-        self.delete_manifests(&[id]).await?;
-        self.delete_objects(vec![get_json_path(FENCES_PREFIX, id)]).await
-    }
-
     /// If `id` is fenced, deletes its manifest and fails.
     pub(super) async fn check_fence(&self, id: Epoch) -> Result<()> {
         if self.list_numbers(FENCES_PREFIX).await?.contains(&id) {

@@ -20,7 +20,7 @@ use super::check::describe_damage;
 use super::clones::{collect_disk_ids, is_clone};
 use super::manifest::{Chain, FORMAT_VERSION, compute_fingerprint};
 use super::objects::catch_unreadable;
-use super::{Backup, FENCES_PREFIX, Manifest, SNAPSHOTS_PREFIX, get_json_path};
+use super::{Backup, Manifest, SNAPSHOTS_PREFIX, get_json_path};
 use crate::admin::{AdminClient, SnapshotReader};
 use crate::cluster::Cluster;
 
@@ -57,8 +57,6 @@ struct Push<'a> {
     disk_ids: BTreeSet<u64>,
     /// The ids of the manifests that the current pass has listed or written, in ascending order.
     known_ids: Vec<Epoch>,
-    /// The fences that existed before `known_ids` was listed.
-    earlier_fence_ids: Vec<Epoch>,
     report: PushReport,
 }
 
@@ -90,7 +88,6 @@ impl Backup {
             unchanged_since: status.unchanged_since,
             disk_ids: collect_disk_ids(&status),
             known_ids: Vec::new(),
-            earlier_fence_ids: Vec::new(),
             report: PushReport::default(),
         };
         loop {
@@ -113,7 +110,6 @@ impl Push<'_> {
             true => self.backup.collect_pending_ids().await?,
             false => BTreeSet::new(),
         };
-        self.earlier_fence_ids = self.backup.list_numbers(FENCES_PREFIX).await?;
         self.known_ids = self.backup.list_manifest_ids().await?;
         let newest = self.backup.find_last_intact_manifest(&self.known_ids).await?;
         let status = self.admin.get_status().await?;
@@ -375,10 +371,6 @@ impl Push<'_> {
     /// Writes `manifest`. Returns false if a concurrent push has committed first, because a prune
     /// that has seen its copy may delete the layers of this one.
     async fn commit_copy(&mut self, manifest: &Manifest) -> Result<bool> {
-        // A take-over commits before it fences, so this pass has found its copies gone or replaceable.
-        if self.earlier_fence_ids.extract_if(.., |id| *id == manifest.snapshot.id).count() > 0 {
-            self.backup.delete_fence(manifest.snapshot.id).await?;
-        }
         let marker = self.backup.create_marker(manifest.snapshot.id).await?;
         let is_committed = self.write_manifest(manifest, &marker).await?;
         self.backup.delete_objects(vec![marker]).await?;

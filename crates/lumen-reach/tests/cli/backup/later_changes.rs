@@ -103,12 +103,14 @@ fn a_manifest_that_a_paused_push_writes_after_a_take_over_does_not_undo_it() {
 }
 
 #[test]
-fn a_fence_does_not_stop_the_cluster_to_which_a_location_is_returned() {
+fn only_an_operator_ends_a_fence() {
     let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
     backup.push_from(&cluster);
     let id = cluster.run_json("snapshot create --name fenced")["id"].take();
     fs::create_dir_all(backup.0.path().join("fences")).unwrap();
     fs::write(backup.0.path().join(format!("fences/{id}.json")), "{}").unwrap();
+    cluster.expect_error(&format!("backup push {backup}"), &format!("fences/{id}.json excludes"));
+    fs::remove_dir_all(backup.0.path().join("fences")).unwrap();
     backup.push_from(&cluster);
     backup.restore_cluster(&id);
 }
