@@ -1,4 +1,4 @@
-# What the fixes of the fourth release cost together
+# What the fixes of the fourth and fifth releases cost together
 
 Each `bug-*.md` names its own cost in availability, formats and protocols. Their cost in speed was measured only together,
 on a virtual machine with 32 AMD EPYC cores that ran nothing else, with `--profile quick`. The commits alternated.
@@ -42,3 +42,22 @@ For 40 s, with its crash at 12 s and its loss of a machine at 28 s. The host was
 | Main number, ms | none / 34 / 30 | 225 / 31 / 30 |
 | Cores | none / 5.6 / 5.2 | 6.5 / 5.3 / 5.3 |
 | Longest tick gap, ms | none / 64 / 52 | 202 / 62 / 55 |
+
+## The fifth release
+
+Each run had `slice` and then `local-250`, with the times above and their own numbers of objects.
+
+| | `e7b341b` | `e3a877c` |
+|---|---|---|
+| Time for which the CPUs waited for the host, s | 5.0 / 4.2 / 3.7 | 18.4 / 6.5 / 9.2 |
+| `slice`: valid | yes / yes / yes | yes / yes / yes |
+| Main number, ms | 30.6 / 30.2 / 29.8 | 30.9 / 30.5 / 31.1 |
+| Cores | 6.0 / 5.4 / 5.4 | 5.6 / 5.4 / 5.6 |
+| Longest tick gap, ms | 60 / 53 / 58 | 59 / 59 / 53 |
+| `local-250`: valid | yes / yes / yes | **no** (one gap) / **no** (two) / yes |
+| Main number, ms | 158 / 170 / 165 | 178 / 183 / 164 |
+| Cores | 15.2 / 15.9 / 15.1 | 17.2 / 16.8 / 16.6 |
+| Resume, ms | 688 / 683 / 635 | 932 / 831 / 972 |
+| Longest tick gap, ms | 69 / 86 / 88 | 102 / 112 / 89 |
+
+[Those gaps](bug-gaps-at-a-crash-of-250-servers.md) are open.
