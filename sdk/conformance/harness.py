@@ -160,6 +160,9 @@ class Driver:
         self._process.kill()
         self._process.wait()
 
+    def send_signal(self, signal_number: int) -> None:
+        self._process.send_signal(signal_number)
+
     def close_input(self, timeout_s: float) -> None:
         """Makes the driver close its client, and waits until it exits."""
         assert self._process.stdin
