@@ -33,6 +33,9 @@ use crate::topology::Topology;
 const SKIPPED_GENERATIONS: Generation = 16;
 const SKIPPED_VERSIONS: u64 = 1 << 20;
 
+const UNKNOWN_ORDER: &str =
+    "a recovery has ended this request; `snapshot list` shows whether its snapshot exists";
+
 /// Says whether the stores alone would let a recovery finish. A tool asks this first, because
 /// forcing a quorum overwrites the logs of managers that return later.
 ///
@@ -190,6 +193,12 @@ pub(super) fn plan_generation(
         generation,
         ..Default::default()
     })));
+    // The lost managers may have finished these orders with a snapshot that the catalog lacks.
+    let named =
+        catalog.list_orders().filter(|(_, it)| it.name.is_some() && id != catalog.newest.id);
+    changes.extend(
+        named.map(|(key, _)| Change::SetOperation(key, Operation::Failed(UNKNOWN_ORDER.into()))),
+    );
     // A base ends the idle tick, which still holds if the base is the same.
     let idle_tick =
         Some(catalog.get_idle_tick()).filter(|tick| *tick > 0 && id == catalog.newest.id);

@@ -2,6 +2,7 @@
 
 mod data_loss;
 mod idle_time;
+mod named_snapshots;
 mod operator_state;
 mod recoveries;
 
