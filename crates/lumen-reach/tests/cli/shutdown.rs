@@ -127,6 +127,8 @@ fn down_stops_a_machine_on_which_every_node_waits_for_its_restart() {
     std::thread::sleep(Duration::from_secs(2));
     let mut supervisor = hosts.machines[2].build_command("supervise --machine=2").spawn().unwrap();
     assert!(down.wait().unwrap().success());
+    // `down` sees a remote node close its port, which precedes the exit. A restarted one would stay.
+    wait_until(|| !hosts.is_running(2));
     wait_until(|| supervisor.try_wait().unwrap().is_some() || hosts.is_running(2));
     assert!(!hosts.is_running(2), "the supervisor has restarted a node");
     supervisor.wait().unwrap();
