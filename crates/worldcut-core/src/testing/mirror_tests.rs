@@ -278,6 +278,61 @@ fn an_immigrant_of_a_dense_shard_that_has_moved_stays_in_sight_of_its_other_neig
     assert_eq!(observers.map(|id| list_seen(&mut world, id).len()), [1, 1]);
 }
 
+/// Runs rounds in which shard 1 postpones sets, because all but shard 0 and `receivers` request one.
+fn run_backlogged_rounds(world: &mut TestWorld, receivers: &[ShardId], round_count: usize) {
+    for _ in 0..round_count {
+        let others =
+            world.shards.iter_mut().filter(|it| it.id.0 > 1 && !receivers.contains(&it.id));
+        others.for_each(|shard| shard.mirrors = Mirrors::default());
+        run_reliable_rounds(world, 1);
+    }
+}
+
+#[test]
+fn an_immigrant_of_a_backlogged_shard_is_not_shown_again_at_its_old_position() {
+    let [start, old, new] = [99.0, 105.0, 110.0].map(|x| Position { x, y: 95.0 });
+    // It leaves the sight of all neighbors, or of all but its old shard, or it is destroyed.
+    let ends = [Some(Position { x: 150.0, y: 50.0 }), Some(Position { x: 105.0, y: 50.0 }), None];
+    for (round_count, end) in [15, 5].into_iter().flat_map(|count| ends.map(|end| (count, end))) {
+        let (mut world, observers) = create_dense_world();
+        let receivers = [world.find_shard(observers[0]).unwrap()];
+        let walker = create_monster(&mut world, start);
+        run_reliable_rounds(&mut world, 12);
+        run_backlogged_rounds(&mut world, &receivers, 3);
+        for position in [old, new] {
+            world.run_handler(walker, |context| context.set_position(position)).unwrap();
+        }
+        run_backlogged_rounds(&mut world, &receivers, round_count);
+        let result = world.run_handler(walker, |context| match end {
+            Some(position) => context.set_position(position),
+            None => context.destroy_object(),
+        });
+        result.unwrap();
+        for round in 0..5 {
+            for shard in [ShardId(0), ShardId(1), receivers[0]] {
+                let shown = world.shards[shard.to_index()].get_visible_position(walker);
+                assert_ne!(shown, Some(old), "{shard}, round {round_count} + {round}, {end:?}");
+            }
+            run_backlogged_rounds(&mut world, &receivers, 1);
+        }
+    }
+}
+
+#[test]
+fn a_backlogged_shard_ends_the_departure_of_an_object_that_arrived_over_a_second_ago() {
+    let (mut world, _) = create_dense_world();
+    let walker = create_monster(&mut world, Position { x: 150.0, y: 399.0 });
+    let shard = world.find_shard(walker).unwrap();
+    run_backlogged_rounds(&mut world, &[], 3);
+    // The set for `shard` stays postponed, so it never gets a newer copy.
+    for (y, round_count) in [(5.0, 15), (50.0, 1)] {
+        assert!(world.shards[shard.to_index()].get_visible_position(walker).is_some());
+        world.run_handler(walker, |cx| cx.set_position(Position { x: 150.0, y })).unwrap();
+        run_backlogged_rounds(&mut world, &[shard], round_count);
+    }
+    assert_eq!(world.shards[shard.to_index()].get_visible_position(walker), None);
+}
+
 #[test]
 fn the_first_views_wait_for_a_dense_neighbor_that_is_sending_other_sets() {
     let (mut world, observers) = create_dense_world();

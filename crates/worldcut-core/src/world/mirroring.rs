@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Shard;
 use super::dispatch::Dispatcher;
 use super::grid::measure_separation;
-use super::mirrors::{Mirror, MirrorStore};
+use super::mirrors::{Mirror, MirrorStore, build_key_range};
 use super::positions::PositionChange;
 use super::prefetch::PREFETCH_COUNT;
 use super::table::Table;
@@ -108,6 +108,8 @@ pub(crate) struct Mirrors {
     sources: BTreeMap<ShardId, Source>,
     /// The round of the last [`Content::Backlog`] of each backlogged neighbor.
     backlogs: BTreeMap<ShardId, u64>,
+    /// The first round in which no neighbor counts this shard as backlogged any more.
+    backlog_end_round: u64,
     /// The sources whose full set the next round requests, and the version that did not apply.
     missed: BTreeMap<ShardId, Option<Version>>,
     subscribers: BTreeMap<ShardId, Subscriber>,
@@ -271,7 +273,8 @@ impl Mirrors {
         from: ShardId,
         id: ObjectId,
     ) -> impl Iterator<Item = BorderSet> {
-        let keys = (id, ShardId(0))..=(id, ShardId(u16::MAX));
+        self.store.supersede_copies(id);
+        let keys = build_key_range(id);
         self.immigrants.extract_if(keys, |_, _| true).map(move |it| build_departure_end(from, it))
     }
 
@@ -415,10 +418,14 @@ impl Shard {
     /// Forgets the emigrants that have expired or returned, or that a neighbor now reports to all its own.
     fn drop_outdated_departures(&mut self) {
         let tick = self.mirrors.tick_count;
+        // An immigrant's record must last as long as its source keeps the departure.
+        let is_backlogged = self.mirrors.round_count < self.mirrors.backlog_end_round;
+        let immigrant_ticks = DEPARTURE_TICKS * if is_backlogged { BACKLOG_FACTOR } else { 1 };
         let Mirrors { store, backlogs, departures, immigrants, departure_check_tick, .. } =
             &mut self.mirrors;
         *departure_check_tick = tick;
-        immigrants.retain(|_, (arrival_tick, _)| tick < *arrival_tick + DEPARTURE_TICKS);
+        immigrants.retain(|_, (arrival_tick, _)| tick < *arrival_tick + immigrant_ticks);
+        store.prune_migration_counts();
         departures.retain(|id, departure| {
             let newest = store.get_mirror(*id);
             let has_newer_copy =
@@ -427,6 +434,8 @@ impl Shard {
                 store.get_source(*id).filter(|_| has_newer_copy).unwrap_or(departure.target);
             let is_outdated = tick
                 >= departure.tick + DEPARTURE_TICKS * get_wait_factor(backlogs, holder)
+                // A newer copy has arrived, and has been removed since.
+                || newest.is_none()
                 || has_newer_copy && !backlogs.contains_key(&holder)
                 || self.table.find_object(*id).is_some();
             if is_outdated {
@@ -522,6 +531,7 @@ impl Dispatcher<'_> {
             }
         }
         if mirrors.subscribers.values().any(|subscriber| subscriber.version.is_none()) {
+            mirrors.backlog_end_round = mirrors.round_count + BACKLOG_ROUNDS;
             let neighbors = mirrors.subscribers.keys();
             sets.extend(neighbors.map(|&to| BorderSet { to, from, content: Content::Backlog }));
         }

@@ -1,6 +1,7 @@
 //! Read-only copies of the objects that other shards hold near this one.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +94,13 @@ pub(crate) struct MirrorStore {
     newest: IdMap<NewestCopy>,
     pub(super) grid: Grid,
     superseded: BTreeMap<(ObjectId, ShardId), (Position, Mirror)>,
+    /// The migration count of each removed copy that had superseded others. Those stay superseded.
+    min_migration_counts: BTreeMap<ObjectId, u64>,
+}
+
+/// Returns the keys of `id` in a map by object and shard.
+pub(super) fn build_key_range(id: ObjectId) -> RangeInclusive<(ObjectId, ShardId)> {
+    (id, ShardId(0))..=(id, ShardId(u16::MAX))
 }
 
 impl MirrorStore {
@@ -119,6 +127,9 @@ impl MirrorStore {
         position: Position,
         copy: Mirror,
     ) {
+        if self.is_outdated(id, &copy) {
+            return drop(self.superseded.insert((id, source), (position, copy)));
+        }
         if let Some(index) = self.newest.find_index(id) {
             let known_source = self.newest[index].source;
             if known_source != source && self.newest[index].mirror.is_newer_than(&copy) {
@@ -129,6 +140,8 @@ impl MirrorStore {
                 self.superseded.remove(&(id, source));
                 self.superseded.insert((id, known_source), old);
             }
+        } else if self.min_migration_counts.contains_key(&id) {
+            self.superseded.remove(&(id, source));
         }
         self.insert_newest(source, id, position, copy);
     }
@@ -148,13 +161,37 @@ impl MirrorStore {
         let Some(index) = self.find_newest(source, id) else {
             return drop(self.superseded.remove(&(id, source)));
         };
-        self.remove_newest(index);
-        let others = self.superseded.range((id, ShardId(0))..=(id, ShardId(u16::MAX)));
+        let (_, removed) = self.remove_newest(index);
+        let others = self.superseded.range(build_key_range(id));
         let next = others.max_by_key(|(_, (_, copy))| copy.get_meta().migration_count);
-        if let Some((&key, _)) = next {
+        let Some((&key, (_, next))) = next else { return };
+        if removed.is_newer_than(next) {
+            self.min_migration_counts.insert(id, removed.get_meta().migration_count);
+        } else {
             let (position, copy) = self.superseded.remove(&key).expect("it was just found");
             self.insert_newest(key.1, id, position, copy);
         }
+    }
+
+    /// Hides the copies of an object that this shard has destroyed, until their sources remove them.
+    pub(super) fn supersede_copies(&mut self, id: ObjectId) {
+        if let Some(index) = self.newest.find_index(id) {
+            let source = self.newest[index].source;
+            let copy = self.remove_newest(index);
+            self.superseded.insert((id, source), copy);
+            self.min_migration_counts.insert(id, u64::MAX);
+        }
+    }
+
+    /// Call this between deltas, since one delta removes an emigrant's copy and adds it again.
+    pub(super) fn prune_migration_counts(&mut self) {
+        self.min_migration_counts
+            .retain(|id, _| self.superseded.range(build_key_range(*id)).next().is_some());
+    }
+
+    fn is_outdated(&self, id: ObjectId, copy: &Mirror) -> bool {
+        let min_count = self.min_migration_counts.get(&id);
+        min_count.is_some_and(|min_count| copy.get_meta().migration_count < *min_count)
     }
 
     /// Removes every copy from `source`, in time proportional to the number of all copies.
