@@ -271,9 +271,28 @@ impl Worker {
             }
             let is_inline =
                 batch.message_bytes <= MAX_INLINE_BATCH_BYTES || self.id.lane == Lane::Bulk;
-            let write = write_batch(writer, batch);
-            (writer, buffer) =
-                if is_inline { write.await? } else { run_on_io_thread(write).await? };
+            let mut write = pin!(async move {
+                let write = write_batch(writer, batch);
+                if is_inline { write.await } else { run_on_io_thread(write).await }
+            });
+            // If both ends finished their writes before they read the stream that the other has
+            // dialled, two writes that exceed the socket buffers would deadlock.
+            let mut next_writer = None;
+            let result = loop {
+                let stream = tokio::select! {
+                    biased;
+                    result = &mut write => break result,
+                    Some(stream) = streams.recv() => stream,
+                };
+                let (new_reader, new_writer, new_segments) = self.start_reader(stream)?;
+                _previous_reader = Some(std::mem::replace(&mut reader, new_reader));
+                next_writer = Some((new_writer, new_segments));
+            };
+            match next_writer {
+                // A failed write to the previous stream does not affect the new one.
+                Some(next_writer) => (writer, segments) = next_writer,
+                None => (writer, buffer) = result?,
+            }
             segments.iter_mut().for_each(SegmentCounter::update_totals);
         }
     }

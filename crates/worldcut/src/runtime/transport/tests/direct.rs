@@ -2,6 +2,7 @@ use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use worldcut_core::ids::{NodeId, Role};
@@ -13,10 +14,11 @@ use worldcut_core::settings::TransportMode;
 
 use super::harness::*;
 use crate::runtime::credentials::MEMBER_NAME;
+use crate::runtime::transport::Transport;
 use crate::runtime::transport::connection::{ActiveStream, connect_link};
 use crate::runtime::transport::frame::append_frame;
 use crate::runtime::transport::link::{Endpoint, LinkId};
-use crate::runtime::{Credentials, Delivery, Faults, SlowNet, ToolClient, block_on};
+use crate::runtime::{Credentials, Delivery, FaultHooks, Faults, SlowNet, ToolClient, block_on};
 
 const TOOL: NodeId = NodeId::new(Role::Tool, 7);
 
@@ -55,6 +57,44 @@ fn nodes_that_dial_each_other_at_once_lose_nothing() {
         let mut numbers: Vec<_> = (0..1000).map(get_number).collect();
         numbers.sort_unstable();
         assert!(numbers.into_iter().eq(0..1000));
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_dial_each_other_at_once_exchange_batches_that_exceed_the_socket_buffers() {
+    let TestCluster { topology, credentials, settings } =
+        TestCluster::new(2, TransportMode::Direct);
+    let hooks = FaultHooks::new(Faults::default());
+    let ids = [0, 1].map(|index| NodeId::new(Role::Server, index));
+    let mut transports =
+        ids.map(|id| Transport::new(id, topology.clone(), &settings, &credentials, &hooks));
+    for transport in &mut transports {
+        transport.listen().await.unwrap();
+    }
+    for (transport, peer) in transports.iter_mut().zip(ids.into_iter().rev()) {
+        let mut sends = Vec::from_iter((0..8).map(|sequence| (peer, create_large_batch(sequence))));
+        transport.send_messages(Instant::now().into(), &mut sends);
+    }
+    // Each link starts to write on the stream that it has dialed before it gets the accepted one.
+    join_all(transports.iter_mut().map(Transport::wait_for_input)).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let receive_batches = async |transport: &mut Transport| {
+        let mut sequences = Vec::new();
+        loop {
+            transport.receive_all(Instant::now().into(), |delivery| {
+                if let Delivery::Message { message, .. } = delivery {
+                    sequences.extend(get_sequence(&message));
+                }
+            });
+            if sequences.len() >= 8 {
+                return sequences;
+            }
+            transport.wait_for_input().await;
+        }
+    };
+    let received = join_all(transports.iter_mut().map(receive_batches));
+    for sequences in tokio::time::timeout(TIMEOUT, received).await.expect("the writes deadlock") {
+        assert_eq!(sequences, Vec::from_iter(0..8));
     }
 }
 
