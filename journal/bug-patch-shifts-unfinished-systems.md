@@ -16,6 +16,7 @@ Named functions therefore survive any addition, removal or reordering (`a_patch_
 **Still open:** the closures of one function share a name. If the remaining ones take over 75 ms, a patch that changes their number omits them once, and one that reorders them can run the wrong ones.
 So can a patch that both renames and moves a system. A source line is no identity, since patches shift lines.
 Running all systems at the cut could exceed the failure timeout, and explicit names would change the API of every game.
+That also holds for the last cut of a `down`, which a rollback would make fail.
 
 **Tests.** `a_patch_that_adds_a_system_makes_no_other_miss_or_repeat_a_tick` and `a_patch_repeats_no_system_that_was_too_slow_for_the_cut` fail without the fix.
 `known_issue_a_patch_omits_no_system_that_was_too_slow_for_the_cut` shows the open case.
