@@ -1,7 +1,7 @@
 /** Uses the dashboard over HTTPS, in Chromium with touch input and in Firefox with a mouse. `scripts/test-browser` runs this file. */
 
 import assert from "node:assert/strict";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readFile, rm, statfs, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -12,14 +12,22 @@ import { createCertificate, launchBrowser, openPage, pageErrors, pressElement, r
 
 const { DASHBOARD_SCREENSHOT_PATH } = process.env;
 const WORKLOAD_PATH = fileURLToPath(new URL("../cli/workload.toml", import.meta.url));
+const TMPFS_PATH = "/dev/shm";
+const MIN_FREE_BYTES = 2 ** 30;
 
 let directory, url;
 const [browsers, pages] = [[], []];
 
 const runWorldcut = (...args) => runCommand(directory, ...args);
 
+/** Prefers tmpfs, because the stalls of a shared disk can delay snapshots more than the faults that these tests inject. */
+async function findParentDirectory() {
+  const { bavail, bsize } = await statfs(TMPFS_PATH);
+  return bavail * bsize >= MIN_FREE_BYTES ? TMPFS_PATH : tmpdir();
+}
+
 before(async () => {
-  directory = await mkdtemp(join(tmpdir(), "worldcut-dashboard-"));
+  directory = await mkdtemp(join(await findParentDirectory(), "worldcut-dashboard-"));
   const { certificate, key } = await createCertificate(directory);
   const overrides = [`manager.tls_certificate=${certificate}`, `manager.tls_key=${key}`, "cluster.machines=3", "manager.balance=false"];
   url = (await runWorldcut("up", "--detach", "--workload", WORKLOAD_PATH, ...overrides.flatMap((it) => ["--set", it]))).dashboard;
