@@ -31,6 +31,7 @@ mod retry;
 mod staging;
 mod upload;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -75,6 +76,8 @@ pub(crate) struct Listing {
     pre_start_ids: Vec<Epoch>,
     /// The ids of the markers of [`forks`].
     fork_ids: Vec<Epoch>,
+    /// The clusters that pushed `copies`.
+    cluster_ids: BTreeSet<String>,
 }
 
 impl Backup {
@@ -102,6 +105,7 @@ impl Backup {
                         listing.pre_start_ids.extend(listing.copies.last().map(|it| it.0.id));
                     }
                     listing.copies.push((copy.snapshot.clone(), copy.get_byte_count()));
+                    listing.cluster_ids.insert(copy.cluster_id);
                 }
                 Err(error) => listing.damaged.push((id, error)),
             }
@@ -145,7 +149,9 @@ impl Backup {
     /// Moves the manifests `ids` out of the order of the copies. They stay restorable by id.
     async fn displace_manifests(&self, ids: &[Epoch]) -> Result<()> {
         for id in ids {
-            let bytes = self.read_object(&get_json_path(SNAPSHOTS_PREFIX, *id), Ok).await?;
+            let result = self.read_object(&get_json_path(SNAPSHOTS_PREFIX, *id), Ok).await;
+            // A concurrent prune or take-over may have deleted it.
+            let Ok(bytes) = catch_damage(result)? else { continue };
             self.write_object(&get_json_path(DISPLACED_PREFIX, *id), bytes).await?;
         }
         self.delete_manifests(ids).await

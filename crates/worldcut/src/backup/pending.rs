@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use bytes::Bytes;
+use object_store::ObjectMeta;
 use object_store::path::Path;
 use worldcut_core::ids::Epoch;
 
@@ -70,15 +71,18 @@ impl Backup {
     /// Deletes the expired markers, and returns the ids that have a marker or a manifest.
     pub(super) async fn collect_referenced_ids(&self) -> Result<BTreeSet<Epoch>> {
         let markers = self.list_objects(&PENDING_PREFIX.into()).await?;
-        let (expired, markers): (Vec<_>, Vec<_>) = markers.into_iter().partition(|marker| {
-            SystemTime::from(marker.last_modified).elapsed().is_ok_and(|age| age > MAX_MARKER_AGE)
-        });
+        let (expired, markers): (Vec<_>, Vec<_>) = markers.into_iter().partition(is_expired);
         self.delete_objects(expired.into_iter().map(|marker| marker.location).collect()).await?;
         let ids = markers.iter().filter_map(|marker| parse_marker_id(&marker.location));
         // A take-over writes a displaced manifest before it deletes the original.
         let ids = ids.chain(self.list_numbers(SNAPSHOTS_PREFIX).await?);
         Ok(ids.chain(self.list_numbers(DISPLACED_PREFIX).await?).collect())
     }
+}
+
+/// Returns whether the push that wrote `object` counts as finished or killed.
+pub(super) fn is_expired(object: &ObjectMeta) -> bool {
+    SystemTime::from(object.last_modified).elapsed().is_ok_and(|age| age > MAX_MARKER_AGE)
 }
 
 fn parse_marker_id(path: &Path) -> Option<Epoch> {

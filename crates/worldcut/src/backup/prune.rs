@@ -13,6 +13,7 @@ use worldcut_core::ids::Epoch;
 
 use super::check::describe_damage;
 use super::manifest::parse_layer_epochs;
+use super::pending::is_expired;
 use super::staging::delete_staging_files;
 use super::{Backup, LAYERS_PREFIX, Listing, MAX_CONCURRENT_REQUESTS, SNAPSHOTS_PREFIX};
 
@@ -47,11 +48,7 @@ impl Backup {
         let newest_id = listing.copies.last().map(|(snapshot, _)| snapshot.id);
         report.snapshots = list_expired_ids(&listing, recent_count, day_count);
         if let Some(newest_id) = newest_id.filter(|_| !report.snapshots.is_empty()) {
-            let manifest = self.read_manifest(newest_id).await?;
-            let chains = self.check_chains(&manifest, scrub_duration).await?;
-            if let Some(damage) = describe_damage(&manifest, &chains) {
-                bail!("nothing is deleted until `backup push` repairs the newest copy; {damage}");
-            }
+            self.check_newest_copy(newest_id, scrub_duration).await?;
             // During the scrub, a push may have named a copy, or displaced the newest ones.
             listing = self.list_copies().await?;
             let expired_ids = list_expired_ids(&listing, recent_count, day_count);
@@ -65,15 +62,36 @@ impl Backup {
         };
         let listed_ids = listing.copies.iter().map(|(snapshot, _)| snapshot.id);
         kept_ids.extend(listed_ids.filter(|id| !report.snapshots.contains(id)));
-        self.delete_copies(report, kept_ids, newest_id).await
+        self.delete_copies(report, kept_ids, newest_id, &listing.cluster_ids).await
+    }
+
+    /// Fails unless copy `id` is restorable. If a concurrent command deletes or displaces that copy,
+    /// the one that is then the newest is checked instead.
+    async fn check_newest_copy(&self, mut id: Epoch, scrub_duration: Duration) -> Result<()> {
+        while let Err(error) = self.check_copy(id, scrub_duration).await {
+            let ids = self.list_manifest_ids().await?;
+            id = *ids.last().filter(|_| !ids.contains(&id)).ok_or(error)?;
+        }
+        Ok(())
+    }
+
+    async fn check_copy(&self, id: Epoch, scrub_duration: Duration) -> Result<()> {
+        let manifest = self.read_manifest(id).await?;
+        let chains = self.check_chains(&manifest, scrub_duration).await?;
+        if let Some(damage) = describe_damage(&manifest, &chains) {
+            bail!("nothing is deleted until `backup push` repairs the newest copy; {damage}");
+        }
+        Ok(())
     }
 
     /// Deletes the snapshots of `report`, unless a push has named them, and then the unused layers.
+    /// `cluster_ids` are those of the listing that had `newest_id`.
     async fn delete_copies(
         &self,
         mut report: PruneReport,
         mut kept_ids: BTreeSet<Epoch>,
         newest_id: Epoch,
+        cluster_ids: &BTreeSet<String>,
     ) -> Result<PruneReport> {
         self.delete_manifests(&report.snapshots).await?;
         self.restore_named_manifests(newest_id).await?;
@@ -83,7 +101,9 @@ impl Backup {
 
         for cluster in self.list_prefixes(&LAYERS_PREFIX.into()).await? {
             let shards = stream::iter(self.list_prefixes(&cluster).await?);
-            let sizes = shards.map(|shard| self.prune_layers(shard, &kept_ids, newest_id));
+            let has_copy = cluster.filename().is_some_and(|id| cluster_ids.contains(id));
+            let sizes =
+                shards.map(|shard| self.prune_layers(shard, &kept_ids, newest_id, has_copy));
             let sizes: Vec<_> = sizes.buffered(MAX_CONCURRENT_REQUESTS).try_collect().await?;
             report.deleted_bytes += sizes.iter().sum::<u64>();
         }
@@ -96,10 +116,13 @@ impl Backup {
         prefix: Path,
         kept_ids: &BTreeSet<Epoch>,
         newest_id: Epoch,
+        cluster_has_copy: bool,
     ) -> Result<u64> {
         let objects = self.list_objects(&prefix).await?.into_iter();
         let layers = objects.filter_map(|meta| Some((parse_layer_epochs(&meta.location)?, meta)));
-        let unused = list_unreachable(layers.collect(), kept_ids, newest_id);
+        let mut unused = list_unreachable(layers.collect(), kept_ids, newest_id);
+        // A cluster without a copy may be taking over, with ids below `newest_id`.
+        unused.retain(|layer| cluster_has_copy || is_expired(layer));
         let byte_count = unused.iter().map(|object| object.size).sum();
         self.delete_objects(unused.into_iter().map(|object| object.location).collect()).await?;
         Ok(byte_count)
@@ -149,21 +172,27 @@ fn list_unreachable<T>(
 mod tests {
     use std::fs::{self, File};
     use std::pin::pin;
+    use std::task::Poll;
     use std::time::SystemTime;
 
+    use futures_util::future::maybe_done;
     use serde_json::json;
     use worldcut_core::protocol::admin::SnapshotInfo;
     use worldcut_core::topology::WorldMap;
 
     use super::*;
     use crate::backup::manifest::{Chain, FORMAT_VERSION};
-    use crate::backup::{Location, Manifest};
+    use crate::backup::{DISPLACED_PREFIX, Location, Manifest};
 
     /// Writes a copy of snapshot `id`. Its layer is intact unless it is downloaded.
     async fn write_copy(backup: &Backup, id: Epoch) -> Result<Manifest> {
+        write_cluster_copy(backup, "test", id).await
+    }
+
+    async fn write_cluster_copy(backup: &Backup, cluster_id: &str, id: Epoch) -> Result<Manifest> {
         let mut manifest: Manifest = serde_json::from_value(json!({
             "format_version": FORMAT_VERSION,
-            "cluster_id": "test",
+            "cluster_id": cluster_id,
             "snapshot": SnapshotInfo { id, ..SnapshotInfo::default() },
             "map": WorldMap::new(1, 1),
             "config": "",
@@ -219,13 +248,102 @@ mod tests {
                 backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO).await?;
             } else {
                 let report = PruneReport { snapshots, ..PruneReport::default() };
-                assert_eq!(backup.delete_copies(report, [3].into(), 3).await?.snapshots, [2]);
+                assert_eq!(
+                    backup
+                        .delete_copies(report, [3].into(), 3, &["test".into()].into())
+                        .await?
+                        .snapshots,
+                    [2]
+                );
             }
             let copies = backup.list_copies().await?.copies;
             assert_eq!((copies.len(), &copies[0].0), (2, &named.snapshot));
             assert!(backup.check_chains(&named, Duration::ZERO).await?[0].is_ok());
         }
         Ok(())
+    }
+
+    /// Runs a prune that keeps one copy, and suspends it for `action` at its deletion of the expired
+    /// file `trigger_key`. The layers of the manifest that `action` returns must remain.
+    async fn run_during_prune(
+        backup: &Backup,
+        trigger_key: &str,
+        action: impl Future<Output = Result<Manifest>>,
+    ) -> Result<()> {
+        let trigger_path = backup.directory.as_ref().unwrap().0.join(trigger_key);
+        fs::create_dir_all(trigger_path.parent().unwrap())?;
+        File::create(&trigger_path)?.set_modified(SystemTime::UNIX_EPOCH)?;
+        let mut prune =
+            pin!(maybe_done(backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO)));
+        std::future::poll_fn(|context| match trigger_path.exists() {
+            true => prune.as_mut().poll(context),
+            false => Poll::Ready(()),
+        })
+        .await;
+        assert!(!trigger_path.exists(), "the prune has not deleted {trigger_key}");
+        let pushed = action.await?;
+        prune.as_mut().await;
+        prune.take_output().unwrap()?;
+        assert_eq!(backup.check_chains(&pushed, Duration::ZERO).await?[0].as_ref().err(), None);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_prune_succeeds_although_another_deletes_the_newest_copy_that_it_listed() -> Result<()>
+    {
+        let directory = tempfile::tempdir()?;
+        let backup = write_two_copies(directory.path()).await?;
+        let push_and_prune = async {
+            let pushed = write_copy(&backup, 10).await?;
+            backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO).await.map(|_| pushed)
+        };
+        run_during_prune(&backup, "snapshots/4.json#1", push_and_prune).await
+    }
+
+    #[tokio::test]
+    async fn a_prune_keeps_the_layers_of_a_cluster_that_takes_over_with_lower_ids() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let backup = write_two_copies(directory.path()).await?;
+        let upload_layers = async {
+            backup.displace_manifests(&[9]).await?;
+            write_foreign_layers(&backup).await
+        };
+        run_during_prune(&backup, "pending/1.0", upload_layers).await
+    }
+
+    #[tokio::test]
+    async fn the_layers_of_a_cluster_without_a_copy_expire() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let backup = write_two_copies(directory.path()).await?;
+        write_foreign_layers(&backup).await?;
+        let layer_path = directory.path().join("layers/other/0/0-5.0");
+        File::open(&layer_path)?.set_modified(SystemTime::UNIX_EPOCH)?;
+        backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO).await?;
+        assert!(!layer_path.exists());
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_take_over_skips_a_manifest_that_a_prune_has_deleted() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let backup = write_two_copies(directory.path()).await?;
+        backup.displace_manifests(&[8, 9]).await?;
+        assert_eq!(backup.list_numbers(DISPLACED_PREFIX).await?, [9]);
+        Ok(())
+    }
+
+    /// Writes two chains of another cluster without their manifests, and returns the first's manifest.
+    async fn write_foreign_layers(backup: &Backup) -> Result<Manifest> {
+        let first = write_cluster_copy(backup, "other", 5).await?;
+        write_cluster_copy(backup, "other", 6).await?;
+        backup.delete_manifests(&[5, 6]).await.map(|()| first)
+    }
+
+    /// Returns a backup with the copies 1 and 9.
+    async fn write_two_copies(directory: &std::path::Path) -> Result<Backup> {
+        let backup = Location::Directory(directory.into()).open_backup()?;
+        write_copy(&backup, 1).await?;
+        write_copy(&backup, 9).await.map(|_| backup)
     }
 
     /// A directory of procfs can be listed, and its `fsync` fails.
@@ -238,7 +356,9 @@ mod tests {
         write_copy(&backup, 2).await?;
         fs::remove_dir_all(directory.path().join(SNAPSHOTS_PREFIX))?;
         std::os::unix::fs::symlink("/proc/self/ns", directory.path().join(SNAPSHOTS_PREFIX))?;
-        let result = backup.delete_copies(PruneReport::default(), [2].into(), 2).await;
+        let result = backup
+            .delete_copies(PruneReport::default(), [2].into(), 2, &["test".into()].into())
+            .await;
         assert!(backup.check_chains(&deleted, Duration::ZERO).await?[0].is_ok());
         assert!(result.unwrap_err().to_string().contains("cannot sync"));
         Ok(())
