@@ -12,4 +12,7 @@ A cold start of three voters has no leader until the third runs.
 
 **Test.** `an_outdated_snapshot_does_not_refuse_an_upgrade`, whose second half has no manager running.
 
-**Cost.** A refusal also waits for the probes. An outdated machine that starts first is still refused, and the error says to start the others and repeat.
+**Cost.** A refusal also waits for the probes.
+
+**Open.** An outdated machine that starts first is still refused, and the error says to start the others and repeat (`known_issue_an_outdated_machine_that_starts_first_is_upgraded`).
+Its files equal those of a current machine whose world is unreadable, and that one must be refused before it converts them.

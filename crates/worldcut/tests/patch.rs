@@ -470,23 +470,57 @@ fn forget_engine(release: &Release, store_index: u32) -> Result<()> {
     Ok(std::fs::remove_file(release.directory.join(format!("run/store-{store_index}.engine")))?)
 }
 
+fn copy_directory(source: &Path, target: &Path) -> Result<()> {
+    ensure!(Command::new("cp").arg("-R").args([source, target]).status()?.success());
+    Ok(())
+}
+
+/// Like [`prepare_refused_upgrade`], and saves the files of store-0 for [`revert_store`].
+fn prepare_outdated_store(root: &Path) -> Result<(Release, Value)> {
+    let (first, id) = prepare_refused_upgrade(root, false)?;
+    copy_directory(&first.directory.join("data/store-0"), &root.join("outdated"))?;
+    Ok((first, id))
+}
+
+fn revert_store(root: &Path, release: &Release) -> Result<()> {
+    let data = release.directory.join("data/store-0");
+    release.run_json("node stop store-0")?;
+    std::fs::remove_dir_all(&data)?;
+    copy_directory(&root.join("outdated"), &data)?;
+    forget_engine(release, 0)
+}
+
+/// Succeeds while an outdated machine is refused if no other one runs.
+fn check_outdated_first_machine(root: &Path) -> Result<()> {
+    let (first, id) = prepare_outdated_store(root)?;
+    first.run_json(&format!("up --detach --no-restart --restore {id}"))?;
+    first.run_json("down")?;
+    revert_store(root, &first)?;
+    let up = "up --detach --no-wait --no-restart --machine machine-0";
+    first.expect_error(up, "start the others first").context("the known issue is fixed").map(drop)
+}
+
+fn check_outdated_pin(root: &Path) -> Result<()> {
+    let (first, id) = prepare_outdated_store(root)?;
+    let unsigned =
+        Release { executable: root.join("unsigned"), directory: first.directory.clone() };
+    unsigned.run_json("up --detach --no-restart")?;
+    unsigned.run_json("down")?;
+    revert_store(root, &first)?;
+    // This replaces `snapshot delete`, since a leader releases no pin in its first minute.
+    for index in 1..3 {
+        std::fs::remove_file(first.directory.join(format!("data/store-{index}/pins")))?;
+        forget_engine(&first, index)?;
+    }
+    let up = format!("up --detach --no-restart --restore {id}");
+    first.expect_error(&up, "no node was started").map(drop)
+}
+
 /// The local stores' newest snapshot is not the one that the world will run.
 fn check_outdated_stores(root: &Path) -> Result<()> {
-    let (first, id) = prepare_refused_upgrade(root, false)?;
-    let (outdated, data) = (root.join("outdated"), first.directory.join("data/store-0"));
-    let copy_directory = |source: &Path, target: &Path| {
-        ensure!(Command::new("cp").arg("-R").args([source, target]).status()?.success());
-        Ok(())
-    };
-    let revert_store = || {
-        first.run_json("node stop store-0")?;
-        std::fs::remove_dir_all(&data)?;
-        copy_directory(&outdated, &data)?;
-        forget_engine(&first, 0)
-    };
-    copy_directory(&data, &outdated)?;
+    let (first, id) = prepare_outdated_store(root)?;
     first.run_json(&format!("up --detach --no-restart --restore {id}"))?;
-    revert_store()?;
+    revert_store(root, &first)?;
     first.run_json("up --detach --no-restart --machine machine-0")?;
 
     // Without a leader, only the other stores know that the world has gone on.
@@ -494,7 +528,7 @@ fn check_outdated_stores(root: &Path) -> Result<()> {
     let mut managers = cluster.list_nodes(None)?;
     managers.retain(|node| node.to_string().starts_with("manager"));
     cluster.stop_nodes(&managers)?;
-    revert_store()?;
+    revert_store(root, &first)?;
     let (_, error) = first.run_command("up --detach --no-wait --no-restart --machine machine-0")?;
     ensure!(error.is_none(), "{error:?}");
     cluster.stop_all()
@@ -576,6 +610,11 @@ fn main() -> ExitCode {
                     "an_unknown_snapshot_or_a_second_up_skips_no_check",
                     check_unavoidable_refusal,
                 ),
+                build_trial(
+                    "known_issue_an_outdated_machine_that_starts_first_is_upgraded",
+                    check_outdated_first_machine,
+                ),
+                build_trial("the_pin_of_an_outdated_store_skips_no_check", check_outdated_pin),
                 build_trial("an_ignored_restore_skips_no_check", check_ignored_restore),
                 build_trial("a_refused_upgrade_keeps_the_old_format", check_refused_upgrade),
                 build_trial("a_rolling_patch_replaces_every_node", check_rolling_patch),

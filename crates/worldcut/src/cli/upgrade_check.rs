@@ -45,7 +45,7 @@ pub(super) async fn check_upgrade(
     let newest_epoch = epochs.values().copied().max().unwrap_or(min_epoch);
     if let Some(id) = restore
         && !archives.iter().any(|archive| archive.has_finished_restore(id))
-        && archives.iter().any(|archive| archive.is_pinned(id))
+        && archives.iter().any(|it| it.get_complete_epoch() == min_epoch && it.is_pinned(id))
         && find_failure(&mut archives, game, epochs.into_keys().map(|shard| (shard, id))).is_none()
     {
         return Ok(());
