@@ -12,6 +12,6 @@ and the push that wrote it deletes it and fails. A push also starts over if the 
 
 A check after the write would not suffice alone, since the push may be killed before it.
 
-**Test.** `a_manifest_that_a_paused_push_writes_after_a_take_over_does_not_undo_it`.
+**Tests.** `a_manifest_that_a_paused_push_writes_after_a_take_over_does_not_undo_it`, `a_push_commits_nothing_after_a_take_over_has_displaced_its_newest_copy`.
 
 **Cost.** One more request for each listing of the manifests, and for each commit. Earlier binaries ignore fences.

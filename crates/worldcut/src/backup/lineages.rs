@@ -106,6 +106,20 @@ pub(super) mod tests {
     }
 
     #[tokio::test]
+    async fn a_restore_skips_the_generations_of_a_recovered_snapshots_history() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let backup = Location::Directory(directory.path().into()).open_backup()?;
+        let mut lineage = Lineage::new(HistoryId(1));
+        lineage
+            .add_restore(HistoryId(2), Restore { snapshot: 1, generation: 9_000, first_epoch: 2 });
+        let mut recovered = write_manifest(&backup, BASE_ID, &lineage).await?;
+        recovered.snapshot.generation = 0;
+        backup.replace_manifest(&recovered).await?;
+        assert!(backup.claim_origin(&recovered).await?.restore.generation > 9_000);
+        Ok(())
+    }
+
+    #[tokio::test]
     async fn a_restore_revokes_the_actions_of_a_restored_cluster_that_never_pushed() -> Result<()> {
         check_outcomes(false, false).await?;
         check_outcomes(false, true).await

@@ -8,7 +8,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use worldcut_core::archive::LayerId;
 use worldcut_core::codec;
-use worldcut_core::ids::{Epoch, ShardId};
+use worldcut_core::ids::{Epoch, Generation, ShardId};
 use worldcut_core::lineage::{Lineage, Restore, SnapshotRef, WorldId};
 use worldcut_core::protocol::admin::SnapshotInfo;
 use worldcut_core::topology::WorldMap;
@@ -134,6 +134,15 @@ impl Manifest {
     /// Names the snapshot across histories. Format 1 does not, so `fallback` locates it.
     pub(super) fn locate_snapshot(&self, fallback: &Lineage) -> SnapshotRef {
         self.lineage.as_ref().unwrap_or(fallback).locate(self.snapshot.id)
+    }
+
+    /// Returns the snapshot's generation. `manager recover` records 0 for a snapshot that only the
+    /// stores know. The first generation of the history that pushed it is then an upper bound.
+    pub(super) fn get_max_generation(&self) -> Generation {
+        match (self.snapshot.generation, &self.lineage) {
+            (0, Some(lineage)) => lineage.get_current().first_generation,
+            (generation, _) => generation,
+        }
     }
 
     /// Returns the snapshot at which the last deltas start.

@@ -220,7 +220,7 @@ impl Push<'_> {
         let (id, lineage) = (newest.snapshot.id, &placement.lineage);
         // The earlier cluster's ids may have jumped past this one's since the restore.
         if let Some(origin @ Origin { restore, .. }) = self.cluster.read_origin()?
-            && (restore.first_epoch > id || restore.generation > newest.snapshot.generation)
+            && (restore.first_epoch > id || restore.generation > newest.get_max_generation())
             && self.backup.find_origin(restore.generation.into()).await? == Some(origin)
         {
             ensure!(
@@ -444,3 +444,6 @@ fn is_copy_of(copy: &Manifest, original: &SnapshotInfo, lineage: &Lineage) -> bo
     compute_fingerprint(copy.locate_snapshot(lineage), &copy.snapshot)
         == compute_fingerprint(lineage.locate(original.id), original)
 }
+
+#[cfg(test)]
+mod tests;

@@ -101,7 +101,7 @@ impl Backup {
         let newest =
             self.find_last_intact_manifest(&ids).await?.unwrap_or_else(|| restored.clone());
         // The name of a damaged object still gives a lower bound.
-        let mut generation = newest.snapshot.generation.max(restored.snapshot.generation);
+        let mut generation = newest.get_max_generation().max(restored.get_max_generation());
         let mut epoch =
             ids.iter().chain(&displaced_ids).copied().fold(newest.snapshot.id, Epoch::max);
         let mut unread_claim_count = 0;
