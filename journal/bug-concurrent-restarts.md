@@ -16,3 +16,6 @@ Refusing a restart while another machine is drained for one was rejected: a mach
 
 **Cost.** A new request in the protocol. After a killed restart, an undrain or another machine's restart waits up to 15 s. As with any lease, a pause of over 15 s
 between a renewal and the signal that follows it is not covered. That kill costs what a crash of those nodes does.
+
+**Open.** `known_issue_a_restart_that_is_paused_just_before_a_kill_omits_it_without_its_lease` shows that case. A further check only moves the pause, since a signal carries no condition.
+The node itself would have to check the lease and exit, which needs a new request and does not end a node that hangs. That was not attempted.

@@ -11,3 +11,5 @@
 **Test.** `down_stops_every_process_although_its_own_directory_cannot_create_a_file`.
 
 **Cost.** Where one supervisor has several simulated machines, `down --machine` on a full disk leaves the others unsupervised, and logs that it ends it.
+
+**Open.** `known_issue_down_of_one_machine_on_a_full_disk_keeps_a_shared_supervisor` shows that cost. A supervisor learns of a stop only from the markers, and a second channel without files was not attempted.

@@ -14,3 +14,6 @@ The node, and the leader itself, then rebuild their routes as after a change of 
 **Tests.** `a_host_that_started_with_the_old_transport_mode_changes_to_that_of_the_majority`, `hosts_with_different_files_run_with_one_transport_mode`, `a_majority_needs_recent_reports_of_half_the_nodes`.
 
 **Cost.** One more message type. Such a host's nodes can be cut off for about 2 s after each start, until its file is corrected. If no setting has half of the nodes, none changes.
+
+**Regression.** The new module was declared between `#[cfg(target_os = "linux")]` and `mod stall_monitor`, so the attribute applied to the wrong one. A tester found that by reading,
+and b330452a moved it back. Linux builds were not affected, and no test builds for another system.

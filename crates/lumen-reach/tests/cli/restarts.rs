@@ -78,19 +78,19 @@ fn concurrent_restarts_of_two_machines_take_turns() {
     assert_eq!(cluster.run_json("status")["generation"], 1);
 }
 
+fn send_signal(process: &Child, signal: &str) {
+    let script = format!("kill -{signal} {}", process.id());
+    expect_success(Command::new("sh").args(["-c", &script]).output().unwrap());
+}
+
 #[test]
 fn a_paused_restart_loses_its_lease_and_then_kills_no_node() {
     for command in ["machine undrain machine-1", "machine restart machine-2"] {
         let (cluster, restart) = start_restart();
-        let signal_restart = |signal| {
-            let mut kill = Command::new("sh");
-            kill.args(["-c", &format!("kill -{signal} {}", restart.id())]);
-            expect_success(kill.output().unwrap());
-        };
-        signal_restart("STOP");
+        send_signal(&restart, "STOP");
         let old_pid = get_pid(&cluster, "server-1");
         let output = cluster.build_command(command).output().unwrap();
-        signal_restart("CONT");
+        send_signal(&restart, "CONT");
         expect_failure(restart.wait_with_output().unwrap(), "has lost its lease");
         expect_success(output);
         assert_eq!(get_pid(&cluster, "server-1"), old_pid);
@@ -127,4 +127,26 @@ fn a_restart_drains_a_server_again_to_which_a_rollback_has_given_shards() {
     }
     restart.wait_with_output().unwrap();
     assert_eq!(cluster.run_json("status")["generation"], generation);
+}
+
+#[test]
+#[should_panic(expected = "the restart has killed server-1 without its lease")]
+fn known_issue_a_restart_that_is_paused_just_before_a_kill_omits_it_without_its_lease() {
+    let cluster = TestCluster::start("--set failure.timeout_ms=8000");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/pause_before_kill.c");
+    let library = cluster.get_directory().with_file_name("pause_before_kill.so");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", source, "-o"]).arg(&library);
+    expect_success(compiler.output().unwrap());
+    let mut command = cluster.build_command("machine restart machine-1");
+    let mut restart = command.env("LD_PRELOAD", library).stderr(Stdio::null()).spawn().unwrap();
+    let status_path = format!("/proc/{}/status", restart.id());
+    wait_until(|| std::fs::read_to_string(&status_path).unwrap().contains("(stopped)"));
+    let old_pid = get_pid(&cluster, "server-1");
+    let undrain = cluster.build_command("machine undrain machine-1").output().unwrap();
+    send_signal(&restart, "CONT");
+    restart.wait().unwrap();
+    expect_success(undrain);
+    let pid = get_pid(&cluster, "server-1");
+    assert_eq!(pid, old_pid, "the restart has killed server-1 without its lease");
 }

@@ -1,5 +1,6 @@
 //! `down` exits with 0 only if every accepted action is saved and every node has stopped.
 
+use std::net::TcpStream;
 use std::pin::pin;
 use std::process::{Child, Stdio};
 use std::time::Duration;
@@ -127,9 +128,17 @@ fn down_stops_a_machine_on_which_every_node_waits_for_its_restart() {
     std::thread::sleep(Duration::from_secs(2));
     let mut supervisor = hosts.machines[2].build_command("supervise --machine=2").spawn().unwrap();
     assert!(down.wait().unwrap().success());
-    // `down` sees a remote node close its port, which precedes the exit. A restarted one would stay.
-    wait_until(|| !hosts.is_running(2));
-    wait_until(|| supervisor.try_wait().unwrap().is_some() || hosts.is_running(2));
+    // A node may still be exiting, but from now on each has a stop marker and a closed port.
+    let nodes = Cluster::open(hosts.machines[2].get_directory()).unwrap();
+    wait_until(|| {
+        for node in nodes.list_nodes(Some(2)).unwrap() {
+            let marker = nodes.get_directory().join(format!("run/{node}.stopped"));
+            assert!(marker.exists(), "{node} has no stop marker after `down`");
+            let address = ("127.0.0.1", nodes.get_topology().nodes[&node].port);
+            assert!(TcpStream::connect(address).is_err(), "{node} listens after `down`");
+        }
+        supervisor.try_wait().unwrap().is_some()
+    });
     assert!(!hosts.is_running(2), "the supervisor has restarted a node");
     supervisor.wait().unwrap();
 }
@@ -309,4 +318,19 @@ fn down_stops_every_process_although_its_own_directory_cannot_create_a_file() {
     markers.for_each(|marker| std::fs::remove_file(marker).unwrap());
     assert_eq!(running_count, 0, "{output:?}");
     expect_success(output);
+}
+
+#[test]
+#[should_panic(expected = "the other machines have no supervisor")]
+fn known_issue_down_of_one_machine_on_a_full_disk_keeps_a_shared_supervisor() {
+    let cluster = TestCluster::start("");
+    let run_directory = cluster.get_directory().join("run");
+    let read_pid = || std::fs::read_to_string(run_directory.join("supervisor.lock")).unwrap();
+    let is_supervised = || std::fs::read_link(format!("/proc/{}/exe", read_pid().trim())).is_ok();
+    wait_until(is_supervised);
+    let marker = run_directory.join("store-3.stopped");
+    std::os::unix::fs::symlink("absent/marker", &marker).unwrap();
+    cluster.run_command("down --machine machine-3");
+    std::fs::remove_file(marker).unwrap();
+    assert!(is_supervised(), "the other machines have no supervisor");
 }

@@ -249,3 +249,18 @@ fn a_host_whose_first_directory_has_the_new_token_keeps_it() {
         authority.run_command("down");
     }
 }
+
+#[test]
+#[should_panic(expected = "the host accepts a replaced token")]
+fn known_issue_a_host_that_missed_a_replacement_does_not_install_the_replaced_token() {
+    let hosts = crate::hosts::Hosts::create(1, "");
+    let (authority, host) = (&hosts.operator, &hosts.machines[0]);
+    let [outdated, _current] = ["operator-second", "operator-third"].map(|token| {
+        fs::write(authority.get_directory().join(TOKEN_PATH), token).unwrap();
+        hosts.issue_directory(0)
+    });
+    install_directory(&outdated, host);
+    host.run_command("up --detach --machine machine-0");
+    let status_code = request_snapshots(authority, 0, "operator-second");
+    assert_ne!(status_code, 200, "the host accepts a replaced token");
+}
