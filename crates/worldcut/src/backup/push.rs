@@ -21,7 +21,7 @@ use super::clones::{collect_disk_ids, is_clone};
 use super::manifest::{Chain, FORMAT_VERSION, compute_fingerprint};
 use super::objects::catch_unreadable;
 use super::{Backup, Manifest, SNAPSHOTS_PREFIX, get_json_path};
-use crate::admin::{AdminClient, SnapshotReader};
+use crate::admin::{AdminClient, SnapshotReader, require_placement};
 use crate::cluster::Cluster;
 
 /// A location that is still damaged after this many repairs does not keep what is written to it.
@@ -116,13 +116,21 @@ impl Push<'_> {
         self.disk_ids.extend(collect_disk_ids(&status));
         let unavailable_ids = list_unavailable_snapshots(&status);
         let is_copyable = |it: &SnapshotInfo| it.is_retained && !unavailable_ids.contains(&it.id);
-        let placement = status.placement.context("no snapshot is complete yet")?;
+        let placement = require_placement(&status)?;
         let (lineage, listed) = (&placement.lineage, self.admin.list_snapshots().await?);
 
         // Snapshots from `next_id` on may be copied. That includes the newest copy's own snapshot,
         // if the cluster still has it and the copy needs a repair.
         let (mut next_id, mut parent) = (1, None);
         if let Some(newest) = newest {
+            ensure!(
+                newest.cluster_id != self.cluster_id
+                    || lineage.contains(newest.locate_snapshot(lineage))
+                    || is_catalog_current(&status),
+                "the backup's newest snapshot, {}, is not in this cluster's history, but the leader's \
+                 catalog may be outdated; see `status`, and push again once the cluster runs",
+                newest.snapshot.id
+            );
             if let Some(first_id) = self.check_ownership(&newest, &placement).await?
                 && newest.snapshot.id >= first_id
             {
@@ -422,6 +430,13 @@ async fn wait_for_takeover(admin: &AdminClient) -> Result<ClusterStatus> {
         }
         tokio::time::sleep(HEARTBEAT_PERIOD).await;
     }
+}
+
+/// A leader that is still starting or recovering may yet find that its catalog is stale.
+fn is_catalog_current(status: &ClusterStatus) -> bool {
+    matches!(status.state, ClusterState::Running | ClusterState::Blocked { .. })
+        && !status.is_catalog_stale
+        && !status.is_recovery_pending
 }
 
 /// Returns the snapshots of which a running store lacks a shard that no other one can supply.

@@ -5,7 +5,7 @@ use std::time::Instant;
 use serde_json::json;
 
 use super::{IDLE_OPTIONS, TestBackup, get_leader_status, wait_until_idle};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, copy_directory};
 
 fn replace_leader(cluster: &TestCluster) {
     let leader = get_leader_status(cluster).leader;
@@ -25,4 +25,29 @@ fn the_empty_snapshots_of_a_new_leader_are_not_copied_and_the_backup_stays_curre
     assert_eq!(backup.push_from(&cluster)["snapshots"], json!([]));
     let age_ms = get_leader_status(&cluster).backup_age_ms.unwrap();
     assert!(u128::from(age_ms) <= start.elapsed().as_millis(), "{age_ms}");
+}
+
+#[test]
+fn a_push_records_no_fork_while_the_catalog_is_outdated() {
+    let cluster =
+        TestCluster::start(&format!("{IDLE_OPTIONS} --no-restart --set cluster.machines=3"));
+    let (backup, images) = (TestBackup::new(), tempfile::tempdir().unwrap());
+    let (data, managers) =
+        (cluster.get_directory().join("data"), ["manager-0", "manager-1", "manager-2"]);
+    backup.push_from(&cluster);
+    cluster.run_command("down");
+    copy_directory(&data, images.path());
+    cluster.run_command("up --detach --no-restart");
+    cluster.run_command("snapshot create");
+    backup.push_from(&cluster);
+    for name in managers {
+        cluster.run_command(&format!("node stop {name}"));
+        std::fs::remove_dir_all(data.join(name)).unwrap();
+        copy_directory(&images.path().join("data").join(name), &data);
+    }
+    for name in managers {
+        cluster.run_command(&format!("node start {name}"));
+    }
+    cluster.expect_error(&format!("backup push {backup}"), "may be outdated");
+    assert!(!backup.0.path().join("forks").exists());
 }
