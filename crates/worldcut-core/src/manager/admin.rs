@@ -5,18 +5,21 @@
 
 mod restart_lease;
 mod restores;
+mod retention_sync;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use self::restores::RestoreProgress;
+use self::retention_sync::RetentionSync;
 use super::Event;
 use super::branches::check_restore_record;
 use super::catalog::{
     Catalog, Change, Hold, KeptSnapshot, Operation, OrderStage, RequestKey, SnapshotOrder,
     edit_placement, get_restart_drain_key,
 };
+use super::leader::RecordSender;
 use super::observations::{LeaderContext, Observations};
 use super::orders::count_rewrites;
 use super::recovery::Recovery;
@@ -67,6 +70,7 @@ struct WaitingRequest {
     /// A later request asks for the opposite.
     is_superseded: bool,
     restore: RestoreProgress,
+    retention_sync: Option<RetentionSync>,
     /// For a full snapshot, the id of the first rewrite that starts after the request's arrival.
     first_rewrite_id: Option<u64>,
 }
@@ -113,6 +117,7 @@ impl Admin {
             is_new: true,
             is_superseded: false,
             restore: RestoreProgress::default(),
+            retention_sync: None,
             first_rewrite_id: None,
         });
         self.needs_evaluation = true;
@@ -138,6 +143,7 @@ impl Admin {
         catalog: &Catalog,
         recovery: &Recovery,
         retention: &mut Retention,
+        record_sender: &mut RecordSender,
         effects: &mut Effects<Event>,
     ) -> Option<Vec<Change>> {
         self.are_completions_paused &= !self.waiting.is_empty();
@@ -153,6 +159,7 @@ impl Admin {
             context,
             recovery,
             retention,
+            record_sender,
             blocked_reason: &blocked_reason,
             claimed_zones: BTreeSet::new(),
             are_completions_paused: false,
@@ -207,6 +214,7 @@ struct Evaluator<'a> {
     context: LeaderContext<'a>,
     recovery: &'a Recovery,
     retention: &'a mut Retention,
+    record_sender: &'a mut RecordSender,
     blocked_reason: &'a Option<String>,
     /// The zones of the requests evaluated so far. Two for one zone could undo each other forever.
     claimed_zones: BTreeSet<ShardId>,
@@ -222,7 +230,7 @@ impl<'a> Evaluator<'a> {
     fn evaluate_request(&mut self, waiting: &mut WaitingRequest) -> StepResult {
         let (key, catalog) = (waiting.key, self.context.catalog);
         if let Some(operation) = catalog.find_operation(key) {
-            return self.report_operation(operation);
+            return self.report_operation(waiting, operation);
         }
         if waiting.is_superseded {
             let failure = Operation::Failed("a later command has asked for the opposite".into());
@@ -295,9 +303,13 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    fn report_operation(&self, operation: &Operation) -> StepResult {
+    fn report_operation(
+        &mut self,
+        waiting: &mut WaitingRequest,
+        operation: &Operation,
+    ) -> StepResult {
         match operation {
-            Operation::Created(info) => Ok(Step::Reply(AdminReply::Snapshot(info.clone()))),
+            Operation::Created(info) => self.report_creation(waiting, info),
             Operation::Done
             | Operation::RestartDrain
             | Operation::FatalBuilds(_)

@@ -8,7 +8,7 @@ mod statuses;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use self::record_sender::RecordSender;
+pub(super) use self::record_sender::RecordSender;
 use super::admin::Admin;
 use super::broadcast::Broadcaster;
 use super::catalog::{Catalog, RequestKey};

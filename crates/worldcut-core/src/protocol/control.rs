@@ -19,7 +19,7 @@ use super::Lane;
 use super::tick_gap::LongTickGap;
 use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, RecordVersion};
 use crate::lineage::HistoryId;
 use crate::node::Time;
 use crate::quarantine::HandlerId;
@@ -265,6 +265,10 @@ pub struct StoreStatus {
     pub newest_known: (Generation, Epoch),
     /// The generation of the placement on the store's disk.
     pub synced_generation: Option<(HistoryId, Generation)>,
+    /// The highest snapshot that the placement on the store's disk pins, or 0.
+    pub highest_synced_pin: Epoch,
+    /// The version of the last recovery record that this process has synced.
+    pub synced_record_version: RecordVersion,
     /// Present unless the directive is of the store's history.
     pub inventory: Option<Box<Inventory>>,
     /// The indices of the groups for which the store holds every pinned snapshot and a recent

@@ -23,7 +23,7 @@ use crate::inventory::RecoveryRecord;
 use crate::placement::Placement;
 
 /// Nodes with different protocol versions refuse each other's connections.
-pub const PROTOCOL_VERSION: u32 = 9;
+pub const PROTOCOL_VERSION: u32 = 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {

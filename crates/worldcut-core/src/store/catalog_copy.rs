@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::{Event, StoreEvent};
 use crate::disk::{Disk, RecordFile, decode_record};
+use crate::ids::Epoch;
 use crate::inventory::CatalogCopy;
 use crate::lineage::HistoryId;
 use crate::node::{Effects, JobClass, Time};
@@ -32,6 +33,9 @@ pub(super) struct CatalogFile {
     /// The generations of the copy that is being written, and of the durable one.
     writing_generation: Option<GenerationKey>,
     synced_generation: GenerationKey,
+    /// The highest pins of the same two copies, or 0.
+    highest_writing_pin: Epoch,
+    pub highest_synced_pin: Epoch,
 }
 
 type GenerationKey = Option<(HistoryId, crate::ids::Generation)>;
@@ -88,6 +92,8 @@ impl CatalogFile {
             is_dirty: false,
             writing_generation: None,
             synced_generation: None,
+            highest_writing_pin: 0,
+            highest_synced_pin: 0,
         };
         if is_expected {
             file.handle_read(read);
@@ -168,6 +174,7 @@ impl CatalogFile {
             (self.is_dirty, self.writing_generation) = (false, Some(get_generation(&self.copy)));
             let (disk, copy) = (self.disk.clone(), self.copy.clone());
             let markers = self.unsynced_markers.clone();
+            self.highest_writing_pin = copy.pins.snapshots.last().copied().unwrap_or(0);
             effects.spawn(JobClass::Urgent, move || {
                 StoreEvent(Event::CatalogWritten(write_copy(&*disk, &copy, &markers)))
             });
@@ -185,7 +192,7 @@ impl CatalogFile {
         match result {
             Ok(byte_count) => {
                 (self.byte_count, self.synced_generation) = (byte_count, generation);
-                self.write_error = None;
+                (self.highest_synced_pin, self.write_error) = (self.highest_writing_pin, None);
                 if self.is_generation_synced() {
                     self.unsynced_markers.clear();
                 }

@@ -329,10 +329,13 @@ impl Node for Store {
             }
             Event::Rechecked(blocks) => self.scrubber.handle_recheck(now, &blocks, &mut self.index),
             Event::CatalogWritten(result) => {
-                self.is_status_due |= result.is_ok() && !self.catalog.is_generation_synced();
+                self.is_status_due |= result.is_ok();
                 self.catalog.handle_write(result, effects);
             }
-            Event::RecoveryFileWritten(result) => self.recovery_file.handle_write(result),
+            Event::RecoveryFileWritten(result) => {
+                self.is_status_due |= result.is_ok();
+                self.recovery_file.handle_write(result);
+            }
             Event::ReadRetried(attempt) => self.read_retry.finished_attempt = Some(attempt),
             Event::Removed(failed_files) => self.handle_removal(now, failed_files, effects),
             Event::Finished => {}

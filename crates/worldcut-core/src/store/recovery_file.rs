@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Store, StoreEvent};
 use crate::disk::{Disk, RecordFile, decode_record};
-use crate::inventory::RecoveryRecord;
+use crate::inventory::{RecordVersion, RecoveryRecord};
 use crate::lineage::HistoryId;
 use crate::node::{Effects, JobClass};
 use crate::protocol::control::Directive;
@@ -33,6 +33,9 @@ pub(super) struct RecoveryFile {
     contents: Contents,
     is_dirty: bool,
     is_writing: bool,
+    /// The record's version in the last write that has started, and in the last that has succeeded.
+    writing_version: RecordVersion,
+    pub synced_version: RecordVersion,
     /// The last write failed. The next heartbeat repeats it.
     has_failed: bool,
     /// Reads of the file have failed, so it may hold a fence, and is not replaced.
@@ -79,6 +82,8 @@ impl RecoveryFile {
             contents,
             is_dirty: false,
             is_writing: false,
+            writing_version: RecordVersion::default(),
+            synced_version: RecordVersion::default(),
             has_failed: false,
             is_unread,
         })
@@ -112,6 +117,8 @@ impl RecoveryFile {
         if old.history != record.history || old.version < record.version {
             (self.contents.record, self.is_dirty) = (merge_records(old, record), true);
         }
+        // A file that an earlier process renamed may not be durable yet.
+        self.is_dirty |= self.writing_version != self.contents.record.version;
     }
 
     fn get_fence_term(&self, history: Option<HistoryId>) -> Option<u64> {
@@ -139,6 +146,7 @@ impl RecoveryFile {
             && (is_heartbeat || !self.has_failed)
         {
             (self.is_dirty, self.is_writing) = (false, true);
+            self.writing_version = self.contents.record.version;
             let (disk, bytes) = (self.disk.clone(), FILE.encode(&self.contents));
             effects.spawn(JobClass::Urgent, move || {
                 StoreEvent(Event::RecoveryFileWritten(FILE.replace(&*disk, &bytes)))
@@ -150,6 +158,9 @@ impl RecoveryFile {
     pub(super) fn handle_write(&mut self, result: io::Result<()>) {
         (self.is_writing, self.has_failed) = (false, result.is_err());
         self.is_dirty |= self.has_failed;
+        if !self.has_failed {
+            self.synced_version = self.writing_version;
+        }
     }
 }
 

@@ -28,6 +28,8 @@ impl Store {
             placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
             newest_known: (self.watermark.generation, self.watermark.complete),
             synced_generation: self.catalog.get_synced_generation(),
+            highest_synced_pin: self.catalog.highest_synced_pin,
+            synced_record_version: self.recovery_file.synced_version,
             inventory: self.get_directive().is_none().then(|| self.build_inventory()),
             disk_bytes: self.get_disk_bytes(),
             whole_groups,

@@ -58,6 +58,7 @@ impl Leader {
                 catalog,
                 &self.recovery,
                 &mut self.retention,
+                &mut self.record_sender,
                 effects,
             )
         })

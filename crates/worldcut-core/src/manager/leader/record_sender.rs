@@ -18,7 +18,7 @@ use crate::settings::HEARTBEAT_PERIOD;
 const REPEAT_DELAY_PER_SNAPSHOT: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub(super) struct RecordSender {
+pub(in crate::manager) struct RecordSender {
     record: Arc<RecoveryRecord>,
     /// The stores that were sent `record` while they followed its history.
     recipients: BTreeMap<NodeId, Incarnation>,
@@ -47,22 +47,29 @@ fn build_record(context: LeaderContext, version: RecordVersion) -> RecoveryRecor
 }
 
 impl RecordSender {
-    /// Sends a change to every store, and repeats the record to one store at a time.
-    pub(super) fn poll(&mut self, now: Time, context: LeaderContext, effects: &mut Effects<Event>) {
-        let LeaderContext { catalog, placement, health, leader_id, .. } = context;
-        if now < self.next_review_time && self.placement_version == placement.version {
-            return;
-        }
-        (self.placement_version, self.next_review_time) =
-            (placement.version, now + HEARTBEAT_PERIOD);
+    /// Returns the version of the record of `context`. The next `poll` sends it if it has changed.
+    pub(in crate::manager) fn update_record(&mut self, context: LeaderContext) -> RecordVersion {
+        let LeaderContext { catalog, leader_id, .. } = context;
         let mut record = build_record(context, self.record.version);
         if record != *self.record || record.version.sequence == 0 {
             let sequence = record.version.sequence + 1;
             record.version =
                 RecordVersion { catalog: catalog.get_version(), term: leader_id.term, sequence };
-            self.record = Arc::new(record);
+            (self.record, self.next_review_time) = (Arc::new(record), Time::ZERO);
             self.recipients.clear();
         }
+        self.record.version
+    }
+
+    /// Sends a change to every store, and repeats the record to one store at a time.
+    pub(super) fn poll(&mut self, now: Time, context: LeaderContext, effects: &mut Effects<Event>) {
+        let LeaderContext { placement, health, .. } = context;
+        if now < self.next_review_time && self.placement_version == placement.version {
+            return;
+        }
+        self.update_record(context);
+        (self.placement_version, self.next_review_time) =
+            (placement.version, now + HEARTBEAT_PERIOD);
         let stores = placement.topology.list_nodes(Role::Store).filter(|it| health.is_up(*it));
         let stores = Vec::from_iter(stores);
         if !stores.is_empty() && now >= self.next_repeat_time {

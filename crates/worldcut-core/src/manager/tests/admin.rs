@@ -456,3 +456,29 @@ fn no_policy_removes_the_world_that_a_restore_replaced() {
         assert_eq!(list_named(&mut cluster), expected, "period_s={period_s}");
     }
 }
+
+#[test]
+fn a_retained_snapshot_is_confirmed_only_if_two_stores_have_synced_its_pin_and_its_record() {
+    for (unsynced_count, is_pin_unsynced) in [(1, true), (1, false), (2, true), (2, false)] {
+        let mut cluster = Cluster::launch(3, 3);
+        for store in (0..unsynced_count).map(to_store) {
+            cluster.edit_store_status(store, move |status| match is_pin_unsynced {
+                true => status.highest_synced_pin = 0,
+                false => status.synced_record_version = Default::default(),
+            });
+        }
+        let request =
+            AdminRequest::CreateSnapshot { is_full: false, is_retained: true, name: None };
+        let mut replies = (0..70).flat_map(|_| {
+            cluster.run_for(SECOND);
+            cluster.ask_managers(1 << 40, &request)
+        });
+        match replies.find(|it| matches!(it, AdminReply::Snapshot(_) | AdminReply::Failed(_))) {
+            Some(AdminReply::Snapshot(_)) => assert_eq!(unsynced_count, 1),
+            Some(AdminReply::Failed(message)) => {
+                assert!(unsynced_count == 2 && message.contains("too few stores"), "{message}");
+            }
+            reply => panic!("unexpected {reply:?}"),
+        }
+    }
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, Role, ShardId};
-use crate::inventory::{CatalogCopy, Inventory};
+use crate::inventory::{CatalogCopy, Inventory, RecordVersion};
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::control::{
@@ -26,6 +26,7 @@ pub(super) struct FakeNode {
     /// The newest total of each epoch of the current generation.
     pub totals: BTreeMap<Epoch, BatchTotal>,
     pub split_orders: Vec<SplitOrder>,
+    record_version: RecordVersion,
     /// A store keeps this across restarts.
     pub newest_known: (Generation, Epoch),
 }
@@ -39,6 +40,7 @@ impl FakeNode {
         let directive = Directive::default();
         Self {
             split_orders: Vec::new(),
+            record_version: RecordVersion::default(),
             id,
             incarnation,
             sequence: 0,
@@ -80,6 +82,9 @@ impl FakeNode {
                 }
             }
             Message::SplitOrder(fenced) => self.split_orders.push(fenced.order),
+            Message::RecoveryRecord(record) => {
+                self.record_version = self.record_version.max(record.version)
+            }
             _ => {}
         }
     }
@@ -103,6 +108,10 @@ impl FakeNode {
                     newest_known: self.newest_known,
                     synced_generation: (self.placement.as_ref())
                         .map(|it| (it.lineage.get_current().id, it.generation)),
+                    highest_synced_pin: (self.placement.as_ref())
+                        .and_then(|it| it.pinned.last().copied())
+                        .unwrap_or(0),
+                    synced_record_version: self.record_version,
                     inventory: Some(Box::new(Inventory {
                         catalog_copy: CatalogCopy {
                             pins: self

@@ -2,7 +2,7 @@
 
 use worldcut_core::ids::{Epoch, Role};
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_sim::{Fault, Latency, Plan, Simulation};
+use worldcut_sim::{Fault, Latency, Plan, Simulation, StopMode};
 
 use crate::support::*;
 
@@ -40,8 +40,7 @@ fn a_recovery_does_not_repeat_an_order_that_the_lost_managers_have_finished() ->
 }
 
 #[test]
-#[should_panic(expected = "the recovery has dropped the named snapshot")]
-fn known_issue_a_named_snapshot_outlives_every_catalog_from_its_reply_on() {
+fn a_named_snapshot_outlives_every_catalog_from_its_reply_on() {
     let plan = Plan { jobs: Latency::without_outliers(milliseconds(20)), ..build_manual_plan() };
     let mut simulation = start_cluster(plan).unwrap();
     simulation.run_for(milliseconds(1_000)).unwrap();
@@ -54,6 +53,21 @@ fn known_issue_a_named_snapshot_outlives_every_catalog_from_its_reply_on() {
     simulation.replace_disks(&MANAGERS[2..], None);
     simulation.power_on(&stores, milliseconds(100));
     let ids = recover_named_snapshots(&mut simulation).unwrap();
-    dbg!(&ids, info.id);
     assert!(ids.contains(&info.id), "the recovery has dropped the named snapshot");
+}
+
+#[test]
+fn a_named_snapshot_is_created_beside_a_failed_store() -> Result {
+    for fault in [
+        Fault::Stop(vec![STORES[0]], StopMode::Crash),
+        Fault::FailDisk(STORES[0], 1.0),
+        Fault::HangDisk { node: STORES[0], includes_writes: true },
+    ] {
+        let mut simulation = start_cluster(build_manual_plan())?;
+        simulation.inject_fault(fault, milliseconds(3_600_000));
+        let request = simulation.send_admin_request(build_request());
+        let reply = simulation.wait_for_reply(request)?;
+        assert!(matches!(reply, AdminReply::Snapshot(_)), "unexpected {reply:?}");
+    }
+    Ok(())
 }
