@@ -13,8 +13,8 @@ pub use self::epoch_set::EpochSet;
 pub use self::fragments::Fragment;
 pub(crate) use self::fragments::{REPAIR_ORIGIN_COUNT, can_join_fragments};
 pub use self::recovery_record::{Completion, RecordVersion, RecoveryRecord};
-use crate::ids::{Epoch, NodeId, ShardId};
-use crate::lineage::{Cause, Lineage};
+use crate::ids::{Epoch, NodeId, ShardId, Tick};
+use crate::lineage::{Cause, HistoryId, Lineage};
 use crate::placement::{Pins, Placement};
 use crate::protocol::control::StoreStatus;
 
@@ -29,6 +29,16 @@ pub struct Inventory {
     /// The snapshots that the store knows to be complete, with their ancestors. It may lack them.
     pub complete_epochs: EpochSet,
     pub record: Arc<RecoveryRecord>,
+    pub idle_tick: IdleTick,
+}
+
+/// In `history`, `snapshot` lacks no change up to `tick`. A store has this only in memory, since it
+/// writes nothing for an idle world.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdleTick {
+    pub history: HistoryId,
+    pub snapshot: Epoch,
+    pub tick: Tick,
 }
 
 /// The part of the catalog that a store keeps on its disk.
@@ -119,7 +129,7 @@ impl Relation {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::lineage::{History, HistoryId};
+    use crate::lineage::History;
 
     fn continue_snapshot(cause: Cause, epoch: Epoch) -> Lineage {
         let mut lineage = Lineage::default();

@@ -5,7 +5,7 @@ use std::fmt;
 
 use super::join_names;
 use crate::defect::{Defect, Defects};
-use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
+use crate::ids::{Epoch, Generation, NodeId, Role, ShardId, Tick};
 use crate::inventory::{EpochSet, Inventory, RecoveryRecord, Relation, can_join_fragments};
 use crate::lineage::{Cause, History, HistoryId, Lineage, MAX_EPOCH_LAG, MIN_SKIPPED_EPOCH_COUNT};
 use crate::placement::{Pins, Placement};
@@ -275,6 +275,14 @@ impl<'a> Branches<'a> {
     pub(super) fn find_snapshot_info(&self, id: Epoch) -> Option<&SnapshotInfo> {
         let mut snapshots = self.inventories.values().flat_map(|it| &it.record.snapshots);
         snapshots.find(|info| info.id == id)
+    }
+
+    /// Returns the highest idle tick that a store has for the snapshot of `branch`, or 0.
+    pub(super) fn find_idle_tick(&self, branch: &Branch) -> Tick {
+        let ticks = self.inventories.values().map(|inventory| inventory.idle_tick);
+        let ticks =
+            ticks.filter(|it| (it.history, it.snapshot) == (branch.get_id(), branch.snapshot));
+        ticks.map(|it| it.tick).max().unwrap_or(0)
     }
 
     /// Returns the only branch, if enough stores have reported to prove that none has a newer

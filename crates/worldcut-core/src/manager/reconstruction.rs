@@ -200,8 +200,8 @@ pub(super) fn plan_generation(
         named.map(|(key, _)| Change::SetOperation(key, Operation::Failed(UNKNOWN_ORDER.into()))),
     );
     // A base ends the idle tick, which still holds if the base is the same.
-    let idle_tick =
-        Some(catalog.get_idle_tick()).filter(|tick| *tick > 0 && id == catalog.newest.id);
+    let catalog_tick = if id == catalog.newest.id { catalog.get_idle_tick() } else { 0 };
+    let idle_tick = Some(catalog_tick.max(branches.find_idle_tick(branch))).filter(|it| *it > 0);
     changes
         .extend(idle_tick.map(|it| Change::SetOperation(IDLE_TICK_KEY, Operation::IdleTick(it))));
     changes.extend(adoptions);

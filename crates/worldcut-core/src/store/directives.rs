@@ -6,7 +6,7 @@ use super::frame::Watermark;
 use super::requirements::{Requirements, has_same_replicas};
 use super::{Store, StoreEvent};
 use crate::ids::NodeId;
-use crate::inventory::Relation;
+use crate::inventory::{IdleTick, Relation};
 use crate::node::{Effects, Time};
 use crate::placement::Placement;
 use crate::protocol::control::Directive;
@@ -112,6 +112,8 @@ impl Store {
         let Some(directive) = self.get_directive() else { return };
         self.generation = self.generation.max(directive.generation);
         self.watermark = self.watermark.max(get_watermark(&directive));
+        let Directive { history, complete, idle_tick, .. } = directive;
+        self.idle_tick = IdleTick { history, snapshot: complete, tick: idle_tick };
         let Some(placement) = &self.placement else { return };
         if directive.placement_version != placement.version {
             return;

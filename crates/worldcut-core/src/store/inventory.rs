@@ -92,6 +92,7 @@ impl Store {
             fragments: fragments.filter(|(_, fragments)| !fragments.is_empty()).collect(),
             complete_epochs: ancestors.chain(known).collect(),
             record,
+            idle_tick: self.idle_tick,
         })
     }
 }

@@ -73,6 +73,7 @@ use self::streams::{ChunkRead, ReadClass, Streams};
 use crate::bulk::{Budget, Work};
 use crate::disk::Disk;
 use crate::ids::{Epoch, Generation, NodeId};
+use crate::inventory::IdleTick;
 use crate::node::{Effects, Node, NodeConfig, Time};
 use crate::placement::Placement;
 use crate::protocol::Message;
@@ -146,6 +147,8 @@ pub struct Store {
     generation: Generation,
     watermark: Watermark,
     completions: Completions,
+    /// From the newest directive of the store's own history.
+    idle_tick: IdleTick,
     /// The newest watermark on disk, and the file that is kept because it holds it.
     synced_watermark: (Watermark, Option<Arc<File>>),
     /// The last log frame took longer than the failure timeout, so the next one probably does too.
@@ -204,6 +207,7 @@ impl Store {
             generation: recovery.watermark.generation,
             watermark: recovery.watermark,
             completions: Completions::default(),
+            idle_tick: IdleTick::default(),
             synced_watermark: (recovery.watermark, recovery.watermark_file),
             was_log_overdue: false,
             was_log_slow: false,

@@ -1,15 +1,16 @@
-//! A recovery keeps the time that an idle world has saved in the catalog.
+//! A recovery keeps the time that an idle world has spent since its last snapshot.
 
 use worldcut_core::ids::NodeId;
 
 use crate::support::*;
 
-fn check_idle_time(lost_managers: &[NodeId]) {
+fn check_idle_time(lost_managers: &[NodeId], restarted_stores: &[NodeId]) {
     let mut plan = build_manual_plan();
     plan.settings.snapshot.interval_ms = 15;
     let mut simulation = start_cluster(plan).unwrap();
     simulation.run_for(milliseconds(30_000)).unwrap();
-    simulation.power_off(&MANAGERS);
+    simulation.power_off(&[&MANAGERS[..], restarted_stores].concat());
+    simulation.power_on(restarted_stores, milliseconds(100));
     simulation.replace_disks(lost_managers, None);
     assert_eq!(simulation.recover_managers(&MANAGERS, None).unwrap(), Ok(()));
     simulation
@@ -22,11 +23,18 @@ fn check_idle_time(lost_managers: &[NodeId]) {
 
 #[test]
 fn an_idle_world_keeps_its_time_if_one_catalog_survives() {
-    check_idle_time(&MANAGERS[1..]);
+    check_idle_time(&MANAGERS[1..], &[]);
+    check_idle_time(&MANAGERS[1..], &STORES);
+}
+
+#[test]
+fn an_idle_world_keeps_its_time_without_any_catalog_if_one_store_keeps_running() {
+    check_idle_time(&MANAGERS, &[]);
+    check_idle_time(&MANAGERS, &STORES[1..]);
 }
 
 #[test]
 #[should_panic(expected = "the world resumed at tick")]
-fn known_issue_an_idle_world_keeps_its_time_without_any_catalog() {
-    check_idle_time(&MANAGERS);
+fn known_issue_an_idle_world_keeps_its_time_without_any_catalog_if_every_store_restarts() {
+    check_idle_time(&MANAGERS, &STORES);
 }
