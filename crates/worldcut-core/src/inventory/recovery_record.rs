@@ -13,7 +13,8 @@ use crate::protocol::admin::SnapshotInfo;
 pub struct RecoveryRecord {
     pub history: HistoryId,
     pub version: RecordVersion,
-    /// The snapshots that only an operator removes.
+    /// The snapshots that only an operator removes, and without `is_retained` those that are pinned
+    /// only for readers.
     pub snapshots: Vec<SnapshotInfo>,
     /// The servers that an operator has drained.
     pub drained: BTreeSet<NodeId>,

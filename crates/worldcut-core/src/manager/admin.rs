@@ -310,6 +310,9 @@ impl<'a> Evaluator<'a> {
     ) -> StepResult {
         match operation {
             Operation::Created(info) => self.report_creation(waiting, info),
+            Operation::Done if matches!(waiting.request, AdminRequest::DeleteSnapshot { .. }) => {
+                Ok(self.report_deletion(waiting))
+            }
             Operation::Done
             | Operation::RestartDrain
             | Operation::FatalBuilds(_)

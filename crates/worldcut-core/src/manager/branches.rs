@@ -274,7 +274,21 @@ impl<'a> Branches<'a> {
     /// Returns the name and time of retained snapshot `id`, if a store has them.
     pub(super) fn find_snapshot_info(&self, id: Epoch) -> Option<&SnapshotInfo> {
         let mut snapshots = self.inventories.values().flat_map(|it| &it.record.snapshots);
-        snapshots.find(|info| info.id == id)
+        snapshots.find(|info| info.id == id && info.is_retained)
+    }
+
+    /// Returns the pins of `branch` that a store knows to be only for readers. That is final, since
+    /// only the start of another history retains such a snapshot.
+    pub(super) fn collect_unretained_pins(
+        &self,
+        branch: &Branch,
+    ) -> BTreeMap<Epoch, &SnapshotInfo> {
+        let records = self.inventories.values().map(|inventory| &inventory.record);
+        let snapshots =
+            records.filter(|it| it.history == branch.get_id()).flat_map(|it| &it.snapshots);
+        let unretained =
+            snapshots.filter(|it| !it.is_retained && branch.pins.snapshots.contains(&it.id));
+        unretained.map(|info| (info.id, info)).collect()
     }
 
     /// Returns the highest idle tick that a store has for the snapshot of `branch`, or 0.

@@ -347,7 +347,12 @@ fn adopt_snapshots(
             kept.hold < Hold::Manual && branches.find_snapshot_info(id).is_some() && !is_deleted(id)
         })
     };
-    let unknown = pins.iter().filter(|id| lacks_hold(**id));
+    // Another branch of a fork may have retained them.
+    let unretained = match cause {
+        Cause::Recovery => branches.collect_unretained_pins(chosen),
+        _ => BTreeMap::new(),
+    };
+    let unknown = pins.iter().filter(|id| lacks_hold(**id) && !unretained.contains_key(id));
     let others = branches.branches.iter().filter(|branch| branch.get_id() != chosen.get_id());
     let abandoned = others.flat_map(|branch| {
         let is_unknown = |id: &Epoch| lacks_hold(*id) && !pins.contains(id);
@@ -357,6 +362,7 @@ fn adopt_snapshots(
     });
     released
         .chain(deleted.map(|(_, kept)| stop_retaining(&kept.info)))
+        .chain(unretained.values().map(|info| stop_retaining(info)))
         .chain(unknown.map(|id| keep("recovered", *id)))
         .chain(abandoned.map(|id| keep("abandoned", id)))
         .collect()
@@ -369,7 +375,7 @@ fn proves_deletion(record: &RecoveryRecord, catalog: &Catalog, id: Epoch) -> boo
         it.get_id().0 != record.history && it.lineage.find_history(record.history).is_some()
     });
     let is_later = (record.version.catalog, catalog.newest.id) > (catalog.get_version(), id);
-    is_later && !has_ended && record.snapshots.iter().all(|info| info.id != id)
+    is_later && !has_ended && record.snapshots.iter().all(|it| it.id != id || !it.is_retained)
 }
 
 #[cfg(test)]

@@ -11,6 +11,8 @@ use crate::protocol::admin::{AdminReply, SnapshotInfo};
 use crate::protocol::control::StoreStatus;
 
 const CREATION_SYNC_TIMEOUT: Duration = Duration::from_secs(60);
+/// A deletion then succeeds all the same, since full stores may need it to free space.
+const DELETION_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 
 const SYNCING: Step = Step::Wait { finished_steps: 0, total_steps: 1 };
 
@@ -37,6 +39,13 @@ impl Evaluator<'_> {
             record_version: self.record_sender.update_record(self.context),
             start_time: self.context.health.clock,
         })
+    }
+
+    pub(super) fn report_deletion(&mut self, waiting: &mut WaitingRequest) -> Step {
+        let RetentionSync { record_version, start_time } = self.start_sync(waiting);
+        let is_finished = self.context.health.clock >= start_time + DELETION_SYNC_TIMEOUT
+            || has_synced_quorum(self.context, |it| it.synced_record_version >= record_version);
+        if is_finished { Step::Reply(AdminReply::Done) } else { SYNCING }
     }
 
     /// Replies with `info`. If it is retained, a quorum must first have synced its pin and name.

@@ -31,7 +31,7 @@ pub(in crate::manager) struct RecordSender {
 
 fn build_record(context: LeaderContext, version: RecordVersion) -> RecoveryRecord {
     let LeaderContext { catalog, placement, .. } = context;
-    let manual = catalog.kept.values().filter(|kept| kept.hold == Hold::Manual);
+    let recorded = catalog.kept.values().filter(|kept| kept.hold != Hold::Automatic);
     let drained = catalog.drained.iter().filter(|it| !catalog.is_drained_for_restart(**it));
     let removed = catalog.collect_removed(&placement.topology);
     let stores = placement.topology.list_nodes(Role::Store);
@@ -39,7 +39,7 @@ fn build_record(context: LeaderContext, version: RecordVersion) -> RecoveryRecor
     RecoveryRecord {
         history: placement.lineage.get_current().id,
         version,
-        snapshots: manual.map(|kept| kept.info.clone()).collect(),
+        snapshots: recorded.map(|kept| kept.info.clone()).collect(),
         drained: drained.copied().collect(),
         departing_stores: departing.chain(removed.list_nodes(Role::Store)).collect(),
         completions: list_completions(catalog),

@@ -216,7 +216,7 @@ fn recover_pinned_snapshot(
     saved_name: Option<&str>,
     record_epoch: Epoch,
 ) -> Option<KeptSnapshot> {
-    let info = SnapshotInfo { id: 9, ..Default::default() };
+    let info = SnapshotInfo { id: 9, is_retained: true, ..Default::default() };
     let (topology, mut statuses) = (build_topology(), [build_status(9, true)]);
     let record = Arc::make_mut(&mut statuses[0].inventory.as_mut().unwrap().record);
     (record.history, record.version.sequence) = (HistoryId(7), 1);
@@ -250,4 +250,25 @@ fn a_recovery_does_not_retain_a_deleted_snapshot_that_a_reader_pins() {
         let kept = recover_pinned_snapshot(Some(Hold::Manual), None, record_epoch).unwrap();
         assert_eq!(kept.hold, expected, "record_epoch={record_epoch}");
     }
+}
+
+/// Returns the hold of a pin of history 2 that a record of `record_history` lists as not retained.
+fn recover_unretained_pin(record_history: u64, cause: Cause) -> Hold {
+    let (topology, mut statuses) = (build_topology(), [build_branch_status(2, 100..=150)]);
+    let record = Arc::make_mut(&mut statuses[0].inventory.as_mut().unwrap().record);
+    (record.history, record.version.sequence) = (HistoryId(record_history), 1);
+    record.snapshots.push(SnapshotInfo { id: 9, ..Default::default() });
+    let branches = build_branches(&topology, &statuses);
+    let mut chosen = branches.find_chosen(RecoveryChoice::from_history(HistoryId(2))).unwrap();
+    chosen.pins.snapshots.insert(9);
+    let (mut catalog, lineage) = (Catalog::default(), &chosen.placement.lineage);
+    catalog.apply_changes(adopt_snapshots(&catalog, &branches, &chosen, lineage, cause));
+    catalog.kept[&9].hold
+}
+
+#[test]
+fn a_recovery_retains_a_readers_pin_only_if_another_history_may_have_retained_it() {
+    assert_eq!(recover_unretained_pin(2, Cause::Recovery), Hold::Reading);
+    assert_eq!(recover_unretained_pin(7, Cause::Recovery), Hold::Manual);
+    assert_eq!(recover_unretained_pin(2, Cause::Fork), Hold::Manual);
 }

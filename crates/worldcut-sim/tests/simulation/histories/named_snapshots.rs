@@ -1,4 +1,4 @@
-//! Recoveries whose catalog lacks the result of a `snapshot create`.
+//! Recoveries whose catalog lacks the result of a `snapshot create` or `snapshot delete`.
 
 use worldcut_core::ids::{Epoch, Role};
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
@@ -39,21 +39,58 @@ fn a_recovery_does_not_repeat_an_order_that_the_lost_managers_have_finished() ->
     Ok(())
 }
 
-#[test]
-fn a_named_snapshot_outlives_every_catalog_from_its_reply_on() {
+/// Starts a cluster whose disk jobs take 20 ms, and returns it at the reply to a named snapshot.
+fn start_with_named_snapshot() -> Result<(Simulation, Epoch)> {
     let plan = Plan { jobs: Latency::without_outliers(milliseconds(20)), ..build_manual_plan() };
-    let mut simulation = start_cluster(plan).unwrap();
-    simulation.run_for(milliseconds(1_000)).unwrap();
+    let mut simulation = start_cluster(plan)?;
+    simulation.run_for(milliseconds(1_000))?;
+    let id = create_named_snapshot(&mut simulation)?;
+    Ok((simulation, id))
+}
+
+fn create_named_snapshot(simulation: &mut Simulation) -> Result<Epoch> {
     let request = simulation.send_admin_request(build_request());
-    let AdminReply::Snapshot(info) = simulation.wait_for_reply(request).unwrap() else {
-        panic!("the leader has created no snapshot")
-    };
+    match simulation.wait_for_reply(request)? {
+        AdminReply::Snapshot(info) => Ok(info.id),
+        reply => panic!("unexpected {reply:?}"),
+    }
+}
+
+/// Stops every manager and store, and starts the stores again.
+fn interrupt_power(simulation: &mut Simulation) {
     let stores = simulation.get_placement().topology.list_nodes(Role::Store).collect::<Vec<_>>();
     simulation.power_off(&[&MANAGERS[..], &stores].concat());
-    simulation.replace_disks(&MANAGERS[2..], None);
     simulation.power_on(&stores, milliseconds(100));
-    let ids = recover_named_snapshots(&mut simulation).unwrap();
-    assert!(ids.contains(&info.id), "the recovery has dropped the named snapshot");
+}
+
+#[test]
+fn a_named_snapshot_outlives_every_catalog_from_its_reply_on() -> Result {
+    let (mut simulation, id) = start_with_named_snapshot()?;
+    interrupt_power(&mut simulation);
+    simulation.replace_disks(&MANAGERS[2..], None);
+    let ids = recover_named_snapshots(&mut simulation)?;
+    assert!(ids.contains(&id), "the recovery has dropped the named snapshot");
+    Ok(())
+}
+
+#[test]
+fn a_deletion_outlives_every_current_catalog_from_its_reply_on() -> Result {
+    for catalog_index in 0..3 {
+        let (mut simulation, expected_id) = start_with_named_snapshot()?;
+        let before_creation = simulation.copy_disks();
+        let id = create_named_snapshot(&mut simulation)?;
+        let images = [None, Some(before_creation), Some(simulation.copy_disks())];
+        let request = simulation.send_admin_request(AdminRequest::DeleteSnapshot { id });
+        assert!(matches!(simulation.wait_for_reply(request)?, AdminReply::Done));
+        interrupt_power(&mut simulation);
+        simulation.replace_disks(&MANAGERS[2..], images[catalog_index].as_ref());
+        let ids = recover_named_snapshots(&mut simulation)?;
+        assert!(
+            ids.contains(&expected_id) && !ids.contains(&id),
+            "catalog_index={catalog_index}: {ids:?}"
+        );
+    }
+    Ok(())
 }
 
 #[test]
