@@ -447,25 +447,29 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Returns the store of `group` that has had a slow disk for long, if the other disks are fast.
+    /// Lists the one or two stores of `group` that have had slow disks for long, if the rest are fast.
     /// Otherwise the cause is probably an overload, which a further copy would make worse.
-    fn find_lagging_store(&self, group: &ReplicaGroup) -> Option<NodeId> {
-        let mut stores = group.stores.iter().copied().filter(|it| self.reports_slow_disk(*it));
-        stores.next().filter(|it| self.slow_disk_stores.contains(it) && stores.next().is_none())
+    fn list_lagging_stores(&self, group: &ReplicaGroup) -> Vec<NodeId> {
+        let stores = group.stores.iter().copied().filter(|it| self.reports_slow_disk(*it));
+        let is_replaceable = stores.clone().count() < REPLICA_COUNT
+            && stores.clone().all(|it| self.slow_disk_stores.contains(&it));
+        stores.filter(|_| is_replaceable).collect()
     }
 
     fn reports_slow_disk(&self, store: NodeId) -> bool {
         self.context.health.stores.get(&store).is_some_and(|it| it.status.has_slow_disk)
     }
 
-    /// Chooses a successor for the lagging store of `group`, unless the group would lose a rack.
+    /// Chooses a successor for a lagging store of `group`, unless the group would lose a rack.
     fn choose_faster_successor(&self, group: &ReplicaGroup) -> Option<NodeId> {
-        let lagging = self.find_lagging_store(group)?;
-        let others = Vec::from_iter(group.stores.iter().copied().filter(|it| *it != lagging));
-        self.choose_store(&others, &[]).filter(|store| {
-            !self.reports_slow_disk(*store)
-                && self.has_space(*store, self.estimate_group_bytes(&others))
-                && self.choose_surplus(&[group.stores.as_slice(), &[*store]].concat()) == lagging
+        self.list_lagging_stores(group).into_iter().find_map(|lagging| {
+            let others = Vec::from_iter(group.stores.iter().copied().filter(|it| *it != lagging));
+            self.choose_store(&others, &[]).filter(|store| {
+                !self.reports_slow_disk(*store)
+                    && self.has_space(*store, self.estimate_group_bytes(&others))
+                    && self.choose_surplus(&[group.stores.as_slice(), &[*store]].concat())
+                        == lagging
+            })
         })
     }
 
@@ -474,10 +478,10 @@ impl<'a> Planner<'a> {
     fn balance_stores(&mut self, groups: &mut [ReplicaGroup]) {
         let LeaderContext { health, placement, .. } = self.context;
         let is_steady = |(index, group): (usize, &ReplicaGroup)| {
-            let lagging = self.find_lagging_store(group);
+            let lagging = self.list_lagging_stores(group);
             let is_intact = |store: &NodeId| {
                 self.loads.contains_key(store)
-                    && (health.is_whole(*store, index) || lagging == Some(*store))
+                    && (health.is_whole(*store, index) || lagging.contains(store))
             };
             group.retiring.is_empty()
                 && group.stores.len() == self.group_size

@@ -421,8 +421,7 @@ fn a_store_whose_disk_has_just_become_slow_is_no_successor_while_a_fast_one_is_f
 }
 
 #[test]
-#[should_panic(expected = "a lagging store is still a member")]
-fn known_issue_two_lagging_stores_of_one_group_are_replaced() {
+fn two_lagging_stores_of_one_group_are_replaced() {
     let mut cluster = launch_with_lagging_store();
     slow_down_disk(&mut cluster, 2);
     cluster.run_for(240 * SECOND);
