@@ -25,3 +25,14 @@ The limit of 98% and the workloads are unchanged.
 So does `dropped_operations_are_a_violation_at_any_phase`: a 41st tick used to hide dropped operations. `world_time_that_stops_or_runs_slowly_is_a_violation` passes before and after.
 
 **Cost.** Two more stored types in the reference game. The rule `rate` does not see lost world time while a zone stays within 100 ms of a reading's round trip; `tick_rate` and `tick_gap` are unchanged.
+
+## Latency still hid lost work
+
+An independent reviewer found that the tolerance had no bound. A stall during the last reading looked like its latency. A late first result shortened the first span,
+so that 0.4 s hid 20% of its operations, and up to 100 ms of it stayed as a credit for the whole run.
+
+A span now never has less time than its ticks, and the quickest result so far limits the time of later ticks. A reading that takes over 100 ms is repeated at once:
+after a stall the zone is then behind the new request, and after a slow network it is not. A limit on the latency was rejected, since it would call a late result lost work.
+
+The 100 ms remain: one tick period, and the 50 ms by which a tick may be late. So does the lowest latency of all earlier readings, and a stall during the last repeated reading; `tick_gap` covers those.
+The tests are `a_late_first_result_hides_no_dropped_operations_and_no_later_stall` and `a_stall_during_the_last_reading_is_a_violation_but_its_latency_is_not`.

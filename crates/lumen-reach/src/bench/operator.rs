@@ -13,7 +13,7 @@ use worldcut_core::topology::WorldMap;
 
 use super::TOKEN_LIFETIME;
 use super::clock::RunClock;
-use super::readings::{Reading, ZoneReading};
+use super::readings::{Reading, ZoneReading, log_next_reading};
 use super::recording::{Interval, RateLog};
 use crate::game::actions::{Action, GetFractionalCounters, SetLoad};
 use crate::workload::Workload;
@@ -92,15 +92,11 @@ impl Operator {
         let mut due_s = FIRST_COUNTER_TIME_S;
         loop {
             clock.sleep_until(due_s).await;
-            let reading = self.read_counters(clock).await?;
+            let read_counters = || self.read_counters(clock);
+            log_next_reading(read_counters, &mut previous, workload, log).await?;
             while due_s < clock.get_time_s() {
                 due_s += COUNTER_PERIOD_S;
             }
-            let Some(mut reading) = reading else { continue };
-            if let Some(earlier) = &previous {
-                reading.log_rates(earlier, workload, log);
-            }
-            previous = Some(reading);
         }
     }
 

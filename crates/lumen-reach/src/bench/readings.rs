@@ -1,5 +1,6 @@
 //! Turns readings of the zones' counters into expected and actual counts of background operations.
 
+use anyhow::Result;
 use worldcut_core::settings::TICK_PERIOD;
 
 use super::check::pace::MAX_TICK_GAP_MS;
@@ -7,6 +8,8 @@ use super::operator::LOAD_STEP_S;
 use super::recording::{Interval, Rate, RateLog};
 use crate::game::actions::FractionalCounters;
 use crate::workload::{Load, Workload};
+
+const MAX_TICK_GAP_S: f64 = MAX_TICK_GAP_MS as f64 / 1e3;
 
 /// Each background rate, with its value in a load and its counter in a zone.
 type BackgroundRate = (Rate, fn(&Load) -> f64, fn(&FractionalCounters) -> f64);
@@ -25,17 +28,19 @@ pub struct ZoneReading {
 }
 
 impl ZoneReading {
-    /// Counters advance once a tick, so results that arrive 2 s apart can differ by 39 or 41 ticks.
-    /// This makes the time since `earlier` that of the counted ticks. The counters were read between
-    /// `request_time_s` and the arrival. The time stays within a tick gap of that interval, so a zone
-    /// whose world time falls behind still misses its rates.
-    fn align_time(&mut self, earlier: &Self, request_time_s: f64) {
+    /// Returns the time since `earlier` for which operations are due: that of the counted ticks,
+    /// since results that arrive 2 s apart can differ by 39 or 41 of them. If the next tick was more
+    /// than a tick gap away at `request_time_s`, world time was lost, and the wall clock counts.
+    ///
+    /// A tick precedes its result, so the quickest result so far limits the time of all later ticks.
+    fn align_time(&mut self, earlier: &Self, request_time_s: f64) -> f64 {
         let tick_count = self.counters.tick as f64 - earlier.counters.tick as f64;
-        let time_s = earlier.time_s + tick_count * TICK_PERIOD.as_secs_f64();
-        let max_gap_s = f64::from(MAX_TICK_GAP_MS) / 1e3;
-        if request_time_s - max_gap_s < time_s && time_s < self.time_s + max_gap_s {
-            self.time_s = time_s;
+        let mut time_s = earlier.time_s + tick_count * TICK_PERIOD.as_secs_f64();
+        if time_s <= request_time_s - MAX_TICK_GAP_S {
+            time_s = self.time_s;
         }
+        self.time_s = self.time_s.min(time_s);
+        time_s - earlier.time_s
     }
 }
 
@@ -49,11 +54,12 @@ pub struct Reading {
 impl Reading {
     /// Adds the expected and actual count of each rate since `earlier` to `log`.
     pub fn log_rates(&mut self, earlier: &Self, workload: &Workload, log: &mut RateLog) {
-        for (zone, earlier_zone) in self.zones.iter_mut().zip(&earlier.zones) {
-            zone.align_time(earlier_zone, self.span.start_s);
-        }
-        let get_mean_time_s = |it: &Self| it.sum_zones(|zone| zone.time_s) / it.zones.len() as f64;
-        let interval = Interval::new(get_mean_time_s(earlier), get_mean_time_s(self));
+        let zone_count = self.zones.len() as f64;
+        let zones = self.zones.iter_mut().zip(&earlier.zones);
+        let total_s: f64 =
+            zones.map(|(zone, earlier)| zone.align_time(earlier, self.span.start_s)).sum();
+        let start_s = earlier.sum_zones(|zone| zone.time_s) / zone_count;
+        let interval = Interval::new(start_s, start_s + total_s / zone_count);
         for (rate, get_rate, get_count) in BACKGROUND_RATES {
             let sum_counts = |it: &Self| it.sum_zones(|zone| get_count(&zone.counters));
             let expected = integrate_rate(workload, interval, rate, get_rate);
@@ -65,6 +71,26 @@ impl Reading {
     fn sum_zones(&self, get_value: impl Fn(&ZoneReading) -> f64) -> f64 {
         self.zones.iter().map(get_value).sum()
     }
+}
+
+/// Takes a reading, and logs the rates since `previous`. A reading that takes longer than a tick gap
+/// is repeated at once, because only the next one shows whether world time stopped during it.
+pub async fn log_next_reading<F: Future<Output = Result<Option<Reading>>>>(
+    mut read_counters: impl FnMut() -> F,
+    previous: &mut Option<Reading>,
+    workload: &Workload,
+    log: &mut RateLog,
+) -> Result<()> {
+    for _ in 0..2 {
+        let Some(mut reading) = read_counters().await? else { break };
+        if let Some(earlier) = previous {
+            reading.log_rates(earlier, workload, log);
+        }
+        if previous.insert(reading).span.get_length_s() <= MAX_TICK_GAP_S {
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn integrate_rate(
@@ -98,18 +124,13 @@ mod tests {
     /// migrations between two requests that are 2 s apart. Each result but the first takes
     /// `latency_s`. Returns the fraction of the rate that was reached, and whether that is valid.
     fn check_periods(periods: &[(u64, f64)], latency_s: f64) -> (f64, bool) {
-        let workload = json!({
-            "cluster": {"machines": 1, "servers": 2},
-            "world": {"objects": 100, "kind_mix": {"character": 1}},
-            "load": {"migrations_per_min": 6_000},
-        });
-        let (workload, mut log) = (Workload::parse(&workload).unwrap(), RateLog::default());
-        let create_reading = |counters, start_s, time_s| Reading {
-            zones: vec![ZoneReading { counters, time_s }],
-            span: Interval::new(start_s, time_s),
-        };
+        check_readings(periods, 0.0, latency_s)
+    }
+
+    fn check_readings(periods: &[(u64, f64)], first_latency_s: f64, latency_s: f64) -> (f64, bool) {
+        let (workload, mut log) = (create_workload(), RateLog::default());
         let (mut counters, mut time_s) = (FractionalCounters::default(), 0.7);
-        let mut earlier = create_reading(counters, time_s, time_s);
+        let mut earlier = create_reading(counters, time_s, time_s + first_latency_s);
         for (tick_count, migration_count) in periods {
             counters.tick += tick_count;
             counters.migrations += migration_count;
@@ -118,10 +139,46 @@ mod tests {
             reading.log_rates(&earlier, &workload, &mut log);
             earlier = reading;
         }
-        let steady_state = SteadyState { duration_s: time_s + 2.0, disturbances: Vec::new() };
+        check_log(&log, time_s + 2.0)
+    }
+
+    fn create_workload() -> Workload {
+        let workload = json!({
+            "cluster": {"machines": 1, "servers": 2},
+            "world": {"objects": 100, "kind_mix": {"character": 1}},
+            "load": {"migrations_per_min": 6_000},
+        });
+        Workload::parse(&workload).unwrap()
+    }
+
+    fn create_reading(counters: FractionalCounters, start_s: f64, time_s: f64) -> Reading {
+        let zones = vec![ZoneReading { counters, time_s }];
+        Reading { zones, span: Interval::new(start_s, time_s) }
+    }
+
+    fn check_log(log: &RateLog, duration_s: f64) -> (f64, bool) {
+        let steady_state = SteadyState { duration_s, disturbances: Vec::new() };
         let mut violations = Violations::default();
-        let fractions = check_rates([&log].into_iter(), &steady_state, &mut violations);
+        let fractions = check_rates([log].into_iter(), &steady_state, &mut violations);
         (fractions[&Rate::Migrations], violations.list_rules().is_empty())
+    }
+
+    #[tokio::test]
+    async fn a_stall_during_the_last_reading_is_a_violation_but_its_latency_is_not() {
+        for (last_tick, is_valid) in [(48, true), (40, false)] {
+            let readings = [(0, 0.7, 0.7), (40, 2.7, 3.1), (last_tick, 3.1, 3.1)];
+            let mut readings = readings.into_iter().map(|(tick, start_s, time_s)| {
+                let migrations = tick as f64 * 5.0;
+                let counters = FractionalCounters { tick, migrations, ..Default::default() };
+                create_reading(counters, start_s, time_s)
+            });
+            let (workload, mut previous, mut log) = (create_workload(), None, RateLog::default());
+            for _ in 0..2 {
+                let read_counters = || std::future::ready(Ok(readings.next()));
+                log_next_reading(read_counters, &mut previous, &workload, &mut log).await.unwrap();
+            }
+            assert_eq!(check_log(&log, 4.0).1, is_valid, "last_tick = {last_tick}");
+        }
     }
 
     #[test]
@@ -145,6 +202,17 @@ mod tests {
         assert!(is_valid && (fraction - 1.0).abs() < 1e-9, "reached {fraction}");
         for period in [(40, 194.0), (37, 185.0)] {
             assert!(!check_periods(&[period], 0.4).1, "{period:?} is valid");
+        }
+    }
+
+    #[test]
+    fn a_late_first_result_hides_no_dropped_operations_and_no_later_stall() {
+        for latency_s in [0.09, 0.4] {
+            let (fraction, is_valid) = check_readings(&[(40, 200.0)], latency_s, 0.0);
+            assert!(is_valid && (fraction - 1.0).abs() < 1e-9, "reached {fraction}");
+            for periods in [&[(40, 170.0)][..], &[(40, 200.0), (37, 185.0)]] {
+                assert!(!check_readings(periods, latency_s, 0.0).1, "{periods:?} is valid");
+            }
         }
     }
 
