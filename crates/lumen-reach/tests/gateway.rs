@@ -402,3 +402,33 @@ async fn idle_connections_use_up_no_descriptors_and_keep_nobody_out() {
         assert!(!log.contains("Too many open files"), "{log}");
     }
 }
+
+/// The gateway's WebSocket pings wait behind a large view, so a slow reader answers none of them.
+#[tokio::test]
+async fn a_client_that_answers_no_websocket_ping_stays_connected_only_while_it_sends_pings() {
+    let world = World::start().await;
+    let mut slow_reader = world.log_in(get_character(0)).await;
+    let mut silent = world.log_in(get_character(2)).await;
+    let send_pings = async {
+        loop {
+            slow_reader.send_frame(json!({"type": "ping"})).await;
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
+    };
+    // A read of the TCP stream answers no ping.
+    let mut sink = tokio::io::sink();
+    let closure = tokio::io::copy(silent.stream.get_mut(), &mut sink);
+    tokio::select! {
+        result = tokio::time::timeout(2 * TIMEOUT, closure) => {
+            _ = result.expect("the gateway closes a silent connection");
+        }
+        () = send_pings => {}
+    }
+    // The answer follows everything that the gateway has sent meanwhile.
+    slow_reader.stream.send(Message::Ping("last".into())).await.unwrap();
+    let read_backlog = async {
+        let expected = Message::Pong("last".into());
+        while slow_reader.stream.next().await.unwrap().expect("the socket is open") != expected {}
+    };
+    tokio::time::timeout(TIMEOUT, read_backlog).await.unwrap();
+}
