@@ -3,7 +3,7 @@
 use worldcut::cluster::Cluster;
 use worldcut_core::ids::NodeId;
 use worldcut_core::protocol::admin::ClusterStatus;
-use worldcut_core::settings::TransportMode;
+use worldcut_core::settings::{FailureSettings, TransportMode};
 
 use crate::backup::get_leader_status;
 use crate::support::{TestCluster, WORKLOAD, copy_directory, wait_until};
@@ -173,5 +173,13 @@ fn wait_for_common_mode(cluster: &TestCluster, mode: TransportMode) {
     wait_until(|| {
         get_leader_status(cluster).nodes.values().all(|node| node.routing == Some((mode, 0)))
     });
+    // A server that is still cut off causes a rollback within this time.
+    std::thread::sleep(3 * FailureSettings::default().get_timeout());
     cluster.run_command("snapshot create");
+    let status = get_leader_status(cluster);
+    let modes = Vec::from_iter(status.nodes.values().filter_map(|node| node.routing));
+    assert!(modes.iter().all(|it| *it == (mode, 0)), "a node has changed back: {modes:?}");
+    let rollbacks = status.rollbacks;
+    let is_cold_start_last = rollbacks.last().is_some_and(|it| it.cause.starts_with("cold start"));
+    assert!(is_cold_start_last, "a rollback has followed the cold start: {rollbacks:?}");
 }
