@@ -452,10 +452,26 @@ fn a_restore_does_not_run_again_after_the_loss_of_its_record() -> Result {
     let choice = RecoveryChoice::from_history(HistoryId(simulation.get_newest_snapshot().epoch));
     assert_eq!(simulation.recover_managers(&MANAGERS, Some(choice))?, Ok(()));
     take_snapshot(&mut simulation)?;
+    let history = simulation.get_history();
 
     let request = simulation.send_admin_request(restore);
     let reply = simulation.wait_for_reply(request)?;
     let is_refused = matches!(&reply, AdminReply::Failed(it) if it.contains("record of restores"));
     assert!(is_refused, "the restore ran again: {reply:?}");
+    pay_durably(&mut simulation, 0)?;
+    assert_eq!(simulation.get_history(), history, "the refused restore has begun a history");
+
+    // `up --restore` sends the request after each cold start, which begins another history.
+    simulation.power_on(&simulation.list_nodes(), milliseconds(100));
+    simulation.run_until("a history begins", |it| it.get_history() != history)?;
+    let later_id = retain_snapshot(&mut simulation, "later")?;
+    for (id, is_refused) in [(id, true), (later_id, false)] {
+        let request = simulation.send_admin_request(AdminRequest::RestoreSnapshotOnce { id });
+        match simulation.wait_for_reply(request)? {
+            AdminReply::Failed(reason) if is_refused && reason.contains("record of restores") => {}
+            AdminReply::Snapshot(_) if !is_refused => {}
+            reply => panic!("unexpected reply to the restore of snapshot {id}: {reply:?}"),
+        }
+    }
     Ok(())
 }
