@@ -227,6 +227,11 @@ impl Simulation {
         if snapshot.generation < placement.generation || snapshot.unfinished_count > 0 {
             return Some(format!("the world has not come to rest: {snapshot:?}"));
         }
+        for store in placement.topology.list_nodes(Role::Store) {
+            if let Some(name) = self.checker.lost_files.find_unrepaired_file(store, &self.cluster) {
+                return Some(format!("{store} still has the sync marker of the lost file {name}"));
+            }
+        }
         self.checker.find_missing_replica(&self.cluster)
     }
 

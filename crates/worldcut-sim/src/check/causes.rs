@@ -3,7 +3,8 @@
 //! The causes are an operator, a server that stopped, and pauses or outages of servers that add up
 //! to half the failure timeout. A cause lasts until the cluster has proved that it recovered, by
 //! completing a snapshot that it cut a whole timeout after the last repair. The loss of two disks
-//! of one replica group lasts as long, and explains only a rollback for a rewrite.
+//! of one replica group lasts as long, and explains only a rollback for a rewrite. A group whose
+//! stores stop until they are replaced explains one such rollback, and only if no cut was possible.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,6 +32,8 @@ pub(crate) struct Causes {
     proving_epoch: Option<Epoch>,
     /// By the index of a replica group, its stores that were wiped since the cluster last recovered.
     wiped_stores: BTreeMap<usize, BTreeSet<NodeId>>,
+    /// The newest cut when every store of a group stopped, until a later snapshot is complete.
+    stopped_group_cut: Option<Epoch>,
     unused_restore_count: u32,
     /// The snapshots that a `RestoreSnapshotOnce` request has named. Each explains one restore.
     restore_once_ids: BTreeSet<Epoch>,
@@ -41,7 +44,8 @@ pub(crate) struct Causes {
     /// An operator has agreed to lose durable actions.
     has_choice: bool,
     unexplained: BTreeSet<Generation>,
-    /// The generations that started while some group had two `wiped_stores`.
+    /// The generations that started while some group had two `wiped_stores`, or that a stopped
+    /// group explains.
     rewrite_generations: BTreeSet<Generation>,
 }
 
@@ -58,6 +62,7 @@ impl Causes {
             repair_time: Time::ZERO,
             proving_epoch: None,
             wiped_stores: BTreeMap::new(),
+            stopped_group_cut: None,
             unused_restore_count: 0,
             restore_once_ids: BTreeSet::new(),
             is_recovery_expected: false,
@@ -89,12 +94,23 @@ impl Causes {
         }
     }
 
-    /// Counts as wiped the groups of `placement` whose stores are all among `stopped_stores`.
-    pub fn record_stopped_groups(&mut self, stopped_stores: &[NodeId], placement: &Placement) {
-        for (index, group) in placement.groups.iter().enumerate() {
-            if group.stores.iter().all(|store| stopped_stores.contains(store)) {
-                self.wiped_stores.entry(index).or_default().extend(&group.stores);
-            }
+    /// Records whether a group of `placement` has all its stores among `stopped_stores`.
+    pub fn record_stopped_groups(
+        &mut self,
+        stopped_stores: &[NodeId],
+        placement: &Placement,
+        newest_cut: Epoch,
+    ) {
+        let mut groups = placement.groups.iter();
+        if groups.any(|group| group.stores.iter().all(|store| stopped_stores.contains(store))) {
+            self.stopped_group_cut = Some(newest_cut);
+        }
+    }
+
+    /// Records that the leader could not announce a cut when it started `generation`.
+    pub(super) fn record_blocked_cut(&mut self, generation: Generation) {
+        if self.unexplained.contains(&generation) && self.stopped_group_cut.take().is_some() {
+            self.rewrite_generations.insert(generation);
         }
     }
 
@@ -127,6 +143,7 @@ impl Causes {
         newest_cut: Epoch,
         now: Time,
     ) {
+        self.stopped_group_cut.take_if(|cut| directive.complete > *cut);
         if now > self.repair_time + self.timeout
             && directive.cut > 0
             && directive.complete >= *self.proving_epoch.get_or_insert(newest_cut + 1)

@@ -6,6 +6,7 @@ mod catalog;
 mod causes;
 mod disk_index;
 mod history;
+mod lost_files;
 mod recount;
 mod replicas;
 mod splits;
@@ -28,7 +29,7 @@ use worldcut_core::node::Time;
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_core::protocol::control::StoreStatus;
+use worldcut_core::protocol::control::{MAX_OPEN_SNAPSHOTS, StoreStatus};
 
 use crate::cluster::Cluster;
 use crate::game::ActionIndex;
@@ -108,7 +109,9 @@ pub(crate) struct Checker {
     /// The stores whose last status had corrupt blocks, and every one of their groups as whole.
     repaired_stores: BTreeSet<NodeId>,
     flipped_bit_counts: BTreeMap<NodeId, u32>,
-    pub stores_with_lost_files: BTreeSet<NodeId>,
+    pub lost_files: lost_files::LostFiles,
+    /// The snapshots that have had a quorum, on any branch.
+    completed_epochs: BTreeSet<Epoch>,
     /// The operator's last choice for a recovery had `--accept-data-loss`.
     is_data_loss_accepted: bool,
     adopted_base: Option<AdoptedBase>,
@@ -127,7 +130,8 @@ impl Checker {
             server_epochs: BTreeMap::new(),
             repaired_stores: BTreeSet::new(),
             flipped_bit_counts: BTreeMap::new(),
-            stores_with_lost_files: BTreeSet::new(),
+            lost_files: Default::default(),
+            completed_epochs: BTreeSet::new(),
             is_data_loss_accepted: false,
             adopted_base: None,
             images: vec![Default::default(); plan.get_map().get_shard_count()],
@@ -213,7 +217,8 @@ impl Checker {
     pub fn check_pins(&mut self, cluster: &Cluster) -> Result<(), Violation> {
         self.replicas.read_disks(cluster);
         for pin in self.catalog.get_placement().iter().flat_map(|it| &it.pinned) {
-            let mut shards = self.replicas.list_lost_shards(*pin, cluster);
+            let mut shards =
+                self.replicas.list_lost_shards(*pin, self.catalog.is_recovered_cut(*pin), cluster);
             let destroyed = self.catalog.destroyed_pins.get(pin);
             shards.retain(|shard| destroyed.is_none_or(|it| !it.contains(shard)));
             ensure!(shards.is_empty(), Replication, "no store has shards {shards:?} of pin {pin}");
@@ -227,7 +232,7 @@ impl Checker {
         self.replicas.read_disks(cluster);
         let pins = self.catalog.get_placement().map(|it| it.pinned.clone()).unwrap_or_default();
         for pin in pins.into_iter().filter(|pin| !next_branch.is_known(*pin)) {
-            let shards = self.replicas.list_lost_shards(pin, cluster);
+            let shards = self.replicas.list_lost_shards(pin, true, cluster);
             self.catalog.destroyed_pins.extend((!shards.is_empty()).then_some((pin, shards)));
         }
     }
@@ -269,12 +274,26 @@ impl Checker {
                 self.check_snapshot(epoch, cluster)?;
             }
         }
+        let is_cut_blocked = self.is_cut_blocked();
         if self.catalog.add_placement(placement)? {
             self.causes.record_generation(placement)?;
+            if is_cut_blocked {
+                self.causes.record_blocked_cut(placement.generation);
+            }
         }
         pins.iter().try_for_each(|epoch| match is_recovery {
             true => self.check_recovered_cut(*epoch, Cause::Fork, cluster),
             false => self.check_snapshot(*epoch, cluster),
+        })
+    }
+
+    /// Returns whether a handoff is at its last cut, or the limit of open snapshots is reached.
+    fn is_cut_blocked(&self) -> bool {
+        self.catalog.get_placement().is_some_and(|placement| {
+            let cut = self.catalog.get_newest_cut();
+            let complete = self.catalog.get_newest_epoch().max(placement.first_epoch - 1);
+            let last_epoch = placement.handoff.as_ref().and_then(|handoff| handoff.last_epoch);
+            last_epoch.is_some_and(|last| cut >= last) || cut >= complete + MAX_OPEN_SNAPSHOTS
         })
     }
 
@@ -288,7 +307,8 @@ impl Checker {
         for shard in self.plan.get_map().list_shards() {
             self.replicas.check_quorum(shard, epoch, &cluster.topology)?;
         }
-        let snapshot = self.read_snapshot(epoch, generation)?;
+        let snapshot = self.read_snapshot(epoch, generation, false)?;
+        self.completed_epochs.insert(epoch);
         tracing::info!(epoch, generation, snapshot.in_flight_count, "a snapshot is complete");
         self.history.check_snapshot(&snapshot, self.catalog.get_snapshot(parent))?;
         self.catalog.add_snapshot(snapshot)
@@ -307,7 +327,9 @@ impl Checker {
         }
         let (generation, parent) = self.catalog.find_lineage(epoch)?;
         self.replicas.read_disks(cluster);
-        let snapshot = self.read_snapshot(epoch, generation)?;
+        // A recovery may keep a snapshot that completed on another branch, and is now in pieces.
+        let may_join = self.completed_epochs.contains(&epoch);
+        let snapshot = self.read_snapshot(epoch, generation, may_join)?;
         let parent = self.catalog.get_snapshot(parent).filter(|_| cause != Cause::Fork);
         history::check_descent(&snapshot, parent)?;
         self.catalog.add_recovered_cut(snapshot);
@@ -318,9 +340,8 @@ impl Checker {
         &mut self,
         epoch: Epoch,
         generation: Generation,
+        may_join: bool,
     ) -> Result<Snapshot, Violation> {
-        // A recovery may keep a snapshot that completed on another branch, and is now in pieces.
-        let may_join = self.catalog.get_snapshot(epoch).is_some();
         for (shard, (image_epoch, image)) in (0..).map(ShardId).zip(&mut self.images) {
             self.replicas.advance_image(shard, image, *image_epoch, epoch, may_join)?;
             *image_epoch = epoch;
@@ -344,7 +365,11 @@ impl Checker {
         if !self.catalog.is_recovered_cut(epoch) {
             for shard in self.plan.get_map().list_shards() {
                 match self.adopted_base.as_ref().is_some_and(|it| it.needs_repair(shard, epoch)) {
-                    true => self.replicas.check_copy(shard, epoch)?,
+                    true => {
+                        let snapshot =
+                            self.catalog.get_snapshot(epoch).expect("a base has been read");
+                        self.replicas.check_copy(shard, snapshot, cluster)?
+                    }
                     false => self.replicas.check_quorum(shard, epoch, &cluster.topology)?,
                 }
             }
@@ -394,9 +419,10 @@ impl Checker {
                 && self.repaired_stores.contains(&store)
     }
 
-    /// Returns whether a fault has flipped a bit of `store`, or removed one of its files.
+    /// Returns whether a fault has flipped a bit of `store`, or removed a file that it has yet to repair.
     pub fn is_damaged(&self, store: NodeId, cluster: &Cluster) -> bool {
-        cluster.get_disk(store).has_corruption() || self.stores_with_lost_files.contains(&store)
+        cluster.get_disk(store).has_corruption()
+            || self.lost_files.find_unrepaired_file(store, cluster).is_some()
     }
 
     pub fn record_corruption(&mut self, node: NodeId, cluster: &Cluster) {

@@ -68,10 +68,22 @@ impl Replicas {
         }
     }
 
-    pub(super) fn check_copy(&mut self, shard: ShardId, epoch: Epoch) -> Result<(), Violation> {
-        let has_copy = self.disks.values_mut().any(|index| index.has_chain((shard, epoch)));
-        ensure!(has_copy, Replication, "snapshot {epoch} is kept, but shard {shard} has no copy");
-        Ok(())
+    /// Fails unless the present bytes of one store's disk yield the snapshot's rows of `shard`.
+    pub(super) fn check_copy(
+        &self,
+        shard: ShardId,
+        snapshot: &Snapshot,
+        cluster: &Cluster,
+    ) -> Result<(), Violation> {
+        for store in self.disks.keys() {
+            let mut index = DiskIndex::default();
+            index.read_disk(cluster.get_disk(*store));
+            if has_rows(&index, shard, snapshot)? {
+                return Ok(());
+            }
+        }
+        let detail = format!("snapshot {} is kept, but shard {shard} has no copy", snapshot.epoch);
+        Err(Check::Replication.fail(detail))
     }
 
     pub(super) fn check_quorum(
@@ -132,11 +144,19 @@ impl Replicas {
         shards.ok_or_else(|| Check::Replication.fail(format!("snapshot {epoch} lacks a shard")))
     }
 
-    /// Lists the shards of snapshot `epoch` that the disks together lack, as of the last [`Self::read_disks`].
-    pub(super) fn list_lost_shards(&self, epoch: Epoch, cluster: &Cluster) -> BTreeSet<ShardId> {
+    /// Lists the shards of snapshot `epoch` that each disk lacks, or if `may_join`, that the disks
+    /// together lack, as of the last [`Self::read_disks`].
+    pub(super) fn list_lost_shards(
+        &mut self,
+        epoch: Epoch,
+        may_join: bool,
+        cluster: &Cluster,
+    ) -> BTreeSet<ShardId> {
         let mut shards = BTreeSet::from_iter(cluster.topology.map.list_shards());
-        let mut joined = DiskIndex::join_disks(self.disks.values());
-        shards.retain(|shard| !joined.has_chain((*shard, epoch)));
+        let mut joined = may_join.then(|| DiskIndex::join_disks(self.disks.values()));
+        for index in self.disks.values_mut().chain(&mut joined) {
+            shards.retain(|shard| !index.has_chain((*shard, epoch)));
+        }
         shards
     }
 
@@ -165,20 +185,24 @@ impl Replicas {
     pub(super) fn check_contents(
         &self,
         placement: &Placement,
-        Snapshot { epoch, digests, .. }: &Snapshot,
+        snapshot @ Snapshot { epoch, .. }: &Snapshot,
         cluster: &Cluster,
     ) -> Result<(), Violation> {
         for (shard, store) in list_replicas(placement, cluster) {
-            let mut image = ShardImage::default();
             ensure!(
-                self.disks[&store].advance_image(&mut image, 0, (shard, *epoch))?
-                    && compute_digest(&image) == digests[shard.to_index()],
+                has_rows(&self.disks[&store], shard, snapshot)?,
                 ReplicaContents,
                 "shard {shard} of snapshot {epoch} has changed on {store}"
             );
         }
         Ok(())
     }
+}
+
+fn has_rows(index: &DiskIndex, shard: ShardId, snapshot: &Snapshot) -> Result<bool, Violation> {
+    let mut image = ShardImage::default();
+    Ok(index.advance_image(&mut image, 0, (shard, snapshot.epoch))?
+        && compute_digest(&image) == snapshot.digests[shard.to_index()])
 }
 
 /// Lists each shard with each store of its group. A store that is lost for good is left out if

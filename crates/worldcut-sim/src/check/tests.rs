@@ -297,3 +297,79 @@ fn a_base_adopted_with_data_loss_needs_two_copies_once_two_stores_were_whole() {
         assert_eq!(Vec::from_iter(results), [true, whole_store_count < 2, false]);
     }
 }
+
+const STORES: [NodeId; 3] =
+    [NodeId::new(Role::Store, 0), NodeId::new(Role::Store, 1), NodeId::new(Role::Store, 2)];
+
+#[test]
+fn the_only_copy_of_an_adopted_base_must_still_yield_its_rows() {
+    let Simulation { mut checker, cluster, .. } = run_payment();
+    let epoch = checker.catalog.get_newest_epoch();
+    checker.adopted_base = Some(AdoptedBase::new(epoch));
+    checker.check_kept_snapshots(&cluster).unwrap();
+    for disk in STORES.map(|store| cluster.get_disk(store)) {
+        for (name, _) in disk.list_files().unwrap().iter().filter(|(_, length)| *length > 0) {
+            disk.corrupt_byte(name, 0);
+        }
+    }
+    assert_eq!(get_check(checker.check_kept_snapshots(&cluster)), Check::Replication);
+}
+
+#[test]
+fn a_lost_file_damages_its_store_only_until_the_repair() {
+    let mut simulation = run_payment();
+    let is_damaged = |it: &Simulation| it.checker.is_damaged(STORES[0], &it.cluster);
+    let fault = Fault::RemoveArchiveFile { node: STORES[0], index: 0 };
+    simulation.inject_fault(fault, Duration::from_millis(10));
+    assert!(is_damaged(&simulation));
+    simulation.finish().unwrap();
+    assert!(!is_damaged(&simulation));
+}
+
+#[test]
+fn a_stopped_group_explains_one_rewrite_and_only_while_no_cut_is_possible() {
+    let is_explained = |open_counts: &[u64]| {
+        let mut simulation = run_payment();
+        simulation.power_off_until_replaced(&STORES);
+        let Simulation { mut checker, cluster, .. } = simulation;
+        let base = checker.catalog.get_newest_epoch();
+        let rollbacks = Vec::from_iter(open_counts.iter().map(|open_count| {
+            let current = Placement::clone(checker.catalog.get_placement().unwrap());
+            let cut = base.max(current.first_epoch - 1) + open_count;
+            checker.catalog.record_cut(cut);
+            let (version, generation) = (current.version + 1, current.generation + 1);
+            let next = Placement { version, generation, base, first_epoch: cut + 100, ..current };
+            checker.check_placement(&Arc::new(next), &cluster).unwrap();
+            let (cause, lost_servers) = (SHARDS_NEED_REWRITE.into(), Vec::new());
+            RollbackInfo { generation, base, unix_time_ms: 0, cause, lost_servers }
+        }));
+        checker.causes.check_rollbacks(&rollbacks).is_ok()
+    };
+    assert!(is_explained(&[MAX_OPEN_SNAPSHOTS]));
+    assert!(!is_explained(&[MAX_OPEN_SNAPSHOTS - 1]), "a cut was possible");
+    assert!(!is_explained(&[MAX_OPEN_SNAPSHOTS; 2]), "one rollback suffices");
+}
+
+#[test]
+fn a_recovery_may_join_the_disks_only_for_a_snapshot_that_has_completed() {
+    for has_completed in [true, false] {
+        let mut simulation = run_payment();
+        let (images, branch) = (simulation.copy_disks(), simulation.checker.catalog.clone());
+        // The first store gets only the later layers, and the others keep only the earlier ones.
+        simulation.hold_messages(|_, to, it| to == STORES[0] && matches!(it, Message::Fetched(_)));
+        simulation.inject_fault(Fault::WipeDisk(STORES[0]), Duration::ZERO);
+        simulation.run_for(Duration::from_millis(300)).unwrap();
+        simulation.submit_action(0, Operation::Pay { route: vec![Hop::new(PAYEE)], amount: 10 });
+        simulation.run_for(Duration::from_millis(300)).unwrap();
+        let snapshot = simulation.get_newest_snapshot().clone();
+        simulation.power_off(&STORES);
+        simulation.replace_disks(&STORES[1..], Some(&images));
+        let Simulation { mut checker, cluster, .. } = simulation;
+        checker.switch_branch(branch);
+        checker.images.fill(Default::default());
+        checker.completed_epochs.retain(|_| has_completed);
+        let result = checker.check_recovered_cut(snapshot.epoch, Cause::Fork, &cluster);
+        let expected = (!has_completed).then_some(Check::Replication);
+        assert_eq!(result.as_ref().err().map(|it| it.check), expected, "{result:?}");
+    }
+}

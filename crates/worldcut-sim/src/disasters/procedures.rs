@@ -22,7 +22,7 @@ const DOWNTIME: Duration = Duration::from_secs(86_400);
 /// After this time, clients have received every frame of the gateways that stopped.
 const FRAME_LIFETIME: Duration = Duration::from_millis(200);
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The command's own timeout, which applies while a store reports a `read_error`.
+/// The command's own timeout, which applies while a store reports a file that a fault has removed.
 const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Every disk of a cluster at one instant.
@@ -69,11 +69,12 @@ impl Simulation {
     }
 
     /// As [`Self::power_off`], for stores that stay off until they are replaced. A group that loses
-    /// every store so needs a rewrite, as after wiped disks.
+    /// every store so needs a rewrite.
     pub fn power_off_until_replaced(&mut self, stores: &[NodeId]) {
         self.power_off(stores);
         let placement = self.checker.catalog.get_placement().expect("the world exists");
-        self.checker.causes.record_stopped_groups(stores, placement);
+        let newest_cut = self.checker.catalog.get_newest_cut();
+        self.checker.causes.record_stopped_groups(stores, placement, newest_cut);
     }
 
     /// Starts nodes that are off, after `delay`.
@@ -144,12 +145,17 @@ impl Simulation {
     ) -> Result<Result<(), String>, Violation> {
         let topology = Arc::clone(&self.cluster.topology);
         let start_time = self.get_time();
+        let mut damaged_stores = Vec::from_iter(topology.list_nodes(Role::Store));
+        let lost_files = &self.checker.lost_files;
+        damaged_stores.retain(|it| lost_files.find_unrepaired_file(*it, &self.cluster).is_some());
         self.operator.start_store_query();
         while let Err(reason) = {
             let statuses = &self.operator.store_statuses;
             check_recovery(&topology, &self.plan.settings, statuses, choice)
         } {
-            let has_error = self.operator.store_statuses.values().any(|it| it.read_error.is_some());
+            let has_error = self.operator.store_statuses.iter().any(|(store, status)| {
+                status.read_error.is_some() && damaged_stores.contains(store)
+            });
             let timeout = if has_error { READ_ERROR_TIMEOUT } else { STORE_TIMEOUT };
             if self.get_time() > start_time + timeout {
                 return Ok(Err(reason));

@@ -143,8 +143,9 @@ impl Simulation {
             }
             Fault::RemoveArchiveFile { node, index } => {
                 let disk = self.cluster.copy_disk(node);
-                sync_markers::remove_marked_file(&disk, index);
-                self.checker.stores_with_lost_files.insert(node);
+                if let Some(name) = sync_markers::remove_marked_file(&disk, index) {
+                    self.checker.lost_files.add_file(node, name);
+                }
                 self.replace_disk(node, Some(disk), duration);
             }
             Fault::FailDisk(node, probability) => {

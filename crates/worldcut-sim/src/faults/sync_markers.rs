@@ -22,7 +22,9 @@ pub(super) fn truncate_marker(disk: &MemoryDisk, index: usize, byte_count: u64) 
     _ = disk.sync_directory();
 }
 
-pub(super) fn remove_marked_file(disk: &MemoryDisk, index: usize) {
-    let Some((name, _)) = find_marker(disk, index) else { return };
-    _ = disk.remove_file(name.trim_end_matches(EXTENSION)).and_then(|()| disk.sync_directory());
+/// Returns the name of the file.
+pub(super) fn remove_marked_file(disk: &MemoryDisk, index: usize) -> Option<String> {
+    let name = find_marker(disk, index)?.0.trim_end_matches(EXTENSION).to_owned();
+    _ = disk.remove_file(&name).and_then(|()| disk.sync_directory());
+    Some(name)
 }
