@@ -4,16 +4,19 @@ import signal
 import threading
 import time
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 from websockets.exceptions import ConnectionClosed
 from websockets.sync.server import ServerConnection
 
-from harness import DRIVER_COMMANDS, TIMEOUT_S, wait_until
+from harness import DRIVER_COMMANDS, TIMEOUT_S, Cluster, Driver, wait_until
 from scripted_gateway import send_frame, start_driver
 from test_views import ENTERED, FRAGMENT, LAST_FRAGMENT, encode_keyframe, encode_record
 
 KEEPALIVE_PERIOD_S = 5
+# A gateway's longest delay before a WebSocket ping, and before it closes a socket after an error.
+MAX_PING_DELAY_S, CLOSE_TIMEOUT_S = 40, 2
 
 
 class ReconnectError(AssertionError):
@@ -49,11 +52,38 @@ def check_suspended_client(language: str, cleanup: ExitStack) -> None:
     assert driver.wait_for_event("closed")["code"] == "replaced"
 
 
-@pytest.mark.xfail(strict=True, raises=ReconnectError)
-def test_known_issue_a_suspended_client_reads_replaced_behind_a_ping(cleanup: ExitStack) -> None:
+def test_a_suspended_rust_client_reads_replaced_behind_a_ping(cleanup: ExitStack) -> None:
     # The read races with the reset of the connection, so one trial can pass.
-    for language in ["rust", "csharp"] * 5:
-        check_suspended_client(language, cleanup)
+    for _ in range(5):
+        check_suspended_client("rust", cleanup)
+
+
+def test_a_client_that_is_suspended_past_the_ping_delay_displaces_no_login(tmp_path: Path) -> None:
+    def start_client(language: str, token: str) -> Driver:
+        config = {"gateways": cluster.gateways[:1], "token": token, "resubmit_lost": False}
+        driver = Driver(language, config)
+        cleanup.callback(driver.kill_process)
+        driver.wait_for_event("sync")
+        return driver
+
+    def count_reconnects(driver: Driver) -> int:
+        wait_until(lambda: driver.count_events("closed") + driver.count_events("sync") > 0)
+        return driver.count_events("sync")
+
+    cluster, languages = Cluster(tmp_path), [*DRIVER_COMMANDS] * 2
+    with cluster.run_nodes(), ExitStack() as cleanup:
+        tokens = [cluster.issue_token(cluster.take_character()) for _ in languages]
+        drivers = list(map(start_client, languages, tokens))
+        for driver in drivers:
+            driver.send_signal(signal.SIGSTOP)
+        time.sleep(MAX_PING_DELAY_S + 1)
+        for token in tokens:
+            start_client("rust", token)
+        time.sleep(CLOSE_TIMEOUT_S + 1)
+        for driver in drivers:
+            driver.send_signal(signal.SIGCONT)
+        assert list(map(count_reconnects, drivers)) == [0] * len(drivers), languages
+        assert {driver.wait_for_event("closed")["code"] for driver in drivers} == {"replaced"}
 
 
 @pytest.mark.xfail(strict=True, raises=ReconnectError)

@@ -11,7 +11,13 @@ namespace Worldcut
     /// <summary>A WebSocket that carries whole text frames. Cancelling an operation aborts it.</summary>
     internal sealed class GatewaySocket : IDisposable
     {
-        private readonly ClientWebSocket socket = new();
+        /// <summary>
+        /// Heartbeats replace the gateway's WebSocket pings. ClientWebSocket answers a ping within a
+        /// read, which fails on a reset connection and hides a buffered error frame.
+        /// </summary>
+        private static readonly TimeSpan HeartbeatInterval = TimeSpan.FromSeconds(20);
+
+        private readonly ClientWebSocket socket = new() { Options = { KeepAliveInterval = HeartbeatInterval } };
         private readonly View view = new();
         private readonly ArraySegment<byte> receiveBuffer = new(new byte[8 << 10]);
 

@@ -57,7 +57,7 @@ namespace Worldcut
             var affinityField = affinity ? ",\"affinity\":true" : "";
             var locationField = location == null ? "" : $",\"location\":{location}";
             return $"{{\"type\":\"hello\",\"token\":{Json.Quote(token)},\"session\":\"{id}\","
-                + "\"binary_views\":true,\"view_fragments\":true,"
+                + "\"binary_views\":true,\"view_fragments\":true,\"heartbeats\":true,"
                 + $"\"ack_seq\":{ackSeq}{resumeField}{affinityField}{locationField}}}";
         }
 

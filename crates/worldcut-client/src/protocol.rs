@@ -94,6 +94,9 @@ pub struct Hello {
     /// Lets the gateway send a large [`GatewayFrame::View`] as [`crate::view::Fragments`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub view_fragments: bool,
+    /// The client sends a WebSocket frame at least every 30 s, and asks for no WebSocket pings.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub heartbeats: bool,
 }
 
 /// A request to run one of the game's action handlers.

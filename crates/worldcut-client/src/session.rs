@@ -245,6 +245,7 @@ impl Session {
             location,
             binary_views: self.view.is_some(),
             view_fragments: self.fragments.is_some(),
+            heartbeats: false,
         })
     }
 

@@ -1,5 +1,7 @@
 //! TCP options for connections that carry few, small packets.
 
+mod stream;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,8 +9,12 @@ use std::time::Duration;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::client::{IntoClientRequest, uri_mode};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::stream::Mode;
 use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
+
+pub use self::stream::GatewayStream;
 
 /// No later packet reveals the loss of a single one, so it waits for this timeout. The kernel's
 /// default is 200 ms.
@@ -18,7 +24,7 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 const TCP_RTO_MIN_US: i32 = 45;
 
 /// A connection to a gateway, with or without TLS.
-pub type WebSocket = WebSocketStream<MaybeTlsStream<TcpStream>>;
+pub type WebSocket = WebSocketStream<MaybeTlsStream<GatewayStream>>;
 
 /// Opens a WebSocket to the gateway at `url`, with a short retransmission timeout.
 pub async fn connect_websocket(
@@ -33,11 +39,18 @@ pub async fn connect_websocket(
         None if url.starts_with("wss:") => Some(build_default_connector()?),
         connector => connector,
     };
-    let connect = tokio_tungstenite::connect_async_tls_with_config;
-    let (socket, _) =
-        connect(url, Some(config), true, connector).await.map_err(io::Error::other)?;
-    shorten_retransmission_timeout(socket.get_ref().get_ref());
-    Ok(socket)
+    let request = url.into_client_request().map_err(io::Error::other)?;
+    let uri = request.uri();
+    let port = uri.port_u16().unwrap_or(match uri_mode(uri).map_err(io::Error::other)? {
+        Mode::Plain => 80,
+        Mode::Tls => 443,
+    });
+    let stream = TcpStream::connect(format!("{}:{port}", uri.host().unwrap_or_default())).await?;
+    stream.set_nodelay(true)?;
+    shorten_retransmission_timeout(&stream);
+    let start_handshake = tokio_tungstenite::client_async_tls_with_config;
+    let handshake = start_handshake(request, GatewayStream(stream), Some(config), connector);
+    Ok(handshake.await.map_err(io::Error::other)?.0)
 }
 
 /// Trusts the system's authorities. Left to choose a provider, rustls panics if the program has two.

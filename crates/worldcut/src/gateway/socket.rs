@@ -80,6 +80,7 @@ pub(super) async fn serve_socket(
             websocket: RefCell::new(websocket),
             authentication: SetOnce::new(),
             silent_period_count: Cell::new(0),
+            has_heartbeats: Cell::new(false),
         };
         if let Closure::Error(error) = connection.run().await {
             ending = Some(Box::pin(connection.close_with_error(error)));
@@ -102,6 +103,8 @@ struct Connection<'a> {
     authentication: SetOnce<Option<Box<CertificateInfo>>>,
     /// The ping periods that have begun since the last frame from the client.
     silent_period_count: Cell<u32>,
+    /// The `heartbeats` of the client's `hello`.
+    has_heartbeats: Cell<bool>,
 }
 
 impl Connection<'_> {
@@ -160,6 +163,7 @@ impl Connection<'_> {
                 })?;
                 _ = self.authentication.set(certificate.map(Box::new));
                 self.mailbox.set_fragments_accepted(hello.view_fragments);
+                self.has_heartbeats.set(hello.heartbeats);
                 Input::Hello(identity, hello)
             }
             _ if !self.authentication.initialized() => {
@@ -199,6 +203,7 @@ impl Connection<'_> {
             sleep(PING_PERIOD).await;
             match self.silent_period_count.get() {
                 0 => {}
+                1..=MAX_UNANSWERED_PINGS if self.has_heartbeats.get() => {}
                 1..=MAX_UNANSWERED_PINGS => self.mailbox.send_ping(),
                 _ => return Closure::Disconnected,
             }
