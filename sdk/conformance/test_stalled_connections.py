@@ -12,7 +12,14 @@ from websockets.sync.server import ServerConnection
 
 from harness import DRIVER_COMMANDS, TIMEOUT_S, Cluster, Driver, wait_until
 from scripted_gateway import send_frame, start_driver
-from test_views import ENTERED, FRAGMENT, LAST_FRAGMENT, encode_keyframe, encode_record
+from test_views import (
+    ENTERED,
+    FRAGMENT,
+    LAST_FRAGMENT,
+    encode_keyframe,
+    encode_record,
+    encode_values,
+)
 
 KEEPALIVE_PERIOD_S = 5
 # A gateway's longest delay before a WebSocket ping, and before it closes a socket after an error.
@@ -26,6 +33,11 @@ class ReconnectError(AssertionError):
 def send_fragment(socket: ServerConnection, fragment_type: int, part: bytes) -> None:
     socket.send(bytes([fragment_type]) + part)
     send_frame(socket, "pong")
+
+
+def ignore_frames(socket: ServerConnection) -> None:
+    with suppress(ConnectionClosed):
+        list(socket)
 
 
 def check_suspended_client(language: str, cleanup: ExitStack) -> None:
@@ -86,12 +98,8 @@ def test_a_client_that_is_suspended_past_the_ping_delay_displaces_no_login(tmp_p
         assert {driver.wait_for_event("closed")["code"] for driver in drivers} == {"replaced"}
 
 
-@pytest.mark.xfail(strict=True, raises=ReconnectError)
-def test_known_issue_a_doubled_timeout_outlasts_a_stalled_keyframe(cleanup: ExitStack) -> None:
-    def ignore_frames(socket: ServerConnection) -> None:
-        with suppress(ConnectionClosed):
-            list(socket)
-
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_a_doubled_timeout_outlasts_a_stalled_keyframe(language: str, cleanup: ExitStack) -> None:
     def send_with_stalls(socket: ServerConnection) -> None:
         keyframe = encode_keyframe(1, 1, 0) + encode_record(0, ENTERED, 9, "x" * 100_000)
         with suppress(ConnectionClosed):
@@ -105,11 +113,23 @@ def test_known_issue_a_doubled_timeout_outlasts_a_stalled_keyframe(cleanup: Exit
             time.sleep(2.5)
             send_frame(socket, "update")
 
-    def check_language(language: str) -> None:
-        driver = start_driver(language, cleanup, ignore_frames, send_with_stalls)
-        wait_until(lambda: driver.count_events("update") == 2 or driver.count_events("sync") > 1)
-        if driver.count_events("sync") > 1:
-            raise ReconnectError(language)
+    driver = start_driver(language, cleanup, ignore_frames, send_with_stalls)
+    wait_until(lambda: driver.count_events("update") == 2 or driver.count_events("sync") > 1)
+    assert driver.count_events("sync") == 1
 
-    for language in DRIVER_COMMANDS:
-        check_language(language)
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_a_doubled_timeout_outlasts_a_stalled_difference(language: str, cleanup: ExitStack) -> None:
+    def send_with_stalls(socket: ServerConnection) -> None:
+        difference = encode_values(1, 2) + encode_record(0, ENTERED, 9, "x" * 20_000)
+        with suppress(ConnectionClosed):
+            socket.send(encode_keyframe(1, 1, 0))
+            send_fragment(socket, FRAGMENT, difference[:16_384])
+            time.sleep(2.4)
+            send_fragment(socket, LAST_FRAGMENT, difference[16_384:])
+            time.sleep(2.5)
+            send_frame(socket, "update")
+
+    driver = start_driver(language, cleanup, ignore_frames, send_with_stalls)
+    wait_until(lambda: driver.count_events("update") == 3 or driver.count_events("sync") > 1)
+    assert driver.count_events("sync") == 1

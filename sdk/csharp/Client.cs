@@ -252,10 +252,13 @@ namespace Worldcut
         {
             while (true)
             {
+                // The last fragment counts too, although it completes the frame.
+                var (wasPartial, wasKeyframe) = (socket.HasPartialFrame, socket.HasPartialKeyframe);
                 var type = HandleFrame(await ReceiveFrameAsync(token), token);
-                var mayPrecedeLargeFrame = type == "sync" || socket.LastByteCount >= LargeFrameBytes || socket.HasPartialKeyframe;
+                var mayPrecedeLargeFrame = type == "sync" || socket.LastByteCount >= LargeFrameBytes
+                    || wasKeyframe || socket.HasPartialKeyframe;
                 // The next fragment will take as long.
-                var isSlowFragment = type == "fragment"
+                var isSlowFragment = (wasPartial || type == "fragment")
                     && (clock.Elapsed - lastFrameTime).Ticks >= options.SilenceTimeout.Ticks / 2;
                 lastFrameTime = clock.Elapsed;
                 if (mayPrecedeLargeFrame || isSlowFragment) silenceResetTime = clock.Elapsed + options.SilenceTimeout;

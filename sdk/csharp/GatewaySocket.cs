@@ -24,6 +24,7 @@ namespace Worldcut
         /// <summary>The size of the last message, as it was transferred.</summary>
         public int LastByteCount { get; private set; }
 
+        public bool HasPartialFrame => view.HasPartialFrame;
         public bool HasPartialKeyframe => view.HasPartialKeyframe;
 
         public async Task ConnectAsync(Uri gateway, TimeSpan timeout, CancellationToken token)

@@ -23,7 +23,8 @@ namespace Worldcut
         /// <summary>The parts so far of a large frame.</summary>
         private MemoryStream fragments = new();
 
-        public bool HasPartialKeyframe => fragments.Length > 0 && fragments.GetBuffer()[0] == Keyframe;
+        public bool HasPartialFrame => fragments.Length > 0;
+        public bool HasPartialKeyframe => HasPartialFrame && fragments.GetBuffer()[0] == Keyframe;
 
         /// <summary>Returns an update as JSON text if message is or completes a frame.</summary>
         public string AddMessage(byte[] message)

@@ -295,9 +295,7 @@ impl Worker {
             _ => 0,
         };
         let last_frame_at = std::mem::replace(&mut self.last_frame_at, Instant::now());
-        // The next fragment will take as long.
-        let is_slow_fragment = last_frame_at.elapsed() >= self.options.silence_timeout / 2
-            && matches!(frame, GatewayFrame::View(bytes) if bytes.starts_with(&[FRAGMENT_TYPE]));
+        let was_partial_keyframe = self.is_partial_keyframe;
         self.is_partial_keyframe = match frame {
             GatewayFrame::View(bytes) => bytes
                 .strip_prefix(&[FRAGMENT_TYPE])
@@ -305,9 +303,12 @@ impl Worker {
             GatewayFrame::Sync(_) => None,
             _ => self.is_partial_keyframe,
         };
+        // The next fragment will take as long.
+        let is_slow = last_frame_at.elapsed() >= self.options.silence_timeout / 2;
+        // The last fragment counts too, although it completes the frame.
+        let is_partial_keyframe = self.is_partial_keyframe.or(was_partial_keyframe);
         if byte_count >= LARGE_FRAME_BYTES
-            || is_slow_fragment
-            || self.is_partial_keyframe == Some(true)
+            || is_partial_keyframe.is_some_and(|is_keyframe| is_keyframe || is_slow)
             || matches!(frame, GatewayFrame::Sync(_))
         {
             self.silence_reset_at = Instant::now() + self.options.silence_timeout;

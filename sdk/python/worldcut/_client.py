@@ -288,13 +288,15 @@ class Client:
             self._silence_factor = 1
 
     def _decode_frame(self, message: str | bytes) -> Any:
+        # The last fragment counts too, although it completes the frame.
+        was_partial, was_keyframe = bool(self._view.fragments), self._view.has_partial_keyframe()
         frame = json.loads(message) if isinstance(message, str) else self._view.add_message(message)
         last_frame_time_s, self._last_frame_time_s = self._last_frame_time_s, time.monotonic()
         is_slow = self._last_frame_time_s - last_frame_time_s >= self._silence_timeout_s / 2
         # The next fragment will take as long.
-        is_slow_fragment = is_slow and frame["type"] == "fragment"
+        is_slow_fragment = is_slow and (was_partial or frame["type"] == "fragment")
         is_large = len(message) >= LARGE_FRAME_BYTES or self._view.has_partial_keyframe()
-        if is_large or is_slow_fragment:
+        if is_large or was_keyframe or is_slow_fragment:
             self._postpone_silence_reset()
         return frame
 

@@ -154,9 +154,7 @@ export class Client {
   #readFrames(socket: WebSocket): void {
     socket.onerror = socket.onclose = () => this.#reconnect();
     socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
-      const isText = typeof data === "string";
-      const frame = isText ? (JSON.parse(data) as Frame) : this.#view.addMessage(data);
-      this.#updateSilenceFactor(frame, isText ? data.length : data.byteLength);
+      const frame = this.#decodeFrame(data);
       if (LIVENESS_TYPES.includes(frame.type)) this.#restartSilenceTimer(socket);
       if (frame.type === "pong" && performance.now() >= this.#keepaliveTimeMs) {
         this.#sendPing(socket);
@@ -165,12 +163,24 @@ export class Client {
     };
   }
 
-  #updateSilenceFactor({ type }: Frame, byteCount: number): void {
+  #decodeFrame(data: string | ArrayBuffer): Frame {
+    // The last fragment counts too, although it completes the frame.
+    const wasPartial = this.#view.fragments.length > 0;
+    const wasKeyframe = this.#view.hasPartialKeyframe();
+    const isText = typeof data === "string";
+    const frame = isText ? (JSON.parse(data) as Frame) : this.#view.addMessage(data);
+    const byteCount = isText ? data.length : data.byteLength;
+    const isLarge = byteCount >= LARGE_FRAME_BYTES || this.#view.hasPartialKeyframe();
+    const isFragment = wasPartial || frame.type === "fragment";
+    this.#updateSilenceFactor(frame, isLarge || wasKeyframe, isFragment);
+    return frame;
+  }
+
+  #updateSilenceFactor({ type }: Frame, isLarge: boolean, isFragment: boolean): void {
     const isSlow = performance.now() - this.#lastFrameTimeMs >= this.#silenceTimeoutMs / 2;
     this.#lastFrameTimeMs = performance.now();
-    const isLarge = byteCount >= LARGE_FRAME_BYTES || this.#view.hasPartialKeyframe();
     // The next fragment will take as long.
-    if (type === "sync" || isLarge || (isSlow && type === "fragment")) {
+    if (type === "sync" || isLarge || (isSlow && isFragment)) {
       this.#silenceResetTimeMs = performance.now() + this.#silenceTimeoutMs;
     } else if (type === "durable" || type === "pong") {
       if (performance.now() >= this.#silenceResetTimeMs) this.#silenceFactor = 1;
