@@ -1,14 +1,20 @@
-"""Known issues of connections that stall, or whose client is suspended."""
+"""Connections that stall, or whose client is suspended."""
 
+import itertools
+import json
 import signal
+import socket as sockets
 import threading
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 from websockets.exceptions import ConnectionClosed
+from websockets.sync.client import ClientConnection, connect
 from websockets.sync.server import ServerConnection
+from websockets.uri import parse_uri
 
 from harness import DRIVER_COMMANDS, TIMEOUT_S, Cluster, Driver, wait_until
 from scripted_gateway import send_frame, start_driver
@@ -26,10 +32,6 @@ KEEPALIVE_PERIOD_S = 5
 MAX_PING_DELAY_S, CLOSE_TIMEOUT_S = 40, 2
 
 
-class ReconnectError(AssertionError):
-    """The client has reconnected without need."""
-
-
 def send_fragment(socket: ServerConnection, fragment_type: int, part: bytes) -> None:
     socket.send(bytes([fragment_type]) + part)
     send_frame(socket, "pong")
@@ -38,6 +40,24 @@ def send_fragment(socket: ServerConnection, fragment_type: int, part: bytes) -> 
 def ignore_frames(socket: ServerConnection) -> None:
     with suppress(ConnectionClosed):
         list(socket)
+
+
+def exchange_hello(socket: ClientConnection, **fields: str) -> Any:
+    socket.send(json.dumps({"type": "hello", **fields}))
+    return json.loads(socket.recv(TIMEOUT_S))
+
+
+def start_client(language: str, url: str, token: str, cleanup: ExitStack) -> Driver:
+    driver = Driver(language, {"gateways": [url], "token": token, "resubmit_lost": False})
+    cleanup.callback(driver.kill_process)
+    driver.wait_for_event("sync")
+    return driver
+
+
+def wait_for_reconnect(driver: Driver) -> bool:
+    """Returns False if the client stops instead."""
+    wait_until(lambda: driver.count_events("closed") > 0 or driver.count_events("sync") > 0)
+    return driver.count_events("sync") > 0
 
 
 def check_suspended_client(language: str, cleanup: ExitStack) -> None:
@@ -58,9 +78,7 @@ def check_suspended_client(language: str, cleanup: ExitStack) -> None:
     is_suspended.set()
     assert is_closed.wait(TIMEOUT_S)
     driver.send_signal(signal.SIGCONT)
-    wait_until(lambda: driver.count_events("closed") > 0 or driver.count_events("sync") > 0)
-    if driver.count_events("sync") > 0:
-        raise ReconnectError(language)
+    assert not wait_for_reconnect(driver)
     assert driver.wait_for_event("closed")["code"] == "replaced"
 
 
@@ -71,31 +89,59 @@ def test_a_suspended_rust_client_reads_replaced_behind_a_ping(cleanup: ExitStack
 
 
 def test_a_client_that_is_suspended_past_the_ping_delay_displaces_no_login(tmp_path: Path) -> None:
-    def start_client(language: str, token: str) -> Driver:
-        config = {"gateways": cluster.gateways[:1], "token": token, "resubmit_lost": False}
-        driver = Driver(language, config)
-        cleanup.callback(driver.kill_process)
-        driver.wait_for_event("sync")
-        return driver
-
-    def count_reconnects(driver: Driver) -> int:
-        wait_until(lambda: driver.count_events("closed") + driver.count_events("sync") > 0)
-        return driver.count_events("sync")
-
     cluster, languages = Cluster(tmp_path), [*DRIVER_COMMANDS] * 2
     with cluster.run_nodes(), ExitStack() as cleanup:
         tokens = [cluster.issue_token(cluster.take_character()) for _ in languages]
-        drivers = list(map(start_client, languages, tokens))
+        url, pairs = cluster.gateways[0], zip(languages, tokens, strict=True)
+        drivers = [start_client(language, url, token, cleanup) for language, token in pairs]
         for driver in drivers:
             driver.send_signal(signal.SIGSTOP)
         time.sleep(MAX_PING_DELAY_S + 1)
-        for token in tokens:
-            start_client("rust", token)
+        logins = [start_client("rust", url, token, cleanup) for token in tokens]
         time.sleep(CLOSE_TIMEOUT_S + 1)
         for driver in drivers:
             driver.send_signal(signal.SIGCONT)
-        assert list(map(count_reconnects, drivers)) == [0] * len(drivers), languages
+        # A `sync` proves no reconnect here, since a rollback causes one too.
+        wait_until(lambda: sum(it.count_events("closed") for it in drivers + logins) >= len(tokens))
+        assert [login.count_events("closed") for login in logins] == [0] * len(tokens), languages
         assert {driver.wait_for_event("closed")["code"] for driver in drivers} == {"replaced"}
+
+
+def test_replaced_arrives_behind_output_that_was_unread_for_seconds(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path)
+    with cluster.run_nodes(), sockets.socket() as stream:
+        url, token = cluster.gateways[0], cluster.issue_token(cluster.take_character())
+        stream.setsockopt(sockets.SOL_SOCKET, sockets.SO_RCVBUF, 4_096)
+        stream.connect((parse_uri(url).host, parse_uri(url).port))
+        with connect(url, sock=stream, max_queue=1) as old, ExitStack() as cleanup:
+            generation = exchange_hello(old, token=token, session="old")["generation"]
+            action = {"type": "action", "generation": generation, "action": {"kind": "inspect"}}
+            for seq in range(1, 1_000):
+                old.send(json.dumps(action | {"seq": seq}))
+            # The results fill the receive buffer meanwhile.
+            cluster.create_snapshot()
+            new = cleanup.enter_context(connect(url))
+            assert exchange_hello(new, token=token, session="new")["type"] == "sync"
+            time.sleep(CLOSE_TIMEOUT_S + 1)
+            # A closed socket would answer this with a reset, and discard its unsent bytes.
+            old.send('{"type":"ping"}')
+            frames = (json.loads(old.recv(TIMEOUT_S)) for _ in itertools.count())
+            assert next(it for it in frames if it["type"] == "error")["code"] == "replaced"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the newest handshake wins")
+def test_known_issue_a_client_that_missed_replaced_displaces_no_login(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path)
+    with cluster.run_nodes(), ExitStack() as cleanup:
+        token = cluster.issue_token(cluster.take_character())
+        old = start_client("rust", cluster.gateways[0], token, cleanup)
+        old.send_signal(signal.SIGSTOP)
+        cluster.kill_nodes("gateway-0")
+        cluster.start_nodes()
+        start_client("rust", cluster.gateways[1], token, cleanup)
+        old.send_signal(signal.SIGCONT)
+        if wait_for_reconnect(old):
+            pytest.fail("the older client has displaced the newer login")
 
 
 @pytest.mark.parametrize("language", DRIVER_COMMANDS)

@@ -331,6 +331,10 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         result
     }
 
+    pub(super) fn count_unsent_bytes(&self) -> usize {
+        self.stream.borrow().count_unsent_bytes()
+    }
+
     pub(super) fn set_fragments_accepted(&self, is_accepted: bool) {
         self.state.borrow_mut().accepts_fragments = is_accepted;
     }

@@ -1,6 +1,7 @@
 //! Runs a gateway: its state machine, and one task for each client socket, all on one thread.
 
 mod handshake;
+mod linger;
 mod mailbox;
 mod pacer;
 mod socket;
@@ -18,6 +19,7 @@ use worldcut_core::gateway::{Gateway, Input, SocketId};
 use worldcut_core::node::NodeConfig;
 use worldcut_core::settings::GatewaySettings;
 
+use self::linger::LingerBudget;
 use self::mailbox::Mailboxes;
 use self::pacer::Pacer;
 use crate::runtime::tls::load_acceptor;
@@ -36,6 +38,7 @@ struct Shared {
     tls: Option<TlsAcceptor>,
     inputs: mpsc::Sender<(SocketId, Input)>,
     mailboxes: Mailboxes,
+    linger_budget: LingerBudget,
     /// See [`Gateway::is_ready`].
     is_ready: Cell<bool>,
 }
@@ -64,6 +67,7 @@ pub(crate) fn run_gateway(
             tls,
             inputs: driver.get_event_sender(),
             mailboxes: Mailboxes::new(),
+            linger_budget: LingerBudget::new(),
             is_ready: Cell::new(false),
         });
         spawn_local(accept_sockets(listener, Rc::clone(&shared)));

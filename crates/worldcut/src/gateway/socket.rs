@@ -83,13 +83,17 @@ pub(super) async fn serve_socket(
             has_heartbeats: Cell::new(false),
         };
         if let Closure::Error(error) = connection.run().await {
-            ending = Some(Box::pin(connection.close_with_error(error)));
+            ending = Some((error.code, Box::pin(connection.close_with_error(error))));
         }
     }
     shared.mailboxes.remove_mailbox(socket);
     _ = shared.inputs.send((socket, Input::Closed)).await;
-    if let Some(ending) = ending {
-        _ = timeout(CLOSE_TIMEOUT, ending).await;
+    if let Some((code, mut ending)) = ending
+        && timeout(CLOSE_TIMEOUT, &mut ending).await.is_err()
+        && code == ErrorCode::Replaced
+    {
+        let byte_count = mailbox.count_unsent_bytes();
+        Box::pin(shared.linger_budget.run_ending(byte_count, permit, ending)).await;
     }
 }
 
