@@ -179,6 +179,8 @@ struct State {
     has_dropped_view: bool,
     /// The size of the last keyframe, which the next one is likely to have.
     keyframe_byte_count: usize,
+    /// The bytes of the last keyframe and its differences: the gateway's upper bound on the view's size.
+    view_byte_count: usize,
     /// The number of unsent bytes up to the end of the last update. Its size is not the client's choice.
     update_byte_count: usize,
     /// The number of unsent bytes up to the end of the last keyframe that was sent in parts. The
@@ -244,7 +246,7 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         let state = &mut *self.state.borrow_mut();
         let unsent_count = self.stream.borrow().count_unsent_bytes();
         // An SDK builds the whole view for each difference, so a series of them can take seconds too.
-        let min_bytes = if state.keyframe_byte_count < LAGGING_BYTES { FRAGMENT_BYTES } else { 0 };
+        let min_bytes = if state.view_byte_count < LAGGING_BYTES { FRAGMENT_BYTES } else { 0 };
         match frame {
             GatewayFrame::View(view) if state.accepts_fragments && view.len() > min_bytes => {
                 encoder.encode_fragments(view);
@@ -269,8 +271,9 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
     fn record_view_size(&self, view: &[u8]) -> usize {
         let state = &mut *self.state.borrow_mut();
         if is_keyframe(view) {
-            state.keyframe_byte_count = view.len();
+            (state.keyframe_byte_count, state.view_byte_count) = (view.len(), 0);
         }
+        state.view_byte_count = state.view_byte_count.saturating_add(view.len());
         if state.has_dropped_view { state.keyframe_byte_count } else { view.len() }
     }
 
@@ -592,6 +595,26 @@ mod tests {
         deliver_frame(&mailboxes, GatewayFrame::View(vec![1, 1].into()));
         let last_message = split_messages(read_backlog(&mailbox)).pop().unwrap();
         assert_eq!(last_message, serde_json::to_vec(&GatewayFrame::Pong).unwrap());
+    }
+
+    #[test]
+    fn a_pong_follows_each_difference_of_a_view_that_has_grown_since_its_keyframe() {
+        let mailboxes = Mailboxes::new();
+        mailboxes.set_ready(true);
+        let mailbox = mailboxes.add_mailbox(SocketId(0));
+        mailbox.set_fragments_accepted(true);
+        let is_followed_by_pong = |view: Vec<u8>| {
+            deliver_frame(&mailboxes, GatewayFrame::View(view.into()));
+            read_backlog(&mailbox).ends_with(&GatewayFrame::Pong.encode())
+        };
+        // The second keyframe makes the view small again.
+        for _ in 0..2 {
+            assert!(!is_followed_by_pong(vec![0, 1]) && !is_followed_by_pong(vec![1, 2]));
+            for _ in 0..LAGGING_BYTES / FRAGMENT_BYTES {
+                is_followed_by_pong(vec![1; FRAGMENT_BYTES]);
+            }
+            assert!(is_followed_by_pong(vec![1, 3]));
+        }
     }
 
     #[test]
