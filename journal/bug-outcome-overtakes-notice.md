@@ -11,7 +11,8 @@
 The C# SDK reads no further frame until `OnSync` has returned, for at most 5 s.
 
 **What remains.** A game that takes the notice later still gets the outcome first. No wait can be without a limit: a game with one loop awaits the outcome before it asks for events, and would hang.
-Reporting such outcomes as unknown would do so for ever in a game that has stopped reading events. A second wait on the handle is exact in any order.
+Reporting such outcomes as unknown would do so for ever in a game that has stopped reading events. The SDK cannot tell these games from one that is merely late.
+A lower `start_epoch` would pass this notice, but hide the action from the next restore. So only another rule in the game helps, and one exists: a second wait on the handle is exact in any order.
 
 **Tests.** `an_outcome_from_after_a_restore_waits_until_the_game_has_read_the_notice`, and its C# twin in `test_threads.py`. `known_issue_an_outcome_waits_for_a_notice_that_is_unread_for_many_seconds` shows what remains.
 
