@@ -12,7 +12,7 @@ its standard input as an action, numbered from 0. It prints one JSON object a li
     {"event": "closed", "code": "replaced"}
 
 For the line `reread`, it waits for the outcome of the last action again, and prints
-`{"event": "reread", "status": "revoked"}`.
+`{"event": "reread", "status": "revoked", "has_result": false}`.
 
 The C# driver also takes `frame_period_ms`, with which it runs a game engine's synchronization
 context; the lines `pause` and `resume` control that. For any other line that is not JSON, it prints

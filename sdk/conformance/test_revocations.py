@@ -69,6 +69,24 @@ def test_no_revoked_action_is_durable_after_the_notice(language: str, cleanup: E
     assert set(statuses[earlier_count:]) <= {"revoked"}
 
 
+@pytest.mark.parametrize(("is_durable", "restored"), [(False, 8), (True, 8), (True, 9)])
+def test_a_wait_after_a_notice_returns_no_revoked_result(
+    language: str, is_durable: bool, restored: int, cleanup: ExitStack
+) -> None:
+    def run_script(socket: ServerConnection) -> None:
+        receive_actions(socket, 1)
+        send_frame(socket, "result", seq=1, epoch=9, ok=True, value=None)
+        if is_durable:
+            send_frame(socket, "durable", snapshot=9, seqs=[1])
+        send_sync(socket, 2, restored=restored)
+
+    driver = start_driver(language, cleanup, run_script)
+    driver.submit_action(kind="read_events")
+    driver.wait_for_event("sync", restored=restored)
+    driver.submit_line("reread")
+    assert driver.wait_for_event("reread")["has_result"] == (restored == 9)
+
+
 @pytest.mark.parametrize("is_durable", [True, False])
 def test_a_revoked_action_is_unknown_after_a_restore_that_may_undo_the_first(
     language: str, is_durable: bool, cleanup: ExitStack

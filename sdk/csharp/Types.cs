@@ -96,9 +96,10 @@ namespace Worldcut
         private volatile Outcome? outcome;
         /// <summary>How many of notices preceded outcome.</summary>
         private int noticeCount;
+        private readonly int submissionNoticeCount;
 
-        /// <summary>The first result, which a rollback can still undo, or null if none.</summary>
-        public Task<ActionResult?> Result => resultSource.Task;
+        /// <summary>The first result, which a rollback can still undo. Null if none, or if a notice has taken it back.</summary>
+        public Task<ActionResult?> Result => IsResultRevoked() ? Task.FromResult<ActionResult?>(null) : resultSource.Task;
 
         /// <summary>How the action ended. A restore that has revoked it since then counts.</summary>
         public Task<Outcome> Outcome
@@ -120,13 +121,17 @@ namespace Worldcut
         internal ActionHandle(string json, Completions completions, List<Sync> notices)
         {
             (Json, this.completions, this.notices) = (json, completions, notices);
+            lock (notices) submissionNoticeCount = notices.Count;
             resultSource = completions.CreateSource<ActionResult?>();
             outcomeSource = completions.CreateSource<Outcome>();
         }
 
         internal void SetResult(ActionResult result)
         {
-            if (provisional == null && !IsFinished) completions.CompleteSource(resultSource, () => result);
+            if (provisional == null && !IsFinished)
+            {
+                completions.CompleteSource(resultSource, () => IsResultRevoked() ? null : result);
+            }
             provisional = result;
         }
 
@@ -138,6 +143,14 @@ namespace Worldcut
             lock (notices) noticeCount = notices.Count;
             outcome = new Outcome { Status = status, Result = status == Status.Durable ? provisional : null };
             completions.CompleteSource(outcomeSource, ReviseOutcome);
+        }
+
+        private bool IsResultRevoked()
+        {
+            lock (notices)
+            {
+                return notices.Count > submissionNoticeCount && IsFinished && ReviseOutcome().Status != Status.Durable;
+            }
         }
 
         /// <summary>

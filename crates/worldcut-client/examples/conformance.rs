@@ -36,7 +36,8 @@ async fn submit_actions(client: &Client) -> Result<(), Box<dyn Error>> {
         if line == "reread" {
             let mut handle = last_task.ok_or("no action precedes `reread`")?.await?;
             let (status, _) = wait_for_status(&mut handle).await;
-            println!("{}", json!({"event": "reread", "status": status}));
+            let has_result = handle.wait_for_result().await.is_some();
+            println!("{}", json!({"event": "reread", "status": status, "has_result": has_result}));
             last_task = Some(tokio::spawn(async { handle }));
             continue;
         }

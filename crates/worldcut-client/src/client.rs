@@ -154,10 +154,14 @@ impl ActionHandle {
     pub async fn wait_for_result(&mut self) -> Option<ActionResult> {
         let progress = self.progress.wait_for(|progress| !matches!(progress, Progress::Pending));
         match &*progress.await.ok()? {
-            Progress::Provisional(result) | Progress::Finished(Outcome::Durable(result), _) => {
-                Some(result.clone())
+            Progress::Provisional(result) => Some(result.clone()),
+            Progress::Finished(outcome, notice_count) => {
+                match self.revocations.revise_outcome(outcome, *notice_count) {
+                    Outcome::Durable(result) => Some(result),
+                    _ => None,
+                }
             }
-            _ => None,
+            Progress::Pending => None,
         }
     }
 

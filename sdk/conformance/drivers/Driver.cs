@@ -58,6 +58,7 @@ void SubmitLines(Client client)
             {
                 @event = "reread",
                 status = WaitForStatus(last!.Outcome),
+                has_result = last.Result.Result != null,
                 stored_status = WaitForStatus(storedTask!),
             });
             else if (recordDelayMs is { } delayMs) RecordOutcome(id, client.Submit(line), delayMs);

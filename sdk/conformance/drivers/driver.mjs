@@ -32,8 +32,10 @@ try {
   client.closed.then(({ code }) => report("closed", { code }));
   let [id, last] = [0, undefined];
   for await (const line of createInterface({ input: process.stdin })) {
-    if (line === "reread") report("reread", { status: (await last.outcome).status });
-    else {
+    if (line === "reread") {
+      const { status } = await last.outcome;
+      report("reread", { status, has_result: (await last.result) !== undefined });
+    } else {
       const { result, outcome } = client.submit(JSON.parse(line));
       followAction(id, (last = { result, outcome }));
     }

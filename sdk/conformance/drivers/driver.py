@@ -52,7 +52,9 @@ async def main() -> None:
                         handle = client.submit(json.loads(line))
                         tasks.create_task(follow_action(action_id, handle))
                     else:
-                        report("reread", status=(await handle.wait_for_outcome()).status)
+                        status = (await handle.wait_for_outcome()).status
+                        has_result = await handle.wait_for_result() is not None
+                        report("reread", status=status, has_result=has_result)
         except ClientError as error:
             report("closed", code=error.code)
 

@@ -74,6 +74,7 @@ class _Action:
         # The session's notices of revoked actions, and how many preceded the outcome.
         self._notices = notices
         self._notice_count = 0
+        self._submission_notice_count = len(notices)
         # The action cannot have started in an earlier epoch.
         self.earliest_epoch = 0
         self.provisional: ActionResult | None = None
@@ -91,6 +92,11 @@ class _Action:
         if not self.outcome.done():
             self._notice_count = len(self._notices)
             self.outcome.set_result(Outcome(status, self.provisional))
+
+    def is_result_revoked(self) -> bool:
+        if len(self._notices) == self._submission_notice_count or not self.outcome.done():
+            return False
+        return self.revise_outcome(self.outcome.result()).status is not Status.DURABLE
 
     def revise_outcome(self, outcome: Outcome) -> Outcome:
         """Applies the later notices, which the game may have handled already.
@@ -118,8 +124,12 @@ class ActionHandle:
         self._action = action
 
     async def wait_for_result(self) -> ActionResult | None:
-        """Returns the first result, which a rollback can still undo, or None if it had none."""
-        return await asyncio.shield(self._action.first_result)
+        """Returns the first result, which a rollback can still undo.
+
+        Returns None if the action had no result, or a notice has taken that back.
+        """
+        result = await asyncio.shield(self._action.first_result)
+        return None if self._action.is_result_revoked() else result
 
     async def wait_for_outcome(self) -> Outcome:
         """Returns how the action ended. A restore that has revoked it since then counts."""

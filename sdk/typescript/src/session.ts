@@ -36,7 +36,10 @@ export type Outcome<T = unknown> =
 
 /** Follows one action. Neither promise rejects. */
 export interface ActionHandle<T = unknown> {
-  /** The first result, which a rollback can still undo; `undefined` if the action had none. */
+  /**
+   * The first result, which a rollback can still undo; `undefined` if the action had none, or a
+   * notice has taken it back.
+   */
   readonly result: Promise<ActionResult<T> | undefined>;
   readonly outcome: Promise<Outcome<T>>;
 }
@@ -84,13 +87,19 @@ class Action implements ActionHandle {
   readonly outcome: ActionHandle["outcome"];
   /** How many of `notices` preceded the outcome. */
   #noticeCount = 0;
+  #firstOutcome: Outcome | undefined;
 
   /** `notices` has the session's notices of revoked actions. */
   constructor(
     readonly json: string,
     private readonly notices: readonly Sync[],
   ) {
-    this.result = new Promise((resolve) => (this.resolveResult = resolve));
+    const submissionNoticeCount = notices.length;
+    const result: Action["result"] = new Promise((resolve) => (this.resolveResult = resolve));
+    this.result = new RevisedPromise(result, (value) => {
+      if (notices.length === submissionNoticeCount || !this.#firstOutcome) return value;
+      return this.#reviseOutcome(this.#firstOutcome).status === "durable" ? value : undefined;
+    });
     const first = new Promise<Outcome>((resolve) => (this.#resolveOutcome = resolve));
     this.outcome = new RevisedPromise(first, (outcome) => this.#reviseOutcome(outcome));
   }
@@ -115,6 +124,7 @@ class Action implements ActionHandle {
   finish(outcome: Outcome): void {
     if (!this.isFinished) this.#noticeCount = this.notices.length;
     this.isFinished = true;
+    this.#firstOutcome ??= outcome;
     this.resolveResult(undefined);
     this.#resolveOutcome(outcome);
   }

@@ -27,11 +27,18 @@ class Action {
     outcome;
     /** How many of `notices` preceded the outcome. */
     #noticeCount = 0;
+    #firstOutcome;
     /** `notices` has the session's notices of revoked actions. */
     constructor(json, notices) {
         this.json = json;
         this.notices = notices;
-        this.result = new Promise((resolve) => (this.resolveResult = resolve));
+        const submissionNoticeCount = notices.length;
+        const result = new Promise((resolve) => (this.resolveResult = resolve));
+        this.result = new RevisedPromise(result, (value) => {
+            if (notices.length === submissionNoticeCount || !this.#firstOutcome)
+                return value;
+            return this.#reviseOutcome(this.#firstOutcome).status === "durable" ? value : undefined;
+        });
         const first = new Promise((resolve) => (this.#resolveOutcome = resolve));
         this.outcome = new RevisedPromise(first, (outcome) => this.#reviseOutcome(outcome));
     }
@@ -59,6 +66,7 @@ class Action {
         if (!this.isFinished)
             this.#noticeCount = this.notices.length;
         this.isFinished = true;
+        this.#firstOutcome ??= outcome;
         this.resolveResult(undefined);
         this.#resolveOutcome(outcome);
     }
