@@ -6,8 +6,10 @@
 
 **Cause.** The push took the lineage of the outdated catalog for the world's.
 
-**Fix.** If that lineage lacks the cluster's own newest copy while the catalog is stale, or the cluster is starting or recovering, the push fails without a marker. Without any placement it gives the reason for which the cluster is blocked.
+**Fix.** If that lineage lacks the cluster's own newest copy and the world does not run, the push fails without a marker. Without any placement it gives the reason for which the cluster is blocked.
+So does `snapshot list`, which printed an empty list during a recovery from empty catalogs.
+The first version trusted a blocked leader whose status did not call the catalog stale. Its test then failed in 2 of 12 runs.
 
-**Test.** `a_push_records_no_fork_while_the_catalog_is_outdated`.
+**Tests.** `a_push_records_no_fork_while_the_catalog_is_outdated`, `commands_name_the_recovery_that_has_not_rebuilt_the_catalog_yet`.
 
-**Cost.** A real fork is not recorded by a push during a start or a rollback, but by the next one.
+**Cost.** A real fork is recorded only by a push while the world runs.

@@ -93,7 +93,9 @@ fn commands_name_the_recovery_that_has_not_rebuilt_the_catalog_yet() {
     let mut command = cluster.build_command("node run manager-0 --forced-voters=manager-0");
     let mut manager = command.spawn().unwrap();
     wait_until(|| cluster.get_node("manager-0")["leader"] == true);
-    for command in ["machine replace machine-1", "machine remove machine-1"] {
+    let push = format!("backup push {}", cluster.get_directory().parent().unwrap().display());
+    for command in ["machine replace machine-1", "machine remove machine-1", &push, "snapshot list"]
+    {
         cluster.expect_error(command, "the cluster is blocked: ");
     }
     manager.kill().unwrap();

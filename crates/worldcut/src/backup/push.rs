@@ -123,10 +123,11 @@ impl Push<'_> {
         // if the cluster still has it and the copy needs a repair.
         let (mut next_id, mut parent) = (1, None);
         if let Some(newest) = newest {
+            // Only a running world proves that the leader's catalog is current.
             ensure!(
                 newest.cluster_id != self.cluster_id
                     || lineage.contains(newest.locate_snapshot(lineage))
-                    || is_catalog_current(&status),
+                    || status.state == ClusterState::Running,
                 "the backup's newest snapshot, {}, is not in this cluster's history, but the leader's \
                  catalog may be outdated; see `status`, and push again once the cluster runs",
                 newest.snapshot.id
@@ -430,13 +431,6 @@ async fn wait_for_takeover(admin: &AdminClient) -> Result<ClusterStatus> {
         }
         tokio::time::sleep(HEARTBEAT_PERIOD).await;
     }
-}
-
-/// A leader that is still starting or recovering may yet find that its catalog is stale.
-fn is_catalog_current(status: &ClusterStatus) -> bool {
-    matches!(status.state, ClusterState::Running | ClusterState::Blocked { .. })
-        && !status.is_catalog_stale
-        && !status.is_recovery_pending
 }
 
 /// Returns the snapshots of which a running store lacks a shard that no other one can supply.

@@ -86,6 +86,13 @@ pub(super) async fn run_command(
 async fn list_readable_snapshots(admin: &AdminClient) -> Result<Vec<SnapshotInfo>> {
     let pinned = tokio::time::timeout(PIN_TIMEOUT, admin.pin_newest_snapshot()).await;
     let mut snapshots = admin.list_snapshots().await?;
+    if snapshots.is_empty() {
+        let status = admin.get_status().await?;
+        // The stores may have snapshots that the catalog does not list yet.
+        if status.is_recovery_pending {
+            crate::admin::require_placement(&status)?;
+        }
+    }
     if let Ok(Ok(newest)) = pinned {
         snapshots.retain(|snapshot| snapshot.is_retained);
         if snapshots.last().is_none_or(|last| last.id < newest.id) {
