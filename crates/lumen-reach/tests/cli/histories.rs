@@ -233,3 +233,27 @@ fn a_late_store_that_proves_a_fork_stops_the_world_until_its_branch_is_chosen() 
     cluster.run_command(&format!("snapshot restore --yes {}", abandoned["id"]));
     assert_eq!(cluster.get_gold_gain(&payee), 10);
 }
+
+#[test]
+fn a_recovery_polls_the_stores_that_an_outdated_leader_does_not_know() {
+    let (cluster, images) = (start_cluster(), tempfile::tempdir().unwrap());
+    let data = cluster.get_directory().join("data");
+    cluster.run_command("down");
+    copy_directory(&data, images.path());
+    for command in ["up --detach", "machine add", "machine add", "snapshot create", "down"] {
+        cluster.run_command(command);
+    }
+    for index in 0..5 {
+        _ = std::fs::remove_dir_all(data.join(format!("manager-{index}")));
+    }
+    for index in 0..3 {
+        copy_directory(&images.path().join(format!("data/manager-{index}")), &data);
+    }
+    cluster.run_command("up --detach --no-wait --no-restart");
+    wait_until(|| {
+        cluster.run_json("status")["reason"].to_string().contains("manager recover")
+            && cluster.list_nodes().iter().any(|node| node["leader"] == true)
+    });
+    cluster.run_command("manager recover");
+    cluster.run_command("snapshot create");
+}

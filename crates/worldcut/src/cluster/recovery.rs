@@ -74,7 +74,7 @@ impl Cluster {
             );
         }
         // The machines of late stores may have brought their managers back too.
-        let has_waited = self.wait_for_stores(admin, choice).await?;
+        let has_waited = self.wait_for_stores(choice).await?;
         if has_waited && !needs_forced_quorum(admin).await? {
             return Ok(());
         }
@@ -112,11 +112,9 @@ impl Cluster {
     }
 
     /// Returns whether the stores that answered the first poll did not suffice.
-    async fn wait_for_stores(
-        &self,
-        admin: &AdminClient,
-        choice: Option<RecoveryChoice>,
-    ) -> Result<bool> {
+    async fn wait_for_stores(&self, choice: Option<RecoveryChoice>) -> Result<bool> {
+        // A client adopts the topology of a status, and an outdated leader's may lack some stores.
+        let admin = self.connect_admin().await?;
         let (topology, settings) = (self.get_topology(), self.config.get_settings());
         let (start, mut statuses) = (Instant::now(), BTreeMap::new());
         let mut has_waited = false;
