@@ -8,6 +8,7 @@ use std::time::Duration;
 pub use procedures::{Backup, DiskImages};
 use worldcut_core::ids::{Epoch, NodeId, Role};
 use worldcut_core::lineage::{Cause, HistoryId};
+use worldcut_core::placement::Placement;
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest, ClusterState, RecoveryChoice};
 
 use crate::check::{Check, Violation, ensure};
@@ -130,17 +131,30 @@ impl Simulation {
         let delay = self.random.draw_duration(self.plan.load_duration / 2);
         self.power_on(&late_nodes, delay);
         self.run_for(delay)?;
-        // The late store alone may know of recoveries that saved nothing. If one of them adopted an
-        // epoch that never completed, that is a fork.
         if was_recovering && late_store.is_some() {
-            self.run_for(Duration::from_secs(1))?;
-            let status = self.get_status()?;
-            if matches!(status.state, ClusterState::Blocked { reason } if reason.contains("forked"))
-            {
-                let current = (self.get_history(), self.get_newest_snapshot().epoch);
-                return self.choose_history(current)?.map_err(|it| Check::Liveness.fail(it));
-            }
+            self.resolve_fork_of_recoveries()?;
         }
+        Ok(())
+    }
+
+    /// A late store alone may know of recoveries that saved nothing. If one of them adopted an
+    /// epoch that never completed, that is a fork. The operator keeps the current history, unless
+    /// that has saved nothing either, and the status offers only the other.
+    pub fn resolve_fork_of_recoveries(&mut self) -> Result<(), Violation> {
+        self.run_for(Duration::from_secs(1))?;
+        let ClusterState::Blocked { reason } = self.get_status()?.state else { return Ok(()) };
+        if !reason.contains("forked") {
+            return Ok(());
+        }
+        let current = (self.get_history(), self.get_newest_snapshot().epoch);
+        let earlier_base = self.get_placement().base;
+        let is_unsaved = current.1 < self.get_placement().first_epoch;
+        let other = parse_only_branch(&reason).filter(|(id, _)| is_unsaved && *id != current.0);
+        self.choose_history(other.unwrap_or(current))?.map_err(|it| Check::Liveness.fail(it))?;
+        let Placement { lineage, base, .. } = self.get_placement();
+        let is_kept = other.is_none()
+            || lineage.is_ancestor(lineage.locate(earlier_base), lineage.locate(*base));
+        ensure!(is_kept, Catalog, "the only offered history lacks snapshot {earlier_base}");
         Ok(())
     }
 
@@ -268,6 +282,14 @@ impl Simulation {
         }
         self.run_random_interval()
     }
+}
+
+/// Returns the history and the last snapshot of the branch that `reason` lists, if it lists one.
+fn parse_only_branch(reason: &str) -> Option<(HistoryId, Epoch)> {
+    let (id, rest) = reason.split_once("forked: history ")?.1.split_once(' ')?;
+    let epoch = rest.split_once(" to ")?.1.split_once(',')?.0.parse().ok()?;
+    let id = HistoryId(u64::from_str_radix(id, 16).ok()?);
+    (reason.matches(" epochs from ").count() == 1).then_some((id, epoch))
 }
 
 /// Returns whether `reason` asks for `late_store`, one or more of `corrupt_stores`, and no other store.

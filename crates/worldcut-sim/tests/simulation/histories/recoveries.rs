@@ -475,3 +475,36 @@ fn a_restore_does_not_run_again_after_the_loss_of_its_record() -> Result {
     }
     Ok(())
 }
+
+/// From seed 315001024. One of two stores cannot save, so only the first recovery's history is offered.
+#[test]
+fn two_recoveries_from_one_store_each_continue_from_the_epoch_that_the_first_adopted() -> Result {
+    let mut simulation = start_cluster(Plan { machine_count: 2, ..build_manual_plan() })?;
+    let id = retain_snapshot(&mut simulation, "release")?;
+    pay_durably(&mut simulation, 0)?;
+    simulation.send_admin_request(AdminRequest::RestoreSnapshot { id });
+    simulation.run_until("the restore starts", |it| it.get_placement().base == id)?;
+    let first_epoch = simulation.get_placement().first_epoch;
+    simulation.hold_messages(|_, to, it| to == STORES[1] && matches!(it, Message::Write(_)));
+    simulation.run_for(milliseconds(300))?;
+    simulation.discard_messages();
+    lose_catalog(&mut simulation, &STORES[1..2]);
+    let recover_base = |simulation: &mut Simulation| -> Result<_> {
+        assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+        simulation.run_for(milliseconds(5_000))?;
+        Ok(simulation.get_placement().base)
+    };
+    assert_eq!(recover_base(&mut simulation)?, first_epoch);
+
+    simulation.inject_fault(Fault::Pause(vec![STORES[0]]), milliseconds(6_000));
+    simulation.power_off(&MANAGERS);
+    simulation.replace_disks(&MANAGERS, None);
+    let mut nodes = simulation.list_nodes();
+    nodes.retain(|node| node.role != Role::Manager && *node != STORES[0]);
+    simulation.power_on(&nodes, Duration::ZERO);
+    assert_eq!(recover_base(&mut simulation)?, id);
+    simulation.run_for(milliseconds(1_000))?;
+    simulation.resolve_fork_of_recoveries()?;
+    assert_eq!(simulation.get_placement().base, first_epoch);
+    simulation.finish().map(drop)
+}
