@@ -32,14 +32,18 @@ const MAX_CHECK_COUNT: u32 = 20;
 const MIN_PAUSE: Duration = Duration::from_millis(5);
 /// The most of a host's processor time that all its servers together may take as real-time.
 const MAX_HOST_SHARE: f32 = 0.5;
-/// On a more crowded host the share of one server would be too small to pay for the wake-ups.
+/// On a more crowded host, servers with [`MAX_HOST_SHARE`] would starve the other nodes.
 const MAX_SERVERS_PER_CORE: f32 = 2.0;
+/// Replaces [`MAX_HOST_SHARE`] on a crowded host. It covers a short wait for a core, but no overload.
+const CROWDED_HOST_SHARE: f32 = 0.02;
+/// How long a tick on a crowded host must be past its deadline before it is boosted.
+const CROWDED_BOOST_DELAY: Duration = Duration::from_millis(10);
 
 /// The thread id that stands for the calling thread.
 const CURRENT_THREAD: i32 = 0;
 
-/// Like [`super::run_node`], and boosts the calling thread whenever a tick is late, if the host is
-/// not crowded and the process has the permission. It also drives the [`HugePageSwitch`].
+/// Like [`super::run_node`], and boosts the calling thread whenever a tick is late, if the process
+/// has the permission. It also drives the [`HugePageSwitch`].
 pub(crate) fn run_server(
     mut server: Server,
     config: &NodeConfig,
@@ -73,10 +77,25 @@ pub(crate) fn run_server(
     })
 }
 
-/// Returns `None` if the host is now too crowded for boosts.
-fn find_servers_per_core(server_count: usize) -> Option<f32> {
-    let servers_per_core = server_count as f32 / read_core_count() as f32;
-    (servers_per_core <= MAX_SERVERS_PER_CORE).then_some(servers_per_core)
+/// A token bucket of [`MAX_CHECK_COUNT`] checks for one server of a crowded host.
+#[derive(Default)]
+struct CrowdedBudget {
+    /// The time at which the bucket is full again.
+    refill_time: Time,
+}
+
+impl CrowdedBudget {
+    /// Takes one check, or returns the time until one is available.
+    fn take_check(&mut self, now: Time, servers_per_core: f32) -> Result<(), Duration> {
+        let refill_period = CHECK_PERIOD.mul_f32(servers_per_core / CROWDED_HOST_SHARE);
+        let refill_time = self.refill_time.max(now) + refill_period;
+        let delay = refill_time.saturating_sub(now + refill_period * MAX_CHECK_COUNT);
+        if !delay.is_zero() {
+            return Err(delay);
+        }
+        self.refill_time = refill_time;
+        Ok(())
+    }
 }
 
 struct Booster {
@@ -97,9 +116,10 @@ impl Booster {
         let run = move || {
             let permission = set_realtime_priority(CURRENT_THREAD, 2);
             self.timer.is_realtime.store(permission.is_ok(), Relaxed);
-            if may_boost && find_servers_per_core(server_count).is_some() {
+            if may_boost {
+                let set_priority = |priority| set_realtime_priority(thread_id, priority);
                 let Err(error) =
-                    permission.and_then(|()| self.boost_thread(thread_id, server_count));
+                    permission.and_then(|()| self.boost_thread(server_count, set_priority));
                 tracing::info!(%error, "late ticks get no real-time priority; see RLIMIT_RTPRIO");
             }
             loop {
@@ -113,30 +133,66 @@ impl Booster {
         self.deadline_us.store(deadline.as_micros().try_into().unwrap_or(u64::MAX), Relaxed);
     }
 
-    fn get_slack(&self) -> Duration {
-        Duration::from_micros(self.deadline_us.load(Relaxed)).saturating_sub(self.origin.elapsed())
+    /// Returns the time until the tick thread is `delay` past its deadline.
+    fn get_slack(&self, delay: Duration) -> Duration {
+        let deadline = Duration::from_micros(self.deadline_us.load(Relaxed));
+        (deadline + delay).saturating_sub(self.origin.elapsed())
     }
 
-    fn boost_thread(&self, thread_id: i32, server_count: usize) -> io::Result<Infallible> {
+    fn boost_thread(
+        &self,
+        server_count: usize,
+        set_priority: impl Fn(libc::c_int) -> io::Result<()>,
+    ) -> io::Result<Infallible> {
+        let mut budget = CrowdedBudget::default();
         loop {
-            let slack = self.get_slack();
+            let slack = self.get_slack(Duration::ZERO);
             if !slack.is_zero() {
                 self.timer.sleep(slack.min(TICK_PERIOD));
                 continue;
             }
             // With a budget for cores that the host has lost, boosts would starve its other nodes.
-            let Some(servers_per_core) = find_servers_per_core(server_count) else {
-                self.timer.sleep(TICK_PERIOD);
+            let servers_per_core = server_count as f32 / read_core_count() as f32;
+            if servers_per_core > MAX_SERVERS_PER_CORE {
+                self.boost_within_budget(&mut budget, servers_per_core, &set_priority)?;
                 continue;
-            };
-            set_realtime_priority(thread_id, 1)?;
+            }
+            set_priority(1)?;
             let check_count = (1..=MAX_CHECK_COUNT).find(|_| {
                 self.timer.sleep(CHECK_PERIOD);
-                !self.get_slack().is_zero()
+                !self.get_slack(Duration::ZERO).is_zero()
             });
-            set_realtime_priority(thread_id, 0)?;
+            set_priority(0)?;
             self.timer.sleep(compute_pause(check_count, servers_per_core));
         }
+    }
+
+    /// Boosts a tick on a crowded host while it is over [`CROWDED_BOOST_DELAY`] late and `budget` lasts.
+    fn boost_within_budget(
+        &self,
+        budget: &mut CrowdedBudget,
+        servers_per_core: f32,
+        set_priority: impl Fn(libc::c_int) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut is_boosted = false;
+        let pause = loop {
+            let slack = self.get_slack(CROWDED_BOOST_DELAY);
+            if !slack.is_zero() {
+                break slack;
+            }
+            if let Err(delay) = budget.take_check(self.origin.elapsed(), servers_per_core) {
+                break delay;
+            }
+            if !std::mem::replace(&mut is_boosted, true) {
+                set_priority(1)?;
+            }
+            self.timer.sleep(CHECK_PERIOD);
+        };
+        if is_boosted {
+            set_priority(0)?;
+        }
+        self.timer.sleep(pause.min(TICK_PERIOD));
+        Ok(())
     }
 }
 
@@ -169,6 +225,35 @@ mod tests {
             let pause = compute_pause(None, servers_per_core);
             assert!(pause >= MIN_PAUSE);
             assert!(boost.div_duration_f32(boost + pause) * servers_per_core < 0.501);
+        }
+    }
+
+    #[test]
+    fn a_late_tick_on_a_crowded_host_gets_a_boost_that_ends() {
+        let booster = Booster::new(Instant::now(), Arc::new(MeasuredTimer::new()));
+        booster.set_deadline(Time::ZERO);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let set_priority = move |priority| sender.send(priority).map_err(io::Error::other);
+        // The thread ends at its first boost after `receiver` is dropped.
+        std::thread::spawn(move || booster.boost_thread(8 * read_core_count(), set_priority));
+        for expected_priority in [1, 0] {
+            assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(expected_priority));
+        }
+    }
+
+    #[test]
+    fn servers_that_stay_late_take_one_burst_and_then_two_percent_of_a_crowded_host() {
+        let idle_time = Duration::from_secs(3_600);
+        for (servers_per_core, expected_refill_count) in [(2.5, 80), (8.0, 25), (40.0, 5)] {
+            let mut budget = CrowdedBudget::default();
+            let granted_checks: Vec<u32> = (0..10_010)
+                .filter(|index| {
+                    budget.take_check(idle_time + CHECK_PERIOD * *index, servers_per_core).is_ok()
+                })
+                .collect();
+            let (burst, refills) = granted_checks.split_at(MAX_CHECK_COUNT as usize);
+            assert_eq!(burst, Vec::from_iter(0..MAX_CHECK_COUNT));
+            assert_eq!(refills.len(), expected_refill_count);
         }
     }
 }
