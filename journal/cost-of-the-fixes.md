@@ -60,4 +60,4 @@ Each run had `slice` and then `local-250`, with the times above and their own nu
 | Resume, ms | 688 / 683 / 635 | 932 / 831 / 972 |
 | Longest tick gap, ms | 69 / 86 / 88 | 102 / 112 / 89 |
 
-[Those gaps](bug-gaps-at-a-crash-of-250-servers.md) are open.
+[Those gaps](bug-gaps-at-a-crash-of-250-servers.md) were fixed afterwards.
