@@ -194,6 +194,7 @@ impl Checker {
                     self.catalog.check_complete_epochs(from, &inventory.complete_epochs)?;
                 }
                 self.record_store_status(from, status, cluster.get_time());
+                self.replicas.track_corrupt_disk(from, cluster.get_disk(from));
                 if self.replicas.has_removed_file(from, cluster) {
                     self.check_kept_snapshots(cluster)?;
                 }

@@ -301,17 +301,21 @@ fn a_base_adopted_with_data_loss_needs_two_copies_once_two_stores_were_whole() {
 const STORES: [NodeId; 3] =
     [NodeId::new(Role::Store, 0), NodeId::new(Role::Store, 1), NodeId::new(Role::Store, 2)];
 
+fn corrupt_first_frames(stores: &[NodeId], cluster: &Cluster) {
+    for disk in stores.iter().map(|store| cluster.get_disk(*store)) {
+        for (name, _) in disk.list_files().unwrap().iter().filter(|(_, length)| *length > 0) {
+            disk.corrupt_byte(name, 0);
+        }
+    }
+}
+
 #[test]
 fn the_only_copy_of_an_adopted_base_must_still_yield_its_rows() {
     let Simulation { mut checker, cluster, .. } = run_payment();
     let epoch = checker.catalog.get_newest_epoch();
     checker.adopted_base = Some(AdoptedBase::new(epoch));
     checker.check_kept_snapshots(&cluster).unwrap();
-    for disk in STORES.map(|store| cluster.get_disk(store)) {
-        for (name, _) in disk.list_files().unwrap().iter().filter(|(_, length)| *length > 0) {
-            disk.corrupt_byte(name, 0);
-        }
-    }
+    corrupt_first_frames(&STORES, &cluster);
     assert_eq!(get_check(checker.check_kept_snapshots(&cluster)), Check::Replication);
 }
 
@@ -372,4 +376,15 @@ fn a_recovery_may_join_the_disks_only_for_a_snapshot_that_has_completed() {
         let expected = (!has_completed).then_some(Check::Replication);
         assert_eq!(result.as_ref().err().map(|it| it.check), expected, "{result:?}");
     }
+}
+
+/// From seed 321000295. In an idle world, only a status acknowledges the layers of a repair.
+#[test]
+fn the_layers_of_a_store_with_a_flipped_bit_count_from_its_next_status() {
+    let Simulation { mut checker, cluster, .. } = run_payment();
+    checker.replicas = Default::default();
+    corrupt_first_frames(&STORES[..2], &cluster);
+    assert_eq!(get_check(checker.check_kept_snapshots(&cluster)), Check::Replication);
+    checker.check_send(STORES[0], &Message::StoreStatus(Default::default()), &cluster).unwrap();
+    checker.check_kept_snapshots(&cluster).unwrap();
 }
