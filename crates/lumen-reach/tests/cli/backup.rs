@@ -199,13 +199,30 @@ fn list_layers(backup: &Path, id: &Value) -> Vec<PathBuf> {
 #[test]
 fn a_push_is_incremental_and_resumes_and_damage_is_found() {
     let cluster = TestCluster::start(IDLE_OPTIONS);
+    let leader = get_leader_status(&cluster).leader;
     wait_until_idle(&cluster);
     let directory = tempfile::tempdir().unwrap();
     let (backup, location) = (directory.path(), directory.path().display());
-    let push = || cluster.run_json(&format!("backup push {location}"))["uploaded_bytes"].as_u64();
+    let push = || cluster.run_json(&format!("backup push {location}"));
     push();
     let id = cluster.run_json("snapshot create")["id"].take();
-    push();
+    // After a change of the leader, a push also copies later snapshots. This deletes those copies,
+    // and returns the bytes that the push has uploaded besides them.
+    let push_up_to_id = || {
+        let report = push();
+        let mut byte_count = report["uploaded_bytes"].as_u64().unwrap();
+        let copied_ids = report["snapshots"].as_array().unwrap().iter();
+        for later_id in copied_ids.filter(|it| it.as_u64() > id.as_u64()) {
+            assert_ne!(get_leader_status(&cluster).leader, leader, "{report}");
+            std::fs::remove_file(backup.join(format!("snapshots/{later_id}.json"))).unwrap();
+            for layer in list_layers(backup, later_id) {
+                byte_count -= layer.metadata().unwrap().len();
+                std::fs::remove_file(layer).unwrap();
+            }
+        }
+        byte_count
+    };
+    push_up_to_id();
     let layers = list_layers(backup, &id);
     let is_base = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("0-");
     assert!(layers.len() == 16 && !layers.iter().any(is_base), "{layers:?}");
@@ -214,7 +231,7 @@ fn a_push_is_incremental_and_resumes_and_damage_is_found() {
     let missing_bytes = layers[0].metadata().unwrap().len();
     std::fs::remove_file(&layers[0]).unwrap();
     std::fs::remove_file(backup.join(format!("snapshots/{id}.json"))).unwrap();
-    assert_eq!(push(), Some(missing_bytes));
+    assert_eq!(push_up_to_id(), missing_bytes);
     cluster.run_command(&format!("backup verify {location} --snapshot {id}"));
 
     let mut bytes = std::fs::read(&layers[1]).unwrap();
