@@ -64,6 +64,7 @@ impl RaftNode {
         observed: &Observations,
         managers: &BTreeSet<NodeId>,
     ) {
+        self.update_slow_members(now, observed.health.clock);
         let term = self.get_term();
         let pending = self.pending_demotion.take().filter(|pending| pending.term == term);
         if !self.can_propose() || self.node.raft.has_pending_conf() {
@@ -79,6 +80,7 @@ impl RaftNode {
             is_removed: !managers.contains(&id),
             is_in_contact: self.is_in_contact(now, id),
             is_current: id == leader || self.is_current(now, id),
+            is_slow: self.slow_members.contains(id),
             silence: self.get_silence(now, id),
         };
         let planner = VoterPlanner {

@@ -167,6 +167,57 @@ fn managers_whose_disks_are_all_slow_still_elect_a_leader() {
 }
 
 #[test]
+fn a_voter_whose_disk_has_long_been_slow_blocks_no_election() {
+    for (machine_count, voter_count) in [(4, 4), (5, 3)] {
+        let mut cluster = launch_with_slow_voter(machine_count, voter_count);
+        cluster.kill_node(cluster.get_leader());
+        cluster.run_for(SECOND);
+        for _ in 0..20 {
+            cluster.expect_progress(2 * SECOND);
+            cluster.run_for(SECOND);
+        }
+    }
+}
+
+#[test]
+fn a_slow_manager_votes_only_while_it_is_needed_or_after_its_disk_has_recovered() {
+    for voter_count in [3, 4] {
+        let mut cluster = launch_with_slow_voter(voter_count as u32, voter_count);
+        assert_eq!(list_voting_followers(&mut cluster).len(), 2);
+        cluster.disk_delays.clear();
+        cluster.run_for(80 * SECOND);
+        assert_eq!(list_voting_followers(&mut cluster).len(), voter_count - 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the managers have elected no leader")]
+fn known_issue_one_of_three_voters_with_a_slow_disk_blocks_no_election() {
+    let mut cluster = launch_with_slow_voter(3, 3);
+    cluster.kill_node(cluster.get_leader());
+    cluster.run_for(SECOND);
+    let complete = cluster.newest.complete;
+    cluster.run_for(120 * SECOND);
+    assert!(cluster.newest.complete > complete, "the managers have elected no leader");
+}
+
+fn list_voting_followers(cluster: &mut Cluster) -> Vec<NodeId> {
+    let leader = cluster.get_leader();
+    cluster.get_status().voters.into_iter().filter(|voter| *voter != leader).collect()
+}
+
+fn launch_with_slow_voter(machine_count: u32, voter_count: usize) -> Cluster {
+    let mut cluster =
+        Cluster::new(1, machine_count, 3).with_voter_count(voter_count).create_world();
+    cluster.run_for(5 * SECOND);
+    let followers = list_voting_followers(&mut cluster);
+    assert_eq!(followers.len(), voter_count - 1);
+    cluster.disk_delays.insert(followers[0], 8 * SECOND);
+    cluster.run_for(24 * SECOND);
+    cluster
+}
+
+#[test]
 fn the_log_file_does_not_grow_with_uptime() {
     let mut cluster = Cluster::launch(3, 3);
     let measure_peak = |cluster: &mut Cluster| {
