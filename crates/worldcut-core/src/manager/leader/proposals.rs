@@ -21,7 +21,8 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(50);
 const RESIGNATION_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 impl Leader {
-    /// Completions come last, because at a short interval one is nearly always ready.
+    /// Completions come last, because at a short interval one is nearly always ready. Only the idle
+    /// tick follows them, since it is always due while commits take over a second.
     pub(super) fn propose_next_entry(
         &mut self,
         now: Time,
@@ -63,7 +64,8 @@ impl Leader {
             )
         })
         .or_else(|| is_review_due.then(|| self.plan_maintenance(now, raft_node, effects)).flatten())
-        .or_else(|| self.plan_completion(&raft_node.catalog));
+        .or_else(|| self.plan_completion(&raft_node.catalog))
+        .or_else(|| is_review_due.then(|| self.plan_idle_tick(&raft_node.catalog)).flatten());
         if let Some(mut changes) = changes {
             self.identity.assign_world(self.observed.config.incarnation, &mut changes);
             let is_placement = |change: &Change| matches!(change, Change::SetPlacement(_));
@@ -147,7 +149,12 @@ impl Leader {
                     .plan_changes(context, allocator, |peer| raft_node.is_in_contact(now, peer))
             })
             .or_else(|| self.retention.plan_changes(context))
-            .or_else(|| context.rounds.plan_idle_tick(context.catalog))
+    }
+
+    fn plan_idle_tick(&self, catalog: &Catalog) -> Option<Vec<Change>> {
+        let is_allowed =
+            self.observed.is_authoritative(catalog) && !self.observed.health.stores.is_empty();
+        self.observed.rounds.as_ref().filter(|_| is_allowed)?.plan_idle_tick(catalog)
     }
 
     fn plan_completion(&mut self, catalog: &Catalog) -> Option<Vec<Change>> {

@@ -158,6 +158,28 @@ fn the_leaders_slow_disk_delays_no_snapshot() {
 }
 
 #[test]
+fn slow_commits_of_the_idle_tick_do_not_starve_a_completion() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.disk_delays.extend((0..3).map(|index| (to_manager(index), 2 * SECOND)));
+    let mut complete_epochs = Vec::new();
+    for second in 1..=30 {
+        for server in (0..3).map(to_server) {
+            cluster.edit_server_status(server, move |status| {
+                (status.unchanged_since, status.finished_tick) = (Some(0), 20 * second);
+            });
+        }
+        let request =
+            AdminRequest::CreateSnapshot { is_full: false, is_retained: false, name: None };
+        if second > 10 {
+            cluster.ask_managers(1, &request);
+        }
+        cluster.run_for(SECOND);
+        complete_epochs.push(cluster.newest.complete);
+    }
+    assert!(complete_epochs[29] > complete_epochs[9], "{complete_epochs:?}");
+}
+
+#[test]
 fn managers_whose_disks_are_all_slow_still_elect_a_leader() {
     let mut cluster = Cluster::launch(3, 3);
     cluster.disk_delays.extend((0..3).map(|index| (to_manager(index), SECOND)));
