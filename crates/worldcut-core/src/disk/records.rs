@@ -24,7 +24,7 @@ impl RecordFile<'_> {
     }
 
     /// Returns the file's format version and the records after it, or `None` if the file is missing
-    /// or damaged. A version above this build's is an error.
+    /// or damaged. A version above this build's is an error, and so are invalid reads that differ.
     pub(crate) fn read(&self, disk: &dyn Disk) -> io::Result<Option<(u32, Vec<u8>)>> {
         let Self { name, version: newest, .. } = *self;
         let Some((_, length)) = disk.list_files()?.into_iter().find(|file| file.0 == name) else {
@@ -33,7 +33,11 @@ impl RecordFile<'_> {
         let mut bytes = disk.read_at(name, 0, length as usize)?;
         // One read can return wrong bytes of an intact file.
         if !are_records_intact(&bytes) {
-            bytes = disk.read_at(name, 0, length as usize)?;
+            let first_bytes =
+                std::mem::replace(&mut bytes, disk.read_at(name, 0, length as usize)?);
+            if bytes != first_bytes && !are_records_intact(&bytes) {
+                return Err(io::Error::other("two reads returned different bytes"));
+            }
         }
         let rest = &mut bytes.as_slice();
         match decode_record::<u32>(rest)? {
@@ -119,5 +123,15 @@ mod tests {
         assert_eq!(error.to_string(), "value has format version 2; this build reads up to 1");
         disk.corrupt_byte("value", 8);
         assert_eq!(file.read(&disk).unwrap(), None);
+    }
+
+    #[test]
+    fn a_misread_of_a_file_with_a_torn_append_is_an_error() {
+        let disk = MemoryDisk::new(1);
+        let file = RecordFile { name: "value", temporary_name: "value.new", version: 1 };
+        disk.append(file.name, &[&file.encode(&7_u8), &[1, 2, 3]]).unwrap();
+        disk.set_misreads(1..2, 0x55);
+        assert_eq!(file.read(&disk).unwrap_err().to_string(), "two reads returned different bytes");
+        assert!(file.read(&disk).unwrap().is_some());
     }
 }

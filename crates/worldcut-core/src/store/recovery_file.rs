@@ -42,11 +42,15 @@ pub(super) struct RecoveryFile {
     pub is_unread: bool,
 }
 
-/// The contents of the file, if it exists and is intact.
+/// The contents of the file, if it exists.
 pub(super) struct RecoveryFileRead(io::Result<Option<Contents>>);
 
 fn read_contents(disk: &dyn Disk) -> io::Result<Option<Contents>> {
-    let Some((version, records)) = FILE.read(disk)? else { return Ok(None) };
+    let Some((version, records)) = FILE.read(disk)? else {
+        // The file is replaced atomically, so invalid bytes are no torn write, and may be misread.
+        let is_listed = disk.list_files()?.iter().any(|(name, _)| name == FILE.name);
+        return if is_listed { Err(io::Error::other("it fails its checksum")) } else { Ok(None) };
+    };
     let records = &mut records.as_slice();
     match version {
         1 => Ok(decode_record(records)?.map(|(fence, snapshots)| Contents {

@@ -57,6 +57,19 @@ fn the_fence_outlasts_a_start_at_which_its_file_cannot_be_read() {
 }
 
 #[test]
+fn the_fence_outlasts_a_start_at_which_its_file_is_misread() {
+    let mut cluster = build_cluster(2, 5);
+    start_recovery(&mut cluster);
+    cluster.run_for(SECOND);
+    cluster.disks[0].corrupt_byte("recovery", 20);
+    cluster.start_store(0);
+    // This flips the bit back.
+    cluster.disks[0].corrupt_byte("recovery", 20);
+    cluster.run_for(4 * SECOND);
+    assert!(cluster.get_status(0).disk_error.is_some_and(|error| error.contains("fenced")));
+}
+
+#[test]
 fn a_store_keeps_every_epoch_that_it_has_reported_to_a_recovery() {
     for is_recovering in [false, true] {
         let mut cluster = Cluster::new(3);
