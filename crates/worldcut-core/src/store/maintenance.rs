@@ -181,7 +181,8 @@ impl Store {
 
     /// Must precede garbage collection whenever a read may have failed.
     pub(super) fn update_unread_data(&mut self) {
-        let has_unread_data = self.has_unread_layers(None);
+        let has_unread_data = self.has_unread_layers(None)
+            || self.read_retry.may_add_blocks(self.files.space.is_low());
         self.requirements.iter_mut().for_each(|it| it.has_unread_data = has_unread_data);
     }
 

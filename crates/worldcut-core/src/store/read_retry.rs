@@ -80,6 +80,8 @@ pub(super) struct ReadRetry {
     files: Vec<UnreadFile>,
     /// The time of the first heartbeat.
     start_time: Option<Time>,
+    /// The last heartbeat was within [`ADOPTION_DELAY`] of `start_time`.
+    is_start_recent: bool,
     /// `None` from the start of an attempt until it has been applied.
     next_attempt_time: Option<Time>,
     /// An attempt that waits for the frames that are being written.
@@ -91,6 +93,7 @@ impl ReadRetry {
         Self {
             files,
             start_time: None,
+            is_start_recent: true,
             next_attempt_time: Some(Time::ZERO),
             finished_attempt: None,
         }
@@ -98,6 +101,12 @@ impl ReadRetry {
 
     pub(super) fn get_error(&self) -> Option<&String> {
         self.files.iter().find_map(|file| file.error.as_ref())
+    }
+
+    /// Returns whether garbage collection must allow for blocks that a later attempt reads. Invalid
+    /// bytes are usually permanent, so they delay a store that `is_low_on_space` only briefly.
+    pub(super) fn may_add_blocks(&self, is_low_on_space: bool) -> bool {
+        !self.files.is_empty() && (self.is_start_recent || !is_low_on_space)
     }
 
     fn get_uptime(&self, now: Time) -> Duration {
@@ -128,8 +137,9 @@ impl Store {
 
     pub(super) fn start_read_retry(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
         self.read_retry.start_time.get_or_insert(now);
+        self.read_retry.is_start_recent = self.read_retry.get_uptime(now) < ADOPTION_DELAY;
         // The leader sends the names again, and a running recovery its directive.
-        self.recovery_file.is_unread &= self.read_retry.get_uptime(now) < ADOPTION_DELAY;
+        self.recovery_file.is_unread &= self.read_retry.is_start_recent;
         if self.read_retry.files.is_empty()
             && self.catalog.prepare_read().is_none()
             && !self.recovery_file.is_unread
@@ -172,6 +182,10 @@ impl Store {
         if let name @ Some(_) = &mut self.scrubber.scanned_damage.corrupt_file_name {
             let corrupt_file = self.read_retry.files.iter().find(|file| file.has_corrupt_frame);
             *name = corrupt_file.map(|it| it.file.name.clone());
+        }
+        // Every block that had failed its checksum has now passed it.
+        if self.read_retry.files.is_empty() {
+            self.scrubber.scanned_damage.corrupt_layers.clear();
         }
         if let Some(read) = attempt.catalog {
             self.catalog.handle_read(read);

@@ -25,7 +25,7 @@ pub(super) struct Requirements {
     /// When `complete` last increased.
     pub last_completion: Time,
     pub is_low_on_space: bool,
-    /// A read has failed, so the index may lack layers that are intact.
+    /// A read has failed or returned invalid bytes, so the index may lack layers that are intact.
     pub has_unread_data: bool,
     /// The leader has seen every group whole, so a shard that it assigns elsewhere is there.
     pub is_replicated: bool,

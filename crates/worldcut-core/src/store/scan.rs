@@ -105,7 +105,7 @@ impl FileScan {
             }
             break;
         }
-        if scan.failure.is_none() && file.frame_counts.has_missing_frames() {
+        if scan.failure.is_none() && file.frame_counts.has_missing_frames(offset) {
             scan.invalid_offset.get_or_insert(scan.last_offset);
             scan.has_corrupt_frame = true;
         }

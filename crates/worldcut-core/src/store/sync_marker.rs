@@ -42,9 +42,11 @@ impl FrameCounts {
         self.marked.load(Relaxed) > 0
     }
 
-    /// Returns whether no scan has reached the last synced frame.
-    pub(super) fn has_missing_frames(&self) -> bool {
+    /// Returns whether a scan that has stopped at offset `end` lacks a synced frame, or one that an
+    /// earlier scan has read.
+    pub(super) fn has_missing_frames(&self, end: u64) -> bool {
         self.scanned.load(Relaxed) < self.marked.load(Relaxed)
+            || end < self.scanned_length.load(Relaxed)
     }
 }
 

@@ -8,6 +8,7 @@ mod fetching;
 mod fragments;
 mod fuzz;
 mod histories;
+mod misreads;
 mod pacing;
 mod read_errors;
 mod retention;

@@ -15,7 +15,7 @@ use crate::store::space::SHARED_RESERVE_BYTES;
 const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
 /// Returns a cluster in which only store 0 has the data, with its deltas in one unclosed log.
-fn build_cluster_with_last_copy() -> Cluster {
+pub(super) fn build_cluster_with_last_copy() -> Cluster {
     let mut cluster = Cluster::new(1);
     cluster.settings.segment_bytes = 1 << 20;
     cluster.start_store(0);
@@ -30,7 +30,7 @@ fn restart_with_read_errors(cluster: &mut Cluster, suffix: &str, offsets: Range<
     cluster.start_store(0);
 }
 
-fn assert_store_resumes(cluster: &mut Cluster) {
+pub(super) fn assert_store_resumes(cluster: &mut Cluster) {
     cluster.disks[0].set_unreadable("", 0..0);
     cluster.run_for(10 * SECOND);
     assert!(cluster.can_restore(&[0], cluster.complete), "the store does not resume");
