@@ -111,3 +111,16 @@ fn a_fetch_leaves_a_store_that_keeps_replacing_its_stream() {
     }
     assert_eq!(asked_stores, [0, 0, 0, 1, 1]);
 }
+
+#[test]
+#[should_panic(expected = "the fetch has stayed with the slow store")]
+fn known_issue_a_fetch_leaves_a_store_whose_reads_take_just_under_the_failure_timeout() {
+    let mut cluster = Cluster::new(1);
+    cluster.max_row_bytes = 600_000;
+    cluster.complete_snapshots(1);
+    cluster.job_duration = SECOND * 6 / 5;
+    let (layer, start_time) =
+        (LayerId { shard: SHARDS[0], from: 0, to: cluster.complete }, cluster.now);
+    cluster.fetch_image(&[0, 1, 2], layer, |_, _| {}).unwrap();
+    assert!(cluster.now < start_time + 4 * SECOND, "the fetch has stayed with the slow store");
+}

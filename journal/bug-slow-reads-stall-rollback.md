@@ -1,0 +1,13 @@
+# A rollback stays with a store whose reads are slow (open)
+
+**Found by** an independent model tester of disk faults.
+
+**How it showed.** Each read of one store took 1.2 s more. A rollback of a 600 MB world took 16.6 s, and 3.4 s if those reads never returned. The time grows with the shards' size.
+
+**Cause.** `Fetch::is_searching` leaves a store only when it stops answering, and `Streams::is_stalled` stops the answers only when one read exceeds the failure timeout.
+`has_slow_disk` measures only writes of the log.
+
+**Why it is open.** Two changes were considered, and neither was built. A lower limit in `is_stalled` keeps fetches from opening while every replica is slow.
+A takeover by throughput restarts the fetch, since each store has its own path, and would also fire when all stores are merely busy, as in every large rollback.
+
+**Test.** `known_issue_a_fetch_leaves_a_store_whose_reads_take_just_under_the_failure_timeout`.
