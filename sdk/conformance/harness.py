@@ -156,6 +156,17 @@ class Driver:
         for line in self._process.stdout:
             self._lines.put(line)
 
+    @contextmanager
+    def suspend_past_silence_timeout(self) -> Iterator[None]:
+        """Runs the block while the process is stopped, and resumes the process 2.5 s later."""
+        # The client starts its timer meanwhile.
+        time.sleep(0.1)
+        self.send_signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        yield
+        time.sleep(2.5)
+        self.send_signal(signal.SIGCONT)
+
     def kill_process(self) -> None:
         self._process.kill()
         self._process.wait()

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 from websockets.sync.server import ServerConnection
 
-from harness import DRIVER_COMMANDS, TIMEOUT_S, Driver, start_mock_gateway
+from harness import DRIVER_COMMANDS, TIMEOUT_S, Driver, start_mock_gateway, wait_until
 
 LOCATION = 7
 
@@ -92,6 +92,16 @@ def test_a_move_repeats_only_the_action_that_it_overtook(scenario: Scenario) -> 
     for action_id in range(3):
         finish_action(target, action_id + 1)
         assert scenario.driver.wait_for_status(action_id) == "durable"
+
+
+def test_a_client_that_is_suspended_during_a_move_reads_replaced(scenario: Scenario) -> None:
+    target, driver = scenario.start_move(), scenario.driver
+    with driver.suspend_past_silence_timeout():
+        send_sync(target, next_seq=3)
+        send_frame(target, "error", code="replaced", message="")
+    wait_until(lambda: driver.count_events("closed") > 0 or not scenario.connections.empty())
+    assert scenario.connections.empty()
+    assert driver.wait_for_event("closed")["code"] == "replaced"
 
 
 def test_a_rollback_during_a_move_loses_actions_as_usual(scenario: Scenario) -> None:

@@ -88,6 +88,27 @@ def test_a_suspended_rust_client_reads_replaced_behind_a_ping(cleanup: ExitStack
         check_suspended_client("rust", cleanup)
 
 
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_a_client_that_is_suspended_before_a_pong_reads_replaced(
+    language: str, cleanup: ExitStack
+) -> None:
+    has_ping, is_suspended = threading.Event(), threading.Event()
+
+    def replace_client(socket: ServerConnection) -> None:
+        assert json.loads(socket.recv())["type"] == "ping"
+        has_ping.set()
+        is_suspended.wait(TIMEOUT_S)
+        send_frame(socket, "pong")
+        send_frame(socket, "error", code="replaced", message="")
+
+    driver = start_driver(language, cleanup, replace_client)
+    assert has_ping.wait(TIMEOUT_S)
+    with driver.suspend_past_silence_timeout():
+        is_suspended.set()
+    assert not wait_for_reconnect(driver)
+    assert driver.wait_for_event("closed")["code"] == "replaced"
+
+
 def test_a_client_that_is_suspended_past_the_ping_delay_displaces_no_login(tmp_path: Path) -> None:
     cluster, languages = Cluster(tmp_path), [*DRIVER_COMMANDS] * 2
     with cluster.run_nodes(), ExitStack() as cleanup:

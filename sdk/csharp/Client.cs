@@ -323,7 +323,10 @@ namespace Worldcut
         private static async Task<bool> WaitForAsync(Task task, TimeSpan timeout)
         {
             using var timer = new CancellationTokenSource();
-            await Task.WhenAny(task, Task.Delay(timeout, timer.Token));
+            // A separate last timer lets a resumed process read its buffered frames first.
+            var lastPart = TimeSpan.FromTicks(timeout.Ticks / 5);
+            await Task.WhenAny(task, Task.Delay(timeout - lastPart, timer.Token));
+            if (!task.IsCompleted) await Task.WhenAny(task, Task.Delay(lastPart, timer.Token));
             timer.Cancel();
             return task.IsCompleted;
         }

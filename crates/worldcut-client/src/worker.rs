@@ -184,7 +184,7 @@ impl Worker {
         let mut move_handshake = pin!(Fuse::terminated());
         self.session.set_token(self.token.borrow().clone());
         let mut control_frame = Some(self.session.start_connection());
-        let mut timer = pin!(sleep(self.get_ping_delay()));
+        let mut timer = pin!(start_read_timer(self.get_ping_delay()));
         let (mut is_ping_unanswered, mut keepalive_at) = (false, Instant::now());
         loop {
             if let Some(ClientFrame::Ping) = control_frame {
@@ -203,14 +203,14 @@ impl Worker {
                 (Ok(target), hint) = &mut move_handshake => {
                     self.move_session(&mut socket, target, &hint).await?;
                     is_ping_unanswered = false;
-                    timer.as_mut().reset(Instant::now() + self.get_ping_delay());
+                    timer.set(start_read_timer(self.get_ping_delay()));
                 }
                 frame = receive_frame(&mut socket) => {
                     let frame = frame?;
                     self.update_silence_factor(&frame);
                     if frame.proves_liveness() {
                         is_ping_unanswered = false;
-                        timer.as_mut().reset(Instant::now() + self.get_ping_delay());
+                        timer.set(start_read_timer(self.get_ping_delay()));
                     }
                     if matches!(frame, GatewayFrame::Pong) && Instant::now() >= keepalive_at {
                         control_frame = Some(ClientFrame::Ping);
@@ -228,7 +228,7 @@ impl Worker {
                         return Err(Interruption::Retry("the gateway is silent".into()));
                     }
                     control_frame = Some(ClientFrame::Ping);
-                    timer.as_mut().reset(Instant::now() + self.get_ping_delay());
+                    timer.set(start_read_timer(self.get_ping_delay()));
                 }
                 submission = self.submissions.recv() => {
                     self.add_submission(submission.ok_or(Interruption::Stop(ClientError::Stopped))?);
@@ -276,7 +276,13 @@ impl Worker {
         self.session.set_token(self.token.borrow().clone());
         let hello = self.session.start_move(hint);
         self.send_frames(&mut target, Some(hello)).await?;
-        let answer = timeout(self.options.silence_timeout, receive_frame(&mut target)).await??;
+        let answer = tokio::select! {
+            biased;
+            answer = receive_frame(&mut target) => answer?,
+            () = start_read_timer(self.options.silence_timeout) => {
+                return Err(Interruption::Retry("the gateway of a move is silent".into()));
+            }
+        };
         if answer.refuses_move() {
             self.session.cancel_move();
             return Ok(());
@@ -393,6 +399,13 @@ impl Worker {
     fn set_progress(&self, id: ActionId, progress: Progress) {
         self.actions[&id].0.send_replace(progress);
     }
+}
+
+/// The last fifth of `duration` is a separate timer, so that a process which resumes from a
+/// suspension reads its buffered frames before the timeout.
+fn start_read_timer(duration: Duration) -> impl Future<Output = ()> {
+    let last_part = duration / 5;
+    sleep(duration - last_part).then(move |()| sleep(last_part))
 }
 
 /// Skips messages that the client ignores. Cancelling it loses no frame.

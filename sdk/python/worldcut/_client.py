@@ -6,7 +6,8 @@ import json
 import logging
 import random
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from contextlib import asynccontextmanager
 from typing import Any, NoReturn, Self
 
 from websockets.asyncio.client import ClientConnection, connect
@@ -45,6 +46,20 @@ class ClientError(Exception):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
+
+
+@asynccontextmanager
+async def _limit_read_time(timeout_s: float) -> AsyncIterator[None]:
+    """Times the last fifth separately, so a resumed process reads its buffered frames first."""
+    loop, last_part_s = asyncio.get_running_loop(), timeout_s / 5
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_later(
+            timeout_s - last_part_s, lambda: timeout.reschedule(loop.time() + last_part_s)
+        )
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 def _abort_socket(socket: ClientConnection) -> None:
@@ -217,7 +232,7 @@ class Client:
 
     async def _move_session(self, target: ClientConnection, location: int) -> bool:
         """Returns whether the gateway of `target` has accepted the move."""
-        async with asyncio.timeout(self._silence_timeout_s):
+        async with _limit_read_time(self._silence_timeout_s):
             await target.send(self._session.start_move(self.token, location))
             answer = json.loads(await target.recv())
         if answer["type"] == "error" and answer["code"] in MOVE_REFUSAL_CODES:
@@ -262,7 +277,7 @@ class Client:
                 raise
 
     async def _read_until_liveness(self, socket: ClientConnection) -> None:
-        async with asyncio.timeout(self._silence_timeout_s * self._silence_factor / 2):
+        async with _limit_read_time(self._silence_timeout_s * self._silence_factor / 2):
             while True:
                 message, start_time_s = await socket.recv(), time.monotonic()
                 frame = self._decode_frame(message)

@@ -160,7 +160,7 @@ export class Client {
         const halfTimeoutMs = (this.#silenceTimeoutMs * this.#silenceFactor) / 2;
         this.#setTimer(halfTimeoutMs, () => {
             this.#sendPing(socket);
-            this.#setTimer(halfTimeoutMs, () => {
+            this.#setReadTimer(halfTimeoutMs, () => {
                 this.#silenceFactor = Math.min(this.#silenceFactor * 2, MAX_SILENCE_FACTOR);
                 this.#reconnect();
             });
@@ -217,7 +217,7 @@ export class Client {
         source.onmessage = (message) => deferred.push(message);
         source.onerror = source.onclose = null;
         target.send(this.#session.startMove(this.token, location));
-        this.#setTimer(this.#silenceTimeoutMs, () => this.#reconnect());
+        this.#setReadTimer(this.#silenceTimeoutMs, () => this.#reconnect());
         target.onerror = target.onclose = () => this.#reconnect();
         target.onmessage = (answer) => {
             const frame = JSON.parse(answer.data);
@@ -258,6 +258,11 @@ export class Client {
         discardSocket(this.#moveTarget);
         this.#socket = this.#moveTarget = undefined;
         this.#session.handleDisconnect();
+    }
+    /** Times the last fifth separately, so that a resumed process reads its buffered frames first. */
+    #setReadTimer(timeoutMs, callback) {
+        const lastPartMs = timeoutMs / 5;
+        this.#setTimer(timeoutMs - lastPartMs, () => this.#setTimer(lastPartMs, callback));
     }
     #setTimer(delayMs, callback) {
         clearTimeout(this.#timer);
