@@ -11,7 +11,7 @@ This store had fetched the last layer of an idle world, which only its status ac
 
 **Test.** `the_layers_of_a_store_with_a_flipped_bit_count_from_its_next_status`.
 
-**Not examined.** That store had found a damaged frame, and reported its groups as whole, since its index still located the blocks. The leader released the retiring store
-while the checks could not yet read that chain from the damaged disk. No run restarted the store in that interval.
+**A lead.** That store had found a damaged frame, and reported its groups as whole, since its index still located the blocks. The leader released the retiring store
+while the checks could not yet read that chain from the damaged disk. That led to [a bug of the store](bug-writes-follow-damaged-frame.md).
 
 **Cost.** None in the product.

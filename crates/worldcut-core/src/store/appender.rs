@@ -55,7 +55,7 @@ struct QueuedWrite {
     waiter: Option<Waiter>,
 }
 
-/// The file that frames go to, until it reaches `deadline` or `max_length`.
+/// The file that frames go to, until it reaches `deadline` or `max_length`, or is damaged.
 struct CurrentFile {
     file: Arc<File>,
     deadline: Time,
@@ -257,8 +257,10 @@ impl Appender {
         max_length: u64,
         effects: &mut Effects<StoreEvent>,
     ) {
+        // A start ignores all that follows a damaged frame, and compaction empties only closed files.
         let finished = self.current.take_if(|current| {
             now >= current.deadline
+                || current.file.is_damaged.load(Relaxed)
                 || current.file.length.load(Relaxed) >= current.max_length.min(max_length)
         });
         if let Some(CurrentFile { file, .. }) = finished {

@@ -179,6 +179,27 @@ fn scrubbing_finds_and_repairs_a_flipped_byte() {
 }
 
 #[test]
+fn an_open_file_with_a_damaged_frame_is_replaced_before_the_segment_age() {
+    for (extension, snapshot_count) in [(".log", 0), (".log", 3), (".bulk", 0), (".bulk", 3)] {
+        let mut cluster = Cluster::new(1);
+        (cluster.settings.segment_bytes, cluster.settings.segment_age_ms) = (1 << 20, 60_000);
+        cluster.start_store(0);
+        cluster.kill_store(2);
+        cluster.complete_snapshots(5);
+        let name = cluster.list_file_names(0).into_iter().rfind(|it| it.ends_with(extension));
+        cluster.disks[0].corrupt_byte(&name.unwrap(), 0);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.get_status(0).corrupt_block_count, 1);
+        cluster.complete_snapshots(snapshot_count);
+        cluster.kill_store(1);
+        cluster.disks[0].lose_power();
+        cluster.start_store(0);
+        let is_restored = cluster.can_restore(&[0], cluster.complete);
+        assert!(is_restored, "extension = {extension}, snapshot_count = {snapshot_count}");
+    }
+}
+
+#[test]
 fn a_store_that_missed_merged_deltas_fetches_them_and_not_the_base() {
     let mut cluster = Cluster::new(1);
     cluster.max_row_bytes = 100_000;
