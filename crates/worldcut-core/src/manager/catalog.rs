@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::probation_record::Probation;
+use super::result_expiry::remove_expired_results;
 use crate::ids::{Epoch, Generation, NodeId, Role, Tick};
 use crate::placement::Placement;
 use crate::protocol::admin::{RollbackInfo, SnapshotInfo};
@@ -17,7 +18,6 @@ use crate::topology::{Hosts, Topology};
 /// About five seconds at the default interval, in which a tool can still name a snapshot.
 const MAX_RECENT_SNAPSHOTS: usize = 320;
 const MAX_ROLLBACKS: usize = 128;
-const MAX_OPERATIONS: usize = 256;
 
 pub(super) const SUPERSEDED_RESTORE: &str =
     "another restore or a recovery has superseded this restore before it finished";
@@ -31,6 +31,8 @@ const FATAL_BUILDS_KEY: RequestKey = (NodeId::new(Role::Manager, u32::MAX), 0);
 const FORKED_BRANCH_KEY: RequestKey = (FATAL_BUILDS_KEY.0, 1);
 /// The key of [`Operation::IdleTick`].
 pub(super) const IDLE_TICK_KEY: RequestKey = (FATAL_BUILDS_KEY.0, 2);
+/// The key of the marker of [`super::result_expiry`], which is an [`Operation::Done`].
+pub(super) const EXPIRY_MARKER_KEY: RequestKey = (FATAL_BUILDS_KEY.0, 3);
 
 /// Why stores keep a snapshot that is not the newest, from the weakest reason to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -263,23 +265,10 @@ impl Catalog {
     }
 
     fn set_operation(&mut self, key: RequestKey, operation: Operation) {
+        remove_expired_results(&mut self.operations, key);
         self.operations.retain(|(other, _)| *other != key);
         self.operations.push_back((key, operation));
         self.last_rewrite_id = self.get_rewrite_id().unwrap_or(self.last_rewrite_id);
-        let is_finished = |(_, operation): &(_, _)| {
-            !matches!(
-                operation,
-                Operation::Pending(_)
-                    | Operation::Removal(_)
-                    | Operation::FatalBuilds(_)
-                    | Operation::RestartDrain
-            )
-        };
-        if self.operations.len() - self.list_removals().count() > MAX_OPERATIONS
-            && let Some(oldest) = self.operations.iter().position(is_finished)
-        {
-            self.operations.remove(oldest);
-        }
     }
 
     fn list_pinned(&self) -> BTreeSet<Epoch> {

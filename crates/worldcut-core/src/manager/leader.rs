@@ -24,6 +24,7 @@ use super::orders;
 use super::probation::Probations;
 use super::queries::Queries;
 use super::recovery::Recovery;
+use super::result_expiry::ResultExpiry;
 use super::retention::Retention;
 use super::rounds::Rounds;
 use super::snapshot_age::SnapshotAge;
@@ -70,6 +71,7 @@ pub(super) struct Leader {
     splitter: Splitter,
     standbys: Standbys,
     retention: Retention,
+    result_expiry: ResultExpiry,
     record_sender: RecordSender,
     admin: Admin,
     unconfirmed_requests: ConfirmationQueue<(RequestKey, AdminRequest)>,
@@ -139,6 +141,7 @@ impl Leader {
             splitter: Splitter::default(),
             standbys: Standbys::default(),
             retention: Retention::default(),
+            result_expiry: ResultExpiry::default(),
             record_sender: RecordSender::default(),
             admin: Admin::default(),
             unconfirmed_requests: ConfirmationQueue::default(),

@@ -64,6 +64,7 @@ mod quarantine;
 mod queries;
 mod reconstruction;
 mod recovery;
+mod result_expiry;
 mod retention;
 mod rounds;
 mod self_test;

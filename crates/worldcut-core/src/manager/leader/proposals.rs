@@ -149,6 +149,7 @@ impl Leader {
                     .plan_changes(context, allocator, |peer| raft_node.is_in_contact(now, peer))
             })
             .or_else(|| self.retention.plan_changes(context))
+            .or_else(|| self.result_expiry.plan_marker(context))
     }
 
     fn plan_idle_tick(&self, catalog: &Catalog) -> Option<Vec<Change>> {

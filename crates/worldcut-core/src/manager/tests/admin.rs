@@ -1,6 +1,7 @@
 //! Operators' requests.
 
 mod concurrent_requests;
+mod repeats;
 mod restores;
 
 use std::sync::Arc;
