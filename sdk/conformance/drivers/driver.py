@@ -9,7 +9,11 @@ from worldcut import ActionHandle, ActionResult, Client, ClientError, Sync
 
 
 def report(event: str, **fields: object) -> None:
+    # Only the encoder gets a higher limit, so that the SDK runs with the default.
+    recursion_limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(5 * recursion_limit)
     print(json.dumps({"event": event, **fields}), flush=True)
+    sys.setrecursionlimit(recursion_limit)
 
 
 def describe_result(result: ActionResult | None) -> object:

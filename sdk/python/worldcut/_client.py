@@ -14,6 +14,7 @@ from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import WebSocketException
 from websockets.uri import parse_uri
 
+from ._json import decode_json
 from ._session import ActionHandle, Session, Sync
 from ._view import View
 
@@ -305,7 +306,9 @@ class Client:
     def _decode_frame(self, message: str | bytes) -> Any:
         # The last fragment counts too, although it completes the frame.
         was_partial, was_keyframe = bool(self._view.fragments), self._view.has_partial_keyframe()
-        frame = json.loads(message) if isinstance(message, str) else self._view.add_message(message)
+        frame = (
+            decode_json(message) if isinstance(message, str) else self._view.add_message(message)
+        )
         last_frame_time_s, self._last_frame_time_s = self._last_frame_time_s, time.monotonic()
         is_slow = self._last_frame_time_s - last_frame_time_s >= self._silence_timeout_s / 2
         # The next fragment will take as long.

@@ -1,10 +1,11 @@
 """Builds `update` frames from binary keyframes and differences; see `docs/protocol.md`."""
 
 import io
-import json
 import struct
 from collections import deque
 from typing import Any
+
+from ._json import decode_json
 
 KEYFRAME, FRAGMENT, LAST_FRAGMENT = 0, 2, 3
 FLAG_BITS = 3
@@ -64,7 +65,7 @@ class VisibleObject:
         x, y = (coordinate.decimal for coordinate in self.position)
         entry: dict[str, Any] = {"id": str(self.id), "kind": self._kind, "x": x, "y": y}
         for name, key, text in self._rows:
-            entry.setdefault("components", {}).setdefault(name, {})[str(key)] = json.loads(text)
+            entry.setdefault("components", {}).setdefault(name, {})[str(key)] = decode_json(text)
         return entry
 
 
