@@ -175,6 +175,12 @@ impl Server {
             part.shards.iter().any(|cut| !self.executor.owns_shard(cut.shard));
         if cuts.has_given_away_shards {
             self.run.inbox.retain_shards(|shard| self.executor.owns_shard(shard));
+            for ShardCut { shard, .. } in &part.shards {
+                if !self.executor.owns_shard(*shard) {
+                    let removals = self.shards[shard].shard.list_last_removals(epoch);
+                    self.executor.border_sets.extend(removals);
+                }
+            }
         }
         self.run.channels.has_stopped_sending = cuts.has_given_away_shards
             && !part.shards.iter().any(|cut| self.executor.owns_shard(cut.shard));

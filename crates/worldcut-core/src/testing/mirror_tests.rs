@@ -267,7 +267,7 @@ fn an_immigrant_of_a_dense_shard_that_has_moved_stays_in_sight_of_its_other_neig
     run_reliable_rounds(&mut world, 12);
     world.take_snapshot();
     world.shards[1].mirrors = Mirrors::default();
-    world.shards[1].mirrors.has_moved = true;
+    world.shards[1].mark_moved();
     world.run_handler(walker, |cx| cx.set_position(Position { x: 105.0, y: 95.0 })).unwrap();
     for round in 0..15 {
         run_reliable_rounds(&mut world, 1);
@@ -276,6 +276,51 @@ fn an_immigrant_of_a_dense_shard_that_has_moved_stays_in_sight_of_its_other_neig
     world.run_handler(walker, |context| context.destroy_object()).unwrap();
     run_reliable_rounds(&mut world, 1);
     assert_eq!(observers.map(|id| list_seen(&mut world, id).len()), [1, 1]);
+}
+
+/// Does to the mirrors of shard 1 what its move to another server does.
+fn move_dense_shard(world: &mut TestWorld) {
+    let removals = Vec::from_iter(world.shards[1].list_last_removals(world.executor.epoch));
+    world.take_snapshot();
+    deliver_sets(world, removals);
+    world.shards[1].mirrors = Mirrors::default();
+    world.shards[1].mark_moved();
+}
+
+#[test]
+fn an_object_that_is_gone_disappears_within_a_round_while_its_dense_shard_moves() {
+    for is_destroyed in [true, false] {
+        let (mut world, observers) = create_dense_world();
+        let start = Position { x: 105.0, y: 95.0 };
+        let monsters = [(); 20].map(|()| create_monster(&mut world, start));
+        run_reliable_rounds(&mut world, 12);
+        for (round, monster) in monsters.into_iter().enumerate() {
+            match is_destroyed {
+                true => world.run_handler(monster, |context| context.destroy_object()).unwrap(),
+                false => move_monster(&mut world, monster, 150.0),
+            }
+            if round == 0 {
+                move_dense_shard(&mut world);
+            }
+            run_reliable_rounds(&mut world, 1);
+            let counts = observers.map(|id| list_seen(&mut world, id).len());
+            assert_eq!(counts, [monsters.len() - round; 2], "in round {round}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the mirror is over a round old")]
+fn known_issue_a_mirror_follows_its_object_while_a_dense_shard_moves() {
+    let (mut world, [observer, _]) = create_dense_world();
+    let [old, new] = [105.0, 110.0].map(|x| Position { x, y: 95.0 });
+    let walker = create_monster(&mut world, old);
+    run_reliable_rounds(&mut world, 12);
+    move_dense_shard(&mut world);
+    world.run_handler(walker, |context| context.set_position(new)).unwrap();
+    run_reliable_rounds(&mut world, 1);
+    let seen = list_seen(&mut world, observer);
+    assert!(seen.contains(&(walker, new, 0)), "the mirror is over a round old");
 }
 
 /// Runs rounds in which shard 1 postpones sets, because all but shard 0 and `receivers` request one.
@@ -364,7 +409,7 @@ fn an_emigrant_stays_in_sight_while_its_old_shard_moves() {
     world.run_handler(walker, |cx| cx.set_position(Position { x: 105.0, y: 95.0 })).unwrap();
     let moved = &mut world.shards[0];
     moved.mirrors = Mirrors::default();
-    moved.mirrors.has_moved = true;
+    moved.mark_moved();
     world.take_snapshot();
     // The moved shard reports before the walker's new one does.
     let (game, shard, executor) = (&world.game, &mut world.shards[0], &mut world.executor);

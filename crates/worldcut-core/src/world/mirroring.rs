@@ -73,6 +73,9 @@ enum Content {
     Request { missed: Option<Version> },
     /// The sender's round has reached [`ROUND_COPY_COUNT`], so some of its neighbors lack its current set.
     Backlog,
+    /// `ids` have left every version of the set up to `version`. The next update is a full set,
+    /// which may be postponed or keep the old copies.
+    Removal { version: Version, ids: Vec<ObjectId> },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -173,10 +176,34 @@ impl Region {
     }
 }
 
+#[inline]
+fn is_in_regions(regions: &[Region], position: Position) -> bool {
+    regions.iter().any(|region| region.contains(position))
+}
+
 impl Subscriber {
+    /// Returns the [`Content::Removal`] of the objects of `changes` that have left this subscriber's regions.
+    fn build_removal(
+        &self,
+        version: Version,
+        changes: &[PositionChange],
+        table: &Table,
+        departures: &BTreeMap<ObjectId, Departure>,
+    ) -> Option<Content> {
+        let is_near = |position: Option<Position>| {
+            position.is_some_and(|at| is_in_regions(&self.regions, at))
+        };
+        let find_position =
+            |id| table.get_position(id).or(departures.get(&id).map(|it| it.position));
+        let exits =
+            changes.iter().filter(|change| is_near(change.before) && !is_near(change.after));
+        let ids = Vec::from_iter(exits.map(|it| it.id).filter(|id| !is_near(find_position(*id))));
+        (!ids.is_empty()).then_some(Content::Removal { version, ids })
+    }
+
     /// Returns the part of `changes` that concerns this subscriber's regions, without its mirrors.
     fn build_delta(&mut self, changes: impl Iterator<Item = PositionChange>) -> Delta {
-        let is_near = |at: &Position| self.regions.iter().any(|region| region.contains(*at));
+        let is_near = |at: &Position| is_in_regions(&self.regions, *at);
         let mut delta = Delta::default();
         delta.operations.reserve(self.operation_count + self.operation_count / 8);
         for PositionChange { id, before, after, has_new_rows } in changes {
@@ -254,6 +281,11 @@ impl Mirrors {
                 if let Some(Source { expiry_round: Some(round), .. }) = self.sources.get_mut(&from)
                 {
                     *round = self.round_count + EXPIRY_ROUNDS;
+                }
+            }
+            Content::Removal { version, ids } => {
+                if self.sources.get(&from).is_some_and(|source| source.version <= version) {
+                    ids.into_iter().for_each(|id| self.store.remove_copy(from, id));
                 }
             }
             Content::Request { missed } => {
@@ -370,6 +402,25 @@ fn list_surrounding_zones(map: WorldMap, zone: ShardId) -> impl Iterator<Item = 
 }
 
 impl Shard {
+    /// Sets [`Mirrors::has_moved`], and logs the changes for the removals of the first round.
+    pub(crate) fn mark_moved(&mut self) {
+        self.mirrors.has_moved = true;
+        if self.mirrors.round_count == 0 {
+            self.table.indexes.positions.set_logging(true);
+        }
+    }
+
+    /// Returns the removals since the last round, for a shard that leaves this server after `epoch`.
+    pub(crate) fn list_last_removals(&self, epoch: Epoch) -> impl Iterator<Item = BorderSet> {
+        let Mirrors { subscribers, departures, round_count, .. } = &self.mirrors;
+        let (version, changes) =
+            ((epoch, *round_count), self.table.indexes.positions.get_changes());
+        subscribers.iter().filter_map(move |(&to, subscriber)| {
+            let content = subscriber.build_removal(version, changes, &self.table, departures)?;
+            Some(BorderSet { to, from: self.id, content })
+        })
+    }
+
     /// Returns whether players wait for their first views, and a round of the next ticks may send them.
     pub(crate) fn are_views_starting(&self, server_tick: Tick) -> bool {
         let Mirrors { round_count, tick_count, is_complete, .. } = self.mirrors;
@@ -462,6 +513,7 @@ impl Dispatcher<'_> {
         let was_starting = self.is_first_round_expected();
         self.shard.mirrors.tick_count += u64::from(!self.shard.is_catching_up);
         if was_starting && !self.is_first_round_expected() {
+            self.shard.table.indexes.positions.set_logging(false);
             let Mirrors { store, departures, .. } = &mut self.shard.mirrors;
             std::mem::take(departures)
                 .into_keys()
@@ -509,6 +561,11 @@ impl Dispatcher<'_> {
         let is_heartbeat_due = mirrors.round_count.is_multiple_of(HEARTBEAT_ROUNDS);
         for (&to, subscriber) in &mut mirrors.subscribers {
             let base = subscriber.version;
+            if base.is_none() {
+                let removal =
+                    subscriber.build_removal(new_version, &changes, table, &mirrors.departures);
+                sets.extend(removal.map(|content| BorderSet { to, from, content }));
+            }
             let mut delta = if base.is_some() {
                 subscriber.build_delta(changes.iter().copied())
             } else if copy_count < ROUND_COPY_COUNT {

@@ -65,6 +65,15 @@ impl Positions {
         }
     }
 
+    /// Starts an empty log, or drops the log.
+    pub(super) fn set_logging(&mut self, is_enabled: bool) {
+        self.changes = is_enabled.then(Vec::new);
+    }
+
+    pub(super) fn get_changes(&self) -> &[PositionChange] {
+        self.changes.as_deref().unwrap_or_default()
+    }
+
     /// Starts a new log. Returns the changes since the previous call, unless they were dropped.
     pub(super) fn take_changes(
         &mut self,

@@ -74,3 +74,10 @@ fn a_missing_actor_may_have_been_lost_in_a_cold_start_from_old_disks() {
     assert_eq!(refuse(HistoryId::default(), 0), ["Unauthorized"]);
     assert_eq!(refuse(NEW_HISTORY, 1), ["Unauthorized"]);
 }
+
+#[test]
+#[should_panic(expected = "a cold start without a loss is reported as a restore")]
+fn known_issue_a_missing_actor_gets_no_notice_after_a_cold_start_from_current_disks() {
+    let outputs = refuse_actor(Cause::ColdStart, 20, HistoryId::default(), 1);
+    assert_eq!(outputs, ["Unauthorized"], "a cold start without a loss is reported as a restore");
+}
