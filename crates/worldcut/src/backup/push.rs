@@ -122,12 +122,13 @@ impl Push<'_> {
         // Snapshots from `next_id` on may be copied. That includes the newest copy's own snapshot,
         // if the cluster still has it and the copy needs a repair.
         let (mut next_id, mut parent) = (1, None);
+        // Only a running world proves that the leader's catalog is current.
+        let is_running = status.state == ClusterState::Running;
         if let Some(newest) = newest {
-            // Only a running world proves that the leader's catalog is current.
             ensure!(
                 newest.cluster_id != self.cluster_id
                     || lineage.contains(newest.locate_snapshot(lineage))
-                    || status.state == ClusterState::Running,
+                    || is_running,
                 "the backup's newest snapshot, {}, is not in this cluster's history, but the leader's \
                  catalog may be outdated; see `status`, and push again once the cluster runs",
                 newest.snapshot.id
@@ -149,7 +150,7 @@ impl Push<'_> {
             }
             let is_repaired = is_same == Some(true) && !parent.as_ref().is_some_and(is_whole);
             next_id = if is_repaired { id } else { id + 1 };
-            if !self.update_manifests(id, &listed, &placement).await? {
+            if !self.update_manifests(id, &listed, &placement, is_running).await? {
                 return Ok(None);
             }
         }
@@ -173,6 +174,11 @@ impl Push<'_> {
             && let Some(newest) = parent.as_ref().filter(|newest| is_whole(newest))
             && is_sufficient(newest.locate_snapshot(lineage))
         {
+            ensure!(
+                is_running || newest.quarantined_tags == list_quarantined_tags(&placement),
+                "the backup keeps its quarantines, which differ from the leader's, because the \
+                 leader's catalog may be outdated; see `status`, and push again once the cluster runs"
+            );
             let max_own_id = status.newest_complete_snapshot.max(own_id);
             let foreign_ids = pending_ids.into_iter().filter(|id| *id > max_own_id).collect();
             // A fenced push may have committed since the listing.
@@ -284,12 +290,14 @@ impl Push<'_> {
     }
 
     /// Gives each copy the name that its snapshot has received since, and the copy `newest_id` the
-    /// current quarantines and disks. Returns false if a concurrent command has changed the backup.
+    /// current disks and, if the world `is_running`, quarantines. Returns false if a concurrent
+    /// command has changed the backup.
     async fn update_manifests(
         &mut self,
         newest_id: Epoch,
         listed: &[SnapshotInfo],
         placement: &Placement,
+        is_running: bool,
     ) -> Result<bool> {
         let named = listed.iter().filter(|it| it.name.is_some());
         let mut ids = BTreeSet::from_iter(named.clone().map(|it| it.id).chain([newest_id]));
@@ -309,7 +317,7 @@ impl Push<'_> {
             if has_new_disk {
                 manifest.disk_ids.clone_from(&self.disk_ids);
             }
-            if id == newest_id {
+            if id == newest_id && is_running {
                 manifest.quarantined_tags = list_quarantined_tags(placement);
             }
             let (name, tags) = (&manifest.snapshot.name, &manifest.quarantined_tags);

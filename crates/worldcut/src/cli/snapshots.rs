@@ -9,7 +9,7 @@ use indicatif::HumanBytes;
 use serde_json::json;
 use worldcut_core::api::Game;
 use worldcut_core::ids::{Currency, Epoch};
-use worldcut_core::protocol::admin::SnapshotInfo;
+use worldcut_core::protocol::admin::{ClusterState, SnapshotInfo};
 
 use super::arguments::SnapshotCommand;
 use super::output::{format_table, format_time, ignore_closed_pipe, print_result, start_progress};
@@ -86,12 +86,13 @@ pub(super) async fn run_command(
 async fn list_readable_snapshots(admin: &AdminClient) -> Result<Vec<SnapshotInfo>> {
     let pinned = tokio::time::timeout(PIN_TIMEOUT, admin.pin_newest_snapshot()).await;
     let mut snapshots = admin.list_snapshots().await?;
-    if snapshots.is_empty() {
-        let status = admin.get_status().await?;
-        // The stores may have snapshots that the catalog does not list yet.
-        if status.is_recovery_pending {
-            crate::admin::require_placement(&status)?;
-        }
+    // The stores may have snapshots that the catalog does not list.
+    let status = admin.get_status().await?;
+    if let ClusterState::Blocked { reason } = &status.state {
+        ensure!(!status.is_catalog_stale, "the cluster is blocked: {reason}");
+    }
+    if snapshots.is_empty() && status.is_recovery_pending {
+        crate::admin::require_placement(&status)?;
     }
     if let Ok(Ok(newest)) = pinned {
         snapshots.retain(|snapshot| snapshot.is_retained);

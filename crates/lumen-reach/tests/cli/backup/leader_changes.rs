@@ -1,11 +1,14 @@
 //! Pushes of an idle world whose leader changes.
 
+use std::path::Path;
 use std::time::Instant;
 
 use serde_json::json;
 
 use super::{IDLE_OPTIONS, TestBackup, get_leader_status, wait_until_idle};
-use crate::support::{TestCluster, copy_directory};
+use crate::support::{TestCluster, copy_directory, wait_until};
+
+const MANAGERS: [&str; 3] = ["manager-0", "manager-1", "manager-2"];
 
 fn replace_leader(cluster: &TestCluster) {
     let leader = get_leader_status(cluster).leader;
@@ -32,22 +35,52 @@ fn a_push_records_no_fork_while_the_catalog_is_outdated() {
     let cluster =
         TestCluster::start(&format!("{IDLE_OPTIONS} --no-restart --set cluster.machines=3"));
     let (backup, images) = (TestBackup::new(), tempfile::tempdir().unwrap());
-    let (data, managers) =
-        (cluster.get_directory().join("data"), ["manager-0", "manager-1", "manager-2"]);
+    let data = cluster.get_directory().join("data");
     backup.push_from(&cluster);
     cluster.run_command("down");
     copy_directory(&data, images.path());
     cluster.run_command("up --detach --no-restart");
     cluster.run_command("snapshot create");
     backup.push_from(&cluster);
-    for name in managers {
-        cluster.run_command(&format!("node stop {name}"));
-        std::fs::remove_dir_all(data.join(name)).unwrap();
-        copy_directory(&images.path().join("data").join(name), &data);
-    }
-    for name in managers {
-        cluster.run_command(&format!("node start {name}"));
-    }
+    revert_managers(&cluster, images.path());
     cluster.expect_error(&format!("backup push {backup}"), "may be outdated");
     assert!(!backup.0.path().join("forks").exists());
+}
+
+/// Restarts the managers with their directories from `images`.
+fn revert_managers(cluster: &TestCluster, images: &Path) {
+    let data = cluster.get_directory().join("data");
+    for name in MANAGERS {
+        cluster.run_command(&format!("node stop {name}"));
+        std::fs::remove_dir_all(data.join(name)).unwrap();
+        copy_directory(&images.join("data").join(name), &data);
+    }
+    for name in MANAGERS {
+        cluster.run_command(&format!("node start {name}"));
+    }
+}
+
+#[test]
+fn an_outdated_catalog_erases_no_quarantine_and_lists_no_snapshots() {
+    let cluster =
+        TestCluster::start(&format!("{IDLE_OPTIONS} --no-restart --set cluster.machines=3"));
+    let (backup, images) = (TestBackup::new(), tempfile::tempdir().unwrap());
+    let image_directory = images.path().join("data");
+    std::fs::create_dir(&image_directory).unwrap();
+    wait_until_idle(&cluster);
+    for name in MANAGERS {
+        copy_directory(&cluster.get_directory().join("data").join(name), &image_directory);
+    }
+    cluster.run_command("handler quarantine Loot");
+    cluster.run_command("snapshot create --name release");
+    backup.push_from(&cluster);
+    let id = backup.verify_all_copies().pop().unwrap()["id"].take();
+    let expected = get_leader_status(&cluster).placement.unwrap().quarantined.clone();
+
+    revert_managers(&cluster, images.path());
+    wait_until(|| get_leader_status(&cluster).is_catalog_stale);
+    cluster.expect_error(&format!("backup push {backup}"), "catalog");
+    let restored = backup.restore_cluster(&id);
+    assert_eq!(get_leader_status(&restored).placement.unwrap().quarantined, expected);
+    cluster.expect_error("snapshot list", "manager recover");
 }
