@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
@@ -14,8 +15,10 @@ use libtest_mimic::{Arguments, Trial};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use worldcut::cluster::Cluster;
+use worldcut::runtime::{FaultHooks, FileDisk};
 use worldcut::{Asset, Component, Context, Currency, Game, Message, ObjectId, Outcome, Pocket};
 use worldcut::{ShardId, decode_stored};
+use worldcut_core::store::ArchiveReader;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 const GOLD: u64 = 500;
@@ -516,6 +519,30 @@ fn check_outdated_pin(root: &Path) -> Result<()> {
     first.expect_error(&up, "no node was started").map(drop)
 }
 
+/// Every store has the same complete snapshot, but store-0 has missed a deletion.
+fn check_outdated_pin_of_idle_world(root: &Path) -> Result<()> {
+    let (first, id) = prepare_refused_upgrade(root, false)?;
+    let previous =
+        Release { executable: root.join("unsigned"), directory: first.directory.clone() };
+    previous.run_json("up --detach --no-restart")?;
+    let get_pins_path = |index| first.directory.join(format!("data/store-{index}/pins"));
+    let outdated_pins = std::fs::read(get_pins_path(0))?;
+    previous.run_json(&format!("snapshot delete {id}"))?;
+    let (epoch, copy) = (id.as_u64().context("the id is not a number")?, tempfile::tempdir()?);
+    let disk = FileDisk::open(copy.path(), &FaultHooks::default())?;
+    let (archive, start) = (ArchiveReader::open(Arc::new(disk))?, Instant::now());
+    // A leader releases no pin in its first minute.
+    while archive.read_pin_source().is_none() || archive.is_pinned(epoch) {
+        ensure!(start.elapsed() < Duration::from_mins(3), "store-1 still pins snapshot {id}");
+        std::thread::sleep(Duration::from_millis(500));
+        std::fs::copy(get_pins_path(1), copy.path().join("pins"))?;
+    }
+    Cluster::open(&first.directory)?.stop_all()?;
+    std::fs::write(get_pins_path(0), outdated_pins)?;
+    (0..3).try_for_each(|index| forget_engine(&first, index))?;
+    first.expect_error(&format!("up --detach --restore {id}"), "no node was started").map(drop)
+}
+
 /// The local stores' newest snapshot is not the one that the world will run.
 fn check_outdated_stores(root: &Path) -> Result<()> {
     let (first, id) = prepare_outdated_store(root)?;
@@ -615,6 +642,10 @@ fn main() -> ExitCode {
                     check_outdated_first_machine,
                 ),
                 build_trial("the_pin_of_an_outdated_store_skips_no_check", check_outdated_pin),
+                build_trial(
+                    "an_outdated_pin_in_an_idle_world_skips_no_check",
+                    check_outdated_pin_of_idle_world,
+                ),
                 build_trial("an_ignored_restore_skips_no_check", check_ignored_restore),
                 build_trial("a_refused_upgrade_keeps_the_old_format", check_refused_upgrade),
                 build_trial("a_rolling_patch_replaces_every_node", check_rolling_patch),

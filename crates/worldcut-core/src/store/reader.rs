@@ -8,7 +8,7 @@ use super::index::Index;
 use super::recovery::Recovery;
 use crate::archive::Block;
 use crate::disk::Disk;
-use crate::ids::{Epoch, ShardId};
+use crate::ids::{Epoch, Generation, ShardId};
 
 /// What a store would find on a disk if it started now. It never writes.
 pub struct ArchiveReader {
@@ -39,6 +39,11 @@ impl ArchiveReader {
     pub fn is_pinned(&self, id: Epoch) -> bool {
         read_copy(&*self.disk)
             .is_ok_and(|copy| copy.is_some_and(|it| it.pins.snapshots.contains(&id)))
+    }
+
+    /// Returns the [source](crate::placement::Pins::source) of the store's pins, if they are readable.
+    pub fn read_pin_source(&self) -> Option<(Generation, u64)> {
+        Some(read_copy(&*self.disk).ok()??.pins.source)
     }
 
     /// Lists each shard, and the newest epoch to which the disk has a path.

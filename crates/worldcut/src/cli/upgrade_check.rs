@@ -46,6 +46,8 @@ pub(super) async fn check_upgrade(
     if let Some(id) = restore
         && !archives.iter().any(|archive| archive.has_finished_restore(id))
         && archives.iter().any(|it| it.get_complete_epoch() == min_epoch && it.is_pinned(id))
+        // A deletion in an idle world completes no snapshot.
+        && archives.iter().max_by_key(|it| it.read_pin_source()).is_some_and(|it| it.is_pinned(id))
         && find_failure(&mut archives, game, epochs.into_keys().map(|shard| (shard, id))).is_none()
     {
         return Ok(());
