@@ -137,7 +137,9 @@ fn list_expired_ids(listing: &Listing, recent_count: NonZeroUsize, day_count: us
     for max_id in listing.fork_ids.iter().chain([&Epoch::MAX]) {
         let mut days = BTreeSet::new();
         for (rank, snapshot) in snapshots().filter(|it| it.id <= *max_id).enumerate() {
-            let is_daily = days.len() < day_count && days.insert(snapshot.unix_time_ms / DAY_MS);
+            // `manager recover` records time 0 for a snapshot that only the stores know.
+            let day = snapshot.unix_time_ms / DAY_MS;
+            let is_daily = snapshot.unix_time_ms > 0 && days.len() < day_count && days.insert(day);
             if is_daily || rank < recent_count.get() || snapshot.name.is_some() {
                 kept_ids.insert(snapshot.id);
             }
@@ -260,6 +262,21 @@ mod tests {
             assert_eq!((copies.len(), &copies[0].0), (2, &named.snapshot));
             assert!(backup.check_chains(&named, Duration::ZERO).await?[0].is_ok());
         }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_recovered_copy_without_a_time_is_kept_and_counts_as_no_day() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let backup = Location::Directory(directory.path().into()).open_backup()?;
+        for (id, day) in [(1, 100), (2, 101), (3, 0), (4, 102)] {
+            let mut manifest = write_copy(&backup, id).await?;
+            manifest.snapshot.unix_time_ms = day * DAY_MS;
+            manifest.snapshot.name = (day == 0).then(|| format!("recovered-{id}"));
+            backup.replace_manifest(&manifest).await?;
+        }
+        let report = backup.prune_snapshots(NonZeroUsize::MIN, 2, Duration::ZERO).await?;
+        assert_eq!(report.snapshots, [1]);
         Ok(())
     }
 
