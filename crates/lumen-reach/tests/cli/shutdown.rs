@@ -2,7 +2,7 @@
 
 use std::net::TcpStream;
 use std::pin::pin;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -235,6 +235,21 @@ fn a_removal_stops_a_machine_on_which_every_node_waits_for_its_restart() {
 fn a_removal_stops_a_machine_that_crashes_during_it() {
     let hosts = Hosts::start(4, "--no-restart");
     check_stop_after_removal(&hosts, crash_machine_during(&hosts, 3, "machine remove machine-3"));
+}
+
+#[test]
+fn a_removal_warns_of_nodes_that_block_on_their_stop_markers() {
+    let hosts = Hosts::start(4, "--no-restart");
+    // Opening a FIFO without a reader blocks, as on a hung disk.
+    let markers = ["manager", "server", "store", "gateway"]
+        .map(|role| hosts.machines[3].get_directory().join(format!("run/{role}-3.stopped")));
+    expect_success(Command::new("mkfifo").args(&markers).output().unwrap());
+    let output = hosts.operator.build_command("machine remove machine-3").output().unwrap();
+    markers.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    assert!(hosts.is_running(3));
+    hosts.signal_machine(3, Signal::KILL);
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && stderr.contains("so not stopped"), "{output:?}");
 }
 
 /// Restarts the crashed nodes of machine-3 once `removal` has taken it out of the topology.

@@ -23,7 +23,7 @@ use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory, is_present, remo
 use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
 use crate::runtime::{
-    FaultHooks, FileDisk, bind_public_listener, run_node, run_server, set_stop_hook,
+    FaultHooks, FileDisk, bind_public_listener, run_node, run_server, set_exit_hook, set_stop_hook,
 };
 
 const CREATION_POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -106,6 +106,9 @@ impl NodeProcess {
         let process = Self { cluster: cluster.clone(), config, hooks };
         let hook_process = process.clone();
         set_stop_hook(Box::new(move || hook_process.prepare_machine_stop()));
+        let hook_process = process.clone();
+        // A node that blocks on a marker must keep its listener. The call below reports any error.
+        set_exit_hook(Box::new(move || _ = hook_process.cluster.directory.mark_stopped(id)));
         process.run_role(options, build_game)?;
         tracing::info!(node = %id, "stopping at an operator's request");
         let neighbors = process.mark_machine_stopped()?;

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::pin;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -33,6 +34,16 @@ const YIELD_PERIOD: Duration = Duration::from_micros(500);
 /// The sends of a poll that starts this long after the previous one are written at once. They may
 /// have the only heartbeat between two long handlers.
 const LONG_POLL_GAP: Duration = Duration::from_millis(100);
+
+type ExitHook = Box<dyn Fn() + Send + Sync>;
+
+static EXIT_HOOK: OnceLock<ExitHook> = OnceLock::new();
+
+/// Makes this process call `hook` on a [`Message::Stop`], before it closes its listener. Tools take
+/// a refused connection for an exit. Only the first call has an effect.
+pub(crate) fn set_exit_hook(hook: ExitHook) {
+    _ = EXIT_HOOK.set(hook);
+}
 
 /// Runs `node` on the calling thread until it receives [`Message::Stop`].
 pub fn run_node<N: Node + 'static>(
@@ -176,6 +187,9 @@ impl<N: Node> Driver<N> {
             Delivery::Message { from, message: Message::Stop }
                 if matches!(from.role, Role::Tool | Role::Manager) =>
             {
+                if let Some(hook) = EXIT_HOOK.get() {
+                    hook();
+                }
                 flow = ControlFlow::Break(());
             }
             Delivery::Message { from, message: Message::Telemetry(report) } => {

@@ -33,6 +33,7 @@ pub use credentials::Credentials;
 pub use disk::FileDisk;
 #[cfg(not(target_os = "linux"))]
 pub(crate) use driver::run_node as run_server;
+pub(crate) use driver::set_exit_hook;
 pub use driver::{Driver, run_node};
 pub use faults::{FaultHooks, Faults, Partition, SlowNet};
 pub(crate) use log_writer::{flush_log, start_log_writer};
