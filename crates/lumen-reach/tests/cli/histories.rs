@@ -86,6 +86,16 @@ fn a_recovery_waits_for_a_store_whose_read_error_ends() {
 }
 
 #[test]
+fn a_recovery_succeeds_on_a_survivor_with_a_slow_disk() {
+    let cluster = start_cluster();
+    cluster.run_command("snapshot create");
+    cut_power(&cluster, |node| node["role"] == "manager");
+    cluster.set_faults("manager-0", &Faults { slow_disk_ms: 1500.0, ..Faults::default() });
+    cluster.run_command("manager recover --survivors manager-0");
+    assert_eq!(cluster.run_json("status")["state"], "running");
+}
+
+#[test]
 fn commands_name_the_recovery_that_has_not_rebuilt_the_catalog_yet() {
     let cluster = start_cluster();
     cut_power(&cluster, |_| true);

@@ -13,7 +13,7 @@ use super::{join_names, lost_chains, retention, splitter, topology_change};
 use crate::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
 use crate::node::Time;
 use crate::placement::ReplicaGroup;
-use crate::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
+use crate::protocol::admin::{ClusterState, ClusterStatus, NodeStatus, RECOVERY_IN_PROGRESS};
 
 /// A deposed leader loses its quorum, and so its clock stops, well within this time. One that is
 /// still behind the stores afterwards has really lost entries.
@@ -133,9 +133,9 @@ pub(super) fn get_state(
     match find_blocked_reason(observed, recovery, catalog) {
         Some(reason) => ClusterState::Blocked { reason },
         // Its generation and newest snapshot may be older than the world's.
-        None if catalog.is_recovered => ClusterState::Blocked {
-            reason: "`manager recover` waits for nodes, to rebuild the catalog".into(),
-        },
+        None if catalog.is_recovered => {
+            ClusterState::Blocked { reason: RECOVERY_IN_PROGRESS.into() }
+        }
         None if is_running && observed.is_authoritative(catalog) => ClusterState::Running,
         None if catalog.highest_epoch == 0 => ClusterState::Starting,
         None => ClusterState::Recovering,

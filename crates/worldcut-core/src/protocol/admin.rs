@@ -33,6 +33,9 @@ pub const INCOMPATIBLE_BUILD: &str = "the build cannot read the stored world";
 /// Starts the warning about a removal that waits for a store which does not work.
 pub const REMOVAL_IS_WAITING: &str = "cannot finish removing";
 
+/// The reason of [`ClusterState::Blocked`] during a recovery that has found no obstacle.
+pub const RECOVERY_IN_PROGRESS: &str = "`manager recover` waits for nodes, to rebuild the catalog";
+
 /// The failure of a `SetTopology` that has lost to another change, and has had no effect.
 pub const TOPOLOGY_CHANGED: &str = "the topology has changed since it was read; try again";
 

@@ -8,7 +8,9 @@ use tokio::time::sleep;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::manager::compute_max_query_delay;
 use worldcut_core::names::join_names;
-use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, INCOMPATIBLE_BUILD};
+use worldcut_core::protocol::admin::{
+    ClusterState, ClusterStatus, INCOMPATIBLE_BUILD, RECOVERY_IN_PROGRESS,
+};
 use worldcut_core::topology::{MachineIndex, Topology};
 
 use super::Cluster;
@@ -25,6 +27,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A cluster looks blocked while its nodes are still starting, so only a lasting block counts.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(15);
 const BLOCKED_TIMEOUT_PER_NODE: Duration = Duration::from_millis(50);
+/// A recovery counts as blocked during about ten consecutive syncs of the leader's disk.
+const RECOVERY_TIMEOUT: Duration = Duration::from_mins(1);
 /// How long a running world waits for the nodes that it can do without.
 const OPTIONAL_NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -76,6 +80,9 @@ impl Cluster {
                 Err(error) => Some(format!("{error:#}")),
             };
             match blocking_reason {
+                Some(reason)
+                    if reason == RECOVERY_IN_PROGRESS
+                        && unblocked_at.elapsed() < RECOVERY_TIMEOUT => {}
                 Some(reason)
                     if unblocked_at.elapsed() > blocked_timeout
                         || reason.starts_with(INCOMPATIBLE_BUILD) =>
