@@ -38,6 +38,8 @@ const MAX_SERVERS_PER_CORE: f32 = 2.0;
 const CROWDED_HOST_SHARE: f32 = 0.02;
 /// How long a tick on a crowded host must be past its deadline before it is boosted.
 const CROWDED_BOOST_DELAY: Duration = Duration::from_millis(10);
+/// Counting the cores reads the control group's files, at real-time priority and outside any budget.
+const CROWDING_CACHE_TIME: Duration = Duration::from_secs(5);
 
 /// The thread id that stands for the calling thread.
 const CURRENT_THREAD: i32 = 0;
@@ -144,17 +146,23 @@ impl Booster {
         server_count: usize,
         set_priority: impl Fn(libc::c_int) -> io::Result<()>,
     ) -> io::Result<Infallible> {
-        let mut budget = CrowdedBudget::default();
+        let (mut budget, mut crowding) = (CrowdedBudget::default(), None);
         loop {
             let slack = self.get_slack(Duration::ZERO);
             if !slack.is_zero() {
                 self.timer.sleep(slack.min(TICK_PERIOD));
                 continue;
             }
+            if let Some((servers_per_core, expiry_time)) = crowding
+                && self.origin.elapsed() < expiry_time
+            {
+                self.boost_within_budget(&mut budget, servers_per_core, &set_priority)?;
+                continue;
+            }
             // With a budget for cores that the host has lost, boosts would starve its other nodes.
             let servers_per_core = server_count as f32 / read_core_count() as f32;
             if servers_per_core > MAX_SERVERS_PER_CORE {
-                self.boost_within_budget(&mut budget, servers_per_core, &set_priority)?;
+                crowding = Some((servers_per_core, self.origin.elapsed() + CROWDING_CACHE_TIME));
                 continue;
             }
             set_priority(1)?;
