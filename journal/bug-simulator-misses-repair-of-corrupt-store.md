@@ -7,7 +7,7 @@
 **Cause.** `Replication` counts all that a store with a flipped bit has written, but read that disk only when the store acknowledged a write.
 This store had fetched the last layer of an idle world, which only its status acknowledges.
 
-**Fix.** The disk is also read at each status. At the end, every replica must still be intact.
+**Fix.** The disk is also read at each status, for the groups that it reports as whole. An independent model reviewer found that a first version counted every group. At the end, every replica must still be intact.
 
 **Test.** `the_layers_of_a_store_with_a_flipped_bit_count_from_its_next_status`.
 

@@ -111,6 +111,14 @@ impl DiskIndex {
         }
     }
 
+    /// Adds the new blocks of `shards` as they were written. Their frames still count as unread.
+    pub fn add_shard_blocks(&mut self, disk: &MemoryDisk, shards: &BTreeSet<ShardId>) {
+        let mut unread = Self { offsets: self.offsets.clone(), ..Self::default() };
+        unread.add_frames(disk, Corruption::Undone);
+        unread.blocks.retain(|key, _| shards.contains(&key.vertex.0));
+        self.blocks.extend(unread.blocks);
+    }
+
     /// Adds the intact blocks of the frame that starts `bytes`, and returns its length.
     fn read_frame(&mut self, inode: u64, bytes: &Bytes) -> Option<usize> {
         let (words, _) = bytes.get(..FRAME_HEADER_BYTES)?.as_chunks();

@@ -333,7 +333,7 @@ impl History {
 }
 
 /// Checks that `snapshot` has every step that `parent` has.
-pub(super) fn check_descent(
+pub(crate) fn check_descent(
     snapshot: &Snapshot,
     parent: Option<&Snapshot>,
 ) -> Result<(), Violation> {

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use adopted_base::AdoptedBase;
 pub(crate) use catalog::Catalog;
-pub(crate) use history::Origin;
+pub(crate) use history::{Origin, check_descent};
 pub use recount::{Location, Snapshot};
 use worldcut_client::Event as SessionEvent;
 use worldcut_core::archive::ShardImage;
@@ -194,7 +194,10 @@ impl Checker {
                     self.catalog.check_complete_epochs(from, &inventory.complete_epochs)?;
                 }
                 self.record_store_status(from, status, cluster.get_time());
-                self.replicas.track_corrupt_disk(from, cluster.get_disk(from));
+                if let Some(placement) = self.catalog.get_placement() {
+                    let disk = cluster.get_disk(from);
+                    self.replicas.track_whole_groups(from, disk, &status.whole_groups, placement);
+                }
                 if self.replicas.has_removed_file(from, cluster) {
                     self.check_kept_snapshots(cluster)?;
                 }

@@ -56,6 +56,21 @@ impl Replicas {
         }
     }
 
+    /// Like [`Self::track_corrupt_disk`], for a status, which acknowledges only its `whole_groups`.
+    pub(super) fn track_whole_groups(
+        &mut self,
+        store: NodeId,
+        disk: &MemoryDisk,
+        whole_groups: &[u32],
+        placement: &Placement,
+    ) {
+        if let Some(index) = self.corrupted_disks.get_mut(&store) {
+            let shards = placement.topology.map.list_shards().zip(&placement.shards);
+            let shards = shards.filter(|(_, it)| whole_groups.contains(&it.group));
+            index.add_shard_blocks(disk, &shards.map(|(shard, _)| shard).collect());
+        }
+    }
+
     /// Returns whether `store` has removed a file since its disk was last read.
     pub(super) fn has_removed_file(&self, store: NodeId, cluster: &Cluster) -> bool {
         self.disks.get(&store).is_some_and(|index| index.has_lost_file(cluster.get_disk(store)))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use worldcut_client::Outcome;
 use worldcut_core::api::Stored;
-use worldcut_core::disk::Disk;
+use worldcut_core::disk::{Disk, MemoryDisk};
 use worldcut_core::ids::{ObjectId, Role};
 use worldcut_core::inventory::Inventory;
 use worldcut_core::lineage::{History, HistoryId, Lineage};
@@ -384,7 +384,20 @@ fn the_layers_of_a_store_with_a_flipped_bit_count_from_its_next_status() {
     let Simulation { mut checker, cluster, .. } = run_payment();
     checker.replicas = Default::default();
     corrupt_first_frames(&STORES[..2], &cluster);
-    assert_eq!(get_check(checker.check_kept_snapshots(&cluster)), Check::Replication);
-    checker.check_send(STORES[0], &Message::StoreStatus(Default::default()), &cluster).unwrap();
-    checker.check_kept_snapshots(&cluster).unwrap();
+    let earlier_disk = MemoryDisk::new(0);
+    earlier_disk.append("file", &[&[0]]).unwrap();
+    earlier_disk.corrupt_byte("file", 0);
+    checker.replicas.record_corruption(STORES[0], &earlier_disk);
+    let placement = checker.catalog.get_placement().unwrap();
+    let groups = BTreeSet::from_iter(placement.shards.iter().map(|shard| shard.group));
+    let mut status = StoreStatus::default();
+    let mut check_status = |status: &StoreStatus| {
+        checker.check_send(STORES[0], &Message::StoreStatus(status.clone().into()), &cluster)?;
+        checker.check_kept_snapshots(&cluster)
+    };
+    for group in groups {
+        assert_eq!(get_check(check_status(&status)), Check::Replication);
+        status.whole_groups.push(group);
+    }
+    check_status(&status).unwrap();
 }

@@ -11,7 +11,7 @@ use worldcut_core::lineage::{Cause, HistoryId};
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest, ClusterState, RecoveryChoice};
 
-use crate::check::{Check, Violation, ensure};
+use crate::check::{Check, Violation, check_descent, ensure};
 use crate::simulation::{LIVENESS_TIMEOUT, Simulation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -148,14 +148,18 @@ impl Simulation {
         }
         let current = (self.get_history(), self.get_newest_snapshot().epoch);
         let earlier_base = self.get_placement().base;
+        let earlier_snapshot = self.checker.catalog.get_snapshot(earlier_base).cloned();
         let is_unsaved = current.1 < self.get_placement().first_epoch;
         let other = parse_only_branch(&reason).filter(|(id, _)| is_unsaved && *id != current.0);
         self.choose_history(other.unwrap_or(current))?.map_err(|it| Check::Liveness.fail(it))?;
+        if other.is_none() {
+            return Ok(());
+        }
         let Placement { lineage, base, .. } = self.get_placement();
-        let is_kept = other.is_none()
-            || lineage.is_ancestor(lineage.locate(earlier_base), lineage.locate(*base));
+        let is_kept = lineage.is_ancestor(lineage.locate(earlier_base), lineage.locate(*base));
         ensure!(is_kept, Catalog, "the only offered history lacks snapshot {earlier_base}");
-        Ok(())
+        let snapshot = self.checker.catalog.get_snapshot(*base).expect("a base has been read");
+        check_descent(snapshot, earlier_snapshot.as_ref())
     }
 
     /// The replica groups move to two stores while the others are off, and a recovery is then offered
