@@ -5,6 +5,6 @@
 **Cause.** After a change of the leader, a push also copies a later snapshot. The test expected only the bytes of one missing layer.
 Its steps with a killed leader gave another byte count in 8 of 12 runs, half of them with the fifth release.
 
-**Fix.** If the leader has changed, the test deletes the later copies and subtracts their bytes. The rest must still equal the missing layer's size.
+**Fix.** If the leader has changed, the test allows one later copy without a base. It verifies and deletes that, and subtracts its bytes. The rest must still equal the missing layer's size.
 
 **Cost.** None.

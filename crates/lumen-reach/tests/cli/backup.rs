@@ -206,16 +206,21 @@ fn a_push_is_incremental_and_resumes_and_damage_is_found() {
     let push = || cluster.run_json(&format!("backup push {location}"));
     push();
     let id = cluster.run_json("snapshot create")["id"].take();
-    // After a change of the leader, a push also copies later snapshots. This deletes those copies,
-    // and returns the bytes that the push has uploaded besides them.
+    let is_base = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("0-");
+    // After a change of the leader, a push also copies one later snapshot. This verifies and deletes
+    // that copy, and returns the bytes that the push has uploaded besides it.
     let push_up_to_id = || {
         let report = push();
         let mut byte_count = report["uploaded_bytes"].as_u64().unwrap();
         let copied_ids = report["snapshots"].as_array().unwrap().iter();
-        for later_id in copied_ids.filter(|it| it.as_u64() > id.as_u64()) {
+        let mut later_ids = copied_ids.filter(|it| it.as_u64() > id.as_u64());
+        if let Some(later_id) = later_ids.next() {
+            assert_eq!(later_ids.next(), None, "{report}");
             assert_ne!(get_leader_status(&cluster).leader, leader, "{report}");
+            cluster.run_command(&format!("backup verify {location} --snapshot {later_id}"));
             std::fs::remove_file(backup.join(format!("snapshots/{later_id}.json"))).unwrap();
             for layer in list_layers(backup, later_id) {
+                assert!(!is_base(&layer), "{layer:?}");
                 byte_count -= layer.metadata().unwrap().len();
                 std::fs::remove_file(layer).unwrap();
             }
@@ -224,7 +229,6 @@ fn a_push_is_incremental_and_resumes_and_damage_is_found() {
     };
     push_up_to_id();
     let layers = list_layers(backup, &id);
-    let is_base = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("0-");
     assert!(layers.len() == 16 && !layers.iter().any(is_base), "{layers:?}");
 
     // An interrupted push has written some layers and no manifest.
