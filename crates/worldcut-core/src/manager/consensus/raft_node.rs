@@ -261,11 +261,18 @@ impl RaftNode {
     /// Hands leadership to another voter, if one is in contact. Those on slow machines come last, and
     /// the rest take turns, so that two slow ones do not pass it back and forth.
     pub(crate) fn resign(&mut self, now: Time) {
+        self.transfer_leadership(now, 0);
+    }
+
+    /// Like [`Self::resign`], but prefers the voters that have acknowledged entry `min_index`.
+    pub(super) fn transfer_leadership(&mut self, now: Time, min_index: u64) {
         let is_peer = |voter: &NodeId| to_raft_id(*voter) != self.node.raft.id;
         let peers = self.list_voters().into_iter().filter(is_peer);
         let peers = peers.filter(|peer| self.is_in_contact(now, *peer));
         let get_rank = |peer: &NodeId| {
-            (is_on_slow_machine(&self.catalog, *peer), to_raft_id(*peer) < self.node.raft.id)
+            let id = to_raft_id(*peer);
+            let is_behind = self.node.raft.prs().get(id).is_some_and(|it| it.matched < min_index);
+            (is_on_slow_machine(&self.catalog, *peer), is_behind, id < self.node.raft.id)
         };
         if let Some(successor) = peers.min_by_key(get_rank) {
             tracing::info!("transferring leadership to {successor}");

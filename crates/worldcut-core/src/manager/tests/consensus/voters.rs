@@ -7,6 +7,7 @@ use super::{Cluster, SECOND, to_manager};
 use crate::ids::{NodeId, Role};
 use crate::manager::NodeAllocator;
 use crate::manager::read_voter_sets;
+use crate::protocol::admin::AdminRequest;
 use crate::testing::SequentialAllocator;
 use crate::topology::{MachineIndex, Topology};
 
@@ -229,4 +230,23 @@ fn the_status_lists_no_voter_whose_demotion_is_in_the_leaders_log() {
         sets.iter().any(|voters| !voters.contains(&followers[0]))
     });
     assert!(!cluster.get_status().voters.contains(&followers[0]));
+}
+
+#[test]
+fn a_removed_leader_chooses_a_successor_that_has_every_entry() {
+    for follower_index in 0..3 {
+        let mut cluster = Cluster::new(1, 5, 3).with_voter_count(4).create_world();
+        cluster.run_for(5 * SECOND);
+        let (leader, mut followers) = (cluster.get_leader(), cluster.get_status().voters);
+        followers.retain(|voter| *voter != leader);
+        let slow_voter = followers[follower_index];
+        cluster.disk_delays.insert(slow_voter, 3 * SECOND);
+        let expected = cluster.topology.clone();
+        let mut topology = Topology::clone(&expected);
+        topology.nodes.remove(&leader);
+        cluster.ask_managers(1, &AdminRequest::SetTopology { expected, topology: topology.into() });
+        cluster.run_for(2 * SECOND);
+        let successor = cluster.get_leader();
+        assert!(![leader, slow_voter].contains(&successor), "{successor} leads after {leader}");
+    }
 }
