@@ -237,6 +237,13 @@ impl Simulation {
         // A duplicate of an old status hides a store's inventory for a moment.
         self.run_for(self.plan.network.duplicate_delay_limit)?;
         if let Err(reason) = self.choose_history(choice)? {
+            // A history that has saved nothing is no alternative.
+            if self.get_newest_snapshot().epoch < self.get_placement().first_epoch
+                && choice != first
+                && parse_only_branch(&reason).is_some_and(|(id, _)| id == first.0)
+            {
+                return self.resolve_fork_of_recoveries();
+            }
             let is_incomplete =
                 choice == first && reason.starts_with("no running store has shards");
             ensure!(is_incomplete, Liveness, "{reason}");
