@@ -113,7 +113,11 @@ impl Store {
         self.generation = self.generation.max(directive.generation);
         self.watermark = self.watermark.max(get_watermark(&directive));
         let Directive { history, complete, idle_tick, .. } = directive;
-        self.idle_tick = IdleTick { history, snapshot: complete, tick: idle_tick };
+        // A leader with an outdated catalog can have the highest term.
+        let old = self.idle_tick;
+        if old.history != history || (old.snapshot, old.tick) < (complete, idle_tick) {
+            self.idle_tick = IdleTick { history, snapshot: complete, tick: idle_tick };
+        }
         let Some(placement) = &self.placement else { return };
         if directive.placement_version != placement.version {
             return;

@@ -1,17 +1,26 @@
 //! A recovery keeps the time that an idle world has spent since its last snapshot.
 
 use worldcut_core::ids::NodeId;
+use worldcut_sim::Simulation;
 
 use crate::support::*;
 
-fn check_idle_time(lost_managers: &[NodeId], restarted_stores: &[NodeId]) {
+fn start_idle_world() -> Simulation {
     let mut plan = build_manual_plan();
     plan.settings.snapshot.interval_ms = 15;
-    let mut simulation = start_cluster(plan).unwrap();
+    start_cluster(plan).unwrap()
+}
+
+fn check_idle_time(lost_managers: &[NodeId], restarted_stores: &[NodeId]) {
+    let mut simulation = start_idle_world();
     simulation.run_for(milliseconds(30_000)).unwrap();
     simulation.power_off(&[&MANAGERS[..], restarted_stores].concat());
     simulation.power_on(restarted_stores, milliseconds(100));
     simulation.replace_disks(lost_managers, None);
+    check_recovered_tick(simulation);
+}
+
+fn check_recovered_tick(mut simulation: Simulation) {
     assert_eq!(simulation.recover_managers(&MANAGERS, None).unwrap(), Ok(()));
     simulation
         .run_until("the world resumes", |it| it.get_newest_snapshot().generation > 1)
@@ -31,6 +40,20 @@ fn an_idle_world_keeps_its_time_if_one_catalog_survives() {
 fn an_idle_world_keeps_its_time_without_any_catalog_if_one_store_keeps_running() {
     check_idle_time(&MANAGERS, &[]);
     check_idle_time(&MANAGERS, &STORES[1..]);
+}
+
+#[test]
+fn an_idle_world_keeps_its_time_after_an_outdated_leader_has_directed_the_stores() {
+    let mut simulation = start_idle_world();
+    let images = simulation.copy_disks();
+    submit_loot(&mut simulation, 0);
+    simulation.run_for(milliseconds(30_000)).unwrap();
+    simulation.power_off(&MANAGERS);
+    simulation.replace_disks(&MANAGERS, Some(&images));
+    simulation.power_on(&MANAGERS, milliseconds(100));
+    simulation.run_for(milliseconds(5_000)).unwrap();
+    simulation.power_off(&MANAGERS);
+    check_recovered_tick(simulation);
 }
 
 #[test]
