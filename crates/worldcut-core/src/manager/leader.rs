@@ -315,11 +315,6 @@ impl Leader {
         raft_node.stale_term = self.observed.staleness.as_ref().map(|_| self.term);
         raft_node.outdated_term = self.has_lost_entries(now).then_some(self.term);
         let is_authoritative = self.observed.is_authoritative(&raft_node.catalog);
-        if let Some(context) = self.observed.get_context(&raft_node.catalog)
-            && is_authoritative
-        {
-            self.record_sender.poll(now, context, effects);
-        }
         if is_authoritative && !self.is_placement_pending {
             deadline = deadline.min(self.cut_if_due(now));
         }
@@ -349,7 +344,15 @@ impl Leader {
             };
             self.broadcaster.send_to_silent_node(now, placement, is_silent, effects);
         }
-        deadline.min(self.broadcaster.poll(now, directive, placement, &self.observed, effects))
+        deadline =
+            deadline.min(self.broadcaster.poll(now, directive, placement, &self.observed, effects));
+        // A store ignores a record that arrives before the placement of its history.
+        if let Some(context) = self.observed.get_context(&raft_node.catalog)
+            && is_authoritative
+        {
+            self.record_sender.poll(now, context, effects);
+        }
+        deadline
     }
 
     /// Returns when the next cut is due.

@@ -16,12 +16,14 @@ use crate::settings::HEARTBEAT_PERIOD;
 
 /// The time between two repeats grows by this for each snapshot, which bounds their bytes.
 const REPEAT_DELAY_PER_SNAPSHOT: Duration = Duration::from_millis(10);
+/// A store that has not reported the record as synced gets it again after this time.
+const RESEND_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(in crate::manager) struct RecordSender {
     record: Arc<RecoveryRecord>,
-    /// The stores that were sent `record` while they followed its history.
-    recipients: BTreeMap<NodeId, Incarnation>,
+    /// The stores that were sent `record` while they followed its history, and when.
+    recipients: BTreeMap<NodeId, (Incarnation, Time)>,
     /// The last placement version and time at which the catalog was compared with `record`.
     placement_version: u64,
     next_review_time: Time,
@@ -79,12 +81,16 @@ impl RecordSender {
         }
         for store in stores {
             let status = &health.stores[&store].status;
-            if self.recipients.get(&store) != Some(&status.incarnation) {
-                effects.send(store, Message::RecoveryRecord(self.record.clone()));
+            let is_synced = status.synced_record_version >= self.record.version;
+            if self.recipients.get(&store).is_some_and(|&(incarnation, send_time)| {
+                incarnation == status.incarnation && (is_synced || now < send_time + RESEND_DELAY)
+            }) {
+                continue;
             }
+            effects.send(store, Message::RecoveryRecord(self.record.clone()));
             // A store ignores the record of another history than its own.
             if status.inventory.is_none() {
-                self.recipients.insert(store, status.incarnation);
+                self.recipients.insert(store, (status.incarnation, now));
             }
         }
     }

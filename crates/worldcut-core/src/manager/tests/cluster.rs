@@ -168,6 +168,10 @@ impl Cluster {
         self.paused.remove(&id);
     }
 
+    pub(super) fn clear_inbox(&mut self, id: NodeId) {
+        self.inboxes.remove(&id);
+    }
+
     pub(super) fn copy_disk(&self, id: NodeId) -> Arc<MemoryDisk> {
         Arc::new(MemoryDisk::clone(&self.disks[&id]))
     }

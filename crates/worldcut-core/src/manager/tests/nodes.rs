@@ -82,7 +82,9 @@ impl FakeNode {
                 }
             }
             Message::SplitOrder(fenced) => self.split_orders.push(fenced.order),
-            Message::RecoveryRecord(record) => {
+            Message::RecoveryRecord(record)
+                if self.placement.as_ref().is_some_and(|it| it.get_id().0 == record.history) =>
+            {
                 self.record_version = self.record_version.max(record.version)
             }
             _ => {}

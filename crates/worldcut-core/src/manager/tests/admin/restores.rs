@@ -1,8 +1,9 @@
 //! Restores that are concurrent, interrupted, or of a world with unsaved play.
 
 use super::{build_create_request, expect_failure, expect_snapshot, list_named};
-use crate::ids::Epoch;
+use crate::ids::{Epoch, NodeId, Role};
 use crate::manager::tests::{Cluster, SECOND, to_server, to_store};
+use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest};
 use crate::protocol::control::StoreStatus;
 
@@ -306,4 +307,27 @@ fn a_restore_that_began_during_a_rollback_waits_anew_for_the_stores() {
     expect_pending(&mut cluster, 3);
     cluster.status_edits.clear();
     expect_snapshot(cluster.finish_request(1, request));
+}
+
+#[test]
+fn a_restore_beside_many_retained_snapshots_does_not_wait_for_the_periodic_repeat_of_the_record() {
+    let mut cluster = Cluster::launch(3, 3);
+    let ids = Vec::from_iter((0..400).map(|index| create_named(&mut cluster, &index.to_string())));
+    let (stores, leader) = ([0, 1, 2].map(to_store), cluster.get_leader());
+    for store in stores {
+        cluster.edit_store_status(store, |status| status.inventory = None);
+    }
+    for (id, is_record_lost, timeout) in [(ids[0], false, SECOND / 4), (ids[1], true, 2 * SECOND)] {
+        let request = AdminRequest::RestoreSnapshot { id };
+        let message = Message::AdminRequest { request_id: id, request: request.clone() };
+        cluster.send_message(NodeId::new(Role::Tool, 0), leader, message);
+        cluster.run_until(SECOND, |cluster| cluster.get_placement().base == id);
+        if is_record_lost {
+            stores.into_iter().for_each(|store| cluster.clear_inbox(store));
+        }
+        let start_time = cluster.now;
+        expect_snapshot(cluster.finish_request(id, request));
+        let duration = cluster.now - start_time;
+        assert!(duration < timeout, "is_record_lost = {is_record_lost}, duration = {duration:?}");
+    }
 }
