@@ -13,18 +13,27 @@ const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(4);
 /// How long it then counts as slow. It may be current only because there is no new entry.
 const SLOW_MEMBER_BACKOFF: Duration = Duration::from_secs(60);
 
+/// The backoff ends early after this many consecutive entries, each acknowledged within this delay.
+const RECOVERY_ENTRY_COUNT: u32 = 3;
+const MAX_RECOVERY_DELAY: Duration = Duration::from_secs(1);
+
+struct Backoff {
+    end_time: Duration,
+    timely_entry_count: u32,
+}
+
 /// The times are on the clock of the leader of `term`, which stands still while that is paused.
 #[derive(Default)]
 pub(super) struct SlowMembers {
     term: u64,
     /// The committed index that each member is to acknowledge, and since when.
     awaited_indices: BTreeMap<NodeId, (u64, Duration)>,
-    backoff_end_times: BTreeMap<NodeId, Duration>,
+    backoffs: BTreeMap<NodeId, Backoff>,
 }
 
 impl SlowMembers {
     pub(super) fn contains(&self, member: NodeId) -> bool {
-        self.backoff_end_times.contains_key(&member)
+        self.backoffs.contains_key(&member)
     }
 }
 
@@ -35,7 +44,8 @@ impl RaftNode {
         if slow.term != term {
             slow = SlowMembers { term, ..SlowMembers::default() };
         }
-        slow.backoff_end_times.retain(|_, end_time| clock < *end_time);
+        slow.backoffs
+            .retain(|_, it| clock < it.end_time && it.timely_entry_count < RECOVERY_ENTRY_COUNT);
         let previous_indices = std::mem::take(&mut slow.awaited_indices);
         for (id, progress) in self.node.raft.prs().iter() {
             let member = to_node_id(*id);
@@ -43,11 +53,20 @@ impl RaftNode {
             if !is_measured || *id == self.node.raft.id || !self.is_in_contact(now, member) {
                 continue;
             }
-            let awaited = previous_indices.get(&member).filter(|it| progress.matched < it.0);
+            let previous = previous_indices.get(&member);
+            let awaited = previous.filter(|it| progress.matched < it.0);
             let (index, start_time) = awaited.copied().unwrap_or((self.applied_index, clock));
             slow.awaited_indices.insert(member, (index, start_time));
             if clock > start_time + MAX_ACKNOWLEDGEMENT_DELAY {
-                slow.backoff_end_times.insert(member, clock + SLOW_MEMBER_BACKOFF);
+                let end_time = clock + SLOW_MEMBER_BACKOFF;
+                slow.backoffs.insert(member, Backoff { end_time, timely_entry_count: 0 });
+            } else if let Some(backoff) = slow.backoffs.get_mut(&member)
+                && let Some(&(previous_index, previous_time)) = previous
+            {
+                backoff.timely_entry_count = match clock > previous_time + MAX_RECOVERY_DELAY {
+                    true => 0,
+                    false => backoff.timely_entry_count + u32::from(previous_index < index),
+                };
             }
         }
         self.slow_members = slow;

@@ -16,8 +16,8 @@ const THIRD_VOTER_TIMEOUTS: u32 = 3;
 /// partition, after which any three of the four can start cold; of three, all would be needed.
 const PARTITIONED_VOTER_TIMEOUTS: u32 = 15;
 
-/// A slow member votes only if fewer than this many others can.
-const MIN_FAST_VOTER_COUNT: usize = 3;
+/// A slow member votes only if the others that can are on fewer than this many machines.
+const MIN_FAST_MACHINE_COUNT: usize = 3;
 
 /// What the leader knows of a member of the Raft group.
 pub(super) struct Member {
@@ -50,9 +50,10 @@ impl VoterPlanner<'_> {
 
     /// A silent voter counts until its demotion. Before that, each commit would wait for the slow one.
     fn needs_slow_members(&self) -> bool {
-        let is_fast =
-            |it: &&Member| !it.is_slow && !it.is_removed && (it.is_current || it.is_voter);
-        self.members.values().filter(is_fast).count() < MIN_FAST_VOTER_COUNT
+        let is_fast = |it: &Member| !it.is_slow && !it.is_removed && (it.is_current || it.is_voter);
+        let fast = self.members.iter().filter(|(_, member)| is_fast(member));
+        let machines = BTreeSet::from_iter(fast.map(|(id, _)| self.topology.get_machine(*id)));
+        machines.len() < MIN_FAST_MACHINE_COUNT
     }
 
     fn list_successors(&self) -> impl Iterator<Item = NodeId> + Clone {

@@ -250,3 +250,24 @@ fn a_removed_leader_chooses_a_successor_that_has_every_entry() {
         assert!(![leader, slow_voter].contains(&successor), "{successor} leads after {leader}");
     }
 }
+
+#[test]
+fn a_voter_gets_its_vote_back_soon_after_one_slow_sync() {
+    let mut cluster = Cluster::launch(4, 2);
+    let follower = cluster.list_followers()[0];
+    cluster.disk_delays.insert(follower, 6 * SECOND);
+    cluster.run_for(5 * SECOND);
+    assert!(!cluster.get_status().voters.contains(&follower));
+    cluster.disk_delays.clear();
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.get_status().voters.contains(&follower));
+}
+
+#[test]
+fn a_slow_voter_gives_no_machine_a_second_vote() {
+    let mut cluster = launch_grown_cluster(&[0, 1, 2], &[0, 1, 2, 0]);
+    let follower = cluster.list_followers().pop().unwrap();
+    cluster.disk_delays.insert(follower, 6 * SECOND);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(list_voter_machines(&mut cluster), [0, 1, 2]);
+}
