@@ -110,6 +110,8 @@ impl RaftNode {
             self.propose_membership(ConfChangeType::AddNode, successor);
         } else if let Some(removed) = members.difference(managers).find(|it| !voters.contains(it)) {
             self.propose_membership(ConfChangeType::RemoveNode, *removed);
+        } else if self.slow_members.needs_probe_entry(observed.health.clock) {
+            self.propose_changes(&[]);
         }
     }
 

@@ -17,6 +17,9 @@ const SLOW_MEMBER_BACKOFF: Duration = Duration::from_secs(60);
 const RECOVERY_ENTRY_COUNT: u32 = 3;
 const MAX_RECOVERY_DELAY: Duration = Duration::from_secs(1);
 
+/// While a member is slow, the leader proposes an empty entry after this time without one.
+const PROBE_ENTRY_DELAY: Duration = Duration::from_secs(1);
+
 struct Backoff {
     end_time: Duration,
     timely_entry_count: u32,
@@ -29,11 +32,17 @@ pub(super) struct SlowMembers {
     /// The committed index that each member is to acknowledge, and since when.
     awaited_indices: BTreeMap<NodeId, (u64, Duration)>,
     backoffs: BTreeMap<NodeId, Backoff>,
+    /// The applied index, and when it was first observed.
+    last_entry: (u64, Duration),
 }
 
 impl SlowMembers {
     pub(super) fn contains(&self, member: NodeId) -> bool {
         self.backoffs.contains_key(&member)
+    }
+
+    pub(super) fn needs_probe_entry(&self, clock: Duration) -> bool {
+        !self.backoffs.is_empty() && clock >= self.last_entry.1 + PROBE_ENTRY_DELAY
     }
 }
 
@@ -46,6 +55,9 @@ impl RaftNode {
         }
         slow.backoffs
             .retain(|_, it| clock < it.end_time && it.timely_entry_count < RECOVERY_ENTRY_COUNT);
+        if slow.last_entry.0 != self.applied_index {
+            slow.last_entry = (self.applied_index, clock);
+        }
         let previous_indices = std::mem::take(&mut slow.awaited_indices);
         for (id, progress) in self.node.raft.prs().iter() {
             let member = to_node_id(*id);

@@ -271,3 +271,39 @@ fn a_slow_voter_gives_no_machine_a_second_vote() {
     cluster.run_for(15 * SECOND);
     assert_eq!(list_voter_machines(&mut cluster), [0, 1, 2]);
 }
+
+/// Returns four voters that commit no entry for minutes, and the follower whose disk is slow.
+fn launch_with_long_interval() -> (Cluster, NodeId) {
+    let mut cluster = Cluster::new(1, 4, 2);
+    cluster.settings.snapshot.interval_ms = 300_000;
+    cluster.start_all();
+    cluster.run_for(20 * SECOND);
+    let follower = cluster.list_followers()[1];
+    cluster.disk_delays.insert(follower, 8 * SECOND);
+    (cluster, follower)
+}
+
+#[test]
+fn between_two_snapshots_a_slow_standby_is_promoted_only_once_its_disk_is_fast() {
+    let (mut cluster, follower) = launch_with_long_interval();
+    cluster.run_request(AdminRequest::RecordBackup { id: 1, unix_time_ms: 0 });
+    cluster.run_for(5 * SECOND);
+    for _ in 0..120 {
+        assert!(!cluster.get_status().voters.contains(&follower));
+        cluster.run_for(SECOND);
+    }
+    cluster.disk_delays.clear();
+    cluster.run_for(15 * SECOND);
+    assert!(cluster.get_status().voters.contains(&follower));
+}
+
+#[test]
+#[should_panic(expected = "the managers have elected no leader")]
+fn known_issue_a_voter_whose_disk_became_slow_after_the_last_entry_blocks_no_election() {
+    let (mut cluster, _) = launch_with_long_interval();
+    cluster.run_for(40 * SECOND);
+    let term = cluster.newest.term;
+    cluster.kill_node(cluster.get_leader());
+    cluster.run_for(60 * SECOND);
+    assert!(cluster.newest.term > term, "the managers have elected no leader");
+}
