@@ -64,7 +64,6 @@ impl RaftNode {
         observed: &Observations,
         managers: &BTreeSet<NodeId>,
     ) {
-        self.update_slow_members(now, observed.health.clock);
         let term = self.get_term();
         let pending = self.pending_demotion.take().filter(|pending| pending.term == term);
         if !self.can_propose() || self.node.raft.has_pending_conf() {
@@ -80,7 +79,6 @@ impl RaftNode {
             is_removed: !managers.contains(&id),
             is_in_contact: self.is_in_contact(now, id),
             is_current: id == leader || self.is_current(now, id),
-            is_slow: self.slow_members.contains(id),
             silence: self.get_silence(now, id),
         };
         let planner = VoterPlanner {
@@ -110,8 +108,6 @@ impl RaftNode {
             self.propose_membership(ConfChangeType::AddNode, successor);
         } else if let Some(removed) = members.difference(managers).find(|it| !voters.contains(it)) {
             self.propose_membership(ConfChangeType::RemoveNode, *removed);
-        } else if self.slow_members.needs_probe_entry(observed.health.clock) {
-            self.propose_changes(&[]);
         }
     }
 

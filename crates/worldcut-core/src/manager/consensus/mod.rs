@@ -11,7 +11,6 @@ mod membership;
 mod newer_log;
 mod raft_node;
 mod restart;
-mod slow_members;
 mod unread_log;
 mod voters;
 

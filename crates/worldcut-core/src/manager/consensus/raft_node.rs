@@ -17,7 +17,6 @@ use super::election::Election;
 use super::image::{self, Append, Image, Protobuf};
 use super::membership::{PendingDemotion, RecentChange};
 use super::restart::{PeerRole, PeerState};
-use super::slow_members::SlowMembers;
 use super::{PeerMessage, apply_entry, forced_quorum, send_to_peer, to_node_id, to_raft_id};
 use crate::codec;
 use crate::disk::{Disk, encode_record};
@@ -81,7 +80,6 @@ pub(crate) struct RaftNode {
     /// See [`super::membership`].
     pub(super) last_change: Option<RecentChange>,
     pub(super) pending_demotion: Option<PendingDemotion>,
-    pub(super) slow_members: SlowMembers,
     last_message_times: BTreeMap<u64, Time>,
     pub(super) election: Election,
     /// The term and number of the last confirmation that was requested, started, and completed.
@@ -137,7 +135,6 @@ impl RaftNode {
             next_checkpoint: None,
             last_change: None,
             pending_demotion: None,
-            slow_members: SlowMembers::default(),
             last_message_times: BTreeMap::new(),
             election: Election::new(node_config.incarnation),
             requested: (0, 0),

@@ -16,9 +16,6 @@ const THIRD_VOTER_TIMEOUTS: u32 = 3;
 /// partition, after which any three of the four can start cold; of three, all would be needed.
 const PARTITIONED_VOTER_TIMEOUTS: u32 = 15;
 
-/// A slow member votes only if the others that can are on fewer than this many machines.
-const MIN_FAST_MACHINE_COUNT: usize = 3;
-
 /// What the leader knows of a member of the Raft group.
 pub(super) struct Member {
     pub is_voter: bool,
@@ -27,8 +24,6 @@ pub(super) struct Member {
     pub is_in_contact: bool,
     /// It is in contact, and has nearly every entry.
     pub is_current: bool,
-    /// See [`super::slow_members`].
-    pub is_slow: bool,
     /// The time since its last message, which may precede this leader's election.
     pub silence: Duration,
 }
@@ -48,19 +43,8 @@ impl VoterPlanner<'_> {
         self.members.iter().filter(|(_, member)| member.is_voter).map(|(id, _)| *id)
     }
 
-    /// A silent voter counts until its demotion. Before that, each commit would wait for the slow one.
-    fn needs_slow_members(&self) -> bool {
-        let is_fast = |it: &Member| !it.is_slow && !it.is_removed && (it.is_current || it.is_voter);
-        let fast = self.members.iter().filter(|(_, member)| is_fast(member));
-        let machines = BTreeSet::from_iter(fast.map(|(id, _)| self.topology.get_machine(*id)));
-        machines.len() < MIN_FAST_MACHINE_COUNT
-    }
-
     fn list_successors(&self) -> impl Iterator<Item = NodeId> + Clone {
-        let allows_slow = self.needs_slow_members();
-        let is_ready = move |it: &Member| {
-            !it.is_voter && !it.is_removed && it.is_current && (allows_slow || !it.is_slow)
-        };
+        let is_ready = |it: &Member| !it.is_voter && !it.is_removed && it.is_current;
         self.members.iter().filter(move |(_, member)| is_ready(member)).map(|(id, _)| *id)
     }
 
@@ -91,10 +75,7 @@ impl VoterPlanner<'_> {
     /// A dead voter uses up the one absence that the restart rule tolerates. So it is demoted before
     /// its successor is promoted, and also without a successor.
     fn is_departing(&self, voter: NodeId) -> bool {
-        let Member { is_removed, is_slow, silence, .. } = self.members[&voter];
-        if is_slow && !self.needs_slow_members() {
-            return true;
-        }
+        let Member { is_removed, silence, .. } = self.members[&voter];
         let has_successor = self.list_successors().next().is_some();
         let remaining_count = self.list_voters().count() - 1 + usize::from(has_successor);
         let is_silent_too = |it: &Member| {

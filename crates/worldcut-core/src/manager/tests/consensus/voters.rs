@@ -252,18 +252,6 @@ fn a_removed_leader_chooses_a_successor_that_has_every_entry() {
 }
 
 #[test]
-fn a_voter_gets_its_vote_back_soon_after_one_slow_sync() {
-    let mut cluster = Cluster::launch(4, 2);
-    let follower = cluster.list_followers()[0];
-    cluster.disk_delays.insert(follower, 6 * SECOND);
-    cluster.run_for(5 * SECOND);
-    assert!(!cluster.get_status().voters.contains(&follower));
-    cluster.disk_delays.clear();
-    cluster.run_for(3 * SECOND);
-    assert!(cluster.get_status().voters.contains(&follower));
-}
-
-#[test]
 fn a_slow_voter_gives_no_machine_a_second_vote() {
     let mut cluster = launch_grown_cluster(&[0, 1, 2], &[0, 1, 2, 0]);
     let follower = cluster.list_followers().pop().unwrap();
@@ -281,20 +269,6 @@ fn launch_with_long_interval() -> (Cluster, NodeId) {
     let follower = cluster.list_followers()[1];
     cluster.disk_delays.insert(follower, 8 * SECOND);
     (cluster, follower)
-}
-
-#[test]
-fn between_two_snapshots_a_slow_standby_is_promoted_only_once_its_disk_is_fast() {
-    let (mut cluster, follower) = launch_with_long_interval();
-    cluster.run_request(AdminRequest::RecordBackup { id: 1, unix_time_ms: 0 });
-    cluster.run_for(5 * SECOND);
-    for _ in 0..120 {
-        assert!(!cluster.get_status().voters.contains(&follower));
-        cluster.run_for(SECOND);
-    }
-    cluster.disk_delays.clear();
-    cluster.run_for(15 * SECOND);
-    assert!(cluster.get_status().voters.contains(&follower));
 }
 
 #[test]
