@@ -85,6 +85,53 @@ fn a_recovery_waits_for_a_store_whose_read_error_ends() {
     assert_eq!(cluster.get_gold_gain(&payee), 4);
 }
 
+/// A second call undoes the first.
+fn flip_bit_in_recovery_files(cluster: &TestCluster) {
+    for index in 0..3 {
+        let path = cluster.get_directory().join(format!("data/store-{index}/recovery"));
+        // `snapshot create` does not wait for the slowest store.
+        let Ok(mut bytes) = std::fs::read(&path) else { continue };
+        let offset = bytes.len() / 2;
+        bytes[offset] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+}
+
+/// Returns a cluster without a catalog, whose stores have a snapshot named `before-outage`.
+fn start_with_invalid_recovery_files() -> TestCluster {
+    let cluster = start_cluster();
+    cluster.run_command("snapshot create --name before-outage");
+    cut_power(&cluster, |_| true);
+    for index in 0..3 {
+        let directory = cluster.get_directory().join(format!("data/manager-{index}"));
+        std::fs::remove_dir_all(directory).unwrap();
+    }
+    flip_bit_in_recovery_files(&cluster);
+    cluster.run_command("up --detach --no-restart --no-wait");
+    cluster
+}
+
+#[test]
+fn a_recovery_waits_for_misread_recovery_files_and_keeps_snapshot_names() {
+    let cluster = start_with_invalid_recovery_files();
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.run_command("manager recover"));
+        std::thread::sleep(std::time::Duration::from_secs(10));
+        flip_bit_in_recovery_files(&cluster);
+    });
+    let snapshots = cluster.run_json("snapshot list").to_string();
+    assert!(snapshots.contains("before-outage"), "{snapshots}");
+}
+
+#[test]
+fn a_recovery_keeps_the_snapshots_if_every_recovery_file_is_damaged() {
+    let cluster = start_with_invalid_recovery_files();
+    cluster.run_command("manager recover");
+    let snapshots = cluster.run_json("snapshot list").to_string();
+    assert!(snapshots.contains("recovered-"), "{snapshots}");
+    cluster.run_command("snapshot create");
+}
+
 #[test]
 fn a_recovery_succeeds_on_a_survivor_with_a_slow_disk() {
     let cluster = start_cluster();

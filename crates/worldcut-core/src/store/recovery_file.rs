@@ -15,11 +15,12 @@ use crate::disk::{Disk, RecordFile, decode_record};
 use crate::inventory::{RecordVersion, RecoveryRecord};
 use crate::lineage::HistoryId;
 use crate::node::{Effects, JobClass};
-use crate::protocol::control::Directive;
+use crate::protocol::control::{Directive, StoreStatus};
 
 const FILE: RecordFile =
     RecordFile { name: "recovery", temporary_name: "recovery.new", version: 2 };
 const MAX_COMPLETION_COUNT: usize = 1024;
+const UNREAD_FILE_ERROR: &str = "cannot read recovery";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Contents {
@@ -168,6 +169,13 @@ impl RecoveryFile {
     }
 }
 
+impl StoreStatus {
+    /// Returns whether the store still retries the read of its `recovery` file.
+    pub fn has_unread_record(&self) -> bool {
+        self.disk_error.as_deref() == Some(UNREAD_FILE_ERROR)
+    }
+}
+
 impl Store {
     /// Returns whether the store must acknowledge no write.
     pub(super) fn is_fenced(&self) -> bool {
@@ -188,7 +196,7 @@ impl Store {
     /// Describes a fence against the current leader, which should then replace this store.
     pub(super) fn describe_fence(&self) -> Option<String> {
         if self.recovery_file.is_unread {
-            return Some(format!("cannot read {}", FILE.name));
+            return Some(UNREAD_FILE_ERROR.into());
         }
         let directive = self.get_directive().filter(|_| self.is_fenced())?;
         Some(format!("a `manager recover` has fenced the leader of term {}", directive.term))

@@ -17,6 +17,8 @@ use crate::admin::AdminClient;
 const QUORUM_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long stores get to read their archives, if they have just been started.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Exceeds the 30 s after its start at which a store gives up an unread `recovery` file.
+const UNREAD_RECORD_TIMEOUT: Duration = Duration::from_secs(35);
 const STATUS_PERIOD: Duration = Duration::from_millis(200);
 
 impl Cluster {
@@ -135,7 +137,12 @@ impl Cluster {
             {
                 result = Err(reason);
             }
-            if result.is_ok() || missing.is_empty() || start.elapsed() > STORE_TIMEOUT {
+            // A recovery does not depend on a store with a `read_error`.
+            let awaits_record =
+                statuses.values().any(|it| it.has_unread_record() && it.read_error.is_none());
+            if result.is_ok() && awaits_record && start.elapsed() <= UNREAD_RECORD_TIMEOUT {
+                tokio::time::sleep(STATUS_PERIOD).await;
+            } else if result.is_ok() || missing.is_empty() || start.elapsed() > STORE_TIMEOUT {
                 result.map_err(|reason| anyhow!("nothing was changed: {reason}"))?;
                 return Ok(has_waited);
             }
