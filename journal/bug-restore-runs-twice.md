@@ -14,3 +14,8 @@ Keeping the result in the leader's memory was rejected, since a new leader lacks
 **Tests.** `a_restore_whose_reply_waits_for_the_stores_runs_once`, `a_repeat_at_a_new_leader_has_no_effect_after_many_other_operations`, `a_result_that_is_not_among_the_newest_expires_after_ten_to_twenty_minutes`.
 
 **Cost.** The catalog holds the results of up to twenty minutes. While it has over 256, the leader commits one small entry every ten minutes. No format changes.
+
+**Open.** A request that is repeated after its result has expired is executed again, so a restore revokes the actions since its first execution.
+That takes a command that is suspended for over ten minutes before it has the reply, while 256 other operations finish.
+A request carries no time, so the leader cannot distinguish such a repeat from a new request. No fix was tried, for lack of time.
+`known_issue_a_repeat_has_no_effect_after_its_result_has_expired` shows it at the managers. It was not run on real processes.

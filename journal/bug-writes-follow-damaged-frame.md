@@ -23,7 +23,10 @@ A removal thus left one copy with two damaged stores, and none on the remaining 
 
 **Cost.** One more file for each such detection.
 
-**Unchanged.** The store reports its groups as whole until compaction has moved the blocks, and a retiring store can be released meanwhile. By the code, that takes up to
+**Open.** The store reports its groups as whole until compaction has moved the blocks, and a retiring store can be released meanwhile. By the code, that takes up to
 1.5 s plus the copy at 4 MiB/s or more, and longer on a disk that cannot write. It extends the time in which the damage was still undetected, 30 s or more for a pass.
 In a group of three, two other stores have the data at the release; in a group of two, one has. The store also serves the blocks until it stops.
 Reporting the groups as not whole was not tried: the leader uses that report to replace stores and to order rewrites, and a store without the space to compact would block `machine remove`.
+
+`known_issue_a_group_is_not_whole_while_its_blocks_follow_a_damaged_frame` reads the store's status as soon as scrubbing has found the damage, and then restarts the store.
+The status lists whole groups, but the restarted store cannot supply the newest snapshot.

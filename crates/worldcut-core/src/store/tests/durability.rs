@@ -178,16 +178,22 @@ fn scrubbing_finds_and_repairs_a_flipped_byte() {
     }
 }
 
+/// Corrupts the first frame of the open file of store 0 whose name ends with `extension`.
+fn build_cluster_with_damaged_frame(extension: &str) -> Cluster {
+    let mut cluster = Cluster::new(1);
+    (cluster.settings.segment_bytes, cluster.settings.segment_age_ms) = (1 << 20, 60_000);
+    cluster.start_store(0);
+    cluster.kill_store(2);
+    cluster.complete_snapshots(5);
+    let name = cluster.list_file_names(0).into_iter().rfind(|it| it.ends_with(extension));
+    cluster.disks[0].corrupt_byte(&name.unwrap(), 0);
+    cluster
+}
+
 #[test]
 fn an_open_file_with_a_damaged_frame_is_replaced_before_the_segment_age() {
     for (extension, snapshot_count) in [(".log", 0), (".log", 3), (".bulk", 0), (".bulk", 3)] {
-        let mut cluster = Cluster::new(1);
-        (cluster.settings.segment_bytes, cluster.settings.segment_age_ms) = (1 << 20, 60_000);
-        cluster.start_store(0);
-        cluster.kill_store(2);
-        cluster.complete_snapshots(5);
-        let name = cluster.list_file_names(0).into_iter().rfind(|it| it.ends_with(extension));
-        cluster.disks[0].corrupt_byte(&name.unwrap(), 0);
+        let mut cluster = build_cluster_with_damaged_frame(extension);
         cluster.run_for(5 * SECOND);
         assert_eq!(cluster.get_status(0).corrupt_block_count, 1);
         cluster.complete_snapshots(snapshot_count);
@@ -197,6 +203,25 @@ fn an_open_file_with_a_damaged_frame_is_replaced_before_the_segment_age() {
         let is_restored = cluster.can_restore(&[0], cluster.complete);
         assert!(is_restored, "extension = {extension}, snapshot_count = {snapshot_count}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the store reported whole groups that a restart loses")]
+fn known_issue_a_group_is_not_whole_while_its_blocks_follow_a_damaged_frame() {
+    let mut cluster = build_cluster_with_damaged_frame(".bulk");
+    let deadline = cluster.now + 5 * SECOND;
+    while cluster.get_status(0).corrupt_block_count == 0 {
+        assert!(cluster.now < deadline, "scrubbing has not found the damaged frame");
+        cluster.run_for(SECOND / 1000);
+    }
+    let whole_groups = cluster.get_status(0).whole_groups;
+    cluster.kill_store(1);
+    cluster.disks[0].lose_power();
+    cluster.start_store(0);
+    assert!(
+        whole_groups.is_empty() || cluster.can_restore(&[0], cluster.complete),
+        "the store reported whole groups that a restart loses: {whole_groups:?}"
+    );
 }
 
 #[test]

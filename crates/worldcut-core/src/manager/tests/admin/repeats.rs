@@ -46,12 +46,17 @@ fn a_repeat_at_a_new_leader_has_no_effect_after_many_other_operations() {
     assert_eq!(run_requests(&mut cluster), expected);
 }
 
-#[test]
-fn a_result_that_is_not_among_the_newest_expires_after_ten_to_twenty_minutes() {
+fn launch_with_long_snapshot_interval() -> Cluster {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.settings.snapshot.interval_ms = 300_000;
     cluster.start_all();
     cluster.run_for(2 * SECOND);
+    cluster
+}
+
+#[test]
+fn a_result_that_is_not_among_the_newest_expires_after_ten_to_twenty_minutes() {
+    let mut cluster = launch_with_long_snapshot_interval();
     let id = expect_snapshot(cluster.run_request(build_create_request(false, "a"))).id;
     let delete = AdminRequest::DeleteSnapshot { id };
     cluster.finish_request(1, delete.clone());
@@ -60,4 +65,19 @@ fn a_result_that_is_not_among_the_newest_expires_after_ten_to_twenty_minutes() {
     assert!(matches!(cluster.finish_request(1, delete.clone()), AdminReply::Done));
     cluster.run_for(600 * SECOND);
     expect_failure(cluster.finish_request(1, delete), "is not retained");
+}
+
+#[test]
+#[should_panic(expected = "the repeated request has restored the world again")]
+fn known_issue_a_repeat_has_no_effect_after_its_result_has_expired() {
+    let mut cluster = launch_with_long_snapshot_interval();
+    let id = expect_snapshot(cluster.run_request(build_create_request(false, "a"))).id;
+    let restore = AdminRequest::RestoreSnapshot { id };
+    expect_snapshot(cluster.finish_request(1, restore.clone()));
+    finish_other_operations(&mut cluster, |_| {});
+    cluster.run_for(1200 * SECOND);
+    assert_eq!(cluster.get_placement().generation, 2);
+    cluster.finish_request(1, restore);
+    let generation = cluster.get_placement().generation;
+    assert_eq!(generation, 2, "the repeated request has restored the world again");
 }
