@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::catalog::{Change, edit_placement};
 use super::handoff_links::HandoffLinks;
+use super::last_copies::list_awaited_snapshots;
 use super::lost_chains::is_chain_lost;
 use super::observations::LeaderContext;
 use super::probation::is_on_slow_machine;
@@ -403,6 +404,7 @@ impl<'a> Planner<'a> {
             others.is_empty()
                 || stores.len() - others.len() >= min_count && others.into_iter().all(is_trailing)
         };
+        let is_awaited = |store| !list_awaited_snapshots(self.context, index, store).is_empty();
         if group.stores.len() > self.group_size {
             let surplus = self.choose_surplus(&group.stores);
             let staying = group.stores.iter().copied().filter(|store| *store != surplus);
@@ -417,17 +419,13 @@ impl<'a> Planner<'a> {
         } else if are_all_ready(&group.stores, quorum, &is_current) {
             // A store that may have the last copy of a snapshot stays, until it is dead and removed.
             // One that lacks it may be running on a substitute for a disk that will return.
-            let pins = group.stores.iter().filter_map(|it| health.get_unavailable_pins(*it, index));
-            group.retiring.retain(|store| {
-                pins.clone().any(|pins| {
-                    !catalog.is_departing(*store)
-                        || pins.possible_sources.contains(store) && !self.is_dead(*store)
-                })
-            });
+            let lacks_pins =
+                group.stores.iter().any(|it| health.get_unavailable_pins(*it, index).is_some());
+            group.retiring.retain(|it| lacks_pins && !catalog.is_departing(*it) || is_awaited(*it));
         } else if group.stores.iter().all(|store| is_current(store) || self.has_failed(*store))
             && group.stores.iter().filter(|store| is_current(store)).count() >= group.get_quorum()
         {
-            group.retiring.retain(|store| !self.is_abandoned(*store));
+            group.retiring.retain(|store| !self.is_abandoned(*store) || is_awaited(*store));
         }
     }
 

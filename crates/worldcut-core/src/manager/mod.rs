@@ -50,6 +50,7 @@ mod handoff_links;
 mod health;
 mod histories;
 mod identity;
+mod last_copies;
 mod lateness;
 mod leader;
 mod links;

@@ -289,6 +289,7 @@ fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
             join_names(unavailable)
         ));
     }
+    warnings.extend(super::last_copies::describe_waiting_removal(context));
     warnings.extend(topology_change::describe_waiting_removal(context));
     if !degraded.is_empty() {
         warnings.push(format!("a replica is missing in groups {}", join_names(degraded)));

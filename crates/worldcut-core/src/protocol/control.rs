@@ -293,6 +293,8 @@ pub struct StoreStatus {
     /// The bytes of blocks fetched from other stores since the process started.
     pub repaired_bytes: u64,
     pub corrupt_block_count: u64,
+    /// The store keeps data that failed a read or a checksum, and that a later read may find intact.
+    pub has_damaged_data: bool,
     /// The last write of the log took over `MAX_REPLICA_LAG`, so the store cannot be whole in a busy world.
     pub has_slow_disk: bool,
     /// Why the disk is failing: writes or reads fail, or a job hangs.

@@ -41,6 +41,8 @@ impl Store {
             written_bytes: self.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,
             corrupt_block_count: self.scrubber.corrupt_block_count,
+            has_damaged_data: self.scrubber.list_suspects().next().is_some()
+                || self.read_retry.may_add_blocks(false),
             has_slow_disk: self.was_log_slow,
             disk_error: self.disk_error.clone().or_else(|| self.describe_fence()),
             read_error: (self.catalog.describe_loss())

@@ -1,5 +1,6 @@
 //! Replica groups, handoffs and the balancer.
 
+mod last_copies;
 mod store_space;
 
 use std::collections::BTreeSet;

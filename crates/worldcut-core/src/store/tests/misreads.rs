@@ -83,3 +83,22 @@ fn a_misread_block_of_an_unreachable_layer_is_reported_only_until_it_is_read() {
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.get_status(0).read_error, None);
 }
+
+#[test]
+fn a_store_reports_damaged_data_until_its_misreads_end() {
+    for must_restart in [false, true] {
+        let mut cluster = build_cluster_with_last_copy();
+        cluster.start_store(0);
+        cluster.run_for(20 * SECOND);
+        cluster.disks[0].set_misreads(0..1_000_000, 0x55);
+        if must_restart {
+            cluster.start_store(0);
+        } else {
+            assert!(!cluster.can_restore(&[0], cluster.complete));
+        }
+        assert!(cluster.get_status(0).has_damaged_data, "must_restart = {must_restart}");
+        cluster.disks[0].set_misreads(0..0, 0);
+        cluster.run_for(20 * SECOND);
+        assert!(!cluster.get_status(0).has_damaged_data, "must_restart = {must_restart}");
+    }
+}
