@@ -40,6 +40,7 @@ impl Store {
                 return;
             }
         }
+        self.update_unread_data();
         let requirements = self.requirements.as_ref().filter(|it| it.is_current(self.watermark));
         if let Some(requirements) = requirements.filter(|_| self.catalog.is_generation_synced())
             && self.compactor.admit_plan(now, requirements, &mut self.files, &mut self.budget)
@@ -183,7 +184,10 @@ impl Store {
     pub(super) fn update_unread_data(&mut self) {
         let has_unread_data = self.has_unread_layers(None)
             || self.read_retry.may_add_blocks(self.files.space.is_low());
-        self.requirements.iter_mut().for_each(|it| it.has_unread_data = has_unread_data);
+        let Some(requirements) = &mut self.requirements else { return };
+        requirements.has_unread_data = has_unread_data;
+        requirements.suspect_shards =
+            self.scrubber.list_suspects().map(|(layer, _)| layer.shard).collect();
     }
 
     /// Returns whether a read has failed, so that the index may lack intact layers of `shard`, or of

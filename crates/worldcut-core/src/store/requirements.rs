@@ -1,6 +1,6 @@
 //! What the catalog requires of this store, and the garbage collection that follows from it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ pub(super) struct Requirements {
     pub is_low_on_space: bool,
     /// A read has failed or returned invalid bytes, so the index may lack layers that are intact.
     pub has_unread_data: bool,
+    /// The shards with a layer that is out of the index until a recheck of its bad block succeeds.
+    pub suspect_shards: BTreeSet<ShardId>,
     /// The leader has seen every group whole, so a shard that it assigns elsewhere is there.
     pub is_replicated: bool,
     /// No later snapshot can have counted a store that `placement` has retired. Twice the open
@@ -67,6 +69,7 @@ impl Requirements {
             last_completion: now,
             is_low_on_space: false,
             has_unread_data: false,
+            suspect_shards: BTreeSet::new(),
             is_replicated: false,
             last_affected_epoch,
             id,
@@ -225,7 +228,13 @@ impl Requirements {
         });
         // A store that lacks this generation keeps everything, unless that keeps it from catching up.
         let must_free_space = self.is_low_on_space && !self.has_unread_data;
-        let stale_head = || graph.list_reachable(self.complete).next().filter(|_| must_free_space);
+        // The head may be stale only because of a misread, and the later layers the last copies.
+        let first_layer = graph.list_layers().next();
+        let has_suspect =
+            first_layer.is_some_and(|it| self.suspect_shards.contains(&it.key.id.shard));
+        let stale_head = || {
+            graph.list_reachable(self.complete).next().filter(|_| must_free_space && !has_suspect)
+        };
         let Some(head) = self.find_newest(graph).or_else(stale_head) else { return };
         let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
         // A repair of a pin after the head starts at the head. With little space, such a pin keeps

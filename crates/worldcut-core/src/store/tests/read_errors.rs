@@ -215,8 +215,8 @@ fn a_corrupt_frame_is_reported_and_a_torn_one_is_not() {
     assert_eq!(cluster.get_status(0).read_error, None);
 }
 
-#[test]
-fn a_store_that_is_low_on_space_keeps_the_layers_that_follow_an_unread_one() {
+/// Returns a cluster in a rollback whose base is only on store 0, in several logs on a full disk.
+fn build_cluster_with_last_copy_on_full_disk() -> Cluster {
     let mut cluster = Cluster::new(1);
     cluster.settings.merge_delay_ms = 600_000;
     cluster.start_store(0);
@@ -228,10 +228,29 @@ fn a_store_that_is_low_on_space_keeps_the_layers_that_follow_an_unread_one() {
     cluster.kill_store(1);
     cluster.start_generation(cluster.complete);
     cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES);
+    cluster
+}
+
+#[test]
+fn a_store_that_is_low_on_space_keeps_the_layers_that_follow_an_unread_one() {
+    let mut cluster = build_cluster_with_last_copy_on_full_disk();
     let names = cluster.list_file_names(0);
     let first_log = names.iter().find(|name| name.ends_with(".log")).unwrap();
     restart_with_read_errors(&mut cluster, first_log, WHOLE_FILE);
     cluster.run_for(10 * SECOND);
+    assert_store_resumes(&mut cluster);
+}
+
+#[test]
+fn a_running_store_that_is_low_on_space_keeps_the_layers_that_follow_a_misread_one() {
+    let mut cluster = build_cluster_with_last_copy_on_full_disk();
+    let files = cluster.disks[0].list_files().unwrap();
+    let (name, length) = files.iter().find(|(name, _)| name.ends_with(".log")).unwrap();
+    (0..*length).for_each(|offset| cluster.disks[0].corrupt_byte(name, offset));
+    assert!(!cluster.can_restore(&[0], cluster.complete));
+    cluster.run_for(60 * SECOND);
+    // This flips the bits back.
+    (0..*length).for_each(|offset| cluster.disks[0].corrupt_byte(name, offset));
     assert_store_resumes(&mut cluster);
 }
 

@@ -213,6 +213,23 @@ fn a_store_recovers_from_a_full_disk_with_files_from_a_larger_one() {
 }
 
 #[test]
+#[should_panic(expected = "the store stays full after the read errors")]
+fn known_issue_transient_read_errors_in_an_oversized_file_do_not_fill_a_store() {
+    let mut cluster = build_cluster_with_small_disk(1, 2, Cluster::new(1).settings);
+    let base_bytes = cluster.get_status(0).disk_bytes;
+    cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES + base_bytes * 14 / 10);
+    cluster.run_for(SECOND);
+    cluster.disks[0].set_unreadable(".bulk", 0..u64::MAX);
+    assert!(!cluster.can_restore(&[0], cluster.complete));
+    cluster.disks[0].set_unreadable("", 0..0);
+    cluster.run_for(20 * SECOND);
+    cluster.complete_snapshots(5);
+    cluster.run_for(90 * SECOND);
+    let disk_error = cluster.get_status(0).disk_error;
+    assert_eq!(disk_error, None, "the store stays full after the read errors");
+}
+
+#[test]
 fn holes_are_no_damage_to_a_scrub_or_a_start() {
     let mut cluster = build_cluster_with_garbage();
     let mut has_had_holes = false;
