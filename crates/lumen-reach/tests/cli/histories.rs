@@ -97,10 +97,10 @@ fn flip_bit_in_recovery_files(cluster: &TestCluster) {
     }
 }
 
-/// Returns a cluster without a catalog, whose stores have a snapshot named `before-outage`.
-fn start_with_invalid_recovery_files() -> TestCluster {
+/// Returns a cluster without a catalog, and the id of its snapshot named `before-outage`.
+fn start_with_invalid_recovery_files() -> (TestCluster, Value) {
     let cluster = start_cluster();
-    cluster.run_command("snapshot create --name before-outage");
+    let id = cluster.run_json("snapshot create --name before-outage")["id"].clone();
     cut_power(&cluster, |_| true);
     for index in 0..3 {
         let directory = cluster.get_directory().join(format!("data/manager-{index}"));
@@ -108,12 +108,12 @@ fn start_with_invalid_recovery_files() -> TestCluster {
     }
     flip_bit_in_recovery_files(&cluster);
     cluster.run_command("up --detach --no-restart --no-wait");
-    cluster
+    (cluster, id)
 }
 
 #[test]
 fn a_recovery_waits_for_misread_recovery_files_and_keeps_snapshot_names() {
-    let cluster = start_with_invalid_recovery_files();
+    let (cluster, _) = start_with_invalid_recovery_files();
     std::thread::scope(|scope| {
         scope.spawn(|| cluster.run_command("manager recover"));
         std::thread::sleep(std::time::Duration::from_secs(10));
@@ -125,10 +125,10 @@ fn a_recovery_waits_for_misread_recovery_files_and_keeps_snapshot_names() {
 
 #[test]
 fn a_recovery_keeps_the_snapshots_if_every_recovery_file_is_damaged() {
-    let cluster = start_with_invalid_recovery_files();
+    let (cluster, id) = start_with_invalid_recovery_files();
     cluster.run_command("manager recover");
     let snapshots = cluster.run_json("snapshot list").to_string();
-    assert!(snapshots.contains("recovered-"), "{snapshots}");
+    assert!(snapshots.contains(&format!("\"recovered-{id}\"")), "{snapshots}");
     cluster.run_command("snapshot create");
 }
 
