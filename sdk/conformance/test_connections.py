@@ -2,10 +2,12 @@
 
 import asyncio
 import json
+import math
 import socket as sockets
 import threading
 import time
 from contextlib import ExitStack, suppress
+from unittest.mock import patch
 
 import pytest
 from websockets.asyncio.client import connect
@@ -14,7 +16,7 @@ from websockets.sync.server import ServerConnection
 
 from harness import DRIVER_COMMANDS, start_mock_gateway
 from scripted_gateway import confirm_action, receive_actions, send_frame, start_driver
-from worldcut._client import _abort_socket
+from worldcut._client import _abort_socket, _limit_read_time
 
 for_each_language = pytest.mark.parametrize("language", DRIVER_COMMANDS)
 
@@ -109,3 +111,13 @@ def test_node_exits_after_closing_a_silent_connection(cleanup: ExitStack) -> Non
     cleanup.callback(is_finished.set)
     is_silent.wait()
     driver.close_input(timeout_s=10)
+
+
+def test_an_infinite_python_timeout_schedules_no_nan_timer():
+    async def list_timer_delays():
+        loop = asyncio.get_running_loop()
+        with patch.object(loop, "call_later", wraps=loop.call_later) as call_later:
+            async with _limit_read_time(math.inf):
+                return [call.args[0] for call in call_later.call_args_list]
+
+    assert asyncio.run(list_timer_delays()) == [math.inf]

@@ -55,7 +55,7 @@ async def _limit_read_time(timeout_s: float) -> AsyncIterator[None]:
     loop, last_part_s = asyncio.get_running_loop(), timeout_s / 5
     async with asyncio.timeout(None) as timeout:
         timer = loop.call_later(
-            timeout_s - last_part_s, lambda: timeout.reschedule(loop.time() + last_part_s)
+            4 * last_part_s, lambda: timeout.reschedule(loop.time() + last_part_s)
         )
         try:
             yield
