@@ -14,4 +14,4 @@ When both stores ran, the leader offered only the first history, which contains 
 **Cost.** None. The cluster still waits for an operator although there is one choice.
 
 Seed 331166067 at d1b48439, with `--disasters lost-quorum,stale-cold-start`, made the same mistake after a stale cold start that had saved nothing.
-That case now takes the same steps and checks. Only the seed shows it; it has no scenario of its own.
+That case now chooses the first history, which must keep its recorded snapshot. Only the seed shows it; it has no scenario of its own.

@@ -242,7 +242,7 @@ impl Simulation {
                 && choice != first
                 && parse_only_branch(&reason).is_some_and(|(id, _)| id == first.0)
             {
-                return self.resolve_fork_of_recoveries();
+                return self.choose_history(first)?.map_err(|reason| Check::Liveness.fail(reason));
             }
             let is_incomplete =
                 choice == first && reason.starts_with("no running store has shards");

@@ -207,14 +207,28 @@ fn a_disk_stall_that_has_ended_gives_no_rack_a_second_vote() {
 #[test]
 #[should_panic(expected = "the managers have elected no leader")]
 fn known_issue_a_voter_with_a_slow_disk_blocks_no_election() {
-    for (machine_count, voter_count) in [(4, 4), (5, 3), (3, 3)] {
-        let mut cluster = launch_with_slow_voter(machine_count, voter_count);
-        cluster.kill_node(cluster.get_leader());
-        cluster.run_for(SECOND);
-        let complete = cluster.newest.complete;
-        cluster.run_for(120 * SECOND);
-        assert!(cluster.newest.complete > complete, "the managers have elected no leader");
-    }
+    check_election_with_slow_voter(4, 4);
+}
+
+#[test]
+#[should_panic(expected = "the managers have elected no leader")]
+fn known_issue_a_voter_with_a_slow_disk_blocks_no_election_beside_standbys() {
+    check_election_with_slow_voter(5, 3);
+}
+
+#[test]
+#[should_panic(expected = "the managers have elected no leader")]
+fn known_issue_a_voter_with_a_slow_disk_blocks_no_election_of_three_managers() {
+    check_election_with_slow_voter(3, 3);
+}
+
+fn check_election_with_slow_voter(machine_count: u32, voter_count: usize) {
+    let mut cluster = launch_with_slow_voter(machine_count, voter_count);
+    cluster.kill_node(cluster.get_leader());
+    cluster.run_for(SECOND);
+    let complete = cluster.newest.complete;
+    cluster.run_for(120 * SECOND);
+    assert!(cluster.newest.complete > complete, "the managers have elected no leader");
 }
 
 fn list_voting_followers(cluster: &mut Cluster) -> Vec<NodeId> {
