@@ -43,3 +43,7 @@ and all buckets together refill at 2% of the host's processor time.
 **Test.** `a_late_tick_on_a_crowded_host_gets_a_boost_that_ends` and `servers_that_stay_late_take_one_burst_and_then_two_percent_of_a_crowded_host`.
 
 **Cost.** About 0.3 of 16 cores in those runs. A crowded host without the permission for real-time priority keeps these gaps, and now logs that once.
+
+`overload` suffers. On a quiet host its worst p99 to `durable` was 29, 10 and 5.7 s with the first version of the fix, against 5.4, 4.6 and 3.5 s, all without a rollback.
+That version counted the cores at each late tick, which reads the control group's files; the count is now cached for 5 s. Whether that helps is unknown, because the host was busy then:
+11.6 s, 6.8 s and no report in 160 s, against 7.4 s, 7.7 s and no report. In an earlier pair, with 345 and 583 s of waiting for the host, the first version had three needless rollbacks, and `7300905` gave no report.

@@ -17,3 +17,7 @@ and the old owner sends the removals since its last round at the handoff. In the
 **Still open.** Until its postponed set arrives, a neighbor gets no moves, new rows or entering objects: one round for each neighbor that precedes it.
 In the tester's fuzzer, 105 of 74,828 sightings were 10 to 79 ticks old, against 252 of 75,555 before. Those of objects that had left fell from 115 to 0. The oldest were not traced.
 `known_issue_a_mirror_follows_its_object_while_a_dense_shard_moves` shows it. Sending all sets in one round [stretches a tick gap](spatial-index.md). Sending every change ahead of the full set was not tried.
+
+**Also open**, found by another independent model tester: an object that crosses out of the moving shard, and is destroyed a tick later, stayed in views for 36 to 47 ticks.
+By the code, the shard's new server has no `departures`, so it ignores `EndDeparture`. It could forward that as a `Removal`; there was no time to try that.
+It has no test: twelve orders of those steps in `TestWorld`, without split zones, did not show it.

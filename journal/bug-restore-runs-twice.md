@@ -19,3 +19,6 @@ Keeping the result in the leader's memory was rejected, since a new leader lacks
 That takes a command that is suspended for over ten minutes before it has the reply, while 256 other operations finish.
 A request carries no time, so the leader cannot distinguish such a repeat from a new request. No fix was tried, for lack of time.
 `known_issue_a_repeat_has_no_effect_after_its_result_has_expired` shows it at the managers. It was not run on real processes.
+
+**Measured cost.** The leader scans the results linearly. In an independent model tester's loop of creations and deletions on 32 connections, the rate fell from 300 to 65 creations a second,
+and 30,060 finished in 240 s, against 98,560 before the fix. `catalog.log` reached 1.9 MB.

@@ -1,4 +1,4 @@
-# What the fixes of the fourth and fifth releases cost together
+# What the fixes of the fourth to sixth releases cost together
 
 Each `bug-*.md` names its own cost in availability, formats and protocols. Their cost in speed was measured only together,
 on a virtual machine with 32 AMD EPYC cores that ran nothing else, with `--profile quick`. The commits alternated.
@@ -61,3 +61,20 @@ Each run had `slice` and then `local-250`, with the times above and their own nu
 | Longest tick gap, ms | 69 / 86 / 88 | 102 / 112 / 89 |
 
 [Those gaps](bug-gaps-at-a-crash-of-250-servers.md) were fixed afterwards.
+
+## The sixth release
+
+As for the fifth, with 8 s of warm-up for `slice`.
+
+| | `e7b341b` | `a0019d1` |
+|---|---|---|
+| Time for which the CPUs waited for the host, s | 55 / 4.9 / 7.7 | 2.4 / 23 / 2.2 |
+| `slice`: valid | yes / yes / yes | yes / yes / yes |
+| Main number, ms | 30.5 / 31.8 / 30.4 | 30.7 / 30.7 / 31.8 |
+| Cores | 6.0 / 5.4 / 5.4 | 5.4 / 5.4 / 5.6 |
+| Longest tick gap, ms | 56 / 54 / 52 | 58 / 56 / 54 |
+| `local-250`: valid | yes / yes / yes | yes / yes / yes |
+| Main number, ms | 161 / 166 / 163 | 165 / 164 / 164 |
+| Cores | 15.8 / 15.1 / 16.7 | 16.1 / 16.8 / 16.3 |
+| Resume, ms | 735 / 836 / 766 | 800 / 767 / 824 |
+| Longest tick gap, ms | 89 / 92 / 90 | 70 / 71 / 70 |
