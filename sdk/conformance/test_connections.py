@@ -113,8 +113,8 @@ def test_node_exits_after_closing_a_silent_connection(cleanup: ExitStack) -> Non
     driver.close_input(timeout_s=10)
 
 
-def test_an_infinite_python_timeout_schedules_no_nan_timer():
-    async def list_timer_delays():
+def test_an_infinite_python_timeout_schedules_no_nan_timer() -> None:
+    async def list_timer_delays() -> list[float]:
         loop = asyncio.get_running_loop()
         with patch.object(loop, "call_later", wraps=loop.call_later) as call_later:
             async with _limit_read_time(math.inf):
