@@ -15,3 +15,6 @@ Reporting a `read_error` was rejected: the command would refuse after 10 s and s
 
 **Limit.** A file that is still unreadable at the store's last retry counts as damaged. If all are, the snapshots remain as `recovered-ID`.
 The command does not wait for a store that reports another error too, or if an earlier command has already forced the quorum.
+
+**A regression**, found by another independent model tester before the release: the wait kept each store's first status. With `--accept-data-loss` the command then ignored that a local store
+had fallen silent meanwhile, and gave up its durable actions. Each round of the wait now polls every store. The test is `a_store_that_falls_silent_during_the_wait_for_records_stops_a_recovery`.

@@ -141,6 +141,8 @@ impl Cluster {
             let awaits_record =
                 statuses.values().any(|it| it.has_unread_record() && it.read_error.is_none());
             if result.is_ok() && awaits_record && start.elapsed() <= UNREAD_RECORD_TIMEOUT {
+                // A store may fall silent during this wait.
+                statuses.clear();
                 tokio::time::sleep(STATUS_PERIOD).await;
             } else if result.is_ok() || missing.is_empty() || start.elapsed() > STORE_TIMEOUT {
                 result.map_err(|reason| anyhow!("nothing was changed: {reason}"))?;
