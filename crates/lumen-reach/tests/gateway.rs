@@ -14,8 +14,8 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 use worldcut::cluster::{Cluster, Config};
 use worldcut::token::TokenKey;
-use worldcut_core::ids::{NodeId, ObjectId, Role, ShardId};
-use worldcut_core::protocol::session::Principal;
+use worldcut_protocol::ids::{NodeId, ObjectId, Role, ShardId};
+use worldcut_protocol::protocol::session::Principal;
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_worldcut");
 const TIMEOUT: Duration = Duration::from_secs(60);

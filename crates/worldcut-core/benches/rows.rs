@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use worldcut_core::api::{Asset, Component, Context, Currency, ObjectId, Pocket, Result};
-use worldcut_core::ids::ShardId;
 use worldcut_core::testing::TestWorld;
+use worldcut_protocol::ids::ShardId;
 
 const ITEM_COUNTS: [u64; 4] = [10, 100, 10_000, 100_000];
 const MEASUREMENT_TIME: Duration = Duration::from_millis(50);

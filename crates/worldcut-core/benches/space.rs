@@ -7,8 +7,8 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use worldcut_core::api::{Context, Game, Position, Result, ZONE_SIZE, Zone};
-use worldcut_core::ids::ShardId;
 use worldcut_core::testing::TestWorld;
+use worldcut_protocol::ids::ShardId;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -18,12 +18,11 @@
 mod options;
 
 use heck::ToSnakeCase;
+use options::Options;
 use proc_macro2::TokenStream;
 use quote::quote;
 use syn::ext::IdentExt;
 use syn::{Data, DeriveInput, Error, Result};
-
-use options::Options;
 
 /// Implements `Stored`, for item data, replies and events.
 #[proc_macro_derive(Stored, attributes(worldcut))]

@@ -7,9 +7,9 @@ use std::time::Duration;
 use worldcut_client::protocol::{ClientFrame, GatewayFrame};
 use worldcut_client::{Session, SessionOptions};
 use worldcut_core::gateway::{Identity, Input, Output, SocketId};
-use worldcut_core::ids::{Incarnation, NodeId, Role};
-use worldcut_core::node::Time;
-use worldcut_core::protocol::session::Principal;
+use worldcut_protocol::ids::{Incarnation, NodeId, Role};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::session::Principal;
 
 use crate::check::{Checker, Origin, Violation};
 use crate::cluster::{Cluster, NodeEvent, ProcessEvent};

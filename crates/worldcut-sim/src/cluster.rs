@@ -9,15 +9,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use slab::Slab;
-use worldcut_core::disk::MemoryDisk;
 use worldcut_core::gateway::{self, Gateway, SocketId};
-use worldcut_core::ids::{Epoch, Incarnation, NodeId, Role};
-use worldcut_core::node::{JobClass, Time};
-use worldcut_core::origin::{Origin, OriginReader};
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::router::Endpoint;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::disk::MemoryDisk;
+use worldcut_protocol::ids::{Epoch, Incarnation, NodeId, Role};
+use worldcut_protocol::node::{JobClass, Time};
+use worldcut_protocol::origin::{Origin, OriginReader};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::{Lane, Message};
+use worldcut_protocol::router::Endpoint;
+use worldcut_protocol::topology::Topology;
 
 pub use self::transport::CpuCosts;
 use self::transport::{Packet, RouterEvent, Transport};

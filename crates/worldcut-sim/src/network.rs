@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use worldcut_core::ids::NodeId;
-use worldcut_core::node::Time;
-use worldcut_core::protocol::Lane;
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::Lane;
 
 use crate::random::{Latency, Random};
 

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_core::protocol::control::StoreStatus;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::protocol::control::StoreStatus;
+use worldcut_protocol::topology::Topology;
 
 use crate::cluster::Cluster;
 use crate::simulation::Event;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use worldcut_core::defect::{Defect, Defects};
-use worldcut_core::ids::{ObjectId, ShardId};
-use worldcut_core::settings::{Settings, TransportMode};
-use worldcut_core::topology::{Machine, Topology, WorldMap};
+use worldcut_protocol::defect::{Defect, Defects};
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::settings::{Settings, TransportMode};
+use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
 use crate::cluster::CpuCosts;
 use crate::disasters::Disaster;

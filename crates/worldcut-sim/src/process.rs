@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
-use worldcut_core::disk::{Disk, MemoryDisk};
-use worldcut_core::ids::{Generation, NodeId};
-use worldcut_core::node::{Effects, JobClass, Node, Time};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::control::BatchCounts;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::disk::{Disk, MemoryDisk};
+use worldcut_protocol::ids::{Generation, NodeId};
+use worldcut_protocol::node::{Effects, JobClass, Node, Time};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::control::BatchCounts;
+use worldcut_protocol::topology::Topology;
 
 /// A value of some node's [`Node::Event`] type.
 pub(crate) type AnyEvent = Box<dyn Any>;

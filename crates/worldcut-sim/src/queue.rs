@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use slab::Slab;
-use worldcut_core::node::Time;
+use worldcut_protocol::node::Time;
 
 /// Yields events in time order, and simultaneous events in the order of their scheduling.
 pub(crate) struct EventQueue<E> {

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use foldhash::fast::{FixedState, FoldHasher};
 use worldcut_client::Outcome;
-use worldcut_core::codec;
-use worldcut_core::disk::MemoryDisk;
-use worldcut_core::ids::{Epoch, NodeId, Role};
-use worldcut_core::node::Time;
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest, ClusterState, ClusterStatus};
+use worldcut_protocol::codec;
+use worldcut_protocol::disk::MemoryDisk;
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState, ClusterStatus};
 
 use crate::check::{Check, Checker, Snapshot, Violation, ensure};
 use crate::clients::{ClientEvent, Clients};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_core::ids::{ObjectId, ShardId};
+use worldcut_protocol::ids::{ObjectId, ShardId};
 
 use crate::game::{Behavior, Hop, Operation};
 use crate::plan::Plan;

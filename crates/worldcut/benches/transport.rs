@@ -16,13 +16,13 @@ use clap::Parser;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use worldcut::runtime::{Credentials, FaultHooks, run_node};
-use worldcut_core::codec;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::node::{Effects, Node, NodeConfig, Time};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::traffic::{Payload, Traffic};
-use worldcut_core::settings::{Settings, TICK_PERIOD};
-use worldcut_core::topology::{Machine, Topology, WorldMap};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::node::{Effects, Node, NodeConfig, Time};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::traffic::{Payload, Traffic};
+use worldcut_protocol::settings::{Settings, TICK_PERIOD};
+use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -3,8 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 use worldcut::Pocket::Attached;
-use worldcut::{Asset, Component, Context, Currency, Game, GameError, ItemId, Message, ObjectId};
-use worldcut::{Outcome, Pocket, ShardId, UniqueId};
+use worldcut::{
+    Asset, Component, Context, Currency, Game, GameError, ItemId, Message, ObjectId, Outcome,
+    Pocket, ShardId, UniqueId,
+};
 
 const GOLD: Currency = Currency::GOLD;
 const DURATION_TICKS: u64 = 60 * 20;

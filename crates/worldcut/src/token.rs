@@ -12,9 +12,9 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 use serde_json::Number;
 use worldcut_core::gateway::Identity;
-use worldcut_core::ids::ObjectId;
-pub use worldcut_core::protocol::session::Principal;
-use worldcut_core::protocol::trust::CertificateInfo;
+use worldcut_protocol::ids::ObjectId;
+pub use worldcut_protocol::protocol::session::Principal;
+use worldcut_protocol::protocol::trust::CertificateInfo;
 
 use crate::runtime::Credentials;
 use crate::runtime::credentials::signature::CertifiedSignature;
@@ -154,7 +154,7 @@ fn get_unix_time(time: SystemTime) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use worldcut_core::protocol::trust::CertificateRole;
+    use worldcut_protocol::protocol::trust::CertificateRole;
 
     use super::*;
     use crate::runtime::credentials::authority::Authority;

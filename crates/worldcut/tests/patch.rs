@@ -16,9 +16,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use worldcut::cluster::Cluster;
 use worldcut::runtime::{FaultHooks, FileDisk};
-use worldcut::{Asset, Component, Context, Currency, Game, Message, ObjectId, Outcome, Pocket};
-use worldcut::{ShardId, decode_stored};
-use worldcut_core::store::ArchiveReader;
+use worldcut::{
+    Asset, Component, Context, Currency, Game, Message, ObjectId, Outcome, Pocket, ShardId,
+    decode_stored,
+};
+use worldcut_store::ArchiveReader;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 const GOLD: u64 = 500;

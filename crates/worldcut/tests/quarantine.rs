@@ -15,9 +15,9 @@ use worldcut::admin::AdminClient;
 use worldcut::cluster::{Cluster, Config};
 use worldcut::{Context, Game, Message, ObjectId, Outcome, ShardId};
 use worldcut_client::{Client, ClientOptions};
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::admin::ClusterStatus;
-use worldcut_core::protocol::session::Principal;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::admin::ClusterStatus;
+use worldcut_protocol::protocol::session::Principal;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_PERIOD: Duration = Duration::from_millis(100);

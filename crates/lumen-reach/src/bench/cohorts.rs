@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use worldcut_core::ids::NodeId;
+use worldcut_protocol::ids::NodeId;
 
 use super::latency::Latencies;
 

@@ -73,7 +73,7 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
-    use worldcut_core::codec;
+    use worldcut_protocol::codec;
 
     use super::*;
 

@@ -31,7 +31,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use worldcut::admin::AdminClient;
 use worldcut::cli::{DEFAULT_DIRECTORY, Options, print_json, print_line, start_progress};
 use worldcut::cluster::{Cluster, Config};
-use worldcut_core::settings::MAX_REWRITE_DURATION;
+use worldcut_protocol::settings::MAX_REWRITE_DURATION;
 
 use self::load::Share;
 use self::recording::{RecordingWriter, SnapshotId};

@@ -8,11 +8,11 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System}
 use tokio::sync::{oneshot, watch};
 use worldcut::admin::AdminClient;
 use worldcut::cluster::Cluster;
-use worldcut_core::ids::{Generation, Incarnation, NodeId};
-use worldcut_core::protocol::admin::{
+use worldcut_protocol::ids::{Generation, Incarnation, NodeId};
+use worldcut_protocol::protocol::admin::{
     ClusterState, ClusterStatus, OPERATOR_RESTORED, RollbackInfo,
 };
-use worldcut_core::protocol::control::{ServerLoad, StoreStatus};
+use worldcut_protocol::protocol::control::{ServerLoad, StoreStatus};
 
 use super::clock::RunClock;
 use super::recording::{Interval, Observations, ServerSample, Usage};
@@ -269,8 +269,8 @@ pub async fn measure_scheduling_delay_ms(clock: RunClock, duration_s: f64) -> Re
 
 #[cfg(test)]
 mod tests {
-    use worldcut_core::ids::Role;
-    use worldcut_core::protocol::admin::{NodeStatus, SnapshotInfo};
+    use worldcut_protocol::ids::Role;
+    use worldcut_protocol::protocol::admin::{NodeStatus, SnapshotInfo};
 
     use super::*;
 

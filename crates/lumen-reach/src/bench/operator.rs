@@ -7,9 +7,9 @@ use futures_util::future::try_join_all;
 use tokio::sync::watch;
 use worldcut::cluster::Cluster;
 use worldcut_client::{Client, Json};
-use worldcut_core::ids::{Generation, ObjectId, ShardId};
-use worldcut_core::protocol::session::Principal;
-use worldcut_core::topology::WorldMap;
+use worldcut_protocol::ids::{Generation, ObjectId, ShardId};
+use worldcut_protocol::protocol::session::Principal;
+use worldcut_protocol::topology::WorldMap;
 
 use super::TOKEN_LIFETIME;
 use super::clock::RunClock;

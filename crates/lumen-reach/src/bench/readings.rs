@@ -1,7 +1,7 @@
 //! Turns readings of the zones' counters into expected and actual counts of background operations.
 
 use anyhow::Result;
-use worldcut_core::settings::TICK_PERIOD;
+use worldcut_protocol::settings::TICK_PERIOD;
 
 use super::check::pace::MAX_TICK_GAP_MS;
 use super::operator::LOAD_STEP_S;

@@ -10,10 +10,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use worldcut_core::codec;
-use worldcut_core::ids::{Epoch, Generation, ItemId, NodeId, ObjectId};
-use worldcut_core::protocol::admin::{RollbackInfo, SnapshotInfo};
-use worldcut_core::protocol::tick_gap::LongTickGap;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Epoch, Generation, ItemId, NodeId, ObjectId};
+use worldcut_protocol::protocol::admin::{RollbackInfo, SnapshotInfo};
+use worldcut_protocol::protocol::tick_gap::LongTickGap;
 
 use super::check::Violations;
 use super::check::recount::Recount;

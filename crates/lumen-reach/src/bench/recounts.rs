@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use worldcut::cli::start_progress;
-use worldcut_core::ids::{Epoch, ShardId};
+use worldcut_protocol::ids::{Epoch, ShardId};
 
 use super::check::recount::Recount;
 use super::load::{Share, is_whole};

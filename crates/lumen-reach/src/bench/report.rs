@@ -5,7 +5,7 @@ use std::fmt;
 
 use indicatif::HumanBytes;
 use serde::Serialize;
-use worldcut_core::settings::Settings;
+use worldcut_protocol::settings::Settings;
 
 use super::check::Violations;
 use super::check::pace::{self, SteadyState};
@@ -338,7 +338,7 @@ impl fmt::Display for Report {
 
 #[cfg(test)]
 mod tests {
-    use worldcut_core::ids::{NodeId, Role};
+    use worldcut_protocol::ids::{NodeId, Role};
 
     use super::*;
 

@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 use worldcut::Pocket::{Attached, Main};
 use worldcut::{Asset, Context, Game, ItemId, Message, Outcome};
 
-use super::actions::{BUY_PRICE, Buy, Consume, Deposit, Give, Goods, Inspect, Inventory, Loot};
-use super::actions::{Pay, Payment, SELL_PRICE, Sale, Sell, Steal, Withdraw};
+use super::actions::{
+    BUY_PRICE, Buy, Consume, Deposit, Give, Goods, Inspect, Inventory, Loot, Pay, Payment,
+    SELL_PRICE, Sale, Sell, Steal, Withdraw,
+};
 use super::error::{RuleError, check_amount, check_target};
 use super::objects::mint_item;
 use super::{GOLD, add_character_action, reason, trade};

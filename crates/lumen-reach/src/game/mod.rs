@@ -17,10 +17,10 @@ mod trade;
 
 use std::sync::Arc;
 
+use error::RuleError;
 use worldcut::{Context, Currency, Game, Message, Outcome};
 
 use crate::workload::{Kind, Workload};
-use error::RuleError;
 
 const GOLD: Currency = Currency::GOLD;
 const CHARACTER: &str = Kind::Character.get_name();

@@ -7,11 +7,15 @@
 
 use serde::{Deserialize, Serialize};
 use worldcut::Pocket::{Attached, Main};
-use worldcut::{Asset, Component, Context, Game, Message, ObjectId, Outcome, Result};
-use worldcut::{Pocket, Sender, Stored, TimerId, UniqueId};
+use worldcut::{
+    Asset, Component, Context, Game, Message, ObjectId, Outcome, Pocket, Result, Sender, Stored,
+    TimerId, UniqueId,
+};
 
-use super::actions::{Exchange, Goods, OFFER_LIFETIME_S, OfferReceipt, OfferReceived};
-use super::actions::{TradeAccept, TradeCancel, TradeOffer};
+use super::actions::{
+    Exchange, Goods, OFFER_LIFETIME_S, OfferReceipt, OfferReceived, TradeAccept, TradeCancel,
+    TradeOffer,
+};
 use super::error::{RuleError, check_target};
 use super::{CHARACTER, TICKS_PER_SECOND, add_character_action};
 

@@ -13,13 +13,12 @@ mod zipf;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use serde::{Deserialize, Deserializer, Serialize};
-use worldcut::cluster::Shape;
-
 pub use event::{Event, EventKind, Target};
 pub use layout::Layout;
 pub use load::{Burst, Hotspot, Load, MixedAction, Phase};
 pub use population::{Population, TargetChoice};
+use serde::{Deserialize, Deserializer, Serialize};
+use worldcut::cluster::Shape;
 pub use zipf::ZipfRanks;
 
 /// A validated workload file.

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use serde_json::Value;
 use tempfile::TempDir;
 use worldcut::cluster::Cluster;
-use worldcut_core::protocol::admin::ClusterStatus;
+use worldcut_protocol::protocol::admin::ClusterStatus;
 
 use crate::support::{TestCluster, wait_until};
 

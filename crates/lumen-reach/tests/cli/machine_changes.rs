@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use worldcut::cluster::{Cluster, Signal};
-use worldcut_core::ids::Role;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::Role;
+use worldcut_protocol::topology::Topology;
 
 use crate::hosts::Hosts;
 use crate::support::{TestCluster, wait_until};

@@ -28,7 +28,7 @@ mod zones;
 fn every_setting_is_documented() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/configuration.md");
     let page = std::fs::read_to_string(path).unwrap();
-    let settings = serde_json::json!(worldcut_core::settings::Settings::default());
+    let settings = serde_json::json!(worldcut_protocol::settings::Settings::default());
     for (section, keys) in settings.as_object().unwrap() {
         for key in keys.as_object().unwrap().keys() {
             assert!(page.contains(&format!("| `{section}.{key}` |")), "{section}.{key} is missing");

@@ -3,7 +3,6 @@
 use std::process::Stdio;
 
 use serde_json::Value;
-
 use worldcut::cluster::Cluster;
 
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};

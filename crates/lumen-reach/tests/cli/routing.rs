@@ -1,9 +1,9 @@
 //! Edits of `transport.mode` while the cluster runs.
 
 use worldcut::cluster::Cluster;
-use worldcut_core::ids::NodeId;
-use worldcut_core::protocol::admin::ClusterStatus;
-use worldcut_core::settings::{FailureSettings, TransportMode};
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::protocol::admin::ClusterStatus;
+use worldcut_protocol::settings::{FailureSettings, TransportMode};
 
 use crate::backup::get_leader_status;
 use crate::support::{TestCluster, WORKLOAD, copy_directory, wait_until};

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use worldcut::cluster::{Cluster, Signal};
 use worldcut::runtime::Faults;
 use worldcut_client::{Client, ClientOptions};
-use worldcut_core::ids::NodeId;
+use worldcut_protocol::ids::NodeId;
 
 use crate::hosts::Hosts;
 use crate::support::{TestCluster, WORKLOAD, expect_failure, expect_success, wait_until};

@@ -2,13 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use worldcut_protocol::codec;
+use worldcut_protocol::columns::{Column, Word};
+use worldcut_protocol::ids::{Currency, ItemId, MAX_SHARD_COUNT};
+use worldcut_protocol::rows::{
+    AttachedAssets, Holding, ItemRow, PocketNumber, RowKey, Typed, pack_balance_key, tag,
+    unpack_balance_key,
+};
 
-use super::{Context, Error, Result, Stored};
-use crate::codec;
-use crate::columns::{Column, Word};
-use crate::ids::{Currency, ItemId, MAX_SHARD_COUNT};
-use crate::rows::{Cargo, Holding, ItemRow, PocketNumber, RowKey, Typed, tag};
-use crate::rows::{pack_balance_key, unpack_balance_key};
+use super::{Context, Error, Result, Stored, TypedExt};
 use crate::world::Value;
 
 pub(crate) const MAIN_POCKET: PocketNumber = 0;
@@ -69,11 +71,11 @@ pub(crate) struct Withdrawal {
 }
 
 impl Withdrawal {
-    pub(crate) fn to_cargo(&self) -> Cargo<'_> {
+    pub(crate) fn to_attached_assets(&self) -> AttachedAssets<'_> {
         let items = self.items.iter().map(|(item, row)| (*item, decode_item_row(row).data));
-        // Most cargo is one amount, for which the general `clone` and `collect` are slow.
+        // Most assets are one amount, for which the general `clone` and `collect` are slow.
         let items = if self.items.is_empty() { Vec::new() } else { items.collect() };
-        Cargo { amounts: SmallVec::from_slice(&self.amounts), items }
+        AttachedAssets { amounts: SmallVec::from_slice(&self.amounts), items }
     }
 
     pub(crate) fn get_byte_count(&self) -> usize {
@@ -138,7 +140,7 @@ impl Context<'_> {
     pub fn move_assets(&mut self, from: Pocket, to: Pocket, assets: &[Asset]) -> Result<()> {
         let to = to.to_number()?;
         let withdrawal = self.withdraw_assets(from.to_number()?, assets)?;
-        self.deposit_cargo(to, &withdrawal.to_cargo());
+        self.deposit_attached_assets(to, &withdrawal.to_attached_assets());
         Ok(())
     }
 
@@ -184,7 +186,7 @@ impl Context<'_> {
         let mut withdrawal = Withdrawal::default();
         for asset in assets {
             if let Err(error) = self.withdraw_asset(pocket, *asset, &mut withdrawal) {
-                self.deposit_cargo(pocket, &withdrawal.to_cargo());
+                self.deposit_attached_assets(pocket, &withdrawal.to_attached_assets());
                 return Err(error);
             }
         }
@@ -236,12 +238,17 @@ impl Context<'_> {
         Ok(())
     }
 
-    pub(crate) fn deposit_cargo(&mut self, pocket: PocketNumber, cargo: &Cargo) {
-        self.executor.staging.has_used_attached |= pocket == ATTACHED_POCKET && !cargo.is_empty();
-        for (currency, amount) in &cargo.amounts {
+    pub(crate) fn deposit_attached_assets(
+        &mut self,
+        pocket: PocketNumber,
+        attached: &AttachedAssets,
+    ) {
+        self.executor.staging.has_used_attached |=
+            pocket == ATTACHED_POCKET && !attached.is_empty();
+        for (currency, amount) in &attached.amounts {
             self.add_to_balance(pocket, *currency, *amount);
         }
-        for (item, data) in &cargo.items {
+        for (item, data) in &attached.items {
             self.write_item(*item, pocket, *data);
         }
     }

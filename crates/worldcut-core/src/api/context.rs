@@ -4,15 +4,19 @@ use std::any::type_name;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::codec;
+use worldcut_protocol::columns::{Column, Word};
+use worldcut_protocol::ids::{
+    MAX_IDS_PER_EPOCH, ObjectId, Tick, UniqueId, get_serial_offset, pack_unique_id,
+};
+use worldcut_protocol::protocol::session::Principal;
+use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::rows::{Holding, Meta, RowKey, Typed, tag};
 
-use super::{Blob, Component, Error, Game, Key, MAX_TAG, Message, Origin, Result, ZONE_KIND};
-use crate::codec;
-use crate::columns::{Column, Word};
+use super::{
+    Blob, Component, Error, Game, Key, MAX_TAG, Message, Origin, Result, TypedExt, ZONE_KIND,
+};
 use crate::compatibility::assert_round_trip;
-use crate::ids::{MAX_IDS_PER_EPOCH, ObjectId, Tick, UniqueId, get_serial_offset, pack_unique_id};
-use crate::protocol::session::Principal;
-use crate::quarantine::HandlerId;
-use crate::rows::{Holding, Meta, RowKey, Typed, tag};
 use crate::world::{Executor, Object, Shard, Value};
 
 /// The most bytes of rows that a handler may leave in an object.
@@ -61,7 +65,7 @@ impl<'a> Context<'a> {
     }
 
     /// Returns the shard that holds this object. It differs from [`Self::get_shard`] in a split zone.
-    pub fn get_host_shard(&self) -> crate::ids::ShardId {
+    pub fn get_host_shard(&self) -> worldcut_protocol::ids::ShardId {
         self.shard.id
     }
 

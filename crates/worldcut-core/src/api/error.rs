@@ -4,8 +4,7 @@ use std::borrow::Cow;
 use std::fmt;
 
 use serde::Serialize;
-
-use crate::codec::DecodeError;
+use worldcut_protocol::codec::DecodeError;
 
 /// The result of a handler, or of a call of the game API.
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -6,14 +6,16 @@ use std::panic::catch_unwind;
 
 use foldhash::fast::FixedState;
 use serde_json::Value as Json;
+use worldcut_protocol::codec;
+use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::rows::Typed;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Blob, Component, Context, Error, Message, Outcome, Result, Sender, Stored, Zone};
-use super::{Key, MAX_TAG, MAX_VIEW_RADIUS};
-use crate::codec;
+use super::{
+    Blob, Component, Context, Error, Key, MAX_TAG, MAX_VIEW_RADIUS, Message, Outcome, Result,
+    Sender, Stored, TypedExt, Zone,
+};
 use crate::compatibility::{Build, Layouts, Sampler, Signatures, TypeTracer};
-use crate::quarantine::HandlerId;
-use crate::rows::Typed;
 
 /// The kind of the engine's own object in each zone. See [`super::ObjectId::from_zone`].
 pub const ZONE_KIND: &str = "zone";

@@ -3,16 +3,18 @@
 use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::codec::Slice;
+use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
+use worldcut_protocol::protocol::traffic::{Flow, Pressure};
+use worldcut_protocol::rows::{AttachedAssets, Body, Envelope, PocketNumber, RowKey, Typed, tag};
 
 use super::progress::{
     FAILED_AFTER_COMMIT_BIT, Progress, READ_ONLY_BIT, follows_effects, inherit_effects,
 };
-use super::{ATTACHED_POCKET, Asset, Context, Error, MAIN_POCKET, Message, Pocket};
-use super::{Result, Sender, Stored, check_size};
-use crate::codec::Slice;
-use crate::ids::{ObjectId, ShardId, Tick};
-use crate::protocol::traffic::{Flow, Pressure};
-use crate::rows::{Body, Cargo, Envelope, PocketNumber, RowKey, Typed, tag};
+use super::{
+    ATTACHED_POCKET, Asset, Context, Error, MAIN_POCKET, Message, Pocket, Result, Sender, Stored,
+    check_size,
+};
 
 /// The most bytes in a request or a reply, the data of attached items included.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -144,7 +146,7 @@ impl Context<'_> {
             return Ok(());
         }
         let withdrawal = self.withdraw_assets(from.to_number()?, assets)?;
-        self.stage_credit(to, withdrawal.to_cargo());
+        self.stage_credit(to, withdrawal.to_attached_assets());
         Ok(())
     }
 
@@ -198,13 +200,13 @@ impl Context<'_> {
         let mut buffer = std::mem::take(&mut self.executor.request_buffer);
         let message = self.game.encode_value(request, &mut buffer);
         let result = self.withdraw_assets(MAIN_POCKET, attach).and_then(|withdrawal| {
-            let cargo = withdrawal.to_cargo();
+            let attached = withdrawal.to_attached_assets();
             let byte_count = message.bytes.0.len() + withdrawal.get_byte_count();
             check_size("a request", byte_count, MAX_MESSAGE_BYTES)
-                .inspect_err(|_| self.deposit_cargo(MAIN_POCKET, &cargo))?;
+                .inspect_err(|_| self.deposit_attached_assets(MAIN_POCKET, &attached))?;
             let call = call_id.map(|call_id| (self.shard.id, call_id));
             let body = Body::Request { from: self.id, call, message };
-            self.stage_envelope(shard, to, cargo, body);
+            self.stage_envelope(shard, to, attached, body);
             Ok(())
         });
         self.executor.request_buffer = buffer;
@@ -270,19 +272,25 @@ impl Context<'_> {
         }
     }
 
-    fn stage_credit(&mut self, to: ObjectId, cargo: Cargo) {
-        if !cargo.is_empty() {
+    fn stage_credit(&mut self, to: ObjectId, attached: AttachedAssets) {
+        if !attached.is_empty() {
             self.stage_envelope(
                 self.executor.process.hints.guess_shard(to),
                 to,
-                cargo,
+                attached,
                 Body::Credit,
             );
         }
     }
 
-    fn stage_envelope(&mut self, shard: ShardId, to: ObjectId, cargo: Cargo, body: Body) {
-        self.executor.staging.stage_message(&Envelope { shard, to, stamp: None, cargo, body });
+    fn stage_envelope(
+        &mut self,
+        shard: ShardId,
+        to: ObjectId,
+        attached: AttachedAssets,
+        body: Body,
+    ) {
+        self.executor.staging.stage_message(&Envelope { shard, to, stamp: None, attached, body });
     }
 
     /// Returns the row of the handler's call, if that has no continuation. It then holds no game data.
@@ -290,7 +298,7 @@ impl Context<'_> {
         let staging = &self.executor.staging;
         let has_called = staging.step_count == 1 && staging.reply_type.is_none();
         let row = self.read_row(RowKey::new(tag::CALL, has_called.then_some(staging.call_id)?))?;
-        crate::codec::decode::<CallRow>(row).ok()?.continuation.is_none().then_some(row)
+        worldcut_protocol::codec::decode::<CallRow>(row).ok()?.continuation.is_none().then_some(row)
     }
 
     /// Ends a handler that returned a [`Step`]: sends its reply, unless a call will supply one.
@@ -339,7 +347,7 @@ impl Context<'_> {
                 }
                 let outcome = outcome.map_err(|error| (&*error.code, &*error.message));
                 let body = Body::Reply { call_id, from: (self.id, self.shard.id), outcome };
-                self.stage_envelope(shard, object, withdrawal.to_cargo(), body);
+                self.stage_envelope(shard, object, withdrawal.to_attached_assets(), body);
                 Ok(())
             }
         }
@@ -352,8 +360,8 @@ impl Context<'_> {
         }
         let withdrawal = self.withdraw_assets(ATTACHED_POCKET, &[Asset::All])?;
         match self.sender {
-            Sender::Object(sender) => self.stage_credit(sender, withdrawal.to_cargo()),
-            _ => self.deposit_cargo(MAIN_POCKET, &withdrawal.to_cargo()),
+            Sender::Object(sender) => self.stage_credit(sender, withdrawal.to_attached_assets()),
+            _ => self.deposit_attached_assets(MAIN_POCKET, &withdrawal.to_attached_assets()),
         }
         Ok(())
     }

@@ -20,27 +20,25 @@ mod view_names;
 mod visibility;
 mod zone;
 
+pub(crate) use assets::{ATTACHED_POCKET, MAIN_POCKET};
 pub use assets::{Asset, MAX_ESCROW_KEY, Pocket};
 pub use context::{Context, MAX_OBJECT_BYTES, Sender};
+pub(crate) use error::check_size;
 pub use error::{Error, GameError, Result};
 pub use game::{Game, ZONE_KIND};
+pub(crate) use messages::{CallRow, Origin, TimerRow};
 pub use messages::{MAX_MESSAGE_BYTES, MAX_RESULT_BYTES, MAX_SENT_BYTES, Outcome, Step, TimerId};
+pub(crate) use output::check_json;
 pub use output::{MAX_EVENT_BYTES, MAX_OUTBOX_BYTES};
 pub use presence::{ClientConnected, ClientDisconnected};
+pub(crate) use progress::Progress;
 pub use repair::{ComponentRepair, REPAIR_REASON, Repair, RepairObject};
-pub use space::{BORDER_HYSTERESIS, MAX_VIEW_RADIUS};
+pub use space::MAX_VIEW_RADIUS;
 pub use stored::{Blob, Component, Key, MAX_TAG, Message, Stored, decode_stored};
+pub(crate) use stored::{TypedExt, shorten_type_name};
+pub(crate) use visibility::ViewPolicy;
 pub use visibility::{Candidate, Observer};
 pub use worldcut_derive::{Component, GameError, Message, Stored};
+pub use worldcut_protocol::ids::{Currency, ItemId, ObjectId, ShardId, Tick, UniqueId};
+pub use worldcut_protocol::topology::{BORDER_HYSTERESIS, Position, WorldMap, ZONE_SIZE};
 pub use zone::Zone;
-
-pub use crate::ids::{Currency, ItemId, ObjectId, ShardId, Tick, UniqueId};
-pub use crate::topology::{Position, WorldMap, ZONE_SIZE};
-
-pub(crate) use assets::{ATTACHED_POCKET, MAIN_POCKET};
-pub(crate) use error::check_size;
-pub(crate) use messages::{CallRow, Origin, TimerRow};
-pub(crate) use output::check_json;
-pub(crate) use progress::Progress;
-pub(crate) use stored::shorten_type_name;
-pub(crate) use visibility::ViewPolicy;

@@ -9,12 +9,12 @@ use std::any::type_name;
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Epoch, Generation, ObjectId, ShardId, Tick, UniqueId};
+use worldcut_protocol::protocol::session::EventKind;
+use worldcut_protocol::rows::{RowKey, tag};
 
 use super::{Context, Error, Game, MAX_TAG, Message, Outcome, Result, Stored, ZONE_KIND};
-use crate::codec;
-use crate::ids::{Epoch, Generation, ObjectId, ShardId, Tick, UniqueId};
-use crate::protocol::session::EventKind;
-use crate::rows::{RowKey, tag};
 use crate::world::Value;
 
 /// The most bytes in the JSON form of a notification or an event.

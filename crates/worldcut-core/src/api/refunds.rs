@@ -3,9 +3,10 @@
 //! They wait in an escrow pocket, and return with the reply. A credit of their own could arrive
 //! after that reply, and so after the caller's continuation.
 
+use worldcut_protocol::codec;
+use worldcut_protocol::rows::{PocketNumber, RowKey, tag};
+
 use super::{ATTACHED_POCKET, Asset, CallRow, Context, Origin, Result};
-use crate::codec;
-use crate::rows::{PocketNumber, RowKey, tag};
 
 impl Origin {
     /// Separates the pocket of an [`Origin::CallerWithRefund`] from its caller.
@@ -29,11 +30,11 @@ impl Context<'_> {
             return Ok(());
         }
         let refund = self.withdraw_assets(ATTACHED_POCKET, &[Asset::All])?;
-        if refund.to_cargo().is_empty() {
+        if refund.to_attached_assets().is_empty() {
             return Ok(());
         }
         let pocket = self.create_escrow().to_number()?;
-        self.deposit_cargo(pocket, &refund.to_cargo());
+        self.deposit_attached_assets(pocket, &refund.to_attached_assets());
         let key = RowKey::new(tag::CALL, own_call_id);
         let row = self.read_row(key).expect("the handler has written it").to_vec();
         let origin = Origin::CallerWithRefund { object, shard, call_id, pocket };
@@ -50,7 +51,7 @@ impl Context<'_> {
         let Some(pocket) = pocket else { return step(self) };
         let refund = self.withdraw_assets(pocket, &[Asset::All])?;
         step(self)?;
-        self.deposit_cargo(ATTACHED_POCKET, &refund.to_cargo());
+        self.deposit_attached_assets(ATTACHED_POCKET, &refund.to_attached_assets());
         Ok(())
     }
 }

@@ -1,10 +1,12 @@
 //! The built-in operator action that repairs one object.
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::rows::{Holding, RowKey, Typed, tag};
 
-use super::{Asset, Context, Currency, Error, Game, ItemId, MAX_TAG, Message, ObjectId};
-use super::{Outcome, Pocket, Result};
-use crate::rows::{Holding, RowKey, Typed, tag};
+use super::{
+    Asset, Context, Currency, Error, Game, ItemId, MAX_TAG, Message, ObjectId, Outcome, Pocket,
+    Result, TypedExt,
+};
 use crate::world::Value;
 
 /// The ledger's reason for operators' repairs. A game must not use it.

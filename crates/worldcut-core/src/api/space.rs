@@ -1,15 +1,12 @@
 //! Positions, the migration that follows from them, and reads of nearby objects.
 
-use super::{Component, Context, Error, Key, Result, ZONE_KIND};
-use crate::columns::{Column, Word};
-use crate::ids::{ObjectId, ShardId};
-use crate::rows::RowKey;
-use crate::topology::{Position, WorldMap, ZONE_SIZE};
-use crate::world::Circle;
+use worldcut_protocol::columns::{Column, Word};
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::rows::RowKey;
+use worldcut_protocol::topology::{BORDER_HYSTERESIS, Position, WorldMap, ZONE_SIZE};
 
-/// How far an object can be outside its zone before it migrates. An object that walks along a
-/// border therefore does not migrate back and forth.
-pub const BORDER_HYSTERESIS: f32 = 4.0;
+use super::{Component, Context, Error, Key, Result, TypedExt, ZONE_KIND};
+use crate::world::Circle;
 
 /// The farthest that objects and players can see. Whatever they see is in an adjacent zone.
 pub const MAX_VIEW_RADIUS: f32 = ZONE_SIZE - 2.0 * BORDER_HYSTERESIS;

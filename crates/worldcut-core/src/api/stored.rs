@@ -5,12 +5,12 @@ use std::any::type_name;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use worldcut_protocol::codec::{self, Slice};
+use worldcut_protocol::ids::{ItemId, ObjectId, UniqueId};
+use worldcut_protocol::rows::Typed;
 
 use super::{Error, Game, Result};
-use crate::codec::{self, Slice};
 use crate::compatibility::assert_round_trip;
-use crate::ids::{ItemId, ObjectId, UniqueId};
-use crate::rows::Typed;
 
 /// The highest tag that a game's type may have. The engine's own types have higher ones.
 pub const MAX_TAG: u32 = (1 << 20) - 1;
@@ -143,9 +143,20 @@ implement_stored!(
     UniqueId = 9
 );
 
-impl<'a> Typed<'a> {
+/// Converts between a [`Typed`] value and the game's types.
+pub(crate) trait TypedExt<'a>: Sized {
     /// Encodes `value` into `buffer`, replacing its contents. Panics unless it would read back.
-    pub(crate) fn encode<T: Stored>(value: &T, buffer: &'a mut Vec<u8>) -> Self {
+    fn encode<T: Stored>(value: &T, buffer: &'a mut Vec<u8>) -> Self;
+
+    /// Decodes the value, and upgrades it if it has an earlier version.
+    fn decode<T: Stored>(&self) -> Result<T>;
+
+    /// Splits a component's row, which is its version followed by its encoding.
+    fn from_row(tag: u32, row: &'a [u8]) -> Result<Self>;
+}
+
+impl<'a> TypedExt<'a> for Typed<'a> {
+    fn encode<T: Stored>(value: &T, buffer: &'a mut Vec<u8>) -> Self {
         buffer.clear();
         codec::encode_into(value, buffer);
         if T::TAG <= MAX_TAG {
@@ -154,8 +165,7 @@ impl<'a> Typed<'a> {
         Self { tag: T::TAG, version: T::VERSION, bytes: Slice(buffer) }
     }
 
-    /// Decodes the value, and upgrades it if it has an earlier version.
-    pub(crate) fn decode<T: Stored>(&self) -> Result<T> {
+    fn decode<T: Stored>(&self) -> Result<T> {
         if self.tag != T::TAG || self.version > T::VERSION {
             let Self { tag, version, .. } = self;
             let name = type_name::<T>();
@@ -168,8 +178,7 @@ impl<'a> Typed<'a> {
         }
     }
 
-    /// Splits a component's row, which is its version followed by its encoding.
-    pub(crate) fn from_row(tag: u32, mut row: &'a [u8]) -> Result<Self> {
+    fn from_row(tag: u32, mut row: &'a [u8]) -> Result<Self> {
         let version = codec::decode_next(&mut row)?;
         Ok(Self { tag, version, bytes: Slice(row) })
     }

@@ -1,9 +1,10 @@
 //! How a game decides what each player sees.
 
-use super::{Component, Game, Key};
-use crate::ids::ObjectId;
-use crate::rows::{RowKey, Typed, tag};
-use crate::topology::Position;
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::rows::{RowKey, Typed, tag};
+use worldcut_protocol::topology::Position;
+
+use super::{Component, Game, Key, TypedExt};
 use crate::world::{Object, Shard};
 
 pub(crate) type ViewPolicy = Box<dyn Fn(&Observer, &Candidate) -> Option<u8> + Send + Sync>;

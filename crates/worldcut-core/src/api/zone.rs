@@ -1,12 +1,12 @@
 //! A system's access to one zone.
 
 use rand::Rng;
+use worldcut_protocol::columns::{Column, Word};
+use worldcut_protocol::ids::{NodeId, ObjectId, ShardId, Tick};
+use worldcut_protocol::protocol::traffic::Pressure;
+use worldcut_protocol::topology::{Position, WorldMap};
 
 use super::{Context, MAX_VIEW_RADIUS, Result};
-use crate::columns::{Column, Word};
-use crate::ids::{NodeId, ObjectId, ShardId, Tick};
-use crate::protocol::traffic::Pressure;
-use crate::topology::{Position, WorldMap};
 use crate::world::{Circle, Dispatcher, PREFETCH_COUNT};
 
 /// Access to the objects of one zone, for systems and for world creation.

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use serde::Serialize;
+use worldcut_protocol::codec;
 
 use super::round_trip::{ChildVisitor, visit_children};
-use crate::codec;
 
 #[derive(Default)]
 pub(super) struct Candidates {

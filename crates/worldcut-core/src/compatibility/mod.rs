@@ -22,6 +22,10 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::archive::MessageLog;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::rows::{Body, Envelope, ItemRow, Meta, RowKey, Typed, tag};
 
 pub(crate) use self::layout::Layouts;
 pub use self::layout::is_tracing_layout;
@@ -31,11 +35,7 @@ use self::record::{LAYOUTS_KEY, SAMPLES_KEY, SIGNATURES_KEY};
 pub(crate) use self::round_trip::assert_round_trip;
 pub(crate) use self::sampling::{Sampler, TypeTracer};
 pub(crate) use self::signatures::Signatures;
-use crate::api::{CallRow, Game, Result, TimerRow};
-use crate::archive::MessageLog;
-use crate::codec;
-use crate::ids::ObjectId;
-use crate::rows::{Body, Envelope, ItemRow, Meta, RowKey, Typed, tag};
+use crate::api::{CallRow, Game, Result, TimerRow, TypedExt};
 
 /// The zone object's row that holds its shard's [`Build`].
 pub const BUILD_KEY: RowKey = RowKey::new(tag::BUILD, 0);
@@ -246,8 +246,8 @@ impl Checker<'_> {
 
     /// The kind of a message's target is in another shard, so any kind's handler suffices.
     fn check_message(&mut self, message: &[u8]) -> Result<()> {
-        let Envelope { to, cargo, body, .. } = codec::decode(message)?;
-        cargo.items.iter().for_each(|(_, data)| self.check_value(to, None, Usage::Item, *data));
+        let Envelope { to, attached, body, .. } = codec::decode(message)?;
+        attached.items.iter().for_each(|(_, data)| self.check_value(to, None, Usage::Item, *data));
         match body {
             Body::Request { message, call, .. } => {
                 if call.is_some() {
@@ -301,11 +301,12 @@ impl Checker<'_> {
 
 #[cfg(test)]
 mod tests {
+    use worldcut_protocol::codec::Slice;
+    use worldcut_protocol::ids::{ItemId, ShardId};
+    use worldcut_protocol::rows::AttachedAssets;
+
     use super::*;
     use crate::api::{Message, Origin, Sender};
-    use crate::codec::Slice;
-    use crate::ids::{ItemId, ShardId};
-    use crate::rows::Cargo;
     use crate::world::Shard;
 
     const OBJECT: ObjectId = ObjectId(7);
@@ -320,8 +321,8 @@ mod tests {
     struct Unversioned(u8, u8);
 
     fn encode_message(items: Vec<(ItemId, Typed)>, body: Body) -> Vec<u8> {
-        let cargo = Cargo { items, ..Cargo::default() };
-        codec::encode(&Envelope { shard: ShardId(0), to: OBJECT, stamp: None, cargo, body })
+        let attached = AttachedAssets { items, ..AttachedAssets::default() };
+        codec::encode(&Envelope { shard: ShardId(0), to: OBJECT, stamp: None, attached, body })
     }
 
     /// Checks a shard that has `VALUE` everywhere that a value can be, and counts the failures.

@@ -1,13 +1,13 @@
 //! Patches that change handlers, replies or keys, and no layout.
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::archive::MessageLog;
+use worldcut_protocol::codec::{self, Slice};
+use worldcut_protocol::ids::{ItemId, ObjectId, ShardId};
+use worldcut_protocol::rows::{AttachedAssets, Body, Envelope, RowKey, Typed, tag};
 
 use super::{CompatibilityReport, record_layouts};
 use crate::api::{Blob, CallRow, Component, Game, Key, Message, Origin, Result, Sender, Stored};
-use crate::archive::MessageLog;
-use crate::codec::{self, Slice};
-use crate::ids::{ItemId, ObjectId, ShardId};
-use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
 use crate::world::Shard;
 
 const OBJECT: ObjectId = ObjectId(1 << 14);
@@ -106,8 +106,9 @@ fn a_reply_type_cannot_change_while_a_reply_is_awaited() {
 
     let check_request = |call| {
         let message = Typed { tag: 1, version: 0, bytes: Slice(&[]) };
-        let (cargo, body) = (Cargo::default(), Body::Request { from: OBJECT, call, message });
-        let request = Envelope { shard: ShardId(0), to: OBJECT, stamp: None, cargo, body };
+        let (attached, body) =
+            (AttachedAssets::default(), Body::Request { from: OBJECT, call, message });
+        let request = Envelope { shard: ShardId(0), to: OBJECT, stamp: None, attached, body };
         let old = |game: &mut Game| add_shop::<u32>(game, "shop");
         check_patch(old, |game| add_shop::<u64>(game, "shop"), &[], &[codec::encode(&request)])
     };

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use worldcut_protocol::archive::ShardImage;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::rows::{RowKey, Typed, tag};
+
 use super::layout::Samples;
 use super::{Layouts, Signatures};
-use crate::api::{Game, Result};
-use crate::archive::ShardImage;
-use crate::codec;
-use crate::ids::{ObjectId, ShardId};
-use crate::rows::{RowKey, Typed, tag};
+use crate::api::{Game, Result, TypedExt};
 use crate::world::{Shard, Value};
 
 /// The zone object's row with the layout of every tag and version that its shard has run.

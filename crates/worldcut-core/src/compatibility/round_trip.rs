@@ -12,9 +12,9 @@ use std::any::type_name;
 use serde::Serialize;
 use serde::de::value::Error;
 use serde::ser::{self, Error as _, Serializer};
+use worldcut_protocol::codec;
 
 use crate::api::Stored;
-use crate::codec;
 
 /// `bytes` is the encoding of `value`.
 ///

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use worldcut_protocol::rows::Typed;
+
 use super::candidates::Candidates;
 use super::layout::{Layout, Samples};
-use crate::api::Stored;
-use crate::rows::Typed;
+use crate::api::{Stored, TypedExt};
 
 /// Traces and samples one stored type.
 #[derive(Clone, Copy)]

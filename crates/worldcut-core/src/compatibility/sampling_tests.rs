@@ -5,14 +5,14 @@ use std::panic::resume_unwind;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
+use worldcut_protocol::archive::MessageLog;
+use worldcut_protocol::ids::{NodeId, ObjectId, Role, ShardId};
+use worldcut_protocol::rows::{RowKey, tag};
+use worldcut_protocol::topology::WorldMap;
 
 use super::CompatibilityReport;
 use crate::api::repair::replace_component;
 use crate::api::{Component, Context, Game, Message, Result, Stored};
-use crate::archive::MessageLog;
-use crate::ids::{NodeId, ObjectId, Role, ShardId};
-use crate::rows::{RowKey, tag};
-use crate::topology::WorldMap;
 use crate::world::{Dispatcher, Executor, Shard};
 
 /// The zone object of shard 0.

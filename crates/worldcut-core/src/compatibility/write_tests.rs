@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::{Deserialize, Deserializer, Serialize};
+use worldcut_protocol::ids::ShardId;
 
 use crate::api::{Blob, Component, Context, Error, Game, Message, Result, Stored};
-use crate::ids::ShardId;
 use crate::testing::TestWorld;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

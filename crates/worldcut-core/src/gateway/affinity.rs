@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use worldcut_client::protocol::{ErrorCode, GatewayError, Hello};
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::node::{NodeConfig, Time};
+use worldcut_protocol::settings::GatewaySettings;
+use worldcut_protocol::topology::Topology;
 
 use super::retry::compute_backoff;
-use crate::ids::{NodeId, Role};
-use crate::node::{NodeConfig, Time};
-use crate::settings::GatewaySettings;
-use crate::topology::Topology;
 
 /// How many connections one heartbeat examines, and how many of them get a hint at most.
 pub(super) const MAX_SCANNED_PER_HEARTBEAT: usize = 512;
@@ -127,8 +127,9 @@ impl HintTimer {
 
 #[cfg(test)]
 mod tests {
+    use worldcut_protocol::topology::{Machine, WorldMap};
+
     use super::*;
-    use crate::topology::{Machine, WorldMap};
 
     #[test]
     fn settings_choose_the_url_of_a_hint_or_turn_hints_off() {

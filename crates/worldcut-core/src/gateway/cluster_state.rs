@@ -3,18 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::defect::{Defect, Defects};
-use crate::follower::Follower;
-use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
-use crate::lineage::{HistoryId, Lineage, SnapshotRef};
-use crate::node::{Effects, NodeConfig};
-use crate::placement::Placement;
-use crate::protocol::Message;
-use crate::protocol::control::Directive;
-use crate::protocol::session::Ticket;
-use crate::settings::HEARTBEAT_PERIOD;
-use crate::timeouts::SILENT_HEARTBEAT_COUNT;
-use crate::topology::Topology;
+use worldcut_protocol::defect::{Defect, Defects};
+use worldcut_protocol::follower::Follower;
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role, ShardId};
+use worldcut_protocol::lineage::{HistoryId, Lineage, SnapshotRef};
+use worldcut_protocol::node::{Effects, NodeConfig};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::control::Directive;
+use worldcut_protocol::protocol::session::Ticket;
+use worldcut_protocol::settings::HEARTBEAT_PERIOD;
+use worldcut_protocol::timeouts::SILENT_HEARTBEAT_COUNT;
+use worldcut_protocol::topology::Topology;
 
 /// Servers that are this many epochs past the last directive prove that a leader is active.
 const CUT_OFF_EPOCH_COUNT: u64 = 3;

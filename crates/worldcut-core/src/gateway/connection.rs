@@ -3,6 +3,8 @@
 use worldcut_client::protocol::{
     Action, AffinityHint, Durable, ErrorCode, GatewayError, GatewayFrame, Hello,
 };
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::session::{ConnectionId, RequestKind, Resume, SessionEvent};
 
 use super::affinity::Affinity;
 use super::cluster_state::ClusterState;
@@ -11,8 +13,6 @@ use super::outbox::Outbox;
 use super::session::{Session, build_malformed_error};
 use super::window::Window;
 use super::{Identity, SocketId};
-use crate::node::Time;
-use crate::protocol::session::{ConnectionId, RequestKind, Resume, SessionEvent};
 
 /// A socket. It is served once it has both a ticket and a `hello`.
 #[derive(Default)]

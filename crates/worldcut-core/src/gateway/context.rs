@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use worldcut_client::protocol::GatewayFrame;
+use worldcut_protocol::node::Time;
 
 use super::SocketId;
 use super::cluster_state::ClusterState;
 use super::outbox::Outbox;
 use super::retry::AnswerDelay;
 use super::tickets::TicketQueue;
-use crate::node::Time;
 
 /// The parts of the gateway that a connection uses while it handles one input.
 pub(super) struct Context<'a> {

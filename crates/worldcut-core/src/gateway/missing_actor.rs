@@ -3,12 +3,12 @@
 //! The session's rows are gone with the actor, so the gateway decides from the lineage alone.
 
 use worldcut_client::protocol::{GatewayFrame, SyncFrame};
+use worldcut_protocol::lineage::{Continuity, Lineage};
+use worldcut_protocol::protocol::session::{ConnectionId, Refusal, Resume};
 
 use super::context::Context;
 use super::resume::encode_resume;
 use super::session::Session;
-use crate::lineage::{Continuity, Lineage};
-use crate::protocol::session::{ConnectionId, Refusal, Resume};
 
 impl Session {
     /// Sends the notice of a restore if one is due, and returns why `connection` then ends.

@@ -34,6 +34,15 @@ use std::ops::Range;
 use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
 use worldcut_client::protocol::{Action, ErrorCode, GatewayError, GatewayFrame, Hello};
+use worldcut_protocol::ids::{Incarnation, NodeId, ObjectId};
+use worldcut_protocol::node::{Effects, Node, NodeConfig, Time};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, Suspension};
+use worldcut_protocol::protocol::control::GatewayStatus;
+use worldcut_protocol::protocol::session::{
+    ConnectionId, EventKind, Principal, RequestKind, SessionEvents, SessionRequest, Ticket,
+};
+use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 
 pub use self::affinity::format_gateway_url;
 use self::affinity::{Affinity, MAX_HINTS_PER_HEARTBEAT, MAX_SCANNED_PER_HEARTBEAT};
@@ -44,15 +53,6 @@ use self::outbox::Outbox;
 use self::retry::AnswerDelay;
 use self::session::MAX_GATEWAY_ACTION_BYTES;
 use self::tickets::TicketQueue;
-use crate::ids::{Incarnation, NodeId, ObjectId};
-use crate::node::{Effects, Node, NodeConfig, Time};
-use crate::protocol::Message;
-use crate::protocol::admin::{AdminReply, Suspension};
-use crate::protocol::control::GatewayStatus;
-use crate::protocol::session::{
-    ConnectionId, EventKind, Principal, RequestKind, SessionEvents, SessionRequest, Ticket,
-};
-use crate::settings::HEARTBEAT_PERIOD;
 
 /// The most results that one poll reports as durable.
 const MAX_DURABLE_PER_POLL: usize = 16_384;

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use worldcut_client::protocol::{Durable, GatewayFrame};
+use worldcut_protocol::ids::{Epoch, NodeId};
+use worldcut_protocol::node::Effects;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::session::{RequestKind, SessionRequest, SessionRequests};
 
 use super::cluster_state::ClusterState;
 use super::window::Window;
 use super::{MAX_RESULT_BYTES, Output, SocketId};
-use crate::ids::{Epoch, NodeId};
-use crate::node::Effects;
-use crate::protocol::Message;
-use crate::protocol::session::{RequestKind, SessionRequest, SessionRequests};
 use crate::world::Executor;
 
 /// A batch ends with the request that takes it past this size.

@@ -1,8 +1,8 @@
 //! The text form of [`Resume`]. It needs no signature: a client that alters it affects only the
 //! sessions of its own actor.
 
-use crate::lineage::{MAX_ANCESTOR_COUNT, SnapshotRef};
-use crate::protocol::session::{ConnectionId, Resume};
+use worldcut_protocol::lineage::{MAX_ANCESTOR_COUNT, SnapshotRef};
+use worldcut_protocol::protocol::session::{ConnectionId, Resume};
 
 pub(super) fn encode_resume(resume: Resume, ancestors: &[SnapshotRef]) -> String {
     let Resume { created, created_generation, connection, generation, history } = resume;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::node::Time;
+use worldcut_protocol::node::Time;
 
 const FIRST_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_TIMEOUT: Duration = Duration::from_secs(1);

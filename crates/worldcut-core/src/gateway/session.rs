@@ -7,6 +7,13 @@ use worldcut_client::protocol::{
     Action, ActionError, ActionResult, Durable, ErrorCode, GatewayError, GatewayFrame, Hello, Json,
     ResultFrame, SyncFrame,
 };
+use worldcut_protocol::ids::{Epoch, ShardId};
+use worldcut_protocol::lineage::SnapshotRef;
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::session::{
+    ConnectionId, EventKind, MAX_SESSION_ID_BYTES, MAX_UNACKNOWLEDGED_ACTIONS, Refusal,
+    RequestKind, ResultKind, Resume, SavedResult, SessionEvent, SessionRequest,
+};
 
 use super::Identity;
 use super::affinity::HintTimer;
@@ -16,13 +23,6 @@ use super::resume::{append_order, decode_resume, encode_resume, split_order};
 use super::retry::RetryTimer;
 use super::view_relay::ViewRelay;
 use super::window::{Slot, Window};
-use crate::ids::{Epoch, ShardId};
-use crate::lineage::SnapshotRef;
-use crate::node::Time;
-use crate::protocol::session::{
-    ConnectionId, EventKind, MAX_SESSION_ID_BYTES, MAX_UNACKNOWLEDGED_ACTIONS, Refusal,
-    RequestKind, ResultKind, Resume, SavedResult, SessionEvent, SessionRequest,
-};
 
 /// The most bytes of actions without a result, for one connection and for the whole gateway.
 const MAX_CONNECTION_ACTION_BYTES: usize = 4 << 20;

@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
+use worldcut_protocol::ids::{Epoch, Generation, Role, ShardId};
+use worldcut_protocol::placement::{Placement, ShardPlacement};
+use worldcut_protocol::protocol::control::Directive;
+use worldcut_protocol::protocol::session::{
+    MAX_UNACKNOWLEDGED_ACTIONS, ResultKind, Resume, SavedResult, SessionEvent,
+};
+use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
 use super::resume::encode_resume;
 use super::session::MAX_UNFLUSHED_RESULT_BYTES;
 use super::*;
-use crate::ids::{Epoch, Generation, Role, ShardId};
-use crate::placement::{Placement, ShardPlacement};
-use crate::protocol::control::Directive;
-use crate::protocol::session::{MAX_UNACKNOWLEDGED_ACTIONS, ResultKind, Resume};
-use crate::protocol::session::{SavedResult, SessionEvent};
-use crate::topology::{Machine, Topology, WorldMap};
 
 const LEADER: NodeId = NodeId::new(Role::Manager, 0);
 const SOCKET: SocketId = SocketId(0);
@@ -455,7 +456,7 @@ fn after_a_lost_view_no_difference_is_forwarded_until_a_keyframe() {
         (41, difference, Some(Input::ViewDropped), false),
     ] {
         input.into_iter().for_each(|input| fixture.deliver_input(input));
-        let frame = crate::codec::encode(&header).into();
+        let frame = worldcut_protocol::codec::encode(&header).into();
         fixture.deliver_event(1, 5, 0, EventKind::View { actor: ObjectId(7), sequence, frame });
         assert_eq!(fixture.take_outputs().len(), usize::from(is_forwarded), "sequence {sequence}");
         assert_eq!(fixture.take_requests(), (!is_forwarded).then_some("0@5 keyframe").as_slice());

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use worldcut_protocol::ids::Incarnation;
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::session::ConnectionId;
+
 use super::SocketId;
-use crate::ids::Incarnation;
-use crate::node::Time;
-use crate::protocol::Message;
-use crate::protocol::session::ConnectionId;
 
 const RETRY_PERIOD: Duration = Duration::from_millis(100);
 

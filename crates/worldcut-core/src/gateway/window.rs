@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use worldcut_client::protocol::{ActionResult, ResultFrame};
+use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::protocol::session::RequestKind;
 
 use super::session::estimate_frame_bytes;
-use crate::ids::Epoch;
-use crate::protocol::session::RequestKind;
 
 /// The most unanswered requests on their way to a server. It bounds the cost of a repeat.
 const MAX_IN_FLIGHT_COUNT: usize = 1_024;

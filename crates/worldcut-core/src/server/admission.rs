@@ -11,10 +11,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::protocol::traffic::Pressure;
+use worldcut_protocol::settings::TICK_PERIOD;
+
 use super::Server;
-use crate::ids::ShardId;
-use crate::protocol::traffic::Pressure;
-use crate::settings::TICK_PERIOD;
 
 /// A queue whose delay is above this is congested.
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(20);

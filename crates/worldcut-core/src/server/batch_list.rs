@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
+use worldcut_protocol::envelope::{list_messages, split_message};
 
-use crate::world::{MIN_LARGE_MESSAGE_BYTES, list_messages, split_message};
+use crate::world::MIN_LARGE_MESSAGE_BYTES;
 
 /// Copying fewer bytes costs less than sharing them.
 pub(super) const MIN_SHARED_BYTES: usize = 512;
@@ -111,9 +112,9 @@ impl BatchList {
 mod tests {
     use rand::{RngExt, SeedableRng};
     use rand_pcg::Pcg64Mcg;
+    use worldcut_protocol::envelope::push_message;
 
     use super::*;
-    use crate::world::push_message;
 
     #[test]
     fn the_list_has_the_messages_of_a_queue_after_any_operations() {

@@ -11,13 +11,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-
-use crate::ids::{Epoch, Generation, NodeId, Role};
-use crate::node::Time;
-use crate::placement::Placement;
-use crate::protocol::Message;
-use crate::protocol::traffic::{Batch, Flow, Payload, Pressure, Traffic};
-use crate::timeouts::{ACKNOWLEDGEMENT_SCANS, MIN_PEER_TIMEOUT, RETRANSMISSION_SCANS, SCAN_PERIOD};
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::traffic::{Batch, Flow, Payload, Pressure, Traffic};
+use worldcut_protocol::timeouts::{
+    ACKNOWLEDGEMENT_SCANS, MIN_PEER_TIMEOUT, RETRANSMISSION_SCANS, SCAN_PERIOD,
+};
 
 /// A congested server says so on every scan, and its peers forget it after this many.
 const CONGESTION_SCANS: u64 = 3;
@@ -79,7 +80,7 @@ pub(super) struct Channels {
     /// The same for single flows: this server's, which every scan reports, and those of its peers.
     pub flow_pressures: Vec<(Flow, Pressure)>,
     congested_flows: BTreeMap<Flow, (Pressure, u64)>,
-    /// See [`crate::protocol::control::Directive::min_interval_ms`].
+    /// See [`worldcut_protocol::protocol::control::Directive::min_interval_ms`].
     pub min_interval: Duration,
     pub is_transport_congested: bool,
     /// This server has handed off its last shard, so no later batch will reveal a lost one.

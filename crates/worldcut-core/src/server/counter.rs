@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::ids::{Epoch, NodeId};
-use crate::node::Time;
-use crate::protocol::control::{BatchCounts, BatchTotal};
-use crate::timeouts::MARKER_TIMEOUT;
+use worldcut_protocol::ids::{Epoch, NodeId};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::control::{BatchCounts, BatchTotal};
+use worldcut_protocol::timeouts::MARKER_TIMEOUT;
 
 /// An epoch that this server has cut, and that is not known to be complete.
 struct EndedEpoch {
@@ -33,7 +33,7 @@ pub(super) struct BatchCounter {
     sealed: Epoch,
     /// Markers have been arriving, so the leader needs only overdue counts.
     pub has_markers: bool,
-    /// See [`crate::protocol::control::Directive::min_interval_ms`].
+    /// See [`worldcut_protocol::protocol::control::Directive::min_interval_ms`].
     pub min_interval: Duration,
 }
 
@@ -132,8 +132,9 @@ impl BatchCounter {
 
 #[cfg(test)]
 mod tests {
+    use worldcut_protocol::ids::Role;
+
     use super::*;
-    use crate::ids::Role;
 
     fn build_total(epoch: Epoch, batch_count: u64) -> BatchTotal {
         BatchTotal { term: 1, epoch, batch_count, ..BatchTotal::default() }

@@ -3,17 +3,18 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use worldcut_protocol::archive::Tail;
+use worldcut_protocol::defect::{Defect, Defects};
+use worldcut_protocol::ids::{Epoch, Tick};
+use worldcut_protocol::protocol::control::BatchTotal;
+use worldcut_protocol::protocol::marker::{Marker, ServerSet};
+use worldcut_protocol::protocol::traffic::Batch;
+
 use super::batch_list::{BatchList, MIN_SHARED_BYTES};
 use super::counter::BatchCounter;
 use super::meter::Usage;
 use super::part::{EncodedPart, OpenPart, ShardCut, estimate_tail_bytes};
 use super::{Effects, Event, JobResult, Server, free_value};
-use crate::archive::Tail;
-use crate::defect::{Defect, Defects};
-use crate::ids::{Epoch, Tick};
-use crate::protocol::control::BatchTotal;
-use crate::protocol::marker::{Marker, ServerSet};
-use crate::protocol::traffic::Batch;
 use crate::world::{Journal, Mirrors, Shard};
 
 /// A shard keeps this many released journals of up to this size, whose memory later epochs reuse.
@@ -102,7 +103,7 @@ pub(super) struct Cuts {
     pub counter: BatchCounter,
     /// Caches the owners for a placement version, before or after its handoff.
     owners: ((u64, bool), ServerSet),
-    /// See [`crate::protocol::control::Directive::sealed`].
+    /// See [`worldcut_protocol::protocol::control::Directive::sealed`].
     pub sealed_everywhere: Epoch,
     pub has_sent_messages: bool,
     /// The last epoch that had a change or a handoff, and the tick of its cut.

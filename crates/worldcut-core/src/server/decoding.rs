@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::archive::{BlockError, FetchEvent};
+use worldcut_protocol::archive::{BlockError, FetchEvent};
+
 use crate::world::DecodedBlock;
 
 /// A [`FetchEvent`] whose blocks are decoded.
@@ -66,9 +67,10 @@ impl DecodeQueue {
 
 #[cfg(test)]
 mod tests {
+    use worldcut_protocol::archive::{LayerId, LayerWriter, Tail};
+    use worldcut_protocol::ids::ShardId;
+
     use super::*;
-    use crate::archive::{LayerId, LayerWriter, Tail};
-    use crate::ids::ShardId;
 
     #[test]
     fn steps_keep_their_order_when_jobs_finish_in_another() {

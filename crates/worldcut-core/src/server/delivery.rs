@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use worldcut_protocol::codec;
+use worldcut_protocol::defect::Defect;
+use worldcut_protocol::ids::{Epoch, NodeId};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::session::SessionEvents;
+use worldcut_protocol::protocol::traffic::{Batch, Payload, Traffic};
+
 use super::inbox::filter_batch;
 use super::{Effects, Server};
-use crate::codec;
-use crate::defect::Defect;
-use crate::ids::{Epoch, NodeId};
-use crate::protocol::Message;
-use crate::protocol::session::SessionEvents;
-use crate::protocol::traffic::{Batch, Payload, Traffic};
 use crate::world::{BorderSet, DrainedBatch};
 
 impl Server {

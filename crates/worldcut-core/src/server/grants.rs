@@ -1,18 +1,19 @@
-//! The server's side of the bulk budget ([`crate::bulk`]): it reports delays to the store of its
+//! The server's side of the bulk budget ([`worldcut_protocol::bulk`]): it reports delays to the store of its
 //! machine, and rewrites at the lowest rate that this store and the receiving ones grant.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use worldcut_protocol::bulk::{CONTROL_PERIOD, DelaySamples, GRANT_TIMEOUT, MIB, TokenBucket};
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::bulk::{BulkGrant, BulkReport, Signal};
+use worldcut_protocol::protocol::tick_gap::ThreadUsage;
+use worldcut_protocol::settings::MAX_REWRITE_DURATION;
+
 use super::{Effects, Server};
-use crate::bulk::{CONTROL_PERIOD, DelaySamples, GRANT_TIMEOUT, MIB, TokenBucket};
-use crate::ids::{Epoch, NodeId, Role};
-use crate::node::Time;
-use crate::placement::Placement;
-use crate::protocol::Message;
-use crate::protocol::bulk::{BulkGrant, BulkReport, Signal};
-use crate::protocol::tick_gap::ThreadUsage;
-use crate::settings::MAX_REWRITE_DURATION;
 
 const MIN_BYTES_PER_S: f64 = MIB / 2.0;
 

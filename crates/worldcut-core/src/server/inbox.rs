@@ -7,19 +7,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use worldcut_protocol::codec;
+use worldcut_protocol::envelope::{
+    list_messages, peek_credit, peek_destination, peek_shard, push_message, split_message,
+};
+use worldcut_protocol::ids::{Currency, ObjectId, ShardId};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::traffic::{Batch, Flow};
+use worldcut_protocol::rows::{Body, Envelope};
+use worldcut_protocol::settings::TICK_PERIOD;
 
 use super::Server;
 use super::batch_list::BatchList;
 use super::fair_queue::{FairQueue, MIN_TRACKED_COST};
 use super::step::Step;
-use crate::codec;
-use crate::ids::{Currency, ObjectId, ShardId};
-use crate::node::Time;
-use crate::protocol::traffic::{Batch, Flow};
-use crate::rows::{Body, Envelope};
-use crate::settings::TICK_PERIOD;
-use crate::world::{Dispatcher, MIN_LARGE_MESSAGE_BYTES, PREFETCH_COUNT, peek_credit};
-use crate::world::{list_messages, peek_destination, peek_shard, push_message, split_message};
+use crate::world::{Dispatcher, MIN_LARGE_MESSAGE_BYTES, PREFETCH_COUNT};
 
 /// What a message counts for in the limit, beside its bytes. It keeps a backlog of small messages
 /// to about a tick of work, and with it the in-flight log that every snapshot must write.
@@ -195,12 +197,12 @@ impl Server {
                 &mut self.shards[shard_index]
             });
             if expensive_flow.is_none()
-                && let Some(cargo) = credit
+                && let Some(attached) = credit
                 && let Some(owned) = owned
             {
                 let (game, executor) = (&*self.game, &mut self.executor);
                 Dispatcher { game, shard: &mut owned.shard, executor }
-                    .apply_credit(message, object, cargo);
+                    .apply_credit(message, object, attached);
                 credited_shards.push(shard);
                 continue;
             }

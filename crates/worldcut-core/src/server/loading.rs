@@ -4,18 +4,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use worldcut_protocol::archive::{BlockError, Fetch, Tail, TailParts};
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::lineage::Cause;
+use worldcut_protocol::node::{JobClass, Time};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::INCOMPATIBLE_BUILD;
+use worldcut_protocol::protocol::storage::FetchReply;
+
 use super::cut::OwnedShard;
 use super::decoding::{DecodeQueue, DecodedStep, LoadStep};
 use super::{Effects, Event, JobResult, Server, free_value};
 use crate::api::Game;
-use crate::archive::{BlockError, Fetch, Tail, TailParts};
 use crate::compatibility::CompatibilityReport;
-use crate::ids::{Epoch, NodeId, ShardId};
-use crate::lineage::Cause;
-use crate::node::{JobClass, Time};
-use crate::placement::Placement;
-use crate::protocol::admin::INCOMPATIBLE_BUILD;
-use crate::protocol::storage::FetchReply;
 use crate::world::{DecodedBlock, Executor, Shard};
 
 const MAX_CONCURRENT_FETCHES: usize = 24;

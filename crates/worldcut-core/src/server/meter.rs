@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::control::{ServerLoad, ShardLoad};
+use worldcut_protocol::protocol::tick_gap::{LongTickGap, ThreadUsage};
+use worldcut_protocol::settings::TICK_PERIOD;
+
 use super::Server;
 use super::step::Step;
-use crate::ids::ShardId;
-use crate::node::Time;
-use crate::protocol::control::{ServerLoad, ShardLoad};
-use crate::protocol::tick_gap::{LongTickGap, ThreadUsage};
-use crate::settings::TICK_PERIOD;
 use crate::world::Dispatcher;
 
 /// Longer tick gaps are counted as this long, which bounds the histogram.

@@ -33,6 +33,17 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use worldcut_protocol::defect::Defect;
+use worldcut_protocol::follower::Follower;
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::node::{JobClass, Node, NodeConfig, Time};
+use worldcut_protocol::origin::OriginReader;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::control::{Directive, Preload};
+use worldcut_protocol::protocol::telemetry::HandlerUsage;
+use worldcut_protocol::quarantine::{HandlerId, HandlerTracker};
+use worldcut_protocol::split::FencedOrder;
 
 use self::admission::Admission;
 use self::channel::Channels;
@@ -50,20 +61,9 @@ use self::tick_queue::TickQueue;
 use self::ticks::{MAX_LATE_TICKS, Ticker};
 use self::upload::Uploader;
 use crate::api::Game;
-use crate::defect::Defect;
-use crate::follower::Follower;
-use crate::ids::{Epoch, NodeId, ShardId};
-use crate::node::{JobClass, Node, NodeConfig, Time};
-use crate::origin::OriginReader;
-use crate::placement::Placement;
-use crate::protocol::Message;
-use crate::protocol::control::{Directive, Preload};
-use crate::protocol::telemetry::HandlerUsage;
-use crate::quarantine::{HandlerId, HandlerTracker};
-use crate::split::FencedOrder;
 use crate::world::{Dispatcher, Executor};
 
-type Effects = crate::node::Effects<Event>;
+type Effects = worldcut_protocol::node::Effects<Event>;
 
 /// The result of one of a server's jobs.
 pub struct Event(JobResult);
@@ -130,7 +130,7 @@ struct Run {
     preload: Option<(Preload, Time)>,
     /// The generation's base, until a later snapshot is complete. See [`spare_copies`].
     spare_epoch: Option<Epoch>,
-    /// See [`crate::protocol::control::ServerStatus::has_new_build`].
+    /// See [`worldcut_protocol::protocol::control::ServerStatus::has_new_build`].
     has_new_build: bool,
     fault: Option<String>,
 }

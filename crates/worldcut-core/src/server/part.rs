@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
+use worldcut_protocol::archive::{
+    Block, Change, LayerId, LayerWriter, MessageLog, Operation, Summary, Tail,
+};
+use worldcut_protocol::audit::Ledger;
+use worldcut_protocol::codec::Slice;
+use worldcut_protocol::columns::Column;
+use worldcut_protocol::envelope::peek_shard;
+use worldcut_protocol::ids::{Currency, Epoch, ShardId};
+use worldcut_protocol::node::JobClass;
+use worldcut_protocol::protocol::control::PartReport;
+use worldcut_protocol::rows::{tag, visit_row_holdings};
+
 use super::batch_list::BatchList;
-use crate::archive::{Block, Change, LayerId, LayerWriter, MessageLog, Operation, Summary, Tail};
-use crate::audit::Ledger;
-use crate::codec::Slice;
-use crate::columns::Column;
-use crate::ids::{Currency, Epoch, ShardId};
-use crate::node::JobClass;
-use crate::protocol::control::PartReport;
-use crate::rows::{tag, visit_row_holdings};
-use crate::world::{CUT_ROW_KEYS, Journal, JournalEntry, peek_shard};
+use crate::world::{CUT_ROW_KEYS, Journal, JournalEntry};
 
 /// Up to this size a part takes less time to encode than a thread takes to wake and answer.
 const MAX_INLINE_BYTES: usize = 2 << 20;
@@ -209,8 +213,9 @@ fn find_changed_range(before: &[u8], after: &[u8]) -> std::ops::Range<usize> {
 
 #[cfg(test)]
 mod tests {
+    use worldcut_protocol::rows::Holding;
+
     use super::*;
-    use crate::rows::Holding;
 
     #[test]
     fn a_backlog_of_small_messages_is_encoded_off_the_tick_thread() {
@@ -218,7 +223,8 @@ mod tests {
             let mut part =
                 OpenPart { epoch: 1, shards: Vec::new(), in_flight: BatchList::default() };
             let mut batch = Vec::new();
-            (0..message_count).for_each(|_| crate::world::push_message(&mut batch, &[0; 16]));
+            (0..message_count)
+                .for_each(|_| worldcut_protocol::envelope::push_message(&mut batch, &[0; 16]));
             part.in_flight.push_batch(&batch);
             matches!(part.choose_job_class(&[]), JobClass::Inline)
         };

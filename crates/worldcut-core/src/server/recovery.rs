@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use worldcut_protocol::envelope::{peek_migration, peek_shard};
+use worldcut_protocol::ids::{Epoch, ShardId};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::{Member, Placement};
+use worldcut_protocol::protocol::control::Preload;
+
 use super::cut::OwnedShard;
 use super::loading::Loader;
 use super::upload::Uploader;
 use super::{Effects, Run, Server, free_value};
-use crate::ids::{Epoch, ShardId};
-use crate::node::Time;
-use crate::placement::{Member, Placement};
-use crate::protocol::control::Preload;
-use crate::world::{peek_migration, peek_shard};
 
 /// Undoing this much takes a few milliseconds. Minutes of play take seconds, for which the tick
 /// thread would send no heartbeat, so that one rollback would cause the next.

@@ -3,12 +3,15 @@
 //! Every connection therefore makes progress however long the backlog is, so that its gateway's
 //! timer repeats nothing, and one with many or slow actions delays no other.
 
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::protocol::session::{
+    ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, RequestKind, SessionEvent, SessionRequest,
+    SessionRequests,
+};
+
 use super::fair_queue::FairQueue;
 use super::step::Step;
 use super::{Effects, Server};
-use crate::ids::NodeId;
-use crate::protocol::session::{ConnectionId, EventKind, RequestKind, SessionEvent};
-use crate::protocol::session::{MAX_UNACKNOWLEDGED_ACTIONS, SessionRequest, SessionRequests};
 
 /// What a queued request counts for in `server.max_queue_bytes`, beside an action's JSON.
 const REQUEST_COST: usize = 256;
@@ -120,8 +123,9 @@ impl Server {
 mod tests {
     use std::ops::Range;
 
+    use worldcut_protocol::ids::{ObjectId, Role, ShardId};
+
     use super::*;
-    use crate::ids::{ObjectId, Role, ShardId};
 
     fn push_actions(queue: &mut RequestQueue, connection: ConnectionId, seqs: Range<u64>) {
         for seq in seqs {

@@ -10,16 +10,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use worldcut_protocol::archive::{Block, Change, LayerId, LayerWriter, Operation, Tail};
+use worldcut_protocol::codec::Slice;
+use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, ShardId};
+use worldcut_protocol::node::{JobClass, Time};
+use worldcut_protocol::placement::{Placement, ReplicaGroup};
+use worldcut_protocol::protocol::storage::Written;
+use worldcut_protocol::rows::RowKey;
+
 use super::part::OpenPart;
 use super::upload::Upload;
 use super::{Effects, Event, JobResult, Server};
-use crate::archive::{Block, Change, LayerId, LayerWriter, Operation, Tail};
-use crate::codec::Slice;
-use crate::ids::{Epoch, NodeId, ObjectId, ShardId};
-use crate::node::{JobClass, Time};
-use crate::placement::{Placement, ReplicaGroup};
-use crate::protocol::storage::Written;
-use crate::rows::RowKey;
 use crate::world::RowImage;
 
 /// One step collects about this many rows or bytes on the tick thread.

@@ -6,12 +6,13 @@
 
 use std::time::Duration;
 
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::session::ConnectionId;
+use worldcut_protocol::protocol::traffic::Flow;
+use worldcut_protocol::settings::TICK_PERIOD;
+
 use super::Server;
 use super::step::{STEP_TIME, Step};
-use crate::node::Time;
-use crate::protocol::session::ConnectionId;
-use crate::protocol::traffic::Flow;
-use crate::settings::TICK_PERIOD;
 
 /// A handler with an estimate up to this starts at any time. Brief preemptions cause such estimates.
 pub(super) const MAX_UNPLANNED_COST: Duration = Duration::from_millis(10);

@@ -4,8 +4,9 @@
 //! then returns it to this server (`manager/lost_chains.rs`). A spare copy is a [`super::Loader`] that
 //! has finished, like a preloaded shard.
 
+use worldcut_protocol::ids::{Epoch, ShardId};
+
 use super::{Effects, Server};
-use crate::ids::{Epoch, ShardId};
 
 impl Server {
     pub(super) fn list_spare_shards(&self) -> Vec<ShardId> {

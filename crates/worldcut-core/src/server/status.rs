@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::control::{PartReport, ServerStatus};
+use worldcut_protocol::protocol::{Lane, Message};
+use worldcut_protocol::router::compute_cut_interval;
+use worldcut_protocol::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, Settings};
+use worldcut_protocol::topology::Topology;
+
 use super::{Effects, Server};
-use crate::ids::{Epoch, NodeId, Role, ShardId};
-use crate::node::Time;
-use crate::protocol::control::{PartReport, ServerStatus};
-use crate::protocol::{Lane, Message};
-use crate::router::compute_cut_interval;
-use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, Settings};
-use crate::topology::Topology;
 
 const LOAD_PERIOD: Duration = Duration::from_millis(500);
 

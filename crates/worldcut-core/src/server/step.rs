@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::node::Time;
+use worldcut_protocol::node::Time;
 
 /// Returns monotonic time from any origin. A server reads it after each handler, and uses only the
 /// differences within one poll.

@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use foldhash::fast::FixedState;
+use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
+use worldcut_protocol::protocol::traffic::Flow;
 
 use super::Server;
 use super::fair_queue::FairQueue;
 use super::step::{STEP_TIME, Step};
-use crate::ids::{ObjectId, ShardId, Tick};
-use crate::protocol::traffic::Flow;
 use crate::world::{DeferredHandlers, Dispatcher, TickTask};
 
 #[derive(Default)]

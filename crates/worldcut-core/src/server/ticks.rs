@@ -8,13 +8,14 @@ mod resume_tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use worldcut_protocol::ids::{ShardId, Tick};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::traffic::Flow;
+use worldcut_protocol::settings::TICK_PERIOD;
+
 use super::Server;
 use super::scheduler::MAX_UNPLANNED_COST;
 use super::step::{Clock, STEP_TIME, Step};
-use crate::ids::{ShardId, Tick};
-use crate::node::Time;
-use crate::protocol::traffic::Flow;
-use crate::settings::TICK_PERIOD;
 use crate::world::{Dispatcher, MAX_MISSED_TICKS, Shard, TickProgress, TickTask};
 
 /// The number of evenly spaced times within a period at which servers tick.
@@ -148,7 +149,7 @@ impl Server {
         self.run.ticker.progress.insert(shard.id, progress);
     }
 
-    /// See [`crate::protocol::control::ServerStatus::finished_tick`].
+    /// See [`worldcut_protocol::protocol::control::ServerStatus::finished_tick`].
     pub(super) fn get_finished_tick(&self) -> Tick {
         let ticks = self.shards.values().map(|owned| owned.shard.summary.tick.saturating_sub(1));
         ticks.min().filter(|_| self.run.tick_queue.deferred.is_empty()).unwrap_or(0)
@@ -375,16 +376,18 @@ impl Server {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+    use std::sync::atomic::Ordering::Relaxed;
+    use std::sync::atomic::{AtomicU32, AtomicU64};
     use std::sync::{Arc, Mutex};
+
+    use worldcut_protocol::ids::{NodeId, Role};
+    use worldcut_protocol::node::NodeConfig;
+    use worldcut_protocol::protocol::session::{Principal, RequestKind, SessionRequest};
+    use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
     use super::super::cut::OwnedShard;
     use super::*;
     use crate::api::Game;
-    use crate::ids::{NodeId, Role};
-    use crate::node::NodeConfig;
-    use crate::protocol::session::{Principal, RequestKind, SessionRequest};
-    use crate::topology::{Machine, Topology, WorldMap};
     use crate::world::Executor;
 
     /// Returns a running server with one shard.
@@ -537,7 +540,8 @@ mod tests {
         game.enable_views(10.0);
         let mut server = start_server(game);
         server.executor.process.has_views = true;
-        let (actor, connection) = (crate::ids::ObjectId::from_zone(ShardId(0)), Default::default());
+        let (actor, connection) =
+            (worldcut_protocol::ids::ObjectId::from_zone(ShardId(0)), Default::default());
         let kind = RequestKind::Attach {
             session: "s".into(),
             ack_seq: 0,
@@ -565,7 +569,7 @@ mod tests {
         let mut server = start_server(Game::new(Default::default()));
         server.run.channels.set_unacknowledged_bytes(5 << 20);
         // Its shard is not loaded, so the server only moves it out of the queue.
-        let batch = crate::codec::encode(&crate::codec::Slice(&[1; 32]));
+        let batch = worldcut_protocol::codec::encode(&worldcut_protocol::codec::Slice(&[1; 32]));
         server.run.inbox.defer_message(Flow::Type(ShardId(1), 1), batch.into());
         for time_ms in 0..700 {
             server.executor.record_large_reply();
@@ -580,7 +584,7 @@ mod tests {
         let mut game = Game::new(Default::default());
         game.add_tick_handler(crate::api::ZONE_KIND, |_| Ok(()));
         let (mut server, shard) = (start_server(game), ShardId(0));
-        let task = TickTask::TickHandler(crate::ids::ObjectId::from_zone(shard));
+        let task = TickTask::TickHandler(worldcut_protocol::ids::ObjectId::from_zone(shard));
         let is_skipped = |server: &mut Server, tick, is_over_budget| {
             let (game, executor) = (&*server.game, &mut server.executor);
             let dispatcher = Dispatcher { game, shard: &mut server.shards[0].shard, executor };

@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use worldcut_protocol::archive::Block;
+use worldcut_protocol::ids::{Epoch, Generation, NodeId};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::{Placement, ReplicaGroup};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::control::PartReport;
+use worldcut_protocol::protocol::storage::{Write, Written};
+use worldcut_protocol::timeouts::{MAX_WRITE_TIMEOUT, MIN_WRITE_TIMEOUT};
+
 use super::part::EncodedPart;
 use super::{Effects, Server};
-use crate::archive::Block;
-use crate::ids::{Epoch, Generation, NodeId};
-use crate::lineage::HistoryId;
-use crate::node::Time;
-use crate::placement::{Placement, ReplicaGroup};
-use crate::protocol::Message;
-use crate::protocol::control::PartReport;
-use crate::protocol::storage::{Write, Written};
-use crate::timeouts::{MAX_WRITE_TIMEOUT, MIN_WRITE_TIMEOUT};
 
 /// A write ends with the block that takes it past this size.
 const TARGET_WRITE_BYTES: usize = 512 << 10;
@@ -322,10 +323,10 @@ impl Server {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+    use worldcut_protocol::archive::LayerId;
+    use worldcut_protocol::ids::{Role, ShardId};
 
     use super::*;
-    use crate::archive::LayerId;
-    use crate::ids::{Role, ShardId};
 
     /// Returns an upload of one layer, with one block in each write.
     fn build_upload(from: Epoch, block_count: u32) -> Upload {

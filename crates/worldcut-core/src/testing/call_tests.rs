@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::json;
+use worldcut_protocol::protocol::traffic::Pressure;
+use worldcut_protocol::quarantine::HandlerId;
 
 use super::*;
 use crate::api::{Asset, Error, Message, Outcome, Stored};
-use crate::protocol::traffic::Pressure;
-use crate::quarantine::HandlerId;
 
 const GOLD: Currency = Currency::GOLD;
 

@@ -1,10 +1,12 @@
 //! Tests of [`RequestKind::Command`].
 
 use serde_json::json;
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::protocol::session::{
+    ConnectionId, EventKind, Refusal, RequestKind, SessionRequest,
+};
 
 use super::*;
-use crate::ids::{Epoch, NodeId, Role};
-use crate::protocol::session::{ConnectionId, EventKind, Refusal, RequestKind, SessionRequest};
 
 /// Sends a command that mints one gold in `object`, and returns its immediate answer.
 fn send_command(

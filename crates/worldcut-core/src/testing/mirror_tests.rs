@@ -8,8 +8,7 @@ use serde_json::Value as Json;
 
 use super::TestWorld;
 use crate::api::{Component, Error, ObjectId, Position, Result, ShardId, WorldMap};
-use crate::world::Dispatcher;
-use crate::world::{BorderSet, Mirrors};
+use crate::world::{BorderSet, Dispatcher, Mirrors};
 
 const RADIUS: f32 = 30.0;
 

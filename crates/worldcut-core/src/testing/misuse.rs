@@ -4,13 +4,15 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
+use worldcut_protocol::protocol::traffic::Pressure;
+use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::rows::{Meta, RowKey};
 
 use super::*;
-use crate::api::{Asset, Blob, Error, Message, Sender, Stored, ZONE_KIND};
-use crate::api::{MAX_EVENT_BYTES, MAX_MESSAGE_BYTES, MAX_OBJECT_BYTES, MAX_TAG};
-use crate::protocol::traffic::Pressure;
-use crate::quarantine::HandlerId;
-use crate::rows::{Meta, RowKey};
+use crate::api::{
+    Asset, Blob, Error, MAX_EVENT_BYTES, MAX_MESSAGE_BYTES, MAX_OBJECT_BYTES, MAX_TAG, Message,
+    Sender, Stored, ZONE_KIND,
+};
 use crate::world::Value;
 
 const GOLD: Currency = Currency::GOLD;

@@ -1,6 +1,5 @@
 //! A whole world in one thread, for unit tests of game logic.
 
-mod allocator;
 #[cfg(test)]
 mod call_tests;
 #[cfg(test)]
@@ -32,20 +31,19 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use serde_json::Value as Json;
+use worldcut_protocol::archive::Summary;
+use worldcut_protocol::audit::Totals;
+use worldcut_protocol::codec;
+use worldcut_protocol::defect::Defects;
+use worldcut_protocol::envelope::{list_messages, peek_shard};
+use worldcut_protocol::ids::{Currency, ItemId, NodeId, ObjectId, Role, ShardId};
+pub use worldcut_protocol::protocol::session::Principal;
+use worldcut_protocol::rows::Envelope;
+use worldcut_protocol::topology::WorldMap;
 
-#[doc(hidden)]
-pub use self::allocator::SequentialAllocator;
 pub use self::sessions::{ActionId, ActionState};
 use crate::api::{Component, Context, Game, Pocket, Result, Zone};
-use crate::archive::Summary;
-use crate::audit::Totals;
-use crate::codec;
-use crate::defect::Defects;
-use crate::ids::{Currency, ItemId, NodeId, ObjectId, Role, ShardId};
-pub use crate::protocol::session::Principal;
-use crate::rows::Envelope;
-use crate::topology::WorldMap;
-use crate::world::{Dispatcher, Executor, Mirrors, Shard, TickProgress, list_messages, peek_shard};
+use crate::world::{Dispatcher, Executor, Mirrors, Shard, TickProgress};
 
 /// A game that has not settled after this many messages is taken to loop.
 const MAX_DELIVERY_COUNT: usize = 1_000_000;

@@ -1,10 +1,10 @@
 //! Tests of [`ClientConnected`] and [`ClientDisconnected`].
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::protocol::session::{ConnectionId, EventKind, RequestKind, SessionRequest};
 
 use super::*;
 use crate::api::{ClientConnected, ClientDisconnected, Message, Outcome};
-use crate::protocol::session::{ConnectionId, EventKind, RequestKind, SessionRequest};
 
 /// `+` for each connect, and `-` for each disconnect.
 #[derive(Default, Serialize, Deserialize, Component)]

@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::lineage::{Cause, History, HistoryId, SnapshotRef};
+use worldcut_protocol::protocol::session::{
+    ConnectionId, EventKind, Refusal, RequestKind, Resume, Revocation, SessionRequest,
+};
 
 use super::*;
 use crate::api::Message;
-use crate::ids::Epoch;
-use crate::lineage::{Cause, History, HistoryId, SnapshotRef};
-use crate::protocol::session::{ConnectionId, EventKind, Refusal, RequestKind, Resume};
-use crate::protocol::session::{Revocation, SessionRequest};
 
 const HOME: ShardId = ShardId(0);
 

@@ -3,12 +3,13 @@
 use serde::Serialize;
 use serde_json::Value as Json;
 use worldcut_client::view::View;
+use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, Role};
+use worldcut_protocol::protocol::session::{
+    ConnectionId, EventKind, RequestKind, ResultKind, SavedResult, SessionRequest,
+};
 
 use super::{Principal, TestWorld};
 use crate::api::{Error, Result};
-use crate::ids::{Epoch, NodeId, ObjectId, Role};
-use crate::protocol::session::{ConnectionId, EventKind, RequestKind, ResultKind};
-use crate::protocol::session::{SavedResult, SessionRequest};
 
 /// Identifies an action that a test has submitted.
 #[derive(Clone, Copy, Debug)]

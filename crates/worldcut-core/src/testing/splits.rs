@@ -1,8 +1,9 @@
 //! Zone splitting in a [`TestWorld`], where the test takes the balancer's decisions.
 
+use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::split::{Layout, Split, SplitOrder, ZoneLoad};
+
 use super::TestWorld;
-use crate::ids::ShardId;
-use crate::split::{Layout, Split, SplitOrder, ZoneLoad};
 
 /// A change that has not finished after this many ticks has an object that cannot migrate.
 const MAX_CHANGE_TICKS: u64 = 10_000;

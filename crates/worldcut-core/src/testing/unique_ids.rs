@@ -1,9 +1,10 @@
 //! Ids are never reused, and a busy zone does not run out of them.
 
+use worldcut_protocol::ids::{GENERATION_STRIDE, MAX_GENERATION, MAX_IDS_PER_EPOCH};
+use worldcut_protocol::lineage::{Cause, History, HistoryId};
+
 use super::*;
 use crate::api::{Error, UniqueId};
-use crate::ids::{GENERATION_STRIDE, MAX_GENERATION, MAX_IDS_PER_EPOCH};
-use crate::lineage::{Cause, History, HistoryId};
 
 const ZONE: ShardId = ShardId(0);
 

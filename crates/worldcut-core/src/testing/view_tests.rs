@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use worldcut_protocol::protocol::session::{EventKind, RequestKind};
 
 use super::*;
 use crate::api::Position;
-use crate::protocol::session::{EventKind, RequestKind};
 
 const RADIUS: f32 = 30.0;
 

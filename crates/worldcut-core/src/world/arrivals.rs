@@ -4,12 +4,12 @@
 //! source, and the target's tick handlers and systems skip the object up to that tick.
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
+use worldcut_protocol::rows::{RowKey, tag};
 
 use super::dispatch::Dispatcher;
 use super::{Shard, Value};
-use crate::codec;
-use crate::ids::{ObjectId, ShardId, Tick};
-use crate::rows::{RowKey, tag};
 
 /// The key of an [`Arrival`]. It is a row, so that it outlasts a rollback and a move of the shard.
 pub(super) const ARRIVAL_KEY: RowKey = RowKey::new(tag::LOCATION, 1);

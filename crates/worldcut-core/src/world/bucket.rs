@@ -1,10 +1,10 @@
 //! The objects in one square of the spatial index, laid out for vector instructions.
 
 use wide::f32x8;
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::topology::Position;
 
 use super::prefetch::prefetch_value;
-use crate::ids::ObjectId;
-use crate::topology::Position;
 
 pub(super) const LANE_COUNT: usize = 8;
 

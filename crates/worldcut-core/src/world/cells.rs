@@ -1,14 +1,15 @@
 //! A shard's part in zone splitting: it stores every split, migrates the objects that are outside
-//! its cells, and measures those cells for the leader. See [`crate::split`].
+//! its cells, and measures those cells for the leader. See [`worldcut_protocol::split`].
+
+use worldcut_protocol::codec::{self, Slice};
+use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
+use worldcut_protocol::rows::{Body, RowKey, tag};
+use worldcut_protocol::split::{ANNOUNCEMENT_TICKS, CellLoad, Line, Split, SplitOrder};
+use worldcut_protocol::topology::{Position, WorldMap};
 
 use super::dispatch::Dispatcher;
 use super::{Invocation, Shard, Value};
 use crate::api::{Origin, Sender};
-use crate::codec::{self, Slice};
-use crate::ids::{ObjectId, ShardId, Tick};
-use crate::rows::{Body, RowKey, tag};
-use crate::split::{ANNOUNCEMENT_TICKS, CellLoad, Line, Split, SplitOrder};
-use crate::topology::{Position, WorldMap};
 
 /// The ticks between two searches for objects that are outside their cells.
 const SEARCH_PERIOD_TICKS: Tick = 10;

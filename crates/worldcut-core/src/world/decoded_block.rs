@@ -1,9 +1,10 @@
 //! The part of loading a block that needs no table, and so can run for several blocks at once.
 
+use worldcut_protocol::archive::{Block, BlockError, Change, Operation, Tail};
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::rows::RowKey;
+
 use super::Value;
-use crate::archive::{Block, BlockError, Change, Operation, Tail};
-use crate::ids::ObjectId;
-use crate::rows::RowKey;
 
 /// A verified block whose values are already in the allocations that the table will keep.
 pub(crate) struct DecodedBlock {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::ids::{Epoch, ObjectId};
+use worldcut_protocol::ids::{Epoch, ObjectId};
 
 /// The objects that this server has seen destroyed since the newest complete snapshot.
 #[derive(Default)]

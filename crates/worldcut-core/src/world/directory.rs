@@ -5,31 +5,25 @@
 //! message that finds no object goes to the home, which forwards it, parks it while the object is
 //! in transit, or returns it if the object no longer exists.
 
-use serde::{Deserialize, Serialize};
+use worldcut_protocol::audit::Tally;
+use worldcut_protocol::codec::{self, Slice};
+use worldcut_protocol::defect::Defect;
+use worldcut_protocol::envelope::list_messages;
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::rows::{
+    AttachedAssets, Body, Envelope, Holding, Location, Meta, RowKey, tag,
+};
 
 use super::arrivals::{ARRIVAL_KEY, decode_arrival};
 use super::dispatch::Dispatcher;
 use super::object::get_row_bytes;
-use super::outbox::{MIN_LARGE_MESSAGE_BYTES, encode_batch, list_messages};
+use super::outbox::{MIN_LARGE_MESSAGE_BYTES, encode_batch};
 use super::session::pack_results;
 use super::{Invocation, Value};
 use crate::api::Error;
-use crate::audit::Tally;
-use crate::codec::{self, Slice};
-use crate::defect::Defect;
-use crate::ids::{ObjectId, ShardId};
-use crate::rows::{Body, Cargo, Envelope, Holding, Meta, RowKey, tag};
 
 const LOCATION_KEY: RowKey = RowKey::new(tag::LOCATION, 0);
 const HINT_COUNT: usize = 4096;
-
-/// The newest report that a home has of its object.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Location {
-    /// The home itself, from the object's departure until its first arrival elsewhere.
-    pub shard: ShardId,
-    migration_count: u64,
-}
 
 /// A fixed-size cache of where objects last answered from. A wrong hint costs two more hops.
 pub(crate) struct Hints {
@@ -87,8 +81,8 @@ impl Dispatcher<'_> {
         let byte_count: usize = rows.iter().map(|(_, row)| get_row_bytes(Some(row))).sum();
         let other_rows = rows[1..].iter().map(|(key, value)| (*key, Slice(value)));
         let rows = [(RowKey::META, Slice(&new_meta))].into_iter().chain(other_rows).collect();
-        let (cargo, body) = (Cargo::default(), Body::Migration { rows });
-        let envelope = Envelope { shard: target, to: id, stamp: None, cargo, body };
+        let (attached, body) = (AttachedAssets::default(), Body::Migration { rows });
+        let envelope = Envelope { shard: target, to: id, stamp: None, attached, body };
         match byte_count < MIN_LARGE_MESSAGE_BYTES {
             true => self.send_envelope(&envelope),
             false => self.send_large_envelope(&envelope),
@@ -197,9 +191,9 @@ impl Dispatcher<'_> {
             Some((invocation, _)) => {
                 let message = format!("object {} does not exist", envelope.to);
                 let error = Error::new(Error::NOT_FOUND, message);
-                self.refuse_request(invocation, &envelope.cargo, &error);
+                self.refuse_request(invocation, &envelope.attached, &error);
             }
-            None => self.pay_in_cargo(slot, &envelope.cargo),
+            None => self.pay_in_attached_assets(slot, &envelope.attached),
         }
     }
 
@@ -218,7 +212,13 @@ impl Dispatcher<'_> {
     }
 
     pub(super) fn send_body(&mut self, shard: ShardId, to: ObjectId, body: Body) {
-        self.send_envelope(&Envelope { shard, to, stamp: None, cargo: Cargo::default(), body });
+        self.send_envelope(&Envelope {
+            shard,
+            to,
+            stamp: None,
+            attached: AttachedAssets::default(),
+            body,
+        });
     }
 
     fn send_envelope(&mut self, envelope: &Envelope) {

@@ -2,16 +2,19 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use worldcut_protocol::audit::Tally;
+use worldcut_protocol::codec;
+use worldcut_protocol::columns::{Column, Word};
+use worldcut_protocol::ids::{Currency, ObjectId, ShardId};
+use worldcut_protocol::rows::{AttachedAssets, Body, Envelope, RowKey, Typed, tag};
+
 use super::object::get_row_bytes;
 use super::{Executor, Shard};
-use crate::api::{ATTACHED_POCKET, CallRow, Context, Error, MAIN_POCKET, MAX_OBJECT_BYTES};
-use crate::api::{Game, MAX_SENT_BYTES, Origin, Progress, Result, Sender, Zone, check_size};
-use crate::audit::Tally;
-use crate::codec;
-use crate::columns::{Column, Word};
+use crate::api::{
+    ATTACHED_POCKET, CallRow, Context, Error, Game, MAIN_POCKET, MAX_OBJECT_BYTES, MAX_SENT_BYTES,
+    Origin, Progress, Result, Sender, Zone, check_size,
+};
 use crate::compatibility::record_layouts;
-use crate::ids::{Currency, ObjectId, ShardId};
-use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
 
 /// The object on which a handler runs, and why.
 #[derive(Clone, Copy)]
@@ -99,11 +102,11 @@ impl Dispatcher<'_> {
         None
     }
 
-    /// Like [`Self::apply_message`], for a credit to `to` whose cargo [`super::peek_credit`] has
+    /// Like [`Self::apply_message`], for a credit to `to` whose assets [`worldcut_protocol::envelope::peek_credit`] has
     /// returned. Gold is one write that cannot fail, so it needs no staging.
     #[inline]
-    pub(crate) fn apply_credit(&mut self, message: &[u8], to: ObjectId, cargo: (Currency, u64)) {
-        let (table, (currency, amount)) = (&mut self.shard.table, cargo);
+    pub(crate) fn apply_credit(&mut self, message: &[u8], to: ObjectId, attached: (Currency, u64)) {
+        let (table, (currency, amount)) = (&mut self.shard.table, attached);
         let Some(slot) = table.find_object(to).filter(|_| currency == Currency::GOLD) else {
             self.apply_message(message);
             return;
@@ -116,12 +119,12 @@ impl Dispatcher<'_> {
     fn deliver_message(&mut self, slot: usize, envelope: &Envelope) -> Option<u32> {
         let game = self.game;
         if let Some((invocation, message)) = Invocation::from_request(slot, envelope) {
-            self.answer_request(invocation, &envelope.cargo, |context| {
+            self.answer_request(invocation, &envelope.attached, |context| {
                 game.run_handler(context, message)
             });
             return None;
         }
-        self.pay_in_cargo(slot, &envelope.cargo);
+        self.pay_in_attached_assets(slot, &envelope.attached);
         if let Body::Reply { call_id, from: (callee, callee_shard), outcome } = envelope.body {
             self.executor.process.hints.record_shard(callee, callee_shard);
             let reply =
@@ -132,10 +135,10 @@ impl Dispatcher<'_> {
     }
 
     /// Commits assets to the main pocket by themselves, so that no handler can undo it.
-    pub(super) fn pay_in_cargo(&mut self, slot: usize, cargo: &Cargo) {
-        if !cargo.is_empty() {
+    pub(super) fn pay_in_attached_assets(&mut self, slot: usize, attached: &AttachedAssets) {
+        if !attached.is_empty() {
             self.execute_engine_step(Invocation::new(slot, Sender::Timer, Origin::Discard), |cx| {
-                cx.deposit_cargo(MAIN_POCKET, cargo);
+                cx.deposit_attached_assets(MAIN_POCKET, attached);
                 Ok(())
             });
         }
@@ -180,26 +183,31 @@ impl Dispatcher<'_> {
         call.continuation.map(|continuation| continuation.tag)
     }
 
-    /// Runs a handler that must reply. If it fails, the error is the reply, and `cargo` returns.
+    /// Runs a handler that must reply. If it fails, the error is the reply, and `attached` returns.
     pub(super) fn answer_request(
         &mut self,
         invocation: Invocation,
-        cargo: &Cargo,
+        attached: &AttachedAssets,
         handler: impl FnOnce(&mut Context) -> Result<()>,
     ) {
         let result = self.execute_handler(invocation, |context| {
-            context.deposit_cargo(ATTACHED_POCKET, cargo);
+            context.deposit_attached_assets(ATTACHED_POCKET, attached);
             handler(context)?;
             context.conclude_step()
         });
         if let Err(error) = result {
-            self.refuse_request(invocation, cargo, &error);
+            self.refuse_request(invocation, attached, &error);
         }
     }
 
-    pub(super) fn refuse_request(&mut self, invocation: Invocation, cargo: &Cargo, error: &Error) {
+    pub(super) fn refuse_request(
+        &mut self,
+        invocation: Invocation,
+        attached: &AttachedAssets,
+        error: &Error,
+    ) {
         self.execute_engine_step(invocation, |context| {
-            context.deposit_cargo(ATTACHED_POCKET, cargo);
+            context.deposit_attached_assets(ATTACHED_POCKET, attached);
             context.answer_origin(Err(&error.truncate()))
         });
     }

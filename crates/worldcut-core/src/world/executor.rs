@@ -5,6 +5,14 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
+use worldcut_protocol::defect::Defects;
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, ObjectId, ShardId, Tick};
+use worldcut_protocol::lineage::Lineage;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::session::SessionEvent;
+use worldcut_protocol::protocol::traffic::{Flow, Pressure};
+use worldcut_protocol::quarantine::{HandlerId, HandlerTracker};
+use worldcut_protocol::topology::WorldMap;
 
 use super::BorderSet;
 use super::destructions::Destructions;
@@ -15,14 +23,6 @@ use super::prefetch::{RandomSlots, prefetch_value};
 use super::session::UnansweredChecks;
 use super::staging::Staging;
 use crate::api::{Error, Game, Result};
-use crate::defect::Defects;
-use crate::ids::{Epoch, Generation, NodeId, ObjectId, ShardId, Tick};
-use crate::lineage::Lineage;
-use crate::placement::Placement;
-use crate::protocol::session::SessionEvent;
-use crate::protocol::traffic::{Flow, Pressure};
-use crate::quarantine::{HandlerId, HandlerTracker};
-use crate::topology::WorldMap;
 
 /// Counters since the start of the process.
 #[derive(Clone, Copy, Default)]

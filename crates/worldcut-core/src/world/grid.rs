@@ -4,12 +4,12 @@
 //! search checks each distance. Bit masks let it skip the empty buckets.
 
 use wide::f32x8;
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::topology::{Position, WorldMap};
 
 use super::bucket::{Bucket, Group, LANE_COUNT, get_object};
 use super::id_map::IdMap;
 use super::prefetch::prefetch_value;
-use crate::ids::ObjectId;
-use crate::topology::{Position, WorldMap};
 
 /// The side of a bucket, in map units. The grid then covers a zone and its hysteresis.
 const BUCKET_SIZE: f32 = 4.0;

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use worldcut_protocol::ids::Tick;
+use worldcut_protocol::protocol::telemetry::{HandlerCounters, HandlerUsage};
+use worldcut_protocol::quarantine::HandlerId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::{Error, Game};
-use crate::ids::Tick;
-use crate::protocol::telemetry::{HandlerCounters, HandlerUsage};
-use crate::quarantine::HandlerId;
 
 /// A minute: the shortest time between two lines for one handler and error code.
 const LOG_PERIOD_TICKS: Tick = 1_200;

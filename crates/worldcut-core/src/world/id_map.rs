@@ -7,9 +7,9 @@ use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
 use foldhash::quality::FixedState;
+use worldcut_protocol::ids::ObjectId;
 
 use super::prefetch::{PREFETCH_COUNT, prefetch_value};
-use crate::ids::ObjectId;
 
 /// An element of the hash table. Collisions are resolved by linear probing.
 #[derive(Clone, Copy)]

@@ -4,6 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
+use worldcut_protocol::rows::{RowKey, tag};
+use worldcut_protocol::split::Split;
 
 use super::Value;
 use super::arrivals::{ARRIVAL_KEY, decode_arrival};
@@ -11,10 +15,6 @@ use super::missed_ticks::HANDLED_TICK_KEY;
 use super::object::get_row_bytes;
 use super::positions::Positions;
 use super::session::{CONNECTION_KEY, ConnectionRow, TOMBSTONE_KEY};
-use crate::codec;
-use crate::ids::{ObjectId, ShardId, Tick};
-use crate::rows::{RowKey, tag};
-use crate::split::Split;
 
 #[derive(Default)]
 pub(crate) struct Indexes {

@@ -4,11 +4,12 @@
 
 use std::ops::Range;
 
+use worldcut_protocol::columns::{Column, Columns, Word};
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::rows::RowKey;
+
 use super::Value;
 use super::object::{Row, get_row_bytes};
-use crate::columns::{Column, Columns, Word};
-use crate::ids::ObjectId;
-use crate::rows::RowKey;
 
 /// What one epoch did to one row.
 pub(crate) struct JournalEntry {

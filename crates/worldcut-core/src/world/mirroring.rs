@@ -12,6 +12,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::ids::{Epoch, ObjectId, ShardId, Tick};
+use worldcut_protocol::rows::tag;
+use worldcut_protocol::topology::{Area, Position, WorldMap, ZONE_SIZE};
 
 use super::Shard;
 use super::dispatch::Dispatcher;
@@ -21,9 +24,6 @@ use super::positions::PositionChange;
 use super::prefetch::PREFETCH_COUNT;
 use super::table::Table;
 use crate::api::{BORDER_HYSTERESIS, MAX_VIEW_RADIUS};
-use crate::ids::{Epoch, ObjectId, ShardId, Tick};
-use crate::rows::tag;
-use crate::topology::{Area, Position, WorldMap, ZONE_SIZE};
 
 /// How long a zone shows an emigrant of which no newer copy arrives.
 const DEPARTURE_TICKS: Tick = 20;

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::rows::{Meta, RowKey, tag};
+use worldcut_protocol::topology::Position;
 
 use super::grid::{Grid, Located};
 use super::id_map::IdMap;
 use super::{Object, Value};
 use crate::api::Game;
-use crate::codec;
-use crate::ids::{ObjectId, ShardId};
-use crate::rows::{Meta, RowKey, tag};
-use crate::topology::Position;
 
 /// What other objects and players can see of an object, beside its position.
 #[derive(Clone, Serialize, Deserialize)]

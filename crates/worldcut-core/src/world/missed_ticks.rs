@@ -3,10 +3,11 @@
 //! The target may be ahead of the source, and goes on while the object is in transit. A ticking
 //! object therefore carries the last tick of its handler, and the target runs the later ones in order.
 
+use worldcut_protocol::ids::{ObjectId, Tick};
+use worldcut_protocol::rows::{RowKey, tag};
+
 use super::dispatch::Dispatcher;
 use super::{Shard, TickTask, Value};
-use crate::ids::{ObjectId, Tick};
-use crate::rows::{RowKey, tag};
 
 /// The key of the last tick of an object's handler, until that has run in a current tick of the target.
 pub(super) const HANDLED_TICK_KEY: RowKey = RowKey::new(tag::LOCATION, 2);

@@ -35,7 +35,6 @@ mod ticking;
 mod view;
 
 pub(crate) use decoded_block::DecodedBlock;
-pub(crate) use directory::Location;
 pub(crate) use dispatch::{Dispatcher, Invocation};
 pub(crate) use executor::Executor;
 pub(crate) use grid::Circle;
@@ -43,10 +42,7 @@ pub(crate) use journal::{ColumnEntry, Journal, JournalEntry};
 pub(crate) use mirroring::{BorderSet, Mirrors};
 pub(crate) use missed_ticks::MAX_MISSED_TICKS;
 pub(crate) use object::Object;
-pub(crate) use outbox::{
-    DrainedBatch, MIN_LARGE_MESSAGE_BYTES, list_messages, peek_credit, peek_destination,
-    peek_migration, peek_shard, push_message, split_message,
-};
+pub(crate) use outbox::{DrainedBatch, MIN_LARGE_MESSAGE_BYTES};
 pub(crate) use prefetch::{PREFETCH_COUNT, prefetch_value};
 pub(crate) use scan::RowImage;
 pub(crate) use shard::Shard;
@@ -57,4 +53,4 @@ pub(crate) use view::Views;
 
 /// The bytes of a row, which the table, the journal and a background writer can all hold.
 /// Balances and most items fit inline.
-pub(crate) type Value = crate::small_bytes::SmallBytes<22>;
+pub(crate) type Value = worldcut_protocol::small_bytes::SmallBytes<22>;

@@ -1,13 +1,14 @@
 //! Reads of the objects around a position: the shard's own as last committed, and others from their
 //! mirrors.
 
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::rows::{RowKey, Typed, tag};
+use worldcut_protocol::topology::Position;
+
 use super::grid::{BucketChanges, Circle};
 use super::mirrors::{Mirror, list_component_rows};
 use super::{Object, Shard};
-use crate::api::Game;
-use crate::ids::ObjectId;
-use crate::rows::{RowKey, Typed, tag};
-use crate::topology::Position;
+use crate::api::{Game, TypedExt};
 
 /// What other objects and players can see of an object that has a position.
 #[derive(Clone, Copy)]

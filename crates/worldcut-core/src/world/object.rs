@@ -1,12 +1,13 @@
 //! The rows of one object.
 
+use worldcut_protocol::codec;
+use worldcut_protocol::columns::{Column, Columns, Word};
+use worldcut_protocol::rows::{Meta, PocketNumber, RowKey, tag};
+use worldcut_protocol::topology::Position;
+
 use super::Value;
 use super::prefetch::prefetch_value;
 use super::sorted_list::{Keyed, NEAR_COUNT, SortedList};
-use crate::codec;
-use crate::columns::{Column, Columns, Word};
-use crate::rows::{Meta, PocketNumber, RowKey, tag};
-use crate::topology::Position;
 
 /// The size of a row's object id, tag and key.
 const ROW_KEY_BYTES: usize = 20;
@@ -106,7 +107,7 @@ impl PocketIndex {
     }
 }
 
-/// Returns the first field of an encoded [`crate::rows::ItemRow`].
+/// Returns the first field of an encoded [`worldcut_protocol::rows::ItemRow`].
 fn peek_pocket(row: &Value) -> PocketNumber {
     codec::decode_next(&mut &row[..]).expect("only the engine writes item rows")
 }

@@ -1,13 +1,10 @@
 //! Batches of encoded envelopes, each with a length prefix.
 
 use smallvec::SmallVec;
-
-use crate::codec;
-use crate::ids::{Currency, NodeId, ObjectId, Role, ShardId};
-use crate::protocol::traffic::Batch;
-use crate::rows::{Body, Envelope};
-use crate::varint::{measure_varint, push_long_varint, push_slice, push_varint};
-use crate::varint::{take_long_varint, take_slice, take_varint};
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::traffic::Batch;
+use worldcut_protocol::rows::Envelope;
+use worldcut_protocol::varint::measure_varint;
 
 /// A batch ends with the message that takes it past this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
@@ -19,84 +16,10 @@ pub(crate) const MIN_LARGE_MESSAGE_BYTES: usize = TARGET_BATCH_BYTES;
 /// likely to fit inline the next time, which saves a cache miss.
 const KEPT_CAPACITIES: std::ops::RangeInclusive<usize> = 512..=64 << 10;
 
-/// An empty list of items, and [`crate::rows::Body::Credit`].
-const CREDIT_SUFFIX: [u8; 2] = [0, 2];
-
-pub(crate) fn push_message(batch: &mut Vec<u8>, message: &[u8]) {
-    push_slice(batch, message);
-}
-
 /// Returns a batch whose only message is `envelope`, whose bytes it copies once.
 pub(super) fn encode_batch(envelope: &Envelope) -> Batch {
     let length = postcard::serialized_size(envelope).expect("Envelope supports postcard");
     Batch::encode_in_place(&(length, envelope), measure_varint(length as u64) + length)
-}
-
-/// Removes the first message from `batch`.
-#[inline]
-pub(crate) fn split_message<'a>(batch: &mut &'a [u8]) -> Option<&'a [u8]> {
-    (!batch.is_empty()).then(|| take_slice(batch).expect("only the engine writes batches"))
-}
-
-pub(crate) fn list_messages(mut batch: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || split_message(&mut batch))
-}
-
-/// Returns the first field of an encoded envelope.
-#[inline]
-pub(crate) fn peek_shard(message: &[u8]) -> ShardId {
-    peek_destination(message).0
-}
-
-/// Returns the first two fields of an encoded envelope.
-#[inline]
-pub(crate) fn peek_destination(mut message: &[u8]) -> (ShardId, ObjectId) {
-    take_destination(&mut message).expect("only the engine writes envelopes")
-}
-
-#[inline(always)]
-fn take_destination(message: &mut &[u8]) -> Option<(ShardId, ObjectId)> {
-    Some((ShardId(take_varint(message)?.try_into().ok()?), ObjectId(take_long_varint(message)?)))
-}
-
-/// Appends the envelope of a credit of one amount. It is the most frequent message, and this takes
-/// a fraction of the time of encoding an [`crate::rows::Envelope`].
-#[inline]
-pub(super) fn push_credit(
-    buffer: &mut Vec<u8>,
-    shard: ShardId,
-    to: ObjectId,
-    cargo: (Currency, u64),
-) {
-    push_long_varint(buffer, shard.0.into());
-    push_long_varint(buffer, to.0);
-    // No stamp, and one amount.
-    buffer.extend_from_slice(&[0, 1]);
-    push_varint(buffer, cargo.0.0.into());
-    push_varint(buffer, cargo.1);
-    buffer.extend_from_slice(&CREDIT_SUFFIX);
-}
-
-/// Returns the cargo of an encoded envelope if that is a credit of one amount.
-#[inline]
-pub(crate) fn peek_credit(mut message: &[u8]) -> Option<(Currency, u64)> {
-    take_destination(&mut message)?;
-    let has_stamp = *message.split_off_first()? != 0;
-    if has_stamp {
-        take_varint(&mut message)?;
-    }
-    message = message.strip_prefix(&[1])?;
-    let cargo = (Currency(take_varint(&mut message)?.try_into().ok()?), take_varint(&mut message)?);
-    (message == CREDIT_SUFFIX).then_some(cargo)
-}
-
-/// Returns the migrating object, if the encoded envelope `message` is a migration.
-pub(crate) fn peek_migration(message: &[u8]) -> Option<ObjectId> {
-    if peek_credit(message).is_some() {
-        return None;
-    }
-    let envelope: Envelope = codec::decode(message).expect("only the engine writes envelopes");
-    matches!(envelope.body, Body::Migration { .. }).then_some(envelope.to)
 }
 
 /// In a large cluster a batch has one or two messages, and this takes one cache line.
@@ -153,7 +76,7 @@ impl Outbox {
         }
         match message.len() {
             length @ ..0x80 => batch.push(length as u8),
-            length => batch.extend_from_slice(&crate::codec::encode(&length)),
+            length => batch.extend_from_slice(&worldcut_protocol::codec::encode(&length)),
         }
         batch.extend_from_slice(message);
     }
@@ -198,37 +121,12 @@ mod tests {
 
     use rand::{RngExt, SeedableRng};
     use rand_pcg::Pcg64Mcg;
+    use worldcut_protocol::codec;
+    use worldcut_protocol::envelope::list_messages;
+    use worldcut_protocol::ids::{ObjectId, ShardId};
+    use worldcut_protocol::rows::{AttachedAssets, Body};
 
     use super::*;
-    use crate::rows::Cargo;
-
-    #[test]
-    fn only_a_credit_of_one_amount_is_peeked() {
-        let amount = (Currency(300), u64::MAX);
-        // The encoding of the arrival ends like that of a credit.
-        let bodies = [Body::Credit, Body::Arrival { shard: ShardId(0), migration_count: 2 }];
-        for (body, amount_count) in
-            bodies.iter().flat_map(|body| [0, 1, 2].map(|count| (body, count)))
-        {
-            let cargo = Cargo { amounts: vec![amount; amount_count].into(), items: Vec::new() };
-            let (shard, to, stamp) = (ShardId(200), ObjectId(7), Some(1));
-            let message = codec::encode(&Envelope { shard, to, stamp, cargo, body: body.clone() });
-            let expected = (*body == Body::Credit && amount_count == 1).then_some(amount);
-            assert_eq!(peek_credit(&message), expected);
-        }
-    }
-
-    #[test]
-    fn a_pushed_credit_has_the_encoding_of_its_envelope() {
-        for number in (0..u64::BITS).map(|shift| u64::MAX >> shift) {
-            let (shard, to) = (ShardId(number as u16), ObjectId(number));
-            let (amount, mut message) = ((Currency(number as u16), number), Vec::new());
-            push_credit(&mut message, shard, to, amount);
-            let cargo = Cargo { amounts: [amount].into(), items: Vec::new() };
-            let expected = Envelope { shard, to, stamp: None, cargo, body: Body::Credit };
-            assert_eq!((peek_credit(&message), message), (Some(amount), codec::encode(&expected)));
-        }
-    }
 
     #[test]
     fn each_flush_gives_each_server_its_own_messages_in_order() {
@@ -252,8 +150,8 @@ mod tests {
     fn a_pushed_batch_has_the_encoding_of_its_envelope_and_keeps_its_order() {
         let (mut outbox, server) = (Outbox::default(), NodeId::new(Role::Server, 2));
         let row = vec![7; MIN_LARGE_MESSAGE_BYTES];
-        let (cargo, body) = (Cargo::default(), Body::Split { row: codec::Slice(&row) });
-        let envelope = Envelope { shard: ShardId(0), to: ObjectId(1), stamp: None, cargo, body };
+        let (attached, body) = (AttachedAssets::default(), Body::Split { row: codec::Slice(&row) });
+        let envelope = Envelope { shard: ShardId(0), to: ObjectId(1), stamp: None, attached, body };
         let (mut expected, mut actual) = (Vec::new(), Vec::new());
         for index in 0..3 {
             outbox.push_batch(server, encode_batch(&envelope));

@@ -2,12 +2,13 @@
 //!
 //! Only committed writes reach it, those of loading and undo included, so it always equals the rows.
 
+use worldcut_protocol::columns::Word;
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::topology::Position;
+
 use super::Object;
 use super::grid::{Grid, Located};
 use super::table::Objects;
-use crate::columns::Word;
-use crate::ids::ObjectId;
-use crate::topology::Position;
 
 /// A log with this many entries beyond twice the number of objects is dropped.
 const SPARE_CHANGE_COUNT: usize = 1024;

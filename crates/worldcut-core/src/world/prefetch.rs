@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 
 use prefetch_index::prefetch_index;
 use rand::{Rng, RngExt};
+use worldcut_protocol::ids::ShardId;
 
 use super::table::Table;
-use crate::ids::ShardId;
 
 const CACHE_LINE_BYTES: usize = 64;
 

@@ -4,10 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::rows::RowKey;
+
 use super::table::Objects;
 use super::{Object, Value};
-use crate::ids::ObjectId;
-use crate::rows::RowKey;
 
 /// A row as of the cut at which a scan started.
 pub(crate) type RowImage = (ObjectId, RowKey, Value);

@@ -11,6 +11,15 @@ mod tombstones;
 mod wall_clock_terms;
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::codec::{self, Slice};
+use worldcut_protocol::defect::Defect;
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, ShardId};
+use worldcut_protocol::lineage::SnapshotRef;
+use worldcut_protocol::protocol::session::{
+    ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal, Refusal, RequestKind,
+    ResultKind, Resume, SavedResult, SessionEvent, SessionRequest,
+};
+use worldcut_protocol::rows::{AttachedAssets, RowKey, Typed, tag};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::action_rows::ActionRow;
@@ -24,14 +33,6 @@ use super::{Executor, Invocation};
 use crate::api::{
     Context, Error, MAX_RESULT_BYTES, Origin, Progress, Result, Sender, check_json, check_size,
 };
-use crate::codec::{self, Slice};
-use crate::defect::Defect;
-use crate::ids::{Epoch, Generation, NodeId, ShardId};
-use crate::lineage::SnapshotRef;
-use crate::protocol::session::{ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal};
-use crate::protocol::session::{Refusal, RequestKind, ResultKind, Resume, SavedResult};
-use crate::protocol::session::{SessionEvent, SessionRequest};
-use crate::rows::{Cargo, RowKey, Typed, tag};
 
 /// The rows after it are [`SessionRow`]s, keyed by session number.
 pub(super) const CONNECTION_KEY: RowKey = RowKey::new(tag::SESSIONS, 0);
@@ -132,7 +133,7 @@ impl Dispatcher<'_> {
         {
             let (game, invocation) =
                 (self.game, Invocation { slot, sender, origin, is_new_work: true });
-            self.answer_request(invocation, &Cargo::default(), |context| {
+            self.answer_request(invocation, &AttachedAssets::default(), |context| {
                 context.check_capacity(context.shard.id)?;
                 game.run_action(context, json)
             });

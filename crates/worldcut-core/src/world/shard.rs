@@ -3,19 +3,21 @@
 use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
+use worldcut_protocol::archive::{MessageLog, Summary, Tail};
+use worldcut_protocol::audit::{Ledger, Totals};
+use worldcut_protocol::codec::DecodeError;
+use worldcut_protocol::columns::Column;
+use worldcut_protocol::envelope::list_messages;
+use worldcut_protocol::ids::{Currency, Epoch, Generation, ObjectId, ShardId, Tick};
+use worldcut_protocol::rows::{Holding, Meta, RowKey, visit_row_holdings};
+use worldcut_protocol::topology::{Area, Position, WorldMap};
+
 use super::decoded_block::{DecodedBlock, OwnedOperation};
 use super::dispatch::Dispatcher;
 use super::table::Table;
-use super::{Executor, Mirrors, Value, Views, list_messages};
+use super::{Executor, Mirrors, Value, Views};
 use crate::api::{Game, ZONE_KIND};
-use crate::archive::{MessageLog, Summary, Tail};
-use crate::audit::{Ledger, Totals};
-use crate::codec::DecodeError;
-use crate::columns::Column;
 use crate::compatibility::{BUILD_KEY, record_layouts};
-use crate::ids::{Currency, Epoch, Generation, ObjectId, ShardId, Tick};
-use crate::rows::{Holding, Meta, RowKey, visit_row_holdings};
-use crate::topology::{Area, Position, WorldMap};
 
 pub(crate) struct Shard {
     pub id: ShardId,
@@ -198,14 +200,15 @@ impl Shard {
 
 #[cfg(test)]
 mod tests {
+    use worldcut_protocol::archive::{Change, LayerId, LayerWriter, Operation};
+    use worldcut_protocol::codec::Slice;
+
     use super::*;
-    use crate::archive::{Change, LayerId, LayerWriter, Operation};
-    use crate::codec::Slice;
 
     #[test]
     fn gold_that_leaves_and_returns_within_one_layer_is_loaded() {
         let mut writer = LayerWriter::new(LayerId { shard: ShardId(0), from: 1, to: 2 });
-        for balance in [5, 0, 7].map(crate::columns::Word) {
+        for balance in [5, 0, 7].map(worldcut_protocol::columns::Word) {
             assert_eq!(writer.push_word(Column::Gold, ObjectId(1), balance), None);
         }
         let mut shard = Shard::new(ShardId(0));

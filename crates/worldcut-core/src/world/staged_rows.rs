@@ -3,12 +3,13 @@
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 
+use worldcut_protocol::columns::{Column, Columns, Word};
+use worldcut_protocol::rows::{PocketNumber, RowKey, tag, unpack_balance_key};
+
 use super::object::{PocketIndex, copy_with_patch, get_row_bytes, get_word_bytes};
 use super::sorted_list::SortedList;
 use super::{Object, Value};
 use crate::api::ATTACHED_POCKET;
-use crate::columns::{Column, Columns, Word};
-use crate::rows::{PocketNumber, RowKey, tag, unpack_balance_key};
 
 /// A search that passes fewer staged keys records no range, and so allocates nothing.
 const MIN_SKIPPED_COUNT: usize = 4;
@@ -308,10 +309,10 @@ fn choose_lower<T>(left: Option<(u64, T)>, right: Option<(u64, T)>) -> Option<(u
 mod tests {
     use rand::{RngExt, SeedableRng};
     use rand_pcg::Pcg64Mcg;
+    use worldcut_protocol::ids::{ObjectId, ShardId};
 
     use super::*;
     use crate::api::{Blob, Context, Error};
-    use crate::ids::{ObjectId, ShardId};
     use crate::testing::TestWorld;
 
     struct Canvas;

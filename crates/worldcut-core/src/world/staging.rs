@@ -1,16 +1,17 @@
 //! The effects of a running handler. One buffer is reused, so a message allocates nothing here.
 
+use worldcut_protocol::archive::IdCounters;
+use worldcut_protocol::codec;
+use worldcut_protocol::columns::Column;
+use worldcut_protocol::envelope::push_credit;
+use worldcut_protocol::ids::{Currency, NodeId, ObjectId, ShardId};
+use worldcut_protocol::protocol::session::SessionEvent;
+use worldcut_protocol::rows::{Envelope, Holding, RowKey};
+
 use super::Value;
-use super::outbox::push_credit;
 use super::sorted_list::SortedList;
 use super::staged_rows::StagedRows;
 use crate::api::Progress;
-use crate::archive::IdCounters;
-use crate::codec;
-use crate::columns::Column;
-use crate::ids::{Currency, MAX_SHARD_COUNT, NodeId, ObjectId, ShardId};
-use crate::protocol::session::SessionEvent;
-use crate::rows::{Envelope, Holding, RowKey};
 
 #[derive(Default)]
 pub(crate) struct Staging {
@@ -101,8 +102,8 @@ impl Staging {
 
     /// Like [`Self::stage_message`] for a credit of one amount, and faster.
     #[inline]
-    pub(crate) fn stage_credit(&mut self, shard: ShardId, to: ObjectId, cargo: (Currency, u64)) {
-        push_credit(&mut self.message_bytes, shard, to, cargo);
+    pub(crate) fn stage_credit(&mut self, shard: ShardId, to: ObjectId, attached: (Currency, u64)) {
+        push_credit(&mut self.message_bytes, shard, to, attached);
         self.message_ends.push((shard, self.message_bytes.len()));
     }
 
@@ -114,18 +115,5 @@ impl Staging {
         let total = self.get_minted_amount(currency) + i128::from(amount);
         self.minted_amounts.insert((currency, total));
         self.mints.push((Holding::Amount(currency, amount), reason));
-    }
-}
-
-impl IdCounters {
-    /// Returns how many ids the shard has generated, without the internal ones.
-    pub(crate) fn count_unique_ids(&self) -> u64 {
-        self.objects + self.others
-    }
-
-    /// Returns an id that no other row in the surviving history of the world has had.
-    pub(crate) fn generate_internal_id(&mut self, shard: ShardId) -> u64 {
-        self.internal += 1;
-        self.internal * MAX_SHARD_COUNT as u64 + u64::from(shard.0)
     }
 }

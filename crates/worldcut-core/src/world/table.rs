@@ -7,6 +7,12 @@ use std::cell::Cell;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use worldcut_protocol::codec;
+use worldcut_protocol::columns::{Column, Word};
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::rows::{Meta, RowKey, tag};
+use worldcut_protocol::topology::Position;
 
 use super::id_map::IdMap;
 use super::indexes::Indexes;
@@ -14,12 +20,6 @@ use super::object::{copy_with_patch, encode_word, get_row_bytes};
 use super::scan::Scan;
 use super::sorted_list::SortedList;
 use super::{ColumnEntry, Journal, Object, RowImage, Value};
-use crate::codec;
-use crate::columns::{Column, Word};
-use crate::ids::ObjectId;
-use crate::quarantine::HandlerId;
-use crate::rows::{Meta, RowKey, tag};
-use crate::topology::Position;
 
 pub(super) type Objects = IdMap<Object>;
 

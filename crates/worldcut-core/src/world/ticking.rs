@@ -8,17 +8,17 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{ObjectId, Tick};
+use worldcut_protocol::protocol::traffic::Pressure;
+use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::rows::{RowKey, tag};
 
 pub(crate) use self::unfinished::{CUT_ROW_KEYS, DeferredHandlers};
 use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Invocation, PREFETCH_COUNT};
 use crate::api::{Error, Origin, Sender, TimerRow};
-use crate::codec;
-use crate::ids::{ObjectId, Tick};
-use crate::protocol::traffic::Pressure;
-use crate::quarantine::HandlerId;
-use crate::rows::{RowKey, tag};
 
 /// The most due timers that one tick lists. The next tick continues after them, so that those which
 /// stay due block no others.

@@ -12,6 +12,9 @@ mod stream;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::protocol::session::EventKind;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::records::Records;
@@ -20,9 +23,6 @@ use self::stream::Stream;
 use super::dispatch::Dispatcher;
 use super::grid::BucketChanges;
 use crate::api::MAX_VIEW_RADIUS;
-use crate::codec;
-use crate::ids::ObjectId;
-use crate::protocol::session::EventKind;
 
 /// What a zone's players were sent in the last round.
 #[derive(Default)]

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use worldcut_core::ids::{Epoch, NodeId, ShardId};
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::control::StoreStatus;
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::control::StoreStatus;
 
 /// An older snapshot that `--accept-data-loss` has chosen. No store had to keep it until then.
 pub(super) struct AdoptedBase {

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use worldcut_core::ids::{Epoch, Generation, NodeId, ShardId};
-use worldcut_core::inventory::EpochSet;
-use worldcut_core::lineage::{Cause, History};
-use worldcut_core::placement::Placement;
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, ShardId};
+use worldcut_protocol::inventory::EpochSet;
+use worldcut_protocol::lineage::{Cause, History};
+use worldcut_protocol::placement::Placement;
 
 use super::{Check, Snapshot, Violation, ensure};
 

@@ -9,13 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use worldcut_core::ids::{Epoch, Generation, NodeId, Role};
-use worldcut_core::lineage::Cause;
-use worldcut_core::node::Time;
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::{RollbackInfo, SHARDS_NEED_REWRITE};
-use worldcut_core::protocol::control::Directive;
-use worldcut_core::settings::FailureSettings;
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role};
+use worldcut_protocol::lineage::Cause;
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::{RollbackInfo, SHARDS_NEED_REWRITE};
+use worldcut_protocol::protocol::control::Directive;
+use worldcut_protocol::settings::FailureSettings;
 
 use super::{Violation, ensure};
 use crate::faults::Fault;

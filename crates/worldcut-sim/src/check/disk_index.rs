@@ -6,10 +6,10 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use worldcut_core::archive::{Block, LayerId, ShardImage};
-use worldcut_core::codec;
-use worldcut_core::disk::MemoryDisk;
-use worldcut_core::ids::{Epoch, Generation, ShardId};
+use worldcut_protocol::archive::{Block, LayerId, ShardImage};
+use worldcut_protocol::codec;
+use worldcut_protocol::disk::MemoryDisk;
+use worldcut_protocol::ids::{Epoch, Generation, ShardId};
 
 use super::{Check, Violation};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use worldcut_client::{ActionResult, ErrorCode, Event, Outcome, ProtocolError};
-use worldcut_core::ids::{Epoch, Generation, ItemId, NodeId, ObjectId};
+use worldcut_protocol::ids::{Epoch, Generation, ItemId, NodeId, ObjectId};
 
 use super::catalog::Catalog;
 use super::{Check, Snapshot, Violation, ensure};

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use worldcut_core::disk::Disk;
-use worldcut_core::ids::NodeId;
+use worldcut_protocol::disk::Disk;
+use worldcut_protocol::ids::NodeId;
 
 use crate::cluster::Cluster;
 

@@ -6,11 +6,11 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use serde::Deserialize;
 use worldcut_core::api::{Blob, Stored};
-use worldcut_core::archive::ShardImage;
-use worldcut_core::codec;
-use worldcut_core::ids::{Currency, Epoch, Generation, ItemId, ObjectId, ShardId};
-use worldcut_core::rows::{Body, Envelope, Meta, RowKey, tag, unpack_balance_key};
-use worldcut_core::split::Split;
+use worldcut_protocol::archive::ShardImage;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Currency, Epoch, Generation, ItemId, ObjectId, ShardId};
+use worldcut_protocol::rows::{Body, Envelope, Meta, RowKey, tag, unpack_balance_key};
+use worldcut_protocol::split::Split;
 
 use super::splits::check_splits;
 use super::{Check, Violation, ensure};
@@ -220,12 +220,12 @@ impl Recount {
     }
 
     fn count_message(&mut self, bytes: &[u8]) -> Result<(), Violation> {
-        let Envelope { to, cargo, body, .. } = decode_value(bytes)?;
+        let Envelope { to, attached, body, .. } = decode_value(bytes)?;
         self.snapshot.unfinished_count += 1;
-        for (currency, amount) in cargo.amounts {
+        for (currency, amount) in attached.amounts {
             *self.currencies.entry(currency).or_default() += i128::from(amount);
         }
-        cargo.items.iter().try_for_each(|(item, _)| self.count_item(*item))?;
+        attached.items.iter().try_for_each(|(item, _)| self.count_item(*item))?;
         match body {
             Body::Migration { rows } => {
                 for (key, value) in rows {

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use worldcut_core::archive::{Block, ShardImage};
-use worldcut_core::disk::MemoryDisk;
-use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
-use worldcut_core::placement::Placement;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::archive::{Block, ShardImage};
+use worldcut_protocol::disk::MemoryDisk;
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::topology::Topology;
 
 use super::disk_index::{Corruption, DiskIndex, Vertex};
 use super::recount::compute_digest;

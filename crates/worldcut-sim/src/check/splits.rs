@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use worldcut_core::api::BORDER_HYSTERESIS;
-use worldcut_core::archive::ShardImage;
-use worldcut_core::ids::{ObjectId, ShardId};
-use worldcut_core::rows::{RowKey, tag};
-use worldcut_core::split::Split;
-use worldcut_core::topology::{Position, WorldMap};
+use worldcut_protocol::archive::ShardImage;
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::rows::{RowKey, tag};
+use worldcut_protocol::split::Split;
+use worldcut_protocol::topology::{Position, WorldMap};
 
 use super::recount::decode_value;
 use super::{Snapshot, Violation, ensure};

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use worldcut_client::Outcome;
 use worldcut_core::api::Stored;
-use worldcut_core::disk::{Disk, MemoryDisk};
-use worldcut_core::ids::{ObjectId, Role};
-use worldcut_core::inventory::Inventory;
-use worldcut_core::lineage::{History, HistoryId, Lineage};
-use worldcut_core::placement::ReplicaGroup;
-use worldcut_core::protocol::admin::{AdminReply, RollbackInfo, SHARDS_NEED_REWRITE};
-use worldcut_core::protocol::control::Directive;
-use worldcut_core::rows::{RowKey, tag};
+use worldcut_protocol::disk::{Disk, MemoryDisk};
+use worldcut_protocol::ids::{ObjectId, Role};
+use worldcut_protocol::inventory::Inventory;
+use worldcut_protocol::lineage::{History, HistoryId, Lineage};
+use worldcut_protocol::placement::ReplicaGroup;
+use worldcut_protocol::protocol::admin::{AdminReply, RollbackInfo, SHARDS_NEED_REWRITE};
+use worldcut_protocol::protocol::control::Directive;
+use worldcut_protocol::rows::{RowKey, tag};
 
 use super::*;
 use crate::game::{CanvasDigest, Hop, Operation, Receipt, Stage};

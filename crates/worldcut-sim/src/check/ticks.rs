@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use worldcut_core::ids::{Generation, NodeId};
-use worldcut_core::node::Time;
-use worldcut_core::placement::Placement;
+use worldcut_protocol::ids::{Generation, NodeId};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::Placement;
 
 use super::{Violation, ensure};
 

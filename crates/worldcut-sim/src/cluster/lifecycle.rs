@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slab::Slab;
-use worldcut_core::disk::MemoryDisk;
 use worldcut_core::gateway::Gateway;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::manager::{Manager, ManagerOptions};
-use worldcut_core::node::{NodeConfig, Time};
 use worldcut_core::server::Server;
-use worldcut_core::store::Store;
-use worldcut_core::testing::SequentialAllocator;
+use worldcut_manager::{Manager, ManagerOptions, SequentialAllocator};
+use worldcut_protocol::disk::MemoryDisk;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::node::{NodeConfig, Time};
+use worldcut_store::Store;
 
 use super::transport::Transport;
 use super::{Cluster, NodeEvent, Process, StopMode};

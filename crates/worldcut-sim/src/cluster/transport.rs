@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_core::gateway::Gateway;
-use worldcut_core::ids::{Incarnation, NodeId, Role};
-use worldcut_core::node::Time;
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::router::{Authenticator, Endpoint, Port, Router, split_frames};
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::{Incarnation, NodeId, Role};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::{Lane, Message};
+use worldcut_protocol::router::{Authenticator, Endpoint, Port, Router, split_frames};
+use worldcut_protocol::topology::Topology;
 
 use super::{Cluster, NodeEvent, Process, ProcessEvent};
 use crate::plan::Plan;

@@ -6,10 +6,10 @@ mod procedures;
 use std::time::Duration;
 
 pub use procedures::{Backup, DiskImages};
-use worldcut_core::ids::{Epoch, NodeId, Role};
-use worldcut_core::lineage::{Cause, HistoryId};
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest, ClusterState, RecoveryChoice};
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::lineage::{Cause, HistoryId};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState, RecoveryChoice};
 
 use crate::check::{Check, Violation, check_descent, ensure};
 use crate::simulation::{LIVENESS_TIMEOUT, Simulation};

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_core::archive::Block;
-use worldcut_core::disk::MemoryDisk;
-use worldcut_core::ids::{Epoch, Generation, NodeId, Role};
-use worldcut_core::lineage::{Lineage, Restore};
-use worldcut_core::manager::check_recovery;
-use worldcut_core::origin::Origin;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest, RecoveryChoice};
+use worldcut_manager::check_recovery;
+use worldcut_protocol::archive::Block;
+use worldcut_protocol::disk::MemoryDisk;
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role};
+use worldcut_protocol::lineage::{Lineage, Restore};
+use worldcut_protocol::origin::Origin;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, RecoveryChoice};
 
 use crate::check::{Catalog, Violation};
 use crate::cluster::StopMode;

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_core::ids::{Epoch, NodeId, Role};
-use worldcut_core::protocol::admin::AdminRequest;
-use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::topology::{Machine, NodeAddress, Topology};
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::protocol::{Lane, Message};
+use worldcut_protocol::topology::{Machine, NodeAddress, Topology};
 
 use super::Fault;
 use crate::check::Checker;

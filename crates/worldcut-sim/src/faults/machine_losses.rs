@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_core::disk::Disk;
-use worldcut_core::ids::{Epoch, NodeId, Role};
-use worldcut_core::lineage::Cause;
-use worldcut_core::manager::read_voter_sets;
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::RecoveryChoice;
-use worldcut_core::settings::VOTER_COUNTS;
-use worldcut_core::topology::{MachineIndex, Topology};
+use worldcut_manager::read_voter_sets;
+use worldcut_protocol::disk::Disk;
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::lineage::Cause;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::RecoveryChoice;
+use worldcut_protocol::settings::VOTER_COUNTS;
+use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use super::{Fault, FaultKind};
 use crate::check::{Check, Violation, ensure};

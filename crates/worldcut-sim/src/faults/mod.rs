@@ -8,9 +8,9 @@ use std::time::Duration;
 
 pub(crate) use generator::FaultGenerator;
 pub use generator::FaultKind;
-use worldcut_core::disk::MemoryDisk;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_protocol::disk::MemoryDisk;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::admin::AdminRequest;
 
 use crate::cluster::StopMode;
 use crate::network::{Congestion, Outage};

@@ -2,7 +2,7 @@
 //!
 //! Another fault may fail these edits. A partial one is still such damage, so errors are ignored.
 
-use worldcut_core::disk::{Disk, MemoryDisk};
+use worldcut_protocol::disk::{Disk, MemoryDisk};
 
 const EXTENSION: &str = ".synced";
 

@@ -4,14 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
-use worldcut_core::api::{Asset, Context, Currency, Error, Game, ItemId, ObjectId, Outcome};
-use worldcut_core::api::{MAX_VIEW_RADIUS, Pocket, Position, Result, ShardId, Step, Zone};
+use worldcut_core::api::{
+    Asset, Context, Currency, Error, Game, ItemId, MAX_VIEW_RADIUS, ObjectId, Outcome, Pocket,
+    Position, Result, ShardId, Step, Zone,
+};
 use worldcut_derive::{Component, Message};
 
 use super::work::{WorkClock, register_work, run_work};
-use super::{Action, Behavior, Canvas, CanvasDigest, Change, Effect, Hop, NewId, Operation};
-use super::{CHEST_KIND, FINAL_STEP, INITIAL_GOLD, PLAYER_KIND};
-use super::{LastStage, Receipt, Stage, Visit, hash_canvas};
+use super::{
+    Action, Behavior, CHEST_KIND, Canvas, CanvasDigest, Change, Effect, FINAL_STEP, Hop,
+    INITIAL_GOLD, LastStage, NewId, Operation, PLAYER_KIND, Receipt, Stage, Visit, hash_canvas,
+};
 use crate::plan::Plan;
 
 /// A currency that results do not account for, so it may end up unclaimed.

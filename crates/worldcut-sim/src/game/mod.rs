@@ -7,14 +7,13 @@
 mod handlers;
 mod work;
 
+pub(crate) use handlers::build_game;
 use serde::{Deserialize, Serialize};
+pub use work::Work;
+pub(crate) use work::WorkClock;
 use worldcut_client::Json;
 use worldcut_core::api::{Blob, ItemId, ObjectId, ShardId};
 use worldcut_derive::{Component, Message, Stored};
-
-pub(crate) use handlers::build_game;
-pub use work::Work;
-pub(crate) use work::WorkClock;
 
 /// Numbers the actions of all players. Nothing is resubmitted, so each runs at most once.
 pub type ActionIndex = usize;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use worldcut_core::node::Time;
+use worldcut_protocol::node::Time;
 
 struct Machine<E> {
     /// When each core finishes its work.

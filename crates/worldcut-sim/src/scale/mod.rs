@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use rustix::time::{ClockId, clock_gettime};
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::node::Time;
-use worldcut_core::protocol::admin::AdminRequest;
-use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::router::Endpoint;
-use worldcut_core::settings::TICK_PERIOD;
-use worldcut_core::topology::WorldMap;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::protocol::{Lane, Message};
+use worldcut_protocol::router::Endpoint;
+use worldcut_protocol::settings::TICK_PERIOD;
+use worldcut_protocol::topology::WorldMap;
 
 use self::cores::Cores;
 use self::report::Measurement;

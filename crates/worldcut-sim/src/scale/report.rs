@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::Serialize;
-use worldcut_core::codec;
-use worldcut_core::ids::{Epoch, NodeId, Role};
-use worldcut_core::node::Time;
-use worldcut_core::protocol::control::Directive;
-use worldcut_core::protocol::traffic::{Payload, Traffic};
-use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::router::Endpoint;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::control::Directive;
+use worldcut_protocol::protocol::traffic::{Payload, Traffic};
+use worldcut_protocol::protocol::{Lane, Message};
+use worldcut_protocol::router::Endpoint;
 
 /// What [`super::measure_scale`] found. Volumes are means for one complete snapshot.
 #[derive(Debug, Serialize)]

@@ -1,13 +1,14 @@
 //! Backlogs of replies, actions and operators' requests stay bounded, and end soon.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
-use worldcut_core::ids::{ObjectId, ShardId};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminRequest;
-use worldcut_core::protocol::traffic::{Payload, Traffic};
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::protocol::traffic::{Payload, Traffic};
 use worldcut_sim::Plan;
 use worldcut_sim::game::{Operation, Work};
 

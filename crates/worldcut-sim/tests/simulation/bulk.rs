@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use worldcut_core::ids::{Epoch, ShardId};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_protocol::ids::{Epoch, ShardId};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
 use worldcut_sim::{Plan, Simulation};
 
 use crate::support::*;

@@ -1,7 +1,7 @@
 //! The four ways in which a migration can meet a cut. Player 0 moves from server 0 to server 1.
 
-use worldcut_core::ids::ShardId;
-use worldcut_core::protocol::Message;
+use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::protocol::Message;
 use worldcut_sim::{Location, RequestId, Simulation};
 
 use crate::support::*;

@@ -1,6 +1,6 @@
 //! The checks can fail: each deliberate defect is caught, by the check that is named here.
 
-use worldcut_core::defect::Defect;
+use worldcut_protocol::defect::Defect;
 use worldcut_sim::{Check, Disaster, Plan, run_plan};
 
 use crate::support::*;

@@ -9,11 +9,11 @@ mod recoveries;
 use std::time::Duration;
 
 use worldcut_client::Outcome;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::lineage::HistoryId;
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminRequest, RecoveryChoice};
-use worldcut_core::topology::{Machine, NodeAddress, Topology};
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminRequest, RecoveryChoice};
+use worldcut_protocol::topology::{Machine, NodeAddress, Topology};
 use worldcut_sim::{Disaster, DiskImages, Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminRequest, SHARDS_NEED_REWRITE};
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminRequest, SHARDS_NEED_REWRITE};
 use worldcut_sim::{Fault, Outage, Plan, Simulation, StopMode};
 
 use crate::support::*;

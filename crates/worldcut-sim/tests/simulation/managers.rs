@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use worldcut_core::ids::NodeId;
+use worldcut_protocol::ids::NodeId;
 use worldcut_sim::{Fault, Outage, Plan, Simulation, StopMode};
 
 use crate::support::*;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use worldcut_core::ids::Role;
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::ids::Role;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_sim::{Fault, Plan, StopMode};
 
 use crate::support::*;

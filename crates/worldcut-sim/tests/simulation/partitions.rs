@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use worldcut_core::ids::NodeId;
-use worldcut_core::protocol::Lane;
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::protocol::Lane;
 use worldcut_sim::{Fault, Outage, Plan, Simulation, StopMode};
 
 use crate::support::*;

@@ -1,6 +1,6 @@
 //! Stores that cannot read their data: reads fail or hang, or the disk is another store's.
 
-use worldcut_core::ids::{NodeId, Role};
+use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_sim::{Fault, FaultKind, Plan, StopMode};
 
 use crate::support::*;

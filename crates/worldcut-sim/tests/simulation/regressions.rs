@@ -3,10 +3,10 @@
 
 use std::sync::Arc;
 
-use worldcut_core::ids::{NodeId, Role, ShardId};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminRequest;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::{NodeId, Role, ShardId};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::topology::Topology;
 use worldcut_sim::{Fault, Latency, Plan, Simulation, StopMode};
 
 use crate::support::*;

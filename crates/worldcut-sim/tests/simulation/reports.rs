@@ -1,8 +1,8 @@
 //! Kinds of failure that other games and snapshot systems have reported. Each test has the
 //! circumstances of one kind; the checkers look for its effect.
 
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_sim::{Fault, FaultKind, OperationKind, Plan, StopMode};
 
 use crate::support::*;

@@ -2,9 +2,9 @@
 
 use std::cell::Cell;
 
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_core::protocol::trace::Step;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::protocol::trace::Step;
 use worldcut_sim::{Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;

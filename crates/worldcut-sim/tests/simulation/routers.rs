@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::Message;
-use worldcut_core::router::Grid;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::router::Grid;
 use worldcut_sim::{Check, CpuCosts, Fault, Outage, Plan, Simulation, StopMode, Violation};
 
 use crate::support::*;

@@ -4,12 +4,12 @@
 use std::time::Duration;
 
 use worldcut_client::Outcome;
-use worldcut_core::codec::{self, Slice};
-use worldcut_core::ids::{ObjectId, ShardId};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::session::RequestKind;
-use worldcut_core::protocol::traffic::{Payload, Traffic};
-use worldcut_core::rows::{Body, Envelope};
+use worldcut_protocol::codec::{self, Slice};
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::session::RequestKind;
+use worldcut_protocol::protocol::traffic::{Payload, Traffic};
+use worldcut_protocol::rows::{Body, Envelope};
 use worldcut_sim::game::{Behavior, Hop, Operation};
 use worldcut_sim::{Fault, Plan, RequestId, Simulation, StopMode};
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use worldcut_core::ids::{ObjectId, ShardId};
-use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::protocol::admin::AdminRequest;
 use worldcut_sim::game::{Operation, Work};
 use worldcut_sim::{Fault, Plan, Simulation};
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminRequest, ClusterState};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState};
 use worldcut_sim::Plan;
 
 use crate::support::*;

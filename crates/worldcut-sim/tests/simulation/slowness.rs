@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
 use worldcut_sim::game::{Operation, Work};
 use worldcut_sim::{Congestion, Fault, Plan, Simulation, StopMode};
 

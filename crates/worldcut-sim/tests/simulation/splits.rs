@@ -1,7 +1,7 @@
 //! Zone splits and merges under load and faults.
 
-use worldcut_core::ids::{NodeId, ShardId};
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::ids::{NodeId, ShardId};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_sim::{Fault, Plan, Simulation, Snapshot, StopMode};
 
 use crate::support::*;

@@ -1,6 +1,6 @@
 //! Servers that lack the CPU time for their shards, but not for their heartbeats.
 
-use worldcut_core::ids::{NodeId, Role};
+use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_sim::{Fault, Plan, Simulation};
 
 use crate::support::*;

@@ -4,11 +4,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use worldcut_client::Outcome;
-use worldcut_core::ids::{NodeId, Role, ShardId};
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest, ClusterState};
+use worldcut_protocol::ids::{NodeId, Role, ShardId};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState};
 use worldcut_sim::game::{ActionIndex, Hop, Operation};
-use worldcut_sim::{Fault, FaultKind, Plan, RequestId, Simulation, Snapshot, Statistics};
-use worldcut_sim::{StopMode, Violation, run_plan};
+use worldcut_sim::{
+    Fault, FaultKind, Plan, RequestId, Simulation, Snapshot, Statistics, StopMode, Violation,
+    run_plan,
+};
 
 pub type Result<T = ()> = std::result::Result<T, Violation>;
 

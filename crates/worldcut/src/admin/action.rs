@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use tokio::time::{Instant, timeout_at};
 use worldcut_client::ActionError;
-use worldcut_core::ids::{Epoch, ObjectId, ShardId};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::ClusterState;
-use worldcut_core::protocol::session::{
+use worldcut_protocol::ids::{Epoch, ObjectId, ShardId};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::ClusterState;
+use worldcut_protocol::protocol::session::{
     ConnectionId, EventKind, RequestKind, ResultKind, SavedResult, SessionRequest, SessionRequests,
 };
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use tokio::task::spawn_blocking;
 use worldcut_core::api::Game;
-use worldcut_core::codec;
 use worldcut_core::compatibility::{BUILD_KEY, Build, CompatibilityReport, TypeRecord};
-use worldcut_core::ids::{ObjectId, ShardId};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{ObjectId, ShardId};
 
 use super::SnapshotReader;
 

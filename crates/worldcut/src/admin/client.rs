@@ -8,15 +8,15 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{
     AdminReply, AdminRequest, ClusterState, ClusterStatus, REMOVAL_IS_WAITING, RecoveryChoice,
     SnapshotInfo, Suspension,
 };
-use worldcut_core::protocol::trust::Trust;
-use worldcut_core::quarantine::HandlerReport;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::protocol::trust::Trust;
+use worldcut_protocol::quarantine::HandlerReport;
+use worldcut_protocol::topology::Topology;
 
 use super::connection::{Connection, Incoming};
 use crate::runtime::{CertificateRejection, Credentials};

@@ -5,12 +5,12 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_core::ids::{Generation, NodeId, Role};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminReply;
-use worldcut_core::protocol::session::EventKind;
-use worldcut_core::protocol::storage::FetchReply;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::{Generation, NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminReply;
+use worldcut_protocol::protocol::session::EventKind;
+use worldcut_protocol::protocol::storage::FetchReply;
+use worldcut_protocol::topology::Topology;
 
 use crate::runtime::{CertificateRejection, Credentials, Delivery, ToolClient};
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
-use worldcut_core::ids::{Currency, ItemId, ObjectId, ShardId};
+use worldcut_protocol::ids::{Currency, ItemId, ObjectId, ShardId};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{Assets, ObjectRecord, SnapshotReader};

@@ -17,8 +17,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::admin::{ClusterState, ClusterStatus};
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus};
 
 use super::client::Rejection;
 use super::overview::Overview;

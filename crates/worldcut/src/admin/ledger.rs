@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::Serialize;
 use worldcut_core::api::{ComponentRepair, REPAIR_REASON};
-use worldcut_core::audit::{Flow, Ledger};
-use worldcut_core::codec;
-use worldcut_core::ids::{Currency, ObjectId};
-use worldcut_core::rows::tag;
+use worldcut_protocol::audit::{Flow, Ledger};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Currency, ObjectId};
+use worldcut_protocol::rows::tag;
 
 use super::SnapshotReader;
 

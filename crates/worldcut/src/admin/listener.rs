@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
-use worldcut_core::settings::ManagerSettings;
+use worldcut_protocol::settings::ManagerSettings;
 
 use super::http::ApiError;
 use crate::runtime::tls::load_acceptor;

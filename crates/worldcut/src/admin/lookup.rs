@@ -1,7 +1,7 @@
 //! Finds one object in a snapshot, usually by reading one or two shards.
 
 use anyhow::{Result, ensure};
-use worldcut_core::ids::{ObjectId, ShardId};
+use worldcut_protocol::ids::{ObjectId, ShardId};
 
 use super::{ObjectRecord, SnapshotReader};
 

@@ -9,9 +9,9 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
-use worldcut_core::protocol::trace::Lateness;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
+use worldcut_protocol::protocol::trace::Lateness;
 
 use super::overview::list_replica_health;
 use crate::cluster::{HandlerSummary, format_machine};

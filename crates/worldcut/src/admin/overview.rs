@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use worldcut_core::ids::{NodeId, ShardId};
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::{ClusterStatus, SnapshotInfo};
-use worldcut_core::topology::ZONE_SIZE;
+use worldcut_protocol::ids::{NodeId, ShardId};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::{ClusterStatus, SnapshotInfo};
+use worldcut_protocol::topology::ZONE_SIZE;
 
 use super::SnapshotReport;
 use crate::cluster::{Cluster, Status};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::{ClusterState, ClusterStatus};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus};
 
 /// Returns the placement of `status`. A leader that has lost its catalog has none either, although
 /// the world exists.

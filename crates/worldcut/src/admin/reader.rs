@@ -9,11 +9,11 @@ use futures_util::{StreamExt, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_core::archive::{Block, Fetch, FetchEvent, ShardImage};
-use worldcut_core::audit::Ledger;
-use worldcut_core::ids::{Epoch, NodeId, ShardId};
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
+use worldcut_protocol::archive::{Block, Fetch, FetchEvent, ShardImage};
+use worldcut_protocol::audit::Ledger;
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
 
 use super::client::{AdminClient, describe_unexpected};
 use super::connection::Incoming;

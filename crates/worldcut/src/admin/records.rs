@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use base64::Engine;
 use serde::Serialize;
-use worldcut_core::archive::ShardImage;
-use worldcut_core::audit::{Flow, Ledger};
-use worldcut_core::codec;
-use worldcut_core::ids::{Currency, ItemId, NodeId, ObjectId, ShardId};
-use worldcut_core::rows::{Body, Cargo, Envelope, ItemRow, Meta, RowKey, tag, unpack_balance_key};
+use worldcut_protocol::archive::ShardImage;
+use worldcut_protocol::audit::{Flow, Ledger};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Currency, ItemId, NodeId, ObjectId, ShardId};
+use worldcut_protocol::rows::{
+    AttachedAssets, Body, Envelope, ItemRow, Meta, RowKey, tag, unpack_balance_key,
+};
 
 /// One line of an export.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -143,11 +145,11 @@ impl Assets {
     }
 }
 
-impl From<&Cargo<'_>> for Assets {
-    fn from(cargo: &Cargo) -> Self {
-        let items = cargo.items.iter().map(|(item, _)| *item).collect();
+impl From<&AttachedAssets<'_>> for Assets {
+    fn from(attached: &AttachedAssets) -> Self {
+        let items = attached.items.iter().map(|(item, _)| *item).collect();
         let mut assets = Self { items, ..Self::default() };
-        for (currency, amount) in &cargo.amounts {
+        for (currency, amount) in &attached.amounts {
             assets.add_amount(*currency, *amount);
         }
         assets
@@ -174,27 +176,27 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
     }
 
     fn decode_message(&mut self, bytes: &[u8]) -> Result<()> {
-        let Envelope { shard, to, cargo, body, .. } = codec::decode(bytes)?;
+        let Envelope { shard, to, attached, body, .. } = codec::decode(bytes)?;
         match body {
             Body::Migration { rows } => {
                 let rows = rows.into_iter().map(|(key, value)| (key, value.0));
-                self.decode_object(to, shard, Some(&cargo), rows)?;
+                self.decode_object(to, shard, Some(&attached), rows)?;
             }
-            _ => (self.visit)(Record::Message(MessageRecord { to, assets: (&cargo).into() })),
+            _ => (self.visit)(Record::Message(MessageRecord { to, assets: (&attached).into() })),
         }
         Ok(())
     }
 
-    /// `cargo` is that of the message in which the object is migrating, if it is.
+    /// `attached` is that of the message in which the object is migrating, if it is.
     fn decode_object<'r>(
         &mut self,
         id: ObjectId,
         shard: ShardId,
-        cargo: Option<&Cargo>,
+        attached: Option<&AttachedAssets>,
         rows: impl Iterator<Item = (RowKey, &'r [u8])>,
     ) -> Result<()> {
         let mut kind = None;
-        let mut assets = cargo.map(Assets::from).unwrap_or_default();
+        let mut assets = attached.map(Assets::from).unwrap_or_default();
         let mut payload = Vec::new();
         let mut escrow = BTreeMap::new();
         for (RowKey { tag, key }, value) in rows {
@@ -219,7 +221,7 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
             ensure!(assets == Assets::default(), "shard {shard} has assets of absent object {id}");
             return Ok(());
         };
-        let (server, migrating) = (self.owners[shard.to_index()], cargo.is_some());
+        let (server, migrating) = (self.owners[shard.to_index()], attached.is_some());
         let payload = self.has_payload.then_some(payload);
         let record = ObjectRecord { id, kind, server, shard, migrating, assets, payload, escrow };
         (self.visit)(Record::Object(record));
@@ -245,16 +247,22 @@ fn add_escrow_row(escrow: &mut BTreeMap<u64, Assets>, key: RowKey, value: &[u8])
 
 #[cfg(test)]
 mod tests {
-    use worldcut_core::codec::Slice;
-    use worldcut_core::ids::Role;
-    use worldcut_core::rows::{Typed, pack_balance_key};
+    use worldcut_protocol::codec::Slice;
+    use worldcut_protocol::ids::Role;
+    use worldcut_protocol::rows::{Typed, pack_balance_key};
 
     use super::*;
 
     fn encode_message(to: u64, gold: &[u64], body: Body) -> Vec<u8> {
         let amounts = gold.iter().map(|amount| (Currency::GOLD, *amount)).collect();
-        let cargo = Cargo { amounts, items: Vec::new() };
-        codec::encode(&Envelope { shard: ShardId(1), to: ObjectId(to), stamp: None, cargo, body })
+        let attached = AttachedAssets { amounts, items: Vec::new() };
+        codec::encode(&Envelope {
+            shard: ShardId(1),
+            to: ObjectId(to),
+            stamp: None,
+            attached,
+            body,
+        })
     }
 
     #[test]

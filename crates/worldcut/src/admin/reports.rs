@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use worldcut_core::protocol::admin::SnapshotInfo;
+use worldcut_protocol::protocol::admin::SnapshotInfo;
 
 /// A complete snapshot.
 #[derive(Clone, Debug, Serialize, ToSchema)]

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
-use worldcut_core::archive::{ShardImage, Tail};
-use worldcut_core::audit::{Audit, Totals};
-use worldcut_core::codec;
-use worldcut_core::ids::{Currency, Epoch, NodeId, ShardId};
-use worldcut_core::placement::ReplicaGroup;
-use worldcut_core::protocol::admin::ClusterState;
-use worldcut_core::rows::{Envelope, Holding, visit_row_holdings};
+use worldcut_protocol::archive::{ShardImage, Tail};
+use worldcut_protocol::audit::{Audit, Totals};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Currency, Epoch, NodeId, ShardId};
+use worldcut_protocol::placement::ReplicaGroup;
+use worldcut_protocol::protocol::admin::ClusterState;
+use worldcut_protocol::rows::{Envelope, Holding, visit_row_holdings};
 
 use super::SnapshotReader;
 
@@ -244,9 +244,9 @@ impl Recount {
 
 #[cfg(test)]
 mod tests {
-    use worldcut_core::audit::{Ledger, Tally};
-    use worldcut_core::ids::{ItemId, ObjectId};
-    use worldcut_core::rows::{RowKey, tag};
+    use worldcut_protocol::audit::{Ledger, Tally};
+    use worldcut_protocol::ids::{ItemId, ObjectId};
+    use worldcut_protocol::rows::{RowKey, tag};
 
     use super::*;
 

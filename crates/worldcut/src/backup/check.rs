@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_core::ids::ShardId;
+use worldcut_protocol::ids::ShardId;
 
 use super::manifest::Chain;
 use super::objects::{Damage, catch_unreadable};

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use worldcut_core::lineage::Lineage;
-use worldcut_core::protocol::admin::ClusterStatus;
+use worldcut_protocol::lineage::Lineage;
+use worldcut_protocol::protocol::admin::ClusterStatus;
 
 use super::Manifest;
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use worldcut_core::ids::Epoch;
+use worldcut_protocol::ids::Epoch;
 
 use super::{Backup, FENCES_PREFIX, SNAPSHOTS_PREFIX, get_json_path};
 

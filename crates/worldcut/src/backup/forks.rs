@@ -6,8 +6,8 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use worldcut_core::ids::Epoch;
-use worldcut_core::lineage::{Cause, History, HistoryId, Lineage};
+use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::lineage::{Cause, History, HistoryId, Lineage};
 
 use super::{Backup, FORKS_PREFIX, Manifest, get_json_path};
 

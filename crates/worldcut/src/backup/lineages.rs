@@ -1,6 +1,6 @@
 //! The histories that a restored cluster must know, to tell each client which actions it has lost.
 
-use worldcut_core::lineage::Lineage;
+use worldcut_protocol::lineage::Lineage;
 
 use super::Manifest;
 
@@ -19,10 +19,10 @@ pub(super) fn collect_histories(newest: &Manifest, restored: &Manifest) -> Optio
 pub(super) mod tests {
     use anyhow::Result;
     use serde_json::json;
-    use worldcut_core::ids::Epoch;
-    use worldcut_core::lineage::{Cause, Continuity, History, HistoryId, Restore};
-    use worldcut_core::protocol::admin::SnapshotInfo;
-    use worldcut_core::topology::WorldMap;
+    use worldcut_protocol::ids::Epoch;
+    use worldcut_protocol::lineage::{Cause, Continuity, History, HistoryId, Restore};
+    use worldcut_protocol::protocol::admin::SnapshotInfo;
+    use worldcut_protocol::topology::WorldMap;
 
     use super::*;
     use crate::backup::manifest::FORMAT_VERSION;

@@ -6,12 +6,12 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use worldcut_core::archive::LayerId;
-use worldcut_core::codec;
-use worldcut_core::ids::{Epoch, Generation, ShardId};
-use worldcut_core::lineage::{Lineage, Restore, SnapshotRef, WorldId};
-use worldcut_core::protocol::admin::SnapshotInfo;
-use worldcut_core::topology::WorldMap;
+use worldcut_protocol::archive::LayerId;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Epoch, Generation, ShardId};
+use worldcut_protocol::lineage::{Lineage, Restore, SnapshotRef, WorldId};
+use worldcut_protocol::protocol::admin::SnapshotInfo;
+use worldcut_protocol::topology::WorldMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::LAYERS_PREFIX;
@@ -39,7 +39,7 @@ pub(crate) struct Manifest {
     /// this was the newest copy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) quarantined_tags: Vec<u32>,
-    /// The stores' [ids](worldcut_core::protocol::telemetry::Telemetry::disk_id), as of that push too.
+    /// The stores' [ids](worldcut_protocol::protocol::telemetry::Telemetry::disk_id), as of that push too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) disk_ids: BTreeSet<u64>,
     /// The id and the [fingerprint](compute_fingerprint) of each snapshot at which a layer of the

@@ -44,8 +44,8 @@ use object_store::ObjectStore;
 use objects::{catch_damage, catch_unreadable, get_json_path};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_core::ids::Epoch;
-use worldcut_core::protocol::admin::SnapshotInfo;
+use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::protocol::admin::SnapshotInfo;
 
 const SNAPSHOTS_PREFIX: &str = "snapshots";
 const ORIGINS_PREFIX: &str = "origins";

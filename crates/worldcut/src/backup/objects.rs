@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, MultipartUpload, ObjectMeta, ObjectStoreExt, PutMode, PutResult};
 use tokio::sync::SemaphorePermit;
-use worldcut_core::ids::Epoch;
+use worldcut_protocol::ids::Epoch;
 
 use super::{Backup, SNAPSHOTS_PREFIX};
 

@@ -14,7 +14,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use object_store::ObjectMeta;
 use object_store::path::Path;
-use worldcut_core::ids::Epoch;
+use worldcut_protocol::ids::Epoch;
 
 use super::objects::{catch_damage, catch_unreadable, get_json_path};
 use super::{Backup, DISPLACED_PREFIX, Manifest, PENDING_PREFIX, SNAPSHOTS_PREFIX};

@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::Serialize;
-use worldcut_core::ids::Epoch;
+use worldcut_protocol::ids::Epoch;
 
 use super::check::describe_damage;
 use super::manifest::parse_layer_epochs;
@@ -179,8 +179,8 @@ mod tests {
 
     use futures_util::future::maybe_done;
     use serde_json::json;
-    use worldcut_core::protocol::admin::SnapshotInfo;
-    use worldcut_core::topology::WorldMap;
+    use worldcut_protocol::protocol::admin::SnapshotInfo;
+    use worldcut_protocol::topology::WorldMap;
 
     use super::*;
     use crate::backup::manifest::{Chain, FORMAT_VERSION};

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use object_store::path::Path;
 use serde::Serialize;
-use worldcut_core::ids::Epoch;
-use worldcut_core::lineage::{Lineage, SnapshotRef};
-use worldcut_core::origin::Origin;
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, SnapshotInfo};
-use worldcut_core::protocol::trust::CertificateRole;
-use worldcut_core::quarantine::HandlerId;
-use worldcut_core::settings::HEARTBEAT_PERIOD;
+use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::lineage::{Lineage, SnapshotRef};
+use worldcut_protocol::origin::Origin;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus, SnapshotInfo};
+use worldcut_protocol::protocol::trust::CertificateRole;
+use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 
 use super::check::describe_damage;
 use super::clones::{collect_disk_ids, is_clone};
@@ -445,7 +445,7 @@ async fn wait_for_takeover(admin: &AdminClient) -> Result<ClusterStatus> {
 fn list_unavailable_snapshots(status: &ClusterStatus) -> BTreeSet<Epoch> {
     let running = status.nodes.iter().filter(|(_, node)| node.is_up);
     let statuses = running.filter_map(|(id, node)| Some((*id, node.store.as_ref()?)));
-    worldcut_core::inventory::list_unavailable_snapshots(&statuses.collect())
+    worldcut_protocol::inventory::list_unavailable_snapshots(&statuses.collect())
 }
 
 fn list_quarantined_tags(placement: &Placement) -> Vec<u32> {

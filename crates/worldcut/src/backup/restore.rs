@@ -6,11 +6,11 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use object_store::path::Path;
-use worldcut_core::archive::{Block, LayerId, ShardImage};
-use worldcut_core::codec;
-use worldcut_core::ids::{Epoch, Generation, MAX_GENERATION, ShardId};
-use worldcut_core::lineage::Restore;
-use worldcut_core::origin::Origin;
+use worldcut_protocol::archive::{Block, LayerId, ShardImage};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Epoch, Generation, MAX_GENERATION, ShardId};
+use worldcut_protocol::lineage::Restore;
+use worldcut_protocol::origin::Origin;
 
 use super::lineages::collect_histories;
 use super::objects::{catch_damage, catch_unreadable, get_json_path};
@@ -197,7 +197,7 @@ mod tests {
     use std::fs;
 
     use tempfile::TempDir;
-    use worldcut_core::lineage::{HistoryId, Lineage};
+    use worldcut_protocol::lineage::{HistoryId, Lineage};
 
     use super::*;
     use crate::backup::Location;

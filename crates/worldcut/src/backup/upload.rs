@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use object_store::ObjectStoreExt;
-use worldcut_core::archive::LayerId;
-use worldcut_core::codec;
-use worldcut_core::ids::{Epoch, ShardId};
+use worldcut_protocol::archive::LayerId;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Epoch, ShardId};
 
 use super::manifest::Chain;
 use super::objects::catch_unreadable;

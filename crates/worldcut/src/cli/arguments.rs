@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use clap::{Args, Parser, Subcommand};
-use worldcut_core::ids::{Epoch, NodeId, ObjectId};
-use worldcut_core::topology::MachineIndex;
+use worldcut_protocol::ids::{Epoch, NodeId, ObjectId};
+use worldcut_protocol::topology::MachineIndex;
 
 use super::backup::BackupCommand;
 use super::credentials::CredentialsCommand;
@@ -335,7 +335,7 @@ pub(super) enum ManagerCommand {
         accept_data_loss: bool,
         /// Continue this branch of a forked history, and give up the others
         #[arg(long, value_name = "ID")]
-        history: Option<worldcut_core::lineage::HistoryId>,
+        history: Option<worldcut_protocol::lineage::HistoryId>,
     },
 }
 

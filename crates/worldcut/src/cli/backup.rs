@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use serde_json::json;
-use worldcut_core::ids::Epoch;
-use worldcut_core::protocol::admin::SnapshotInfo;
+use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::protocol::admin::SnapshotInfo;
 
 use super::output::{format_table, format_time, print_result, start_progress};
 use super::{Cli, Options, snapshots};

@@ -8,9 +8,9 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::json;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::names::join_names;
-use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole};
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::names::join_names;
+use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole};
 
 use super::Options;
 use super::arguments::parse_machine;

@@ -6,12 +6,14 @@ use anyhow::{Result, bail, ensure};
 use serde_json::{Value as Json, json};
 use worldcut_core::api::{Game, REPAIR_REASON};
 use worldcut_core::compatibility::TypeRecord;
-use worldcut_core::ids::{Currency, Epoch, ItemId, ObjectId};
+use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
 
 use super::Options;
 use super::output::{format_table, format_time, print_result, start_progress};
-use crate::admin::{AdminClient, LedgerLine, ObjectChange, ObjectRecord, ObjectState};
-use crate::admin::{RepairedComponent, SnapshotReader, WorldLedger};
+use crate::admin::{
+    AdminClient, LedgerLine, ObjectChange, ObjectRecord, ObjectState, RepairedComponent,
+    SnapshotReader, WorldLedger,
+};
 
 /// The most item ids in one cell of a table.
 const MAX_LISTED_ITEMS: usize = 3;

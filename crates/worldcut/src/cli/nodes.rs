@@ -6,10 +6,10 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use serde_json::json;
 use worldcut_core::api::Game;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::admin::RecoveryChoice;
-use worldcut_core::protocol::session::Principal;
-use worldcut_core::topology::MachineIndex;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::admin::RecoveryChoice;
+use worldcut_protocol::protocol::session::Principal;
+use worldcut_protocol::topology::MachineIndex;
 
 use super::arguments::{
     AdminCommand, MachineCommand, ManagerCommand, ServerCommand, TokenArguments,

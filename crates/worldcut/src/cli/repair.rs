@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use worldcut_core::api::{Repair, RepairObject};
-use worldcut_core::ids::{Currency, Epoch, ItemId, ObjectId};
+use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
 
 use super::Options;
 use super::output::print_result;

@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 use serde_json::json;
 use worldcut_core::api::Game;
-use worldcut_core::ids::{Currency, Epoch};
-use worldcut_core::protocol::admin::{ClusterState, SnapshotInfo};
+use worldcut_protocol::ids::{Currency, Epoch};
+use worldcut_protocol::protocol::admin::{ClusterState, SnapshotInfo};
 
 use super::arguments::SnapshotCommand;
 use super::output::{format_table, format_time, ignore_closed_pipe, print_result, start_progress};

@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
-use worldcut_core::ids::{Epoch, NodeId, Role};
-use worldcut_core::protocol::admin::INCOMPATIBLE_BUILD;
-use worldcut_core::protocol::trust::CertificateRole;
-use worldcut_core::topology::MachineIndex;
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::protocol::admin::INCOMPATIBLE_BUILD;
+use worldcut_protocol::protocol::trust::CertificateRole;
+use worldcut_protocol::topology::MachineIndex;
 
 use super::arguments::{InitArguments, UpArguments, WorkloadArguments, parse_machine};
 use super::output::{format_table, print_result, start_progress};

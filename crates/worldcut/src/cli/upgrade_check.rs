@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use worldcut_core::api::Game;
-use worldcut_core::archive::ShardImage;
 use worldcut_core::compatibility::CompatibilityReport;
-use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
-use worldcut_core::protocol::admin::{AdminReply, INCOMPATIBLE_BUILD};
-use worldcut_core::store::ArchiveReader;
+use worldcut_protocol::archive::ShardImage;
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_protocol::protocol::admin::{AdminReply, INCOMPATIBLE_BUILD};
+use worldcut_store::ArchiveReader;
 
 use super::output::start_progress;
 use crate::cluster::Cluster;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::Subcommand;
 use serde_json::json;
-use worldcut_core::ids::ShardId;
+use worldcut_protocol::ids::ShardId;
 
 use super::Options;
 use super::output::{format_table, print_result, start_progress};

@@ -7,10 +7,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::names::join_names;
-use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole, Trust};
-use worldcut_core::topology::MachineIndex;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::names::join_names;
+use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole, Trust};
+use worldcut_protocol::topology::MachineIndex;
 
 use super::config_file::{CONFIG_FILE, SHAPE_FILE};
 use super::origin::{ORIGIN_FILE, SOURCE_FILE};

@@ -6,9 +6,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
-use worldcut_core::ids::MAX_SHARD_COUNT;
-use worldcut_core::settings::{HEARTBEAT_PERIOD, Settings, VOTER_COUNTS};
-use worldcut_core::topology::WorldMap;
+use worldcut_protocol::ids::MAX_SHARD_COUNT;
+use worldcut_protocol::settings::{HEARTBEAT_PERIOD, Settings, VOTER_COUNTS};
+use worldcut_protocol::topology::WorldMap;
 
 use super::config_keys::normalize_keys;
 

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use toml::{Table, Value};
 use toml_edit::{DocumentMut, TableLike};
-use worldcut_core::settings::Settings;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::settings::Settings;
+use worldcut_protocol::topology::Topology;
 
 use super::config_keys::{has_engine_key, normalize_name};
 use super::node_configs::list_node_configs;

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use anyhow::{Result, bail, ensure};
 use serde_json::{Map, Value as Json, json};
 use toml::{Table, Value};
-use worldcut_core::settings::Settings;
+use worldcut_protocol::settings::Settings;
 
 use super::{Config, Shape};
 

@@ -5,8 +5,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use worldcut_core::ids::Role;
-use worldcut_core::topology::{Machine, Topology, WorldMap};
+use worldcut_protocol::ids::Role;
+use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
 use super::directory::{
     CREATION_MARKER_FILE, CREDENTIALS_DIRECTORY, TOPOLOGY_FILE, WORLD_MARKER_FILE,

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use worldcut_core::ids::NodeId;
+use worldcut_protocol::ids::NodeId;
 
 use super::identity::read_world_id;
 use super::lock::ProcessLock;

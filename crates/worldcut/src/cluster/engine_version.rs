@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::PathBuf;
 
-use worldcut_core::archive::FORMAT_VERSION;
-use worldcut_core::ids::NodeId;
-use worldcut_core::protocol::PROTOCOL_VERSION;
+use worldcut_protocol::archive::FORMAT_VERSION;
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::protocol::PROTOCOL_VERSION;
 
 use super::Cluster;
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use worldcut_core::protocol::admin::ClusterStatus;
-use worldcut_core::protocol::telemetry::HandlerUsage;
-use worldcut_core::quarantine::HandlerId;
+use worldcut_protocol::protocol::admin::ClusterStatus;
+use worldcut_protocol::protocol::telemetry::HandlerUsage;
+use worldcut_protocol::quarantine::HandlerId;
 
 /// One handler, with the totals of all servers.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]

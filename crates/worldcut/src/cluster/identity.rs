@@ -7,12 +7,12 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use worldcut_core::disk::decode_format_version;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::lineage::WorldId;
-use worldcut_core::node::{Effects, ForeignPeer, Node, Time};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::ClusterStatus;
+use worldcut_protocol::disk::decode_format_version;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::lineage::WorldId;
+use worldcut_protocol::node::{Effects, ForeignPeer, Node, Time};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::ClusterStatus;
 
 use super::{Cluster, WORLD_MARKER_FILE, is_present, write_durably};
 use crate::admin::AdminClient;

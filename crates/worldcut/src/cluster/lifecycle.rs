@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tokio::time::sleep;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::manager::compute_max_query_delay;
-use worldcut_core::names::join_names;
-use worldcut_core::protocol::admin::{
+use worldcut_manager::compute_max_query_delay;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::names::join_names;
+use worldcut_protocol::protocol::admin::{
     ClusterState, ClusterStatus, INCOMPATIBLE_BUILD, RECOVERY_IN_PROGRESS,
 };
-use worldcut_core::topology::{MachineIndex, Topology};
+use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use super::Cluster;
 use crate::admin::AdminClient;

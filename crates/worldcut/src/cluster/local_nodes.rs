@@ -7,8 +7,8 @@ use std::process::Child;
 
 use anyhow::{Result, bail};
 use rustix::process::Signal;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::topology::{MachineIndex, NodeAddress};
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::topology::{MachineIndex, NodeAddress};
 
 use super::lock::{ProcessLock, terminate_holders};
 use super::{Cluster, format_machine, is_present, remove_if_present};

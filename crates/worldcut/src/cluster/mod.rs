@@ -51,9 +51,9 @@ pub use status::{NodeDetails, NodeReport, State, Status};
 pub use trace::{AwaitedStep, SlowSnapshot, TraceReport};
 use worldcut_client::ClientOptions;
 use worldcut_core::gateway::format_gateway_url;
-use worldcut_core::ids::{NodeId, ObjectId, Role};
-use worldcut_core::protocol::session::Principal;
-use worldcut_core::topology::{MachineIndex, Topology};
+use worldcut_protocol::ids::{NodeId, ObjectId, Role};
+use worldcut_protocol::protocol::session::Principal;
+use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use self::directory::{
     CREDENTIALS_DIRECTORY, ClusterDirectory, DEMO_MARKER_FILE, FAULT_HOOKS_MARKER_FILE,

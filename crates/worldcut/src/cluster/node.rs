@@ -9,14 +9,14 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use worldcut_core::api::Game;
-use worldcut_core::defect::Defects;
-use worldcut_core::disk::Disk;
-use worldcut_core::ids::{Incarnation, NodeId, Role};
-use worldcut_core::manager::{Manager, ManagerOptions};
-use worldcut_core::node::NodeConfig;
 use worldcut_core::server::Server;
-use worldcut_core::store::Store;
-use worldcut_core::topology::Topology;
+use worldcut_manager::{Manager, ManagerOptions};
+use worldcut_protocol::defect::Defects;
+use worldcut_protocol::disk::Disk;
+use worldcut_protocol::ids::{Incarnation, NodeId, Role};
+use worldcut_protocol::node::NodeConfig;
+use worldcut_protocol::topology::Topology;
+use worldcut_store::Store;
 
 use super::identity::ExcludedNode;
 use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory, is_present, remove_if_present};

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use worldcut_core::ids::NodeId;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::topology::Topology;
 
 use super::directory::ClusterDirectory;
 use super::supervisor::get_supervisor_name;

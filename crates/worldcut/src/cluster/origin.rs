@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use worldcut_core::archive::Block;
-use worldcut_core::origin::{Origin, OriginReader};
+use worldcut_protocol::archive::Block;
+use worldcut_protocol::origin::{Origin, OriginReader};
 
 use super::{CREDENTIALS_DIRECTORY, Cluster, Config, read_file};
 use crate::backup::{Location, Manifest};

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use worldcut_core::topology::Topology;
+use worldcut_protocol::topology::Topology;
 
 /// The ports of a real machine, taken in order.
 const HOST_PORTS: Range<u16> = 7400..16384;

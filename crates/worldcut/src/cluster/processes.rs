@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use worldcut_core::ids::NodeId;
+use worldcut_protocol::ids::NodeId;
 
 use super::directory::ClusterDirectory;
 use super::lock::POLL_PERIOD;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::manager::check_recovery;
-use worldcut_core::names::join_names;
-use worldcut_core::protocol::admin::{AdminReply, RecoveryChoice};
-use worldcut_core::protocol::control::StoreStatus;
+use worldcut_manager::check_recovery;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::names::join_names;
+use worldcut_protocol::protocol::admin::{AdminReply, RecoveryChoice};
+use worldcut_protocol::protocol::control::StoreStatus;
 
 use super::Cluster;
 use super::local_nodes::StartMode;

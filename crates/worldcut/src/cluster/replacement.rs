@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use worldcut_core::protocol::admin::ClusterStatus;
-use worldcut_core::topology::{MachineIndex, Topology};
+use worldcut_protocol::protocol::admin::ClusterStatus;
+use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use super::{
     Cluster, LOOPBACK_HOST, format_machine, is_present, read_file, remove_if_present, write_durably,

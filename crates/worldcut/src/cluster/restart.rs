@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::names::join_names;
-use worldcut_core::protocol::admin::{AdminRequest, ClusterState, ClusterStatus};
-use worldcut_core::router::Grid;
-use worldcut_core::settings::TransportSettings;
-use worldcut_core::topology::MachineIndex;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::names::join_names;
+use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState, ClusterStatus};
+use worldcut_protocol::router::Grid;
+use worldcut_protocol::settings::TransportSettings;
+use worldcut_protocol::topology::MachineIndex;
 
 use self::lease::RestartLease;
 use super::{Cluster, format_machine, is_present, read_file, remove_if_present, write_durably};

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::seq::SliceRandom;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::admin::{AdminReply, ClusterStatus};
-use worldcut_core::settings::Settings;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::admin::{AdminReply, ClusterStatus};
+use worldcut_protocol::settings::Settings;
 
 use super::{Cluster, read_file, remove_if_present, write_durably};
 use crate::runtime::block_on;

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use tokio::time::sleep;
-use worldcut_core::ids::{Generation, Incarnation, NodeId, Role};
-use worldcut_core::names::join_names;
-use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, SnapshotInfo};
-use worldcut_core::settings::HEARTBEAT_PERIOD;
-use worldcut_core::topology::MachineIndex;
+use worldcut_protocol::ids::{Generation, Incarnation, NodeId, Role};
+use worldcut_protocol::names::join_names;
+use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus, SnapshotInfo};
+use worldcut_protocol::settings::HEARTBEAT_PERIOD;
+use worldcut_protocol::topology::MachineIndex;
 
 pub(super) use self::machine_stop::MachineStop;
 use super::Cluster;

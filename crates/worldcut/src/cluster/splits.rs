@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::ClusterStatus;
-use worldcut_core::split::ZoneLoad;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::ClusterStatus;
+use worldcut_protocol::split::ZoneLoad;
 
 /// A zone that is divided among several shards.
 #[derive(Clone, Debug, Serialize, ToSchema)]

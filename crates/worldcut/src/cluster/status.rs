@@ -6,17 +6,15 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 use utoipa::ToSchema;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::manager::compute_max_query_delay;
-use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
-use worldcut_core::topology::Topology;
+use worldcut_manager::compute_max_query_delay;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
+use worldcut_protocol::topology::Topology;
 
 use super::node::get_incarnation_pid;
 use super::{Cluster, HandlerSummary, SplitReport, TraceReport, format_machine};
 use crate::admin::AdminClient;
-use crate::runtime::CertificateRejection;
-use crate::runtime::format_build;
-use crate::runtime::wait_for_manager_addresses;
+use crate::runtime::{CertificateRejection, format_build, wait_for_manager_addresses};
 
 /// Longer than an election, so that a change of leader does not look like a lost quorum.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::topology::MachineIndex;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::topology::MachineIndex;
 
 use self::trackers::Trackers;
 pub(super) use self::trackers::share_tracker;

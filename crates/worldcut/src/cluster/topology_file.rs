@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use worldcut_core::topology::{Machine, MachineIndex, NodeAddress, Topology, WorldMap};
+use worldcut_protocol::topology::{Machine, MachineIndex, NodeAddress, Topology, WorldMap};
 
 /// The version of the whole cluster directory's layout.
 const FORMAT_VERSION: u32 = 1;

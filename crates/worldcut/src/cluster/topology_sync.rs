@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use worldcut_core::topology::Topology;
+use worldcut_protocol::topology::Topology;
 
 use super::topology_file::{StoredTopology, decode_topology, encode_topology};
 use super::{Cluster, TOPOLOGY_FILE, check_host, read_file, write_durably};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use worldcut_core::protocol::trace::TraceSummary;
+use worldcut_protocol::protocol::trace::TraceSummary;
 
 use super::format_machine;
 

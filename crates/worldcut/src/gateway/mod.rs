@@ -16,8 +16,8 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio_rustls::TlsAcceptor;
 use worldcut_core::gateway::{Gateway, Input, SocketId};
-use worldcut_core::node::NodeConfig;
-use worldcut_core::settings::GatewaySettings;
+use worldcut_protocol::node::NodeConfig;
+use worldcut_protocol::settings::GatewaySettings;
 
 use self::linger::LingerBudget;
 use self::mailbox::Mailboxes;

@@ -8,8 +8,8 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use worldcut_core::node::NodeConfig;
-use worldcut_core::router::{Grid, Periods};
+use worldcut_protocol::node::NodeConfig;
+use worldcut_protocol::router::{Grid, Periods};
 
 use crate::runtime::count_cores;
 

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::{self, Message};
 use worldcut_client::protocol::{ClientFrame, ErrorCode, GatewayError, GatewayFrame};
 use worldcut_core::gateway::{Input, SocketId};
-use worldcut_core::protocol::trust::CertificateInfo;
+use worldcut_protocol::protocol::trust::CertificateInfo;
 
 use super::Shared;
 use super::handshake::{WebSocket, accept_websocket, close_stream};

@@ -23,8 +23,8 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
-use worldcut_core::ids::NodeId;
-use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole, Trust};
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole, Trust};
 
 use self::admin_token::{TokenProof, renew_token, write_personal_token};
 use self::authority::{Authority, DEFAULT_CERTIFICATE_LIFETIME, get_unix_time, parse_certificate};

@@ -14,7 +14,7 @@ use rustix::fs::{
     renameat, statat, unlinkat,
 };
 use rustix::io::Errno;
-use worldcut_core::disk::Disk;
+use worldcut_protocol::disk::Disk;
 
 use self::reserve::Reserve;
 use super::faults::{FaultHooks, convert_delay};

@@ -9,12 +9,12 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::node::{Effects, Job, JobClass, Node, NodeConfig};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_core::protocol::telemetry::Telemetry;
-use worldcut_core::protocol::trust::Trust;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::node::{Effects, Job, JobClass, Node, NodeConfig};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::protocol::telemetry::Telemetry;
+use worldcut_protocol::protocol::trust::Trust;
 
 use super::builds::hash_executable;
 use super::expiry::read_public_expiry;

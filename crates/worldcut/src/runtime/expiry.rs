@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::CertificateDer;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::names::join_names;
-use worldcut_core::node::NodeConfig;
-use worldcut_core::protocol::admin::ClusterStatus;
-use worldcut_core::protocol::trust::CertificateInfo;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::names::join_names;
+use worldcut_protocol::node::NodeConfig;
+use worldcut_protocol::protocol::admin::ClusterStatus;
+use worldcut_protocol::protocol::trust::CertificateInfo;
 
 use super::credentials::authority::{get_unix_time, parse_certificate};
 use super::tls::read_pem_sections;

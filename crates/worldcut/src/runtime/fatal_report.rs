@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use worldcut_core::ids::ObjectId;
-use worldcut_core::quarantine::HandlerId;
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::quarantine::HandlerId;
 
 /// The object id and the tag, each as a little-endian `u64`.
 type Record = [[u8; 8]; 2];

@@ -11,8 +11,8 @@ use anyhow::Context;
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
-use worldcut_core::ids::NodeId;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::topology::Topology;
 
 use super::threads::get_io_runtime;
 

@@ -6,11 +6,11 @@ use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::lineage::WorldId;
-use worldcut_core::node::ForeignPeer;
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminReply;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::lineage::WorldId;
+use worldcut_protocol::node::ForeignPeer;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminReply;
 
 /// How long a process without a world waits for a second peer to name the world of the first.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);

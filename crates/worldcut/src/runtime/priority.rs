@@ -14,10 +14,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use worldcut_core::ids::Role;
-use worldcut_core::node::{NodeConfig, Time};
 use worldcut_core::server::Server;
-use worldcut_core::settings::TICK_PERIOD;
+use worldcut_protocol::ids::Role;
+use worldcut_protocol::node::{NodeConfig, Time};
+use worldcut_protocol::settings::TICK_PERIOD;
 
 use super::stall_monitor::{MeasuredTimer, StallMonitor};
 use super::threads::read_core_count;

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use tokio::time::Instant;
-use worldcut_core::ids::NodeId;
-use worldcut_core::settings::TransportMode;
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::settings::TransportMode;
 
 use super::telemetry::REPORT_PERIOD;
 
@@ -38,7 +38,7 @@ impl RoutingReports {
 
 #[cfg(test)]
 mod tests {
-    use worldcut_core::ids::Role;
+    use worldcut_protocol::ids::Role;
 
     use super::*;
 

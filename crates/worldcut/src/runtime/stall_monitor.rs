@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-use worldcut_core::protocol::tick_gap::ThreadUsage;
+use worldcut_protocol::protocol::tick_gap::ThreadUsage;
 
 use super::thread_monitor::{ThreadMonitor, read_text};
 

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminReply;
-use worldcut_core::protocol::telemetry::{HandlerCounters, HandlerUsage, Telemetry};
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminReply;
+use worldcut_protocol::protocol::telemetry::{HandlerCounters, HandlerUsage, Telemetry};
 
 use super::Credentials;
 use super::routing_majority::Routing;

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::Message;
-use worldcut_core::settings::Settings;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::settings::Settings;
+use worldcut_protocol::topology::Topology;
 
 use super::transport::{Delivery, Transport};
 use super::{Credentials, FaultHooks};

@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::topology::Topology;
 
 use super::threads::{count_cores, reserve_tick_cores};
 

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use rustix::process::Signal;
 use signal_hook_registry::register_sigaction;
 use worldcut_core::compatibility::is_tracing_layout;
-use worldcut_core::quarantine::{HandlerFault, HandlerId, HandlerTracker};
+use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerTracker};
 
 use super::fatal_report::{FatalReporter, read_saved_handler};
 use super::log_writer::wait_for_log;

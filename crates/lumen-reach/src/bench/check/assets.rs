@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
-use worldcut_core::ids::{Generation, ItemId, ObjectId};
+use worldcut_protocol::ids::{Generation, ItemId, ObjectId};
 
 use super::Violations;
 use crate::bench::recording::{ActionRecord, SnapshotId};

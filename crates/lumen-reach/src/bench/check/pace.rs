@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use worldcut_core::ids::NodeId;
+use worldcut_protocol::ids::NodeId;
 
 use super::Violations;
 use crate::bench::latency::Latencies;
@@ -167,7 +167,7 @@ pub fn check_rates<'a>(
 
 #[cfg(test)]
 mod tests {
-    use worldcut_core::ids::Role;
+    use worldcut_protocol::ids::Role;
 
     use super::*;
 

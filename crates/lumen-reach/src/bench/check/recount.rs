@@ -3,7 +3,7 @@
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use worldcut::admin::{self, Record};
-use worldcut_core::ids::{Epoch, MAX_SHARD_COUNT};
+use worldcut_protocol::ids::{Epoch, MAX_SHARD_COUNT};
 
 use super::Violations;
 use super::assets::{Assets, AssetsByObject};
@@ -161,7 +161,7 @@ impl Recount {
 #[cfg(test)]
 mod tests {
     use worldcut::admin::{LedgerRecord, MessageRecord, ObjectRecord};
-    use worldcut_core::ids::{ItemId, NodeId, ObjectId, Role, ShardId};
+    use worldcut_protocol::ids::{ItemId, NodeId, ObjectId, Role, ShardId};
 
     use super::*;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use worldcut_core::ids::{Epoch, Generation};
+use worldcut_protocol::ids::{Epoch, Generation};
 
 /// How many durable results of a session are kept for comparison with a repeated frame.
 const REMEMBERED_DURABLE_COUNT: u64 = 16;

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::Serialize;
-use worldcut_core::ids::{Generation, NodeId, Role};
-use worldcut_core::protocol::admin::RollbackInfo;
-use worldcut_core::settings::{HEARTBEAT_PERIOD, Settings};
+use worldcut_protocol::ids::{Generation, NodeId, Role};
+use worldcut_protocol::protocol::admin::RollbackInfo;
+use worldcut_protocol::settings::{HEARTBEAT_PERIOD, Settings};
 
 use super::Violations;
 use crate::bench::recording::{

@@ -12,8 +12,8 @@ use worldcut::admin::AdminClient;
 use worldcut::cli::{Options, print_json, print_line};
 use worldcut::cluster::{Cluster, Signal};
 use worldcut::{ObjectId, ZONE_SIZE};
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::session::Principal;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::session::Principal;
 
 use super::page_state::PageState;
 use crate::workload::{Layout, Workload};

@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use worldcut::cluster::{Cluster, Signal};
 use worldcut::runtime::{Faults, FileDisk, Partition, SlowNet};
-use worldcut_core::ids::{NodeId, Role};
+use worldcut_protocol::ids::{NodeId, Role};
 
 use super::disk::{self, DiskCopy};
 use crate::workload::{Event, EventKind, Target};

@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use tokio::sync::SetOnce;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::admin::ABANDONED_BY_ROLLBACK;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::admin::ABANDONED_BY_ROLLBACK;
 
 use self::injector::{Injector, is_termination};
 use super::Plan;

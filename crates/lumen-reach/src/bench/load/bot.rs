@@ -3,8 +3,8 @@
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use worldcut_client::Json;
-use worldcut_core::ids::{ItemId, ObjectId};
-use worldcut_core::topology::{Position, WorldMap};
+use worldcut_protocol::ids::{ItemId, ObjectId};
+use worldcut_protocol::topology::{Position, WorldMap};
 
 use crate::bench::recording::Gain;
 use crate::game::actions::{

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use worldcut_client::protocol::{ClientFrame, GatewayFrame};
-use worldcut_core::ids::{NodeId, ObjectId, Role};
+use worldcut_protocol::ids::{NodeId, ObjectId, Role};
 
 use self::moves::Move;
 use super::Share;

@@ -14,7 +14,7 @@ use tokio_tungstenite::Connector;
 use tokio_tungstenite::tungstenite::Message;
 use worldcut_client::protocol::{AffinityHint, GatewayFrame};
 use worldcut_client::tcp::connect_websocket;
-use worldcut_core::ids::NodeId;
+use worldcut_protocol::ids::NodeId;
 
 /// The library's default of 128 KiB would be cleared before every read of every connection.
 const READ_BUFFER_BYTES: usize = 2048;

@@ -14,9 +14,8 @@ mod worker;
 
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
-
 pub use pool::WorkerPool;
+use serde::{Deserialize, Serialize};
 pub use worker::{Assignment, Order, run_worker, serve_standard_input};
 
 /// Every `count`-th player, starting with the one of rank `index`.

@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 
 use anyhow::Result;
-
 use foldhash::quality::FixedState;
 use worldcut_client::protocol::{AffinityHint, ClientFrame, GatewayFrame, ResultFrame};
 use worldcut_client::view::View;
 use worldcut_client::{ActionId, ActionResult, ErrorCode, Event, Json, Outcome, Session};
-use worldcut_core::ids::{Epoch, Generation, ObjectId};
-use worldcut_core::topology::WorldMap;
+use worldcut_protocol::ids::{Epoch, Generation, ObjectId};
+use worldcut_protocol::topology::WorldMap;
 
 use super::bot::{self, Character};
 use super::recorder::Recorder;

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use anyhow::Result;
 use worldcut_client::{ActionResult, GatewayError};
-use worldcut_core::ids::{Epoch, Generation, NodeId, ObjectId};
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, ObjectId};
 
 use super::player::{Purpose, Request};
 use super::{Share, bot};

@@ -10,8 +10,8 @@ use tokio::time::MissedTickBehavior;
 use tokio_tungstenite::Connector;
 use worldcut::cluster::Cluster;
 use worldcut_client::{Session, SessionOptions};
-use worldcut_core::ids::{NodeId, ObjectId, Role};
-use worldcut_core::protocol::session::Principal;
+use worldcut_protocol::ids::{NodeId, ObjectId, Role};
+use worldcut_protocol::protocol::session::Principal;
 
 use super::Share;
 use super::bot::Character;

@@ -6,9 +6,9 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::Value;
-use worldcut_core::archive::{Block, LayerWriter};
-use worldcut_core::codec;
-use worldcut_core::protocol::admin::ClusterState;
+use worldcut_protocol::archive::{Block, LayerWriter};
+use worldcut_protocol::codec;
+use worldcut_protocol::protocol::admin::ClusterState;
 
 use super::{
     IDLE_OPTIONS, TestBackup, export_contents, get_leader_status, list_layers, wait_until_idle,

@@ -1,7 +1,7 @@
 //! Which admin tokens a revocation ends, and which keep working.
 
 use worldcut::cluster::Cluster;
-use worldcut_core::ids::NodeId;
+use worldcut_protocol::ids::NodeId;
 
 use super::revocations::{install_directory, renew_host, start_one_host};
 use super::*;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::json;
 use worldcut::token::{Principal, TokenKey};
 use worldcut_client::{Client, ClientError, ClientOptions, Outcome};
-use worldcut_core::ids::ObjectId;
+use worldcut_protocol::ids::ObjectId;
 
 use super::*;
 use crate::support::expect_failure;

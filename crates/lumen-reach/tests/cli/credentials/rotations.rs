@@ -1,6 +1,6 @@
 //! Rotations and renewals that involve several operators' directories, or a damaged host.
 
-use worldcut_core::protocol::trust::Trust;
+use worldcut_protocol::protocol::trust::Trust;
 
 use super::revocations::{install_directory, renew_host, start_one_host};
 use super::*;

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, SeqAccess, Visitor};
+use worldcut_protocol::codec;
 
 use super::Layout;
-use crate::codec;
 
 fn find_conflict<Old: DeserializeOwned, New: DeserializeOwned>() -> Option<String> {
     Layout::trace_type::<New>().find_conflict(&Layout::trace_type::<Old>(), false)

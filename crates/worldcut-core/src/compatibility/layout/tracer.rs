@@ -10,9 +10,9 @@ use std::sync::LazyLock;
 
 use serde::de::value::{BorrowedStrDeserializer, Error, U32Deserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, Error as _, Visitor};
+use worldcut_protocol::codec;
 
 use super::{Format, Samples};
-use crate::codec;
 
 /// A tuple's element is reached only past the values before it. Each of those is decoded from one
 /// repeated byte, or else from one of [`SAMPLE_TEXTS`]: 0 suits most types, 1 a `NonZero`, and 16 a

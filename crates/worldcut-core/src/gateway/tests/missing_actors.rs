@@ -1,8 +1,9 @@
 //! What a client learns of its durable actions if the world no longer has its actor.
 
+use worldcut_protocol::lineage::{Cause, History, HistoryId, Lineage};
+use worldcut_protocol::protocol::session::Refusal;
+
 use super::*;
-use crate::lineage::{Cause, History, HistoryId, Lineage};
-use crate::protocol::session::Refusal;
 
 const NEW_HISTORY: HistoryId = HistoryId(7);
 

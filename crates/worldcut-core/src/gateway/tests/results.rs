@@ -1,7 +1,8 @@
 //! Results that a client must get although something else ends or floods its connection.
 
+use worldcut_protocol::protocol::session::Refusal;
+
 use super::*;
-use crate::protocol::session::Refusal;
 
 #[test]
 fn the_action_that_destroys_an_actor_is_durable_before_the_actor_is_refused() {

@@ -1,7 +1,8 @@
 //! Messages of another history, whose generation has the same number.
 
+use worldcut_protocol::lineage::HistoryId;
+
 use super::*;
-use crate::lineage::HistoryId;
 
 #[test]
 fn a_result_of_a_sibling_history_is_ignored() {

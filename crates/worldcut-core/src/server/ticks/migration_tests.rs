@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::envelope::list_messages;
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::protocol::traffic::{Batch, Flow};
+use worldcut_protocol::topology::WorldMap;
 
 use super::tests::start_server_with_map;
 use super::*;
 use crate::api::{Component, Context, Game};
-use crate::ids::ObjectId;
-use crate::protocol::traffic::{Batch, Flow};
 use crate::server::Effects;
-use crate::topology::WorldMap;
-use crate::world::list_messages;
 
 const ROW_COUNT: u64 = 300;
 const ROW_BYTES: usize = 4 << 10;

@@ -1,17 +1,18 @@
 //! Tests of a shard that resumes from a snapshot whose cut interrupted its tick, or after a pause.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::archive::Tail;
+use worldcut_protocol::envelope::peek_shard;
 
 use super::tests::{start_server, start_server_with_map};
 use super::*;
 use crate::api::{Context, Game, Message, Position, WorldMap};
-use crate::archive::Tail;
 use crate::server::cut::OwnedShard;
 use crate::server::{Effects, Run};
-use crate::world::peek_shard;
 
 const OBJECT_COUNT: usize = 40;
 const SYSTEM_COUNT: usize = 2;

@@ -6,12 +6,12 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::codec::{self, DecodeError, Slice};
+use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::protocol::session::{ResultKind, SavedResult};
+use worldcut_protocol::rows::{RowKey, tag};
 
 use crate::api::{Context, Result};
-use crate::codec::{self, DecodeError, Slice};
-use crate::ids::Epoch;
-use crate::protocol::session::{ResultKind, SavedResult};
-use crate::rows::{RowKey, tag};
 use crate::world::Value;
 
 /// The number of results in a page.

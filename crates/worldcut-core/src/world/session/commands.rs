@@ -3,12 +3,13 @@
 //!
 //! Each has an [`ActionRow`] under a key that no session reaches, and a repeat finds that row.
 
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::protocol::session::{EventKind, Refusal};
+use worldcut_protocol::rows::{RowKey, tag};
+
 use super::{ActionRow, Caller};
 use crate::api::{Context, Origin, Result};
-use crate::codec;
-use crate::ids::Epoch;
-use crate::protocol::session::{EventKind, Refusal};
-use crate::rows::{RowKey, tag};
 
 /// Its row is `Running`, with the newest epoch of any evicted result. Commands have the higher keys.
 const EVICTION_KEY: RowKey = RowKey::new(tag::ACTION, 1 << 63);

@@ -1,11 +1,12 @@
 //! Finds the actions of a returning client that the world no longer has.
 
+use worldcut_protocol::defect::Defect;
+use worldcut_protocol::ids::{Epoch, Generation};
+use worldcut_protocol::lineage::Continuity;
+use worldcut_protocol::protocol::session::{ConnectionId, Resume, Revocation};
+
 use super::{Hello, SessionRow, get_action_key};
 use crate::api::{Context, Result};
-use crate::defect::Defect;
-use crate::ids::{Epoch, Generation};
-use crate::lineage::Continuity;
-use crate::protocol::session::{ConnectionId, Resume, Revocation};
 
 /// How the world differs from what a client was told.
 pub(super) enum Divergence {

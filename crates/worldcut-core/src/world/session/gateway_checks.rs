@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{NodeId, ObjectId, Tick};
+use worldcut_protocol::rows::{RowKey, tag};
 
-use crate::codec;
-use crate::ids::{NodeId, ObjectId, Tick};
-use crate::rows::{RowKey, tag};
 use crate::world::{Dispatcher, Value};
 
 pub(super) const CHECK_PERIOD_TICKS: Tick = 100;

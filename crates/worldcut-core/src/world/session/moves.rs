@@ -3,12 +3,12 @@
 //! A move is no login, so it displaces none that is later than the connection that it continues.
 //! Such a login may still be older than the move, and then has to open a newer connection.
 
+use worldcut_protocol::protocol::session::{ConnectionId, Refusal, RequestKind};
+use worldcut_protocol::rows::{RowKey, tag};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ConnectionRow, SessionRow};
 use crate::api::{Context, Result};
-use crate::protocol::session::{ConnectionId, Refusal, RequestKind};
-use crate::rows::{RowKey, tag};
 
 /// The row has the [`ConnectionId`] that the open connection continues, if that is a move.
 const MOVED_FROM_KEY: RowKey = RowKey::new(tag::LOCATION, 9);
@@ -50,6 +50,9 @@ mod tests {
     #[test]
     fn a_move_keeps_its_stored_form() {
         assert_eq!(MOVED_FROM_KEY, RowKey::new(tag::LOCATION, 9));
-        assert_eq!(crate::codec::encode(&ConnectionId { term: 3, counter: 300 }), [3, 172, 2]);
+        assert_eq!(
+            worldcut_protocol::codec::encode(&ConnectionId { term: 3, counter: 300 }),
+            [3, 172, 2]
+        );
     }
 }

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
+use worldcut_protocol::protocol::session::{ConnectionId, EventKind, Refusal};
+use worldcut_protocol::rows::tag;
+
 use super::gateway_checks::{CHECK_COUNT_KEY, CHECK_PERIOD_TICKS};
 use super::{CONNECTION_KEY, ConnectionRow};
-use crate::api::{ClientConnected, ClientDisconnected, Context, Message, Origin, Sender};
-use crate::api::{Stored, TimerRow};
-use crate::codec;
-use crate::ids::{ObjectId, ShardId, Tick};
-use crate::protocol::session::{ConnectionId, EventKind, Refusal};
-use crate::rows::tag;
-use crate::world::Dispatcher;
-use crate::world::Invocation;
+use crate::api::{
+    ClientConnected, ClientDisconnected, Context, Message, Origin, Sender, Stored, TimerRow,
+};
+use crate::world::{Dispatcher, Invocation};
 
 /// The connections whose `Detach` has not found their actor, and the tick in which it came.
 #[derive(Default)]

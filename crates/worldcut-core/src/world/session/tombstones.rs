@@ -3,16 +3,18 @@
 //! A tombstone starts no action. It only tells its session which ones had started, and their results.
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Epoch, Generation, ObjectId, Tick};
+use worldcut_protocol::lineage::{Continuity, Lineage};
+use worldcut_protocol::protocol::session::{
+    ConnectionId, EventKind, Refusal, RequestKind, Resume, SavedResult, SessionEvent,
+    SessionRequest,
+};
+use worldcut_protocol::rows::{RowKey, tag};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{CONNECTION_KEY, Caller, ConnectionRow, SessionRow, get_action_key};
 use crate::api::{Context, Origin, Result, Sender};
-use crate::codec;
-use crate::ids::{Epoch, Generation, ObjectId, Tick};
-use crate::lineage::{Continuity, Lineage};
-use crate::protocol::session::{ConnectionId, EventKind, Refusal, RequestKind, Resume};
-use crate::protocol::session::{SavedResult, SessionEvent, SessionRequest};
-use crate::rows::{RowKey, tag};
 use crate::world::{Dispatcher, Invocation, Shard, Value};
 
 /// The row holds the tick at which it expires, and then a [`Tombstone`].

@@ -3,9 +3,10 @@
 //! Their connection ids contain a term from the wall clock, and so exceed every later id. They have
 //! no order among those, so they expire.
 
+use worldcut_protocol::protocol::session::{ConnectionId, Resume};
+
 use super::{CONNECTION_KEY, Caller, ConnectionRow, SessionRow};
 use crate::api::{Context, Result};
-use crate::protocol::session::{ConnectionId, Resume};
 
 /// No history reaches this epoch, and the wall clock's terms passed it in 2004.
 const MIN_WALL_CLOCK_TERM: u64 = 1 << 52;

@@ -5,13 +5,13 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{ObjectId, Tick};
+use worldcut_protocol::rows::{RowKey, tag};
 
 use super::system_names::find_system;
 use super::{Phase, TickProgress, TickTask};
 use crate::api::Game;
-use crate::codec;
-use crate::ids::{ObjectId, Tick};
-use crate::rows::{RowKey, tag};
 use crate::world::{Shard, Value};
 
 /// The key of an [`UnfinishedTick`], in a zone object.

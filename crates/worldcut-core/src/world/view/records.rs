@@ -7,12 +7,12 @@ use std::ops::Range;
 use foldhash::fast::FixedState;
 use slab::Slab;
 use worldcut_client::view::{FLAG_EDITED, FLAG_ENTERED, FLAG_MOVED, RowEdit};
+use worldcut_protocol::codec::encode_into;
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::rows::Typed;
+use worldcut_protocol::topology::Position;
 
-use crate::api::Game;
-use crate::codec::encode_into;
-use crate::ids::ObjectId;
-use crate::rows::Typed;
-use crate::topology::Position;
+use crate::api::{Game, TypedExt};
 use crate::world::grid::BucketSet;
 use crate::world::mirrors::list_component_rows;
 use crate::world::prefetch::prefetch_value;

@@ -1,8 +1,9 @@
 //! Chooses the objects of each player's view.
 
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::topology::{Position, WorldMap};
+
 use crate::api::{Candidate, Game, Observer, ViewPolicy};
-use crate::ids::ObjectId;
-use crate::topology::{Position, WorldMap};
 use crate::world::{Circle, Shard};
 
 /// A search starts at this multiple of the radius that filled the previous frame. In an even crowd

@@ -1,12 +1,12 @@
 //! The sequence of frames from one zone to one connection.
 
 use worldcut_client::view::{FLAG_BITS, Header, Scope};
+use worldcut_protocol::codec::encode_into;
+use worldcut_protocol::ids::Generation;
+use worldcut_protocol::protocol::session::ConnectionId;
 
 use super::records::{Handle, Records};
 use crate::api::Game;
-use crate::codec::encode_into;
-use crate::ids::Generation;
-use crate::protocol::session::ConnectionId;
 use crate::world::{Circle, Executor};
 
 #[derive(Default)]

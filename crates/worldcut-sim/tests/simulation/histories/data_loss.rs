@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use worldcut_core::ids::{Epoch, NodeId, Role};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminRequest;
-use worldcut_core::topology::{Machine, NodeAddress, Topology};
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::topology::{Machine, NodeAddress, Topology};
 use worldcut_sim::{Fault, Plan, Simulation};
 
 use super::recoveries::DATA_LOSS;

@@ -1,6 +1,6 @@
 //! A recovery keeps the time that an idle world has spent since its last snapshot.
 
-use worldcut_core::ids::NodeId;
+use worldcut_protocol::ids::NodeId;
 use worldcut_sim::Simulation;
 
 use crate::support::*;

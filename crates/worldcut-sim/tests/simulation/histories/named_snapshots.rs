@@ -1,7 +1,7 @@
 //! Recoveries whose catalog lacks the result of a `snapshot create` or `snapshot delete`.
 
-use worldcut_core::ids::{Epoch, Role};
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::ids::{Epoch, Role};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_sim::{Fault, Latency, Plan, Simulation, StopMode};
 
 use crate::support::*;

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use worldcut_core::ids::Role;
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest, RecoveryChoice};
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::Role;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, RecoveryChoice};
+use worldcut_protocol::topology::Topology;
 use worldcut_sim::{Plan, Simulation};
 
 use super::{lose_catalog, pay_durably, prove_fork};

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use worldcut_core::ids::{Epoch, NodeId, Role};
-use worldcut_core::lineage::HistoryId;
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest, RecoveryChoice};
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, RecoveryChoice};
 use worldcut_sim::{Fault, Plan, Simulation, StopMode};
 
 use super::{lose_catalog, pay_durably, prove_fork};

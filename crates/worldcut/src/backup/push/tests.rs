@@ -1,4 +1,4 @@
-use worldcut_core::lineage::HistoryId;
+use worldcut_protocol::lineage::HistoryId;
 
 use super::*;
 use crate::backup::Location;

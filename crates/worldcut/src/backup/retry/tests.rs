@@ -7,7 +7,7 @@ use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_core::lineage::Lineage;
+use worldcut_protocol::lineage::Lineage;
 
 use crate::backup::lineages::tests::write_manifest;
 use crate::backup::objects::MAX_UPLOADING_BYTES;

@@ -1,14 +1,14 @@
-//! Connects a server's watchdog to the managers. See [`worldcut_core::quarantine`].
+//! Connects a server's watchdog to the managers. See [`worldcut_protocol::quarantine`].
 
 use std::net::ToSocketAddrs;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use worldcut_core::ids::Role;
-use worldcut_core::node::NodeConfig;
-use worldcut_core::quarantine::HandlerReport;
 use worldcut_core::server::Server;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::Role;
+use worldcut_protocol::node::NodeConfig;
+use worldcut_protocol::quarantine::HandlerReport;
+use worldcut_protocol::topology::Topology;
 
 use super::NodeProcess;
 use crate::admin::AdminClient;

@@ -8,10 +8,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use tokio::sync::watch;
 use tokio::task::{spawn_blocking, spawn_local};
-use worldcut_core::codec;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::store::Store;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::topology::Topology;
+use worldcut_store::Store;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::NodeProcess;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_core::ids::NodeId;
-use worldcut_core::protocol::admin::{AdminRequest, LeaseAction};
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::protocol::admin::{AdminRequest, LeaseAction};
 
 use crate::admin::AdminClient;
 

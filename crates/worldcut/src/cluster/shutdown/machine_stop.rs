@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
-use worldcut_core::ids::NodeId;
-use worldcut_core::names::join_names;
-use worldcut_core::protocol::admin::AdminReply;
-use worldcut_core::topology::{MachineIndex, Topology};
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::names::join_names;
+use worldcut_protocol::protocol::admin::AdminReply;
+use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use crate::admin::AdminClient;
 use crate::cluster::supervisor::{CHECK_PERIOD, MAX_RESTART_DELAY};

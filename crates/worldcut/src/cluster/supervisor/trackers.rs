@@ -9,8 +9,8 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
-use worldcut_core::ids::NodeId;
-use worldcut_core::quarantine::{
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::quarantine::{
     HandlerFault, HandlerReport, HandlerTracker, decode_tracker_state,
 };
 
@@ -20,7 +20,7 @@ const FILE_NAME: &str = "worldcut-tracker";
 #[cfg(target_os = "linux")]
 pub(crate) fn share_tracker(tracker: &HandlerTracker) -> Result<()> {
     use rustix::mm::{MapFlags, ProtFlags, mmap};
-    use worldcut_core::quarantine::TrackerState;
+    use worldcut_protocol::quarantine::TrackerState;
 
     let file = File::from(rustix::fs::memfd_create(FILE_NAME, rustix::fs::MemfdFlags::CLOEXEC)?);
     let (length, protection) = (size_of::<TrackerState>(), ProtFlags::READ | ProtFlags::WRITE);

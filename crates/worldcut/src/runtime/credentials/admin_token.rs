@@ -9,9 +9,9 @@ use aws_lc_rs::digest::{SHA256, digest};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
-use worldcut_core::codec;
-use worldcut_core::protocol::trust::{CertificateRole, Trust};
-use worldcut_core::topology::MachineIndex;
+use worldcut_protocol::codec;
+use worldcut_protocol::protocol::trust::{CertificateRole, Trust};
+use worldcut_protocol::topology::MachineIndex;
 
 use super::files::{ADMIN_TOKEN_FILE, CredentialFiles, OPERATOR_VERIFIER_FILE, read_optional_file};
 use super::signature::{CertifiedSignature, sign_message};

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
-use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole, Trust};
+use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole, Trust};
 use x509_parser::x509::AttributeTypeAndValue;
 
 use super::MEMBER_NAME;

@@ -6,7 +6,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use worldcut_core::protocol::trust::{CertificateRole, Trust};
+use worldcut_protocol::protocol::trust::{CertificateRole, Trust};
 
 use super::FIRST_OPERATOR;
 use super::admin_token::compute_verifier;

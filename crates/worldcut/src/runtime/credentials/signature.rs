@@ -10,7 +10,7 @@ use rustls::crypto::aws_lc_rs::sign::any_supported_type;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use serde::{Deserialize, Serialize};
-use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole};
+use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole};
 
 use super::Credentials;
 use super::authority::parse_certificate;

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::Result;
-use worldcut_core::protocol::trust::{CertificateRole, Trust};
+use worldcut_protocol::protocol::trust::{CertificateRole, Trust};
 
 use super::admin_token::{UNSHARED_PREFIX, compute_verifier};
 use super::files::{ADMIN_TOKEN_FILE, REPLACED_VERIFIERS_FILE, read_optional_file};

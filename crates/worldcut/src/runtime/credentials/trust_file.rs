@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use worldcut_core::protocol::trust::Trust;
+use worldcut_protocol::protocol::trust::Trust;
 
 use super::files::read_text_file;
 use crate::runtime::write_durably;

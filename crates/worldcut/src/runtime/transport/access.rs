@@ -1,12 +1,12 @@
 //! Authorization: which node a certificate may claim to be, and what each sender may send.
 
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminRequest;
-use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole};
-use worldcut_core::quarantine::HandlerReport;
-use worldcut_core::router::Endpoint;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole};
+use worldcut_protocol::quarantine::HandlerReport;
+use worldcut_protocol::router::Endpoint;
+use worldcut_protocol::topology::Topology;
 
 use crate::cluster::format_machine;
 

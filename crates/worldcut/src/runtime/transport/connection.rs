@@ -13,12 +13,12 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsStream};
-use worldcut_core::codec;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::lineage::WorldId;
-use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole};
-use worldcut_core::protocol::{Lane, PROTOCOL_VERSION};
-use worldcut_core::topology::Topology;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::lineage::WorldId;
+use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole};
+use worldcut_protocol::protocol::{Lane, PROTOCOL_VERSION};
+use worldcut_protocol::topology::Topology;
 
 use super::access::may_act_as;
 use super::link::{Endpoint, LinkId};

@@ -16,8 +16,8 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
-use worldcut_core::ids::Role;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::ids::Role;
+use worldcut_protocol::topology::Topology;
 
 use crate::runtime::threads::get_io_runtime;
 

@@ -1,6 +1,6 @@
 //! The bytes on a connection: frames, each a little-endian `u32` length and then a body.
 //!
-//! Between two nodes the body is a `Message`. [`worldcut_core::router`] has its own.
+//! Between two nodes the body is a `Message`. [`worldcut_protocol::router`] has its own.
 
 use std::io;
 
@@ -85,9 +85,9 @@ mod tests {
     use rand::{RngExt, SeedableRng};
     use rand_pcg::Pcg64;
     use tokio::io::AsyncWriteExt;
-    use worldcut_core::codec;
-    use worldcut_core::protocol::Message;
-    use worldcut_core::router::split_frames;
+    use worldcut_protocol::codec;
+    use worldcut_protocol::protocol::Message;
+    use worldcut_protocol::router::split_frames;
 
     use super::*;
 

@@ -1,7 +1,7 @@
 //! Lossy delivery of messages between nodes, over TCP with mutual TLS.
 //!
 //! Each pair of nodes has one [`link`] for each lane, except that a large cluster sends the world
-//! lane, and most control messages, through [routers](worldcut_core::router).
+//! lane, and most control messages, through [routers](worldcut_protocol::router).
 
 mod access;
 mod connection;
@@ -29,15 +29,15 @@ use anyhow::Context;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
-use worldcut_core::codec;
-use worldcut_core::ids::{Generation, NodeId};
-use worldcut_core::node::{ForeignPeer, NodeConfig, Time};
-use worldcut_core::placement::Placement;
-use worldcut_core::protocol::control::BatchCounts;
-use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::router::{Authenticator, Port, split_frames};
-use worldcut_core::settings::Settings;
-use worldcut_core::topology::Topology;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Generation, NodeId};
+use worldcut_protocol::node::{ForeignPeer, NodeConfig, Time};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::control::BatchCounts;
+use worldcut_protocol::protocol::{Lane, Message};
+use worldcut_protocol::router::{Authenticator, Port, split_frames};
+use worldcut_protocol::settings::Settings;
+use worldcut_protocol::topology::Topology;
 
 pub(crate) use self::dialer::wait_for_manager_addresses;
 use self::link::{Endpoint, Input, Links};

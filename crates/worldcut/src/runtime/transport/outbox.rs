@@ -3,9 +3,9 @@
 use std::sync::Mutex;
 
 use tokio::sync::Notify;
-use worldcut_core::codec;
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::traffic::{Payload, Traffic};
+use worldcut_protocol::codec;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::traffic::{Payload, Traffic};
 
 use super::frame::append_frame;
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use worldcut_core::node::Time;
+use worldcut_protocol::node::Time;
 
 /// Tokio rounds a deadline and then its timeout up to milliseconds, so a timer is this late on average.
 const TIMER_DELAY: Duration = Duration::from_millis(1);

@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use worldcut_core::settings::HEARTBEAT_PERIOD;
+use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 
 /// A sample goes on until it has this many segments.
 const MIN_SEGMENT_COUNT: u32 = 200;

@@ -168,7 +168,7 @@ mod tests {
     use std::os::unix::fs::FileExt;
 
     use tokio::sync::oneshot::error::TryRecvError;
-    use worldcut_core::ids::{NodeId, Role};
+    use worldcut_protocol::ids::{NodeId, Role};
 
     use super::super::ring::tests::create_ends;
     use super::*;

@@ -7,9 +7,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
-use worldcut_core::node::Time;
-use worldcut_core::router::{Router, find_sending_node, has_urgent_frame, split_frames};
-use worldcut_core::settings::HEARTBEAT_PERIOD;
+use worldcut_protocol::node::Time;
+use worldcut_protocol::router::{Router, find_sending_node, has_urgent_frame, split_frames};
+use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 
 use super::link::{Endpoint, Input, Links};
 use super::ring::WakeOn;

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::Instant;
-use worldcut_core::ids::NodeId;
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 
 use super::Delivery;
 

@@ -11,7 +11,7 @@ use std::ptr::{null, null_mut};
 use std::sync::{Arc, OnceLock};
 
 use libc::{SA_ONSTACK, SA_SIGINFO, SIG_DFL, sigaction, siginfo_t};
-use worldcut_core::quarantine::HandlerTracker;
+use worldcut_protocol::quarantine::HandlerTracker;
 
 use super::{FatalReporter, IS_TICK_THREAD};
 

@@ -6,14 +6,14 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::node::Time;
-use worldcut_core::protocol::admin::AdminRequest;
-use worldcut_core::protocol::control::{Directive, StoreReport};
-use worldcut_core::protocol::trust::{CertificateRole, KeyShare, Trust};
-use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::router::Port;
-use worldcut_core::settings::TransportMode;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::protocol::control::{Directive, StoreReport};
+use worldcut_protocol::protocol::trust::{CertificateRole, KeyShare, Trust};
+use worldcut_protocol::protocol::{Lane, Message};
+use worldcut_protocol::router::Port;
+use worldcut_protocol::settings::TransportMode;
 
 use super::harness::{TIMEOUT, TestCluster, TestNode, create_batch, get_sequence};
 use crate::runtime::credentials::authority::Authority;
@@ -93,7 +93,7 @@ fn a_gateway_sends_no_privileged_message_and_a_revocation_closes_its_connection(
         create_batch(5, false),
     ];
     for message in list_privileged_messages().iter().chain(&others) {
-        append_frame(&mut frames, |body| worldcut_core::codec::encode_into(message, body));
+        append_frame(&mut frames, |body| worldcut_protocol::codec::encode_into(message, body));
     }
     block_on(async {
         let mut stream = fixture.connect_as(Endpoint::Node(NodeId::new(Role::Gateway, 1))).await;

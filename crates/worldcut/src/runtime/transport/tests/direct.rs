@@ -5,12 +5,12 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::lineage::WorldId;
-use worldcut_core::node::JobClass;
-use worldcut_core::protocol::storage::Written;
-use worldcut_core::protocol::{Lane, Message, PROTOCOL_VERSION};
-use worldcut_core::settings::TransportMode;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::lineage::WorldId;
+use worldcut_protocol::node::JobClass;
+use worldcut_protocol::protocol::storage::Written;
+use worldcut_protocol::protocol::{Lane, Message, PROTOCOL_VERSION};
+use worldcut_protocol::settings::TransportMode;
 
 use super::harness::*;
 use crate::runtime::credentials::MEMBER_NAME;
@@ -279,7 +279,7 @@ fn a_malformed_frame_is_skipped_and_an_oversized_one_closes_only_its_connection(
     let mut frames = Vec::new();
     append_frame(&mut frames, |body| body.extend([0xff; 9]));
     append_frame(&mut frames, |body| {
-        worldcut_core::codec::encode_into(&create_batch(5, false), body)
+        worldcut_protocol::codec::encode_into(&create_batch(5, false), body)
     });
     block_on(async {
         let connect = connect_as_tool(cluster.get_address(a.id), &cluster.credentials, a.id);

@@ -7,12 +7,12 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::node::{Effects, Node, NodeConfig, Time};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::traffic::{Payload, Traffic};
-use worldcut_core::settings::{Settings, TransportMode};
-use worldcut_core::topology::{Machine, Topology, WorldMap};
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::node::{Effects, Node, NodeConfig, Time};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::traffic::{Payload, Traffic};
+use worldcut_protocol::settings::{Settings, TransportMode};
+use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
 use crate::runtime::{Credentials, Delivery, Driver, FaultHooks, Faults, Partition, block_on};
 

@@ -1,10 +1,10 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::Message;
-use worldcut_core::protocol::control::{Directive, ServerStatus};
-use worldcut_core::settings::TransportMode;
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::control::{Directive, ServerStatus};
+use worldcut_protocol::settings::TransportMode;
 
 use super::harness::*;
 use crate::runtime::{Delivery, Faults, Partition, SlowNet};

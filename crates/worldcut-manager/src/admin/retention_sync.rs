@@ -1,0 +1,77 @@
+//! Delays the reply to a change of the retained snapshots until the stores have synced it.
+//! `manager recover` reads that change from them.
+
+use std::time::Duration;
+
+use worldcut_protocol::inventory::RecordVersion;
+use worldcut_protocol::placement::ReplicaGroup;
+use worldcut_protocol::protocol::admin::{AdminReply, SnapshotInfo};
+use worldcut_protocol::protocol::control::StoreStatus;
+
+use super::{Evaluator, Step, StepResult, WaitingRequest};
+use crate::observations::LeaderContext;
+
+const CREATION_SYNC_TIMEOUT: Duration = Duration::from_secs(60);
+/// A deletion then succeeds all the same, since full stores may need it to free space.
+const DELETION_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+
+const SYNCING: Step = Step::Wait { finished_steps: 0, total_steps: 1 };
+
+#[derive(Clone, Copy)]
+pub(super) struct RetentionSync {
+    /// Every record from this version on has the request's change.
+    record_version: RecordVersion,
+    start_time: Duration,
+}
+
+/// Returns whether every set of stores that suffices for a recovery has one that `is_synced`.
+fn has_synced_quorum(context: LeaderContext, is_synced: impl Fn(&StoreStatus) -> bool) -> bool {
+    let LeaderContext { placement, health, .. } = context;
+    let statuses = health.stores.values().map(|record| &record.status).filter(|status| {
+        status.synced_generation.is_some_and(|(history, _)| history == placement.get_id().0)
+            && is_synced(status)
+    });
+    Some(statuses.count()) >= placement.groups.iter().map(ReplicaGroup::get_quorum).min()
+}
+
+impl Evaluator<'_> {
+    fn start_sync(&mut self, waiting: &mut WaitingRequest) -> RetentionSync {
+        *waiting.retention_sync.get_or_insert_with(|| RetentionSync {
+            record_version: self.record_sender.update_record(self.context),
+            start_time: self.context.health.clock,
+        })
+    }
+
+    pub(super) fn report_deletion(&mut self, waiting: &mut WaitingRequest) -> Step {
+        let RetentionSync { record_version, start_time } = self.start_sync(waiting);
+        let is_finished = self.context.health.clock >= start_time + DELETION_SYNC_TIMEOUT
+            || has_synced_quorum(self.context, |it| it.synced_record_version >= record_version);
+        if is_finished { Step::Reply(AdminReply::Done) } else { SYNCING }
+    }
+
+    /// Replies with `info`. If it is retained, a quorum must first have synced its pin and name.
+    pub(super) fn report_creation(
+        &mut self,
+        waiting: &mut WaitingRequest,
+        info: &SnapshotInfo,
+    ) -> StepResult {
+        let (id, reply) = (info.id, Step::Reply(AdminReply::Snapshot(info.clone())));
+        if !info.is_retained || !self.context.catalog.kept.contains_key(&id) {
+            return Ok(reply);
+        }
+        let RetentionSync { record_version, start_time } = self.start_sync(waiting);
+        let is_synced = |status: &StoreStatus| {
+            status.highest_synced_pin >= id && status.synced_record_version >= record_version
+        };
+        if has_synced_quorum(self.context, is_synced) {
+            Ok(reply)
+        } else if self.context.health.clock < start_time + CREATION_SYNC_TIMEOUT {
+            Ok(SYNCING)
+        } else {
+            Err(format!(
+                "the request has taken effect with snapshot {id}, but too few stores have saved that \
+                 it is retained; start or repair the stores, or `manager recover` may drop it"
+            ))
+        }
+    }
+}

@@ -1,0 +1,328 @@
+//! Chooses which shards to move: off servers that are leaving, onto empty ones, and away from
+//! those whose measured load is far above the median.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use worldcut_protocol::ids::{Incarnation, NodeId, ShardId};
+
+use super::handoff_links::GroupLink;
+use super::observations::LeaderContext;
+use super::starvation::list_starved_servers;
+
+/// Servers measure their load about once a second.
+pub(super) const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
+
+/// A server is offloaded once its load has exceeded this multiple of the median in
+/// `REQUIRED_SAMPLES` consecutive samples, and until it is down to `TARGET_RATIO`.
+const TRIGGER_RATIO: f64 = 1.5;
+const TARGET_RATIO: f64 = 1.15;
+pub(super) const REQUIRED_SAMPLES: u32 = 5;
+
+/// Below 10 ms of work in each 50 ms tick no player gains from a move, and the scheduler's noise is
+/// as large as the differences between servers.
+pub(super) const MIN_BUSY_FRACTION: f64 = 0.2;
+
+/// A server is refilled if its shard count and its load are below this fraction of the usual ones.
+const UNDERFILL_RATIO: f64 = 0.7;
+
+/// A measure of load, as an index into [`Weights`]. A busy tick thread delays players, so the
+/// balancer evens that out first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Metric {
+    BusyFraction,
+    LiveBytes,
+}
+
+impl Metric {
+    /// Returns the excess over the median that is too small to be worth a move.
+    fn get_tolerance(self) -> f64 {
+        match self {
+            Self::BusyFraction => 0.05,
+            Self::LiveBytes => f64::from(256 << 20),
+        }
+    }
+
+    /// Returns the load up to which a server is never overloaded, however idle the others are.
+    fn get_floor(self) -> f64 {
+        match self {
+            Self::BusyFraction => MIN_BUSY_FRACTION,
+            Self::LiveBytes => 0.0,
+        }
+    }
+}
+
+type Weights = [f64; 2];
+
+#[derive(Default)]
+pub(super) struct Balancer {
+    next_sample_time: Duration,
+    /// The number of consecutive samples in which each server has been overloaded.
+    overload_counts: BTreeMap<NodeId, u32>,
+    /// The processes whose binary could not read a shard that was moving to them. They get no other.
+    pub incompatible_servers: BTreeMap<NodeId, Incarnation>,
+}
+
+impl Balancer {
+    /// Returns the shards to move and their targets, if there are any. The load of the servers in
+    /// `splitting` is about to change, so it is no reason for a move. No move needs one of `failed_links`.
+    pub(super) fn plan_moves(
+        &mut self,
+        context: LeaderContext,
+        splitting: &BTreeSet<NodeId>,
+        failed_links: &BTreeSet<GroupLink>,
+    ) -> Option<BTreeMap<ShardId, NodeId>> {
+        let LeaderContext { health, catalog, placement, rounds, .. } = context;
+        let is_sample_due = health.clock >= self.next_sample_time;
+        let is_misplaced =
+            |server: &NodeId| catalog.is_assignable(*server) != rounds.is_essential(*server);
+        if !is_sample_due && !placement.members.keys().any(is_misplaced) {
+            return None;
+        }
+        let mut layout = Layout::new(context, failed_links);
+        self.incompatible_servers.retain(|id, it| health.get_incarnation(*id) == Some(*it));
+        for (id, server) in &mut layout.servers {
+            server.is_target &= !self.incompatible_servers.contains_key(id);
+        }
+        layout.empty_leaving_servers();
+        layout.fill_servers();
+        if is_sample_due {
+            self.next_sample_time = health.clock + SAMPLE_PERIOD;
+            if layout.moves.is_empty() && context.settings.manager.balance {
+                self.rebalance_overloaded_servers(&mut layout, splitting);
+            }
+        }
+        if layout.moves.is_empty() {
+            return None;
+        }
+        self.overload_counts.clear();
+        Some(layout.moves)
+    }
+
+    fn rebalance_overloaded_servers(&mut self, layout: &mut Layout, splitting: &BTreeSet<NodeId>) {
+        let previous_counts = std::mem::take(&mut self.overload_counts);
+        if !layout.is_measured {
+            return;
+        }
+        for metric in [Metric::BusyFraction, Metric::LiveBytes] {
+            let overloaded = layout.list_overloaded(metric).into_iter();
+            for server in overloaded.filter(|server| !splitting.contains(server)) {
+                let count = previous_counts.get(&server).unwrap_or(&0) + 1;
+                self.overload_counts.insert(server, count);
+                if count >= REQUIRED_SAMPLES {
+                    layout.offload_server(server, metric);
+                }
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Server {
+    /// The shards that it owns and that are not planned to move.
+    shards: Vec<ShardId>,
+    /// The number and weight of its shards after the planned moves.
+    shard_count: usize,
+    weights: Weights,
+    is_leaving: bool,
+    is_target: bool,
+}
+
+/// The assignment of shards, with the moves planned so far.
+struct Layout {
+    servers: BTreeMap<NodeId, Server>,
+    /// Indexed by shard.
+    weights: Vec<Weights>,
+    initial_servers: Vec<NodeId>,
+    groups: Vec<u32>,
+    failed_links: BTreeSet<GroupLink>,
+    medians: Weights,
+    /// Every shard's owner has reported its load.
+    is_measured: bool,
+    moves: BTreeMap<ShardId, NodeId>,
+}
+
+impl Layout {
+    fn new(context: LeaderContext, failed_links: &BTreeSet<GroupLink>) -> Self {
+        let LeaderContext { placement, health, .. } = context;
+        let mut measured = vec![None; placement.shards.len()];
+        let (mut servers, starved) = (BTreeMap::new(), list_starved_servers(context));
+        for id in placement.members.keys().copied() {
+            let load = health.servers.get(&id).and_then(|record| record.load.as_ref());
+            for shard in load.iter().flat_map(|load| &load.shards) {
+                let index = shard.shard.to_index();
+                if placement.shards.get(index).is_some_and(|placed| placed.server == id) {
+                    measured[index] = Some([shard.busy_fraction.into(), shard.live_bytes as f64]);
+                }
+            }
+            let is_leaving = !context.catalog.is_assignable(id);
+            // A server that crashes soon after each start would cause a rollback each time.
+            // A new leader knows no uptimes, but the crash of an owner causes one in any case.
+            let is_stable = health.is_responsive(id)
+                && !starved.contains(&id)
+                && (context.rounds.is_essential(id) || health.get_uptime(id) > health.timeout / 2);
+            servers.insert(
+                id,
+                Server { is_leaving, is_target: !is_leaving && is_stable, ..Server::default() },
+            );
+        }
+        let map = &placement.topology.map;
+        let mut layout = Self {
+            servers,
+            weights: measured.iter().map(|weights| weights.unwrap_or_default()).collect(),
+            initial_servers: map.list_shards().map(|shard| map.get_initial_server(shard)).collect(),
+            groups: placement.shards.iter().map(|shard| shard.group).collect(),
+            failed_links: failed_links.clone(),
+            medians: Weights::default(),
+            is_measured: measured.iter().all(Option::is_some),
+            moves: BTreeMap::new(),
+        };
+        for (shard, placed) in map.list_shards().zip(&placement.shards) {
+            layout.add_shard(placed.server, shard).shards.push(shard);
+        }
+        layout.medians = [0, 1].map(|index| {
+            // Empty servers would pull the median to 0, and every other one would seem overloaded.
+            let owners = layout.servers.values().filter(|server| server.shard_count > 0);
+            let mut loads: Vec<_> = owners.map(|server| server.weights[index]).collect();
+            loads.sort_by(f64::total_cmp);
+            loads[(loads.len() - 1) / 2]
+        });
+        layout
+    }
+
+    fn add_shard(&mut self, id: NodeId, shard: ShardId) -> &mut Server {
+        let (server, weights) =
+            (self.servers.entry(id).or_default(), self.weights[shard.to_index()]);
+        server.shard_count += 1;
+        server.weights = [0, 1].map(|index| server.weights[index] + weights[index]);
+        server
+    }
+
+    fn move_shard(&mut self, shard: ShardId, source: NodeId, target: NodeId) {
+        let (server, weights) =
+            (self.servers.entry(source).or_default(), self.weights[shard.to_index()]);
+        server.shards.retain(|other| *other != shard);
+        server.shard_count -= 1;
+        server.weights = [0, 1].map(|index| server.weights[index] - weights[index]);
+        self.add_shard(target, shard);
+        self.moves.insert(shard, target);
+    }
+
+    fn list_targets(&self) -> impl Iterator<Item = (NodeId, &Server)> {
+        self.servers.iter().filter(|(_, server)| server.is_target).map(|(id, server)| (*id, server))
+    }
+
+    fn can_reach_stores(&self, target: NodeId, shard: ShardId) -> bool {
+        !self.failed_links.contains(&(target, self.groups[shard.to_index()]))
+    }
+
+    /// Also moves the shards whose stores their server is about to be unable to write to.
+    fn empty_leaving_servers(&mut self) {
+        let shards = self.servers.iter().flat_map(|(id, server)| {
+            let shards = server.shards.iter().map(|shard| (*shard, *id));
+            shards.filter(|(shard, id)| server.is_leaving || !self.can_reach_stores(*id, *shard))
+        });
+        for (shard, source) in shards.collect::<Vec<_>>() {
+            let targets = self.list_targets().filter(|(id, _)| self.can_reach_stores(*id, shard));
+            let target = targets.min_by_key(|(_, server)| server.shard_count);
+            let Some((target, _)) = target else { continue };
+            self.move_shard(shard, source, target);
+        }
+    }
+
+    /// Returns whether `server` is empty, or has few shards and little load. One that has few
+    /// because they are heavy stays as it is.
+    fn is_underfilled(&self, server: &Server, mean_count: f64) -> bool {
+        let is_light =
+            |index: usize| server.weights[index] <= self.medians[index] * UNDERFILL_RATIO;
+        server.shard_count == 0
+            || self.is_measured
+                && (server.shard_count as f64) < mean_count * UNDERFILL_RATIO
+                && is_light(0)
+                && is_light(1)
+    }
+
+    /// Gives each underfilled server an equal share of the shards. A restarted server gets its
+    /// initial shards back, whose zones are adjacent and whose first replica is on its machine.
+    fn fill_servers(&mut self) {
+        // Servers that have only just joined count too, so that their share is left for them.
+        let staying_count = self.servers.values().filter(|server| !server.is_leaving).count();
+        let mean_count = self.weights.len() as f64 / staying_count as f64;
+        let underfilled =
+            self.list_targets().filter(|(_, server)| self.is_underfilled(server, mean_count));
+        let mut unfilled: Vec<_> = underfilled.map(|(id, _)| id).collect();
+        while !unfilled.is_empty() {
+            unfilled.retain(|target| {
+                let has_share =
+                    self.servers[target].shard_count as f64 >= mean_count.floor().max(1.0);
+                let choice = (!has_share).then(|| self.choose_shard_for(*target)).flatten();
+                choice.map(|(shard, source)| self.move_shard(shard, source, *target)).is_some()
+            });
+        }
+    }
+
+    fn choose_shard_for(&self, target: NodeId) -> Option<(ShardId, NodeId)> {
+        let min_count = self.servers[&target].shard_count + 2;
+        let sources = self.servers.iter().filter(|(_, server)| server.shard_count >= min_count);
+        let shards = sources
+            .flat_map(|(id, server)| server.shards.iter().map(move |shard| (*shard, *id, server)))
+            .filter(|(shard, ..)| self.can_reach_stores(target, *shard));
+        let best = shards.max_by_key(|(shard, id, server)| {
+            let initial_server = self.initial_servers[shard.to_index()];
+            (initial_server == target, server.shard_count, initial_server != *id)
+        });
+        best.map(|(shard, id, _)| (shard, id))
+    }
+
+    fn get_limit(&self, metric: Metric, ratio: f64) -> f64 {
+        let median = self.medians[metric as usize];
+        median
+            + (median * (ratio - 1.0))
+                .max(metric.get_tolerance() * (ratio - 1.0) / (TRIGGER_RATIO - 1.0))
+    }
+
+    fn get_overload_limit(&self, metric: Metric) -> f64 {
+        self.get_limit(metric, TRIGGER_RATIO).max(metric.get_floor())
+    }
+
+    fn list_overloaded(&self, metric: Metric) -> Vec<NodeId> {
+        let limit = self.get_overload_limit(metric);
+        let overloaded =
+            self.servers.iter().filter(|(_, server)| server.weights[metric as usize] > limit);
+        overloaded.map(|(id, _)| *id).collect()
+    }
+
+    fn offload_server(&mut self, source: NodeId, metric: Metric) {
+        while self.servers[&source].weights[metric as usize] > self.get_limit(metric, TARGET_RATIO)
+            && let Some((shard, target)) = self.choose_offload_move(source, metric)
+        {
+            self.move_shard(shard, source, target);
+        }
+    }
+
+    /// Chooses the move that leaves the lowest peak load on `source` and the least loaded target.
+    fn choose_offload_move(&self, source: NodeId, metric: Metric) -> Option<(ShardId, NodeId)> {
+        let (index, busy) = (metric as usize, Metric::BusyFraction as usize);
+        // Moving bytes onto a busy server would undo the balancing of tick time.
+        let max_busy = self.get_limit(Metric::BusyFraction, TARGET_RATIO);
+        let shards = &self.servers[&source].shards;
+        let (target, target_server) = self
+            .list_targets()
+            .filter(|(_, server)| server.weights[busy] <= max_busy)
+            .filter(|(id, _)| shards.iter().any(|shard| self.can_reach_stores(*id, *shard)))
+            .min_by(|(_, a), (_, b)| a.weights[index].total_cmp(&b.weights[index]))?;
+        let (source_load, target_load) =
+            (self.servers[&source].weights[index], target_server.weights[index]);
+        let is_allowed = |shard: &&ShardId| {
+            let target_busy = target_server.weights[busy] + self.weights[shard.to_index()][busy];
+            (index == busy || target_busy <= self.get_overload_limit(Metric::BusyFraction))
+                && self.can_reach_stores(target, **shard)
+        };
+        let peaks = shards.iter().filter(is_allowed).map(|shard| {
+            let weight = self.weights[shard.to_index()][index];
+            (*shard, (source_load - weight).max(target_load + weight))
+        });
+        let (shard, peak) = peaks.min_by(|(_, a), (_, b)| a.total_cmp(b))?;
+        (source_load - peak > metric.get_tolerance() / 25.0).then_some((shard, target))
+    }
+}

@@ -1,0 +1,336 @@
+//! Builds the placement of a new generation, and checks that it can start.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rand::RngExt;
+use worldcut_protocol::defect::Defect;
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_protocol::lineage::{Cause, HistoryId, Lineage};
+use worldcut_protocol::origin::Origin;
+use worldcut_protocol::placement::{Member, Placement};
+use worldcut_protocol::protocol::admin::{ABANDONED_BY_ROLLBACK, RollbackInfo};
+use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
+use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::settings::Settings;
+use worldcut_protocol::topology::Topology;
+
+use super::catalog::{Catalog, Change, Fault, Operation, SUPERSEDED_RESTORE};
+use super::failover::{Targets, assign_lost_shards};
+use super::health::Health;
+use super::observations::{LeaderContext, Observations};
+use super::starvation::list_starved_servers;
+use super::{builds, groups, join_names, lost_chains};
+
+/// A second fault within this time halts the world.
+const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
+
+/// Why a generation that is due cannot start.
+#[derive(Clone, Debug)]
+pub(super) enum StartError {
+    /// Nodes that are expected to report soon.
+    Waiting(String),
+    /// Something that may need an operator.
+    Blocked(String),
+}
+
+/// The servers of the next generation.
+pub(super) struct MemberPlan {
+    /// The members that keep their state.
+    pub survivors: BTreeMap<NodeId, Member>,
+    /// The live servers that would join empty.
+    pub joining: BTreeSet<NodeId>,
+    /// The other members, with the cause of each loss.
+    pub lost: BTreeMap<NodeId, String>,
+}
+
+impl MemberPlan {
+    fn contains(&self, server: NodeId) -> bool {
+        self.survivors.contains_key(&server) || self.joining.contains(&server)
+    }
+
+    /// Returns whether a survivor shows that the catalog is the newest. One without shards does not:
+    /// a leader with an old catalog may have admitted it.
+    pub(super) fn has_surviving_owner(&self, context: LeaderContext) -> bool {
+        self.survivors.keys().any(|server| context.rounds.is_essential(*server))
+    }
+
+    pub(super) fn list_members(
+        &self,
+        health: &Health,
+        joined_version: u64,
+    ) -> BTreeMap<NodeId, Member> {
+        let joining = self.joining.iter().map(|server| {
+            let incarnation = health.servers[server].status.incarnation;
+            (*server, Member { incarnation, joined_version })
+        });
+        self.survivors.clone().into_iter().chain(joining).collect()
+    }
+}
+
+pub(super) fn plan_first_generation(
+    Observations { config, leader_id, health, .. }: &Observations,
+    origin: Option<&Origin>,
+) -> Result<Vec<Change>, StartError> {
+    let topology = &config.topology;
+    let mut placement = build_initial_placement(topology, &config.settings);
+    let id = HistoryId(leader_id.create_rng(placement.version).random());
+    placement.lineage = Lineage::new(id);
+    if let Some(origin @ Origin { restore, .. }) = origin {
+        (placement.generation, placement.first_epoch) = (restore.generation, restore.first_epoch);
+        placement.lineage = origin.build_lineage(id);
+        let object = HandlerId::ALL_OBJECTS_BY_OPERATOR;
+        placement
+            .quarantined
+            .extend(origin.quarantined_tags.iter().map(|&tag| HandlerId { object, tag }));
+    }
+    let mut missing =
+        topology.list_nodes(Role::Server).filter(|server| !health.is_up(*server)).peekable();
+    if missing.peek().is_some() {
+        return Err(StartError::Waiting(format!("waiting for {}", join_names(missing))));
+    }
+    check_stores_reported(&placement, health).map_err(StartError::Waiting)?;
+    let member_plan = list_live_servers(topology, health);
+    let excluded = topology.list_nodes(Role::Server).filter(|it| !member_plan.contains(*it));
+    let excluded = join_names(excluded);
+    if !excluded.is_empty() {
+        return Err(StartError::Blocked(format!(
+            "the binary of {excluded} has other stored types or handlers than that of the other \
+             servers; start every server with the same binary"
+        )));
+    }
+    placement.members = member_plan.list_members(health, placement.version);
+    tracing::info!("creating the world on {} servers", placement.members.len());
+    Ok(vec![Change::SetPlacement(Box::new(placement))])
+}
+
+/// Returns the placement of a new world, without members.
+pub(crate) fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) -> Placement {
+    let groups = groups::build_initial_groups(topology);
+    let servers: Vec<_> = topology.list_nodes(Role::Server).collect();
+    let shard_count = topology.map.get_shard_count();
+    // These are the map's initial servers, unless the map comes from a cluster of another size.
+    let owners = Vec::from_iter((0..shard_count).map(|i| servers[i * servers.len() / shard_count]));
+    let shards =
+        groups::place_initial_shards(topology, &groups, &owners, settings.store.groups_per_machine);
+    Placement {
+        version: 1,
+        generation: 1,
+        base: 0,
+        first_epoch: 1,
+        world: None,
+        lineage: Lineage::default(),
+        topology: topology.clone(),
+        members: BTreeMap::new(),
+        shards,
+        groups,
+        handoff: None,
+        pinned: BTreeSet::new(),
+        quarantined: BTreeSet::new(),
+    }
+}
+
+/// Lists the live servers that have the most common type hash.
+pub(super) fn list_live_servers(topology: &Topology, health: &Health) -> MemberPlan {
+    let live = || topology.list_nodes(Role::Server).filter(|server| health.is_up(*server));
+    let type_hash = builds::find_common_type_hash(live(), health).map(|(hash, _)| hash);
+    let joining = live().filter(|it| builds::describe_mismatch(*it, type_hash, health).is_none());
+    MemberPlan { survivors: BTreeMap::new(), joining: joining.collect(), lost: BTreeMap::new() }
+}
+
+/// Checks that a store of every group has had the chance to show that the catalog is stale.
+fn check_stores_reported(placement: &Placement, health: &Health) -> Result<(), String> {
+    let has_reported = |store: NodeId| health.stores.contains_key(&store);
+    let is_silent = |shard: &ShardId| !placement.get_group(*shard).list_holders().any(has_reported);
+    let shards: Vec<_> = placement.topology.map.list_shards().filter(is_silent).collect();
+    let stores = shards.iter().flat_map(|shard| placement.get_group(*shard).list_holders());
+    let stores = join_names(stores.collect::<BTreeSet<_>>());
+    match shards.is_empty() {
+        true => Ok(()),
+        false => Err(format!("no replica of shards {} is up: start {stores}", join_names(shards))),
+    }
+}
+
+/// `repair` is the cause from [`lost_chains::LostChains::reconcile`].
+pub(super) fn plan_rollback(
+    context: LeaderContext,
+    member_plan: &MemberPlan,
+    preloaded: &Targets,
+    avoided: &BTreeSet<NodeId>,
+    fault: Option<String>,
+    repair: Option<String>,
+) -> Result<Vec<Change>, StartError> {
+    let mut placement = build_next_generation(context, member_plan, preloaded, avoided)?;
+    let is_cold_start = member_plan.survivors.is_empty();
+    // A leader that began the history knows all of it. Otherwise its catalog may be from old disks.
+    let history = context.placement.lineage.get_current();
+    if !member_plan.has_surviving_owner(context)
+        && placement.base != 0
+        && history.first_term != context.leader_id.term
+        && !context.leader_id.defects.contains(Defect::SkipColdStartHistory)
+    {
+        begin_next_history(context, &mut placement, Cause::ColdStart);
+    }
+    let cause = match &fault {
+        Some(fault) => fault.clone(),
+        None if is_cold_start => "cold start: no server has survived".to_string(),
+        None => join_names(repair.iter().chain(member_plan.lost.values())),
+    };
+    let mut changes =
+        start_generation(context.catalog, context.unix_time_ms, placement, member_plan, cause);
+    if let Some(description) = fault {
+        tracing::error!("rolling back because of an inconsistency: {description}");
+        let unix_time_ms = context.unix_time_ms;
+        let is_recent =
+            |last: &Fault| last.unix_time_ms.abs_diff(unix_time_ms) < FAULT_RECURRENCE_MS;
+        let is_halted = context.catalog.fault.as_ref().is_some_and(is_recent);
+        changes.push(Change::SetFault(Some(Fault { description, unix_time_ms, is_halted })));
+    } else if is_cold_start && context.catalog.get_halting_fault().is_some() {
+        changes.push(Change::SetFault(None));
+    }
+    Ok(changes)
+}
+
+pub(super) fn begin_next_history(context: LeaderContext, next: &mut Placement, cause: Cause) {
+    let end = (context.placement.generation, context.catalog.highest_epoch);
+    next.lineage.set_end(context.placement.lineage.get_current().id, Some(end));
+    context.leader_id.begin_history(next, context.catalog, cause);
+}
+
+/// Returns the first epoch after those that a generation may have cut. [`super::completions`] applies
+/// this to past rollbacks, so it is part of the catalog's format.
+pub(super) fn compute_first_epoch(highest_epoch: Epoch, previous_first_epoch: Epoch) -> Epoch {
+    highest_epoch.max(previous_first_epoch - 1) + MAX_OPEN_SNAPSHOTS + 1
+}
+
+pub(super) fn build_next_generation(
+    context: LeaderContext,
+    member_plan: &MemberPlan,
+    preloaded: &Targets,
+    avoided: &BTreeSet<NodeId>,
+) -> Result<Placement, StartError> {
+    check_readiness(context, member_plan)?;
+    let LeaderContext { catalog, placement: old, .. } = context;
+    let mut next = Placement {
+        version: old.version + 1,
+        generation: old.generation + 1,
+        base: catalog.newest.id,
+        first_epoch: compute_first_epoch(catalog.highest_epoch, old.first_epoch),
+        members: member_plan.list_members(context.health, old.version + 1),
+        handoff: None,
+        ..old.clone()
+    };
+    for shard in old.topology.map.list_shards() {
+        let holder = Some(lost_chains::find_holder(context, shard));
+        let holder = holder.filter(|holder| member_plan.survivors.contains_key(holder));
+        next.shards[shard.to_index()].server =
+            holder.unwrap_or_else(|| old.get_owner(shard, catalog.newest.id + 1));
+    }
+    assign_lost_shards(
+        &mut next,
+        &member_plan.survivors.keys().copied().collect(),
+        preloaded,
+        &(avoided | &list_starved_servers(context)),
+        catalog,
+    );
+    Ok(next)
+}
+
+pub(super) fn check_readiness(
+    context: LeaderContext,
+    member_plan: &MemberPlan,
+) -> Result<(), StartError> {
+    let health = context.health;
+    let escalate = |reason| match health.clock > health.timeout {
+        true => StartError::Blocked(reason),
+        false => StartError::Waiting(reason),
+    };
+    let unheard: Vec<_> =
+        member_plan.survivors.keys().filter(|server| !health.is_up(**server)).collect();
+    if !unheard.is_empty() {
+        return Err(StartError::Waiting(format!("waiting for {}", join_names(unheard))));
+    }
+    // Survivors confirm the catalog's generation, and should stop playing even if nothing loads.
+    if member_plan.survivors.is_empty() || health.stores.is_empty() {
+        check_stores_reported(context.placement, health).map_err(escalate)?;
+    }
+    // Any store may know of a newer snapshot, which would become a fork once the world has resumed.
+    let stores = context.placement.topology.list_nodes(Role::Store);
+    let unheard = Vec::from_iter(stores.filter(|store| !health.stores.contains_key(store)));
+    if !member_plan.has_surviving_owner(context)
+        && !unheard.is_empty()
+        && health.clock <= health.timeout
+    {
+        return Err(StartError::Waiting(format!("waiting for {}", join_names(unheard))));
+    }
+    if !member_plan.survivors.is_empty() {
+        return Ok(());
+    }
+    let Some(min_uptime) =
+        member_plan.joining.iter().map(|server| health.get_uptime(*server)).min()
+    else {
+        return Err(escalate("no server is up".into()));
+    };
+    // Servers start at different times, and the first few may not have the memory for every shard.
+    let owners = context.rounds.get_owners(context.catalog.newest.id + 1);
+    let is_evicted =
+        |owner: NodeId| health.describe_loss(owner, &context.placement.members[&owner]).is_none();
+    let missing = owners.iter().filter(|it| !member_plan.contains(**it) && !is_evicted(**it));
+    let missing: Vec<_> = missing.collect();
+    let timeout_count = if 2 * missing.len() > owners.len() { 10 } else { 1 };
+    match missing.is_empty() || min_uptime > health.timeout * timeout_count {
+        true => Ok(()),
+        false => Err(StartError::Waiting(format!("waiting for {}", join_names(missing)))),
+    }
+}
+
+pub(super) fn start_generation(
+    catalog: &Catalog,
+    unix_time_ms: u64,
+    placement: Placement,
+    member_plan: &MemberPlan,
+    cause: String,
+) -> Vec<Change> {
+    let (generation, base) = (placement.generation, placement.base);
+    tracing::warn!("starting generation {generation} from snapshot {base}: {cause}");
+    let failure = format!("{ABANDONED_BY_ROLLBACK}: {cause}");
+    let abandoned = catalog.list_snapshot_requests().filter(|(_, order)| order.is_full);
+    let mut changes: Vec<_> = abandoned
+        .map(|(key, _)| Change::SetOperation(key, Operation::Failed(failure.clone())))
+        .collect();
+    let is_new_base = base != catalog.newest.id;
+    let superseded =
+        catalog.list_snapshot_requests().filter(|(_, order)| is_new_base && order.is_restore());
+    let fail_restore =
+        |key| Change::SetOperation(key, Operation::Failed(SUPERSEDED_RESTORE.into()));
+    changes.extend(superseded.map(|(key, _)| fail_restore(key)));
+    let lost_servers = member_plan.lost.keys().copied().collect();
+    changes.extend([
+        Change::RecordRollback(RollbackInfo {
+            generation,
+            base,
+            unix_time_ms,
+            cause,
+            lost_servers,
+        }),
+        Change::SetPlacement(Box::new(placement)),
+    ]);
+    changes
+}
+
+/// Returns whether a recovery from the stores would find the current generation.
+///
+/// Until then the generation does not run. Otherwise that recovery could miss its snapshots, or
+/// continue an epoch that it abandoned, with actions that were reported as lost. A recovery queries
+/// all stores but one, so the quorum of any one shard is enough.
+pub(super) fn is_generation_recorded(
+    LeaderContext { placement, health, leader_id, .. }: LeaderContext,
+) -> bool {
+    let generation = Some((placement.lineage.get_current().id, placement.generation));
+    let has_synced = |store: &NodeId| {
+        health.stores.get(store).is_some_and(|record| record.status.synced_generation == generation)
+    };
+    let mut groups = placement.topology.map.list_shards().map(|shard| placement.get_group(shard));
+    groups.any(|group| group.list_holders().filter(has_synced).count() >= group.get_quorum())
+        || leader_id.defects.contains(Defect::RunUnrecordedGeneration)
+}

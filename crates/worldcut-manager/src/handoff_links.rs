@@ -1,0 +1,206 @@
+//! Checks that a shard's server will reach a write quorum after a handoff, or after a store retires.
+//!
+//! A preload needs only one store, and a quorum hides one broken link. So a broken link would show
+//! after the change, and cost a rollback.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use worldcut_protocol::ids::{NodeId, ShardId};
+use worldcut_protocol::protocol::Lane;
+use worldcut_protocol::protocol::probe::{Probe, ProbePath};
+
+use super::admission::Admissions;
+use super::join_names;
+use super::links::Link;
+use super::observations::LeaderContext;
+
+/// A server and the index of a replica group.
+pub(super) type GroupLink = (NodeId, u32);
+
+/// The store that each replica group is about to retire, and the group's stores at that time.
+type Retirements = BTreeMap<u32, (NodeId, Vec<NodeId>)>;
+
+/// Probes links until each has reached a write quorum.
+#[derive(Default)]
+struct PendingLinks {
+    links: BTreeSet<GroupLink>,
+    probes: Admissions,
+}
+
+impl PendingLinks {
+    /// Removes the links that work or whose server has left, and returns the probes to send.
+    fn reconcile(
+        &mut self,
+        context: LeaderContext,
+        retirements: &Retirements,
+    ) -> Vec<(Link, ProbePath)> {
+        let LeaderContext { placement, health, .. } = context;
+        let mut stores_by_server = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        self.links.retain(|(server, index)| {
+            let group = &placement.groups[*index as usize];
+            let stores = list_staying_stores(context, retirements, *index);
+            let stores = stores.filter(|store| health.is_writable(*store));
+            let count = stores.clone().filter(|it| self.probes.has_reached(*server, *it)).count();
+            let is_pending = placement.members.contains_key(server)
+                && count < group.get_quorum().min(stores.clone().count());
+            if is_pending {
+                stores_by_server.entry(*server).or_default().extend(stores);
+            }
+            is_pending
+        });
+        let servers = stores_by_server.keys().map(|it| (*it, placement.members[it].incarnation));
+        let list_stores = |server| stores_by_server[&server].iter().map(|it| (*it, Lane::Archive));
+        self.probes.reconcile(servers, list_stores, health)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Handoff,
+    Retirement { group: u32 },
+}
+
+struct LinkCheck {
+    links: BTreeSet<GroupLink>,
+    start_time: Duration,
+    pending: PendingLinks,
+}
+
+#[derive(Default)]
+pub(super) struct HandoffLinks {
+    checks: BTreeMap<Subject, LinkCheck>,
+    retirements: Retirements,
+    /// The links that were still pending after a failure timeout.
+    failed: PendingLinks,
+    pub due_probes: Vec<(Link, ProbePath)>,
+}
+
+impl HandoffLinks {
+    pub(super) fn reconcile(&mut self, context: LeaderContext) {
+        let LeaderContext { placement, health, .. } = context;
+        self.retirements.retain(|group, (_, it)| placement.groups[*group as usize].stores == *it);
+        for check in self.checks.values_mut() {
+            self.due_probes.extend(check.pending.reconcile(context, &self.retirements));
+        }
+        let expired =
+            self.checks.extract_if(.., |_, it| health.clock > it.start_time + health.timeout);
+        for link in Vec::from_iter(expired.flat_map(|(_, check)| check.pending.links)) {
+            tracing::warn!("{}", self.describe_failure(context, link));
+            self.failed.links.insert(link);
+            // An earlier probe of one of its stores must not count for this link.
+            self.failed.probes = Admissions::default();
+        }
+        self.due_probes.extend(self.failed.reconcile(context, &self.retirements));
+    }
+
+    /// Returns whether probes have just verified the links that `moves` need. Otherwise they are
+    /// being probed, and the caller repeats the call until then or until one has failed.
+    pub(super) fn verify_moves(
+        &mut self,
+        context: LeaderContext,
+        moves: &BTreeMap<ShardId, NodeId>,
+    ) -> bool {
+        let links = moves.iter().map(|(shard, target)| get_link(context, *shard, *target));
+        self.verify_links(context, Subject::Handoff, links.collect())
+    }
+
+    /// Like [`Self::verify_moves`], for the links of the servers of `group` without `store`. The
+    /// balancer moves the shards of those that fail.
+    pub(super) fn verify_retirement(
+        &mut self,
+        context: LeaderContext,
+        group: u32,
+        store: NodeId,
+    ) -> bool {
+        let LeaderContext { placement, health, .. } = context;
+        if !health.is_writable(store) {
+            return true;
+        }
+        let subject = Subject::Retirement { group };
+        let retirement = (store, placement.groups[group as usize].stores.clone());
+        if self.retirements.insert(group, retirement.clone()) != Some(retirement) {
+            self.checks.remove(&subject);
+        }
+        let targets = placement.handoff.iter().flat_map(|handoff| &handoff.targets);
+        let targets = targets.map(|(shard, target)| get_link(context, *shard, *target));
+        let links = placement.shards.iter().map(|shard| (shard.server, shard.group)).chain(targets);
+        let links = BTreeSet::from_iter(links.filter(|it| it.1 == group && health.is_up(it.0)));
+        links.is_disjoint(&self.failed.links) && self.verify_links(context, subject, links)
+    }
+
+    fn verify_links(
+        &mut self,
+        context: LeaderContext,
+        subject: Subject,
+        links: BTreeSet<GroupLink>,
+    ) -> bool {
+        let previous = self.checks.remove(&subject).filter(|check| check.links == links);
+        let check = previous.unwrap_or_else(|| {
+            let mut pending = PendingLinks { links: links.clone(), ..PendingLinks::default() };
+            self.due_probes.extend(pending.reconcile(context, &self.retirements));
+            LinkCheck { links, start_time: context.health.clock, pending }
+        });
+        let is_verified = check.pending.links.is_empty();
+        if !is_verified {
+            self.checks.insert(subject, check);
+        }
+        is_verified
+    }
+
+    pub(super) fn get_failed_links(&self) -> &BTreeSet<GroupLink> {
+        &self.failed.links
+    }
+
+    pub(super) fn has_failed(
+        &self,
+        context: LeaderContext,
+        shard: ShardId,
+        target: NodeId,
+    ) -> bool {
+        self.failed.links.contains(&get_link(context, shard, target))
+    }
+
+    /// Returns whether a handoff may have been waiting for `probe`.
+    pub(super) fn handle_probe(&mut self, probe: &Probe) -> bool {
+        self.failed.probes.handle_probe(probe);
+        let is_counted = |links: &Self| {
+            let check = links.checks.get(&Subject::Handoff);
+            check.is_some_and(|it| it.pending.probes.has_reached(probe.server, probe.peer))
+        };
+        let was_counted = is_counted(self);
+        self.checks.values_mut().for_each(|check| check.pending.probes.handle_probe(probe));
+        !was_counted && is_counted(self)
+    }
+
+    /// Describes the failed links to the groups of shards that wait to leave their server.
+    pub(super) fn list_warnings(&self, context: LeaderContext) -> BTreeSet<String> {
+        let shards = context.placement.shards.iter();
+        let waiting = shards.filter(|it| {
+            !context.catalog.is_assignable(it.server)
+                || self.failed.links.contains(&(it.server, it.group))
+        });
+        let groups = BTreeSet::from_iter(waiting.map(|shard| shard.group));
+        let links = self.failed.links.iter().filter(|(_, group)| groups.contains(group));
+        links.map(|link| self.describe_failure(context, *link)).collect()
+    }
+
+    fn describe_failure(&self, context: LeaderContext, (server, group): GroupLink) -> String {
+        let stores = join_names(list_staying_stores(context, &self.retirements, group));
+        format!("{server} cannot take shards: it reaches too few of {stores}")
+    }
+}
+
+fn get_link(context: LeaderContext, shard: ShardId, target: NodeId) -> GroupLink {
+    (target, context.placement.shards[shard.to_index()].group)
+}
+
+fn list_staying_stores<'a>(
+    context: LeaderContext<'a>,
+    retirements: &Retirements,
+    group: u32,
+) -> impl Iterator<Item = NodeId> + Clone + use<'a> {
+    let surplus = retirements.get(&group).map(|(store, _)| *store);
+    let stores = context.placement.groups[group as usize].stores.iter().copied();
+    stores.filter(move |store| Some(*store) != surplus)
+}

@@ -1,0 +1,392 @@
+//! The leader's failure detector, and the last status of every node.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use worldcut_protocol::ids::{Epoch, Incarnation, NodeId, Role};
+use worldcut_protocol::inventory;
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::{Member, Placement};
+use worldcut_protocol::protocol::control::{
+    GatewayStatus, ServerLoad, ServerStatus, StoreStatus, UnavailablePins,
+};
+use worldcut_protocol::router::Port;
+use worldcut_protocol::settings::{FailureSettings, HEARTBEAT_PERIOD};
+use worldcut_protocol::timeouts::{MAX_CONTROL_SILENCE, MIN_TAKEOVER_TIMEOUT};
+use worldcut_protocol::topology::Topology;
+
+use super::starvation::{MIN_STALL_DURATION, Stalls};
+
+/// The most that the clock advances at once. A longer gap was a pause of the leader itself.
+const MAX_CLOCK_STEP: Duration = Duration::from_millis(100);
+
+/// A refusal this soon after an incarnation's first status may have come from before its start.
+/// A status this soon after a refusal may have been sent before the exit.
+const REORDERING_WINDOW: Duration = Duration::from_millis(200);
+
+/// A leader that has no status of any server or store for this many heartbeats was cut off from them.
+const MAX_CONTACT_GAP_HEARTBEATS: u32 = 2;
+
+/// The timeout is at least this many times the median server's mean heartbeat delay. On a saturated
+/// host the slowest of many servers waits far longer for a core than the median one does.
+const TIMEOUT_PER_DELAY: u32 = 128;
+const MAX_TIMEOUT_FACTOR: u32 = 10;
+
+const MAX_RETIRED_INCARNATIONS: usize = 8;
+
+#[derive(Clone, Copy, Default)]
+struct Contact {
+    /// `None` until the first status.
+    incarnation: Option<Incarnation>,
+    first_status_time: Duration,
+    last_status_time: Duration,
+    refusal_time: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct ServerRecord {
+    pub status: ServerStatus,
+    pub load: Option<ServerLoad>,
+    pub stalls: Stalls,
+    /// Incarnations have no order, so a delayed status is recognized by having been replaced.
+    retired: VecDeque<Incarnation>,
+}
+
+pub(super) struct StoreRecord {
+    pub status: StoreStatus,
+    /// When the store last reported no disk error.
+    last_writable_time: Duration,
+}
+
+/// Every time in here is on [`Health::clock`].
+pub(super) struct Health {
+    /// How long this leader has been able to receive statuses. It stands still while the leader is
+    /// paused or has no quorum, so that no node times out then.
+    pub clock: Duration,
+    last_update_time: Time,
+    /// When any server or store last reported.
+    last_contact_time: Duration,
+    /// The total of the periods in which none of them reported. They count as no node's silence.
+    isolation_duration: Duration,
+    settings: FailureSettings,
+    /// `failure.timeout_ms`, or more while most servers are starved of CPU time.
+    pub timeout: Duration,
+    /// The silence after which a node has had the time to answer a direct copy.
+    direct_path_timeout: Duration,
+    contacts: BTreeMap<NodeId, Contact>,
+    /// The silence that counts against some nodes from the start, until they report.
+    inherited_silences: BTreeMap<NodeId, Duration>,
+    /// When a server last reported to this leader for the first time.
+    last_new_server_time: Duration,
+    /// The members that have reported a fatal handler. A core dump may delay an exit by seconds.
+    pub aborting_members: BTreeMap<NodeId, Member>,
+    pub servers: BTreeMap<NodeId, ServerRecord>,
+    pub stores: BTreeMap<NodeId, StoreRecord>,
+    pub gateways: BTreeMap<NodeId, GatewayStatus>,
+}
+
+impl Health {
+    pub(super) fn new(now: Time, settings: &FailureSettings) -> Self {
+        Self {
+            clock: Duration::ZERO,
+            last_update_time: now,
+            last_contact_time: Duration::ZERO,
+            isolation_duration: Duration::ZERO,
+            settings: settings.clone(),
+            timeout: settings.get_timeout(),
+            direct_path_timeout: Duration::ZERO,
+            contacts: BTreeMap::new(),
+            inherited_silences: BTreeMap::new(),
+            last_new_server_time: Duration::ZERO,
+            aborting_members: BTreeMap::new(),
+            servers: BTreeMap::new(),
+            stores: BTreeMap::new(),
+            gateways: BTreeMap::new(),
+        }
+    }
+
+    /// Counts the `silence` of the previous leader against `nodes`, which share its machine. The
+    /// election then adds nothing to the time in which the loss of that machine is detected.
+    pub(super) fn inherit_silence(
+        &mut self,
+        nodes: impl Iterator<Item = NodeId>,
+        silence: Duration,
+    ) {
+        let silence = silence.min(self.timeout.saturating_sub(MIN_TAKEOVER_TIMEOUT));
+        self.inherited_silences.extend(nodes.map(|node| (node, silence)));
+    }
+
+    pub(super) fn advance_clock(&mut self, now: Time, has_quorum_contact: bool) {
+        if has_quorum_contact {
+            self.clock += (now - self.last_update_time).min(MAX_CLOCK_STEP);
+        }
+        self.last_update_time = now;
+    }
+
+    /// Extends the timeout while most servers are late with their heartbeats. A silent one is then
+    /// probably starved too, and a rollback would only add its shards to the others' load.
+    pub(super) fn adapt_timeout(&mut self) {
+        let least = self.settings.get_timeout();
+        // The last report of a server that has died must not keep the timeout extended.
+        let is_current = |server: &NodeId| self.get_silence(*server) <= least;
+        let records = self.servers.iter().filter(|(server, _)| is_current(server));
+        let mut delays_ms = Vec::from_iter(records.map(|(_, it)| it.status.heartbeat_delay_ms));
+        let Some(last_index) = delays_ms.len().checked_sub(1) else { return };
+        let median =
+            Duration::from_millis((*delays_ms.select_nth_unstable(last_index / 2).1).into());
+        self.timeout = (median * TIMEOUT_PER_DELAY).clamp(least, least * MAX_TIMEOUT_FACTOR);
+    }
+
+    /// Silent nodes take turns for direct copies. If hundreds of the `node_count` nodes are silent,
+    /// the turn of a live one may come after the failure timeout.
+    pub(super) fn adapt_direct_path_timeout(&mut self, node_count: usize) {
+        let responsive_count = self.contacts.keys().filter(|it| self.is_responsive(**it)).count();
+        let turn_delay = Port::compute_max_turn_delay(node_count.saturating_sub(responsive_count));
+        // The answer gets as much time as the silence that starts the copies.
+        let exchange_delay = (2 * MAX_CONTROL_SILENCE).min(self.settings.get_timeout() / 2);
+        self.direct_path_timeout = turn_delay + exchange_delay;
+    }
+
+    /// Returns whether `node` has missed a direct copy of this leader. Inherited silence proves none.
+    fn has_direct_path_failed(&self, node: NodeId) -> bool {
+        self.clock - self.get_contact(node).last_status_time > self.direct_path_timeout
+    }
+
+    /// Returns whether most servers are starved of CPU time.
+    pub(super) fn is_timeout_extended(&self) -> bool {
+        self.timeout > self.settings.get_timeout()
+    }
+
+    /// Records a status, unless it is older than the last one. Returns whether it was recorded.
+    pub(super) fn record_server(&mut self, server: NodeId, mut status: ServerStatus) -> bool {
+        let is_lost = self.is_lost(server);
+        let max_silence = self.settings.get_heartbeat_period() + MIN_STALL_DURATION;
+        let has_stalled = self.get_silence(server) > max_silence;
+        let record = self.servers.entry(server).or_default();
+        let known = self.contacts.get(&server).and_then(|contact| contact.incarnation);
+        match known {
+            Some(known)
+                if known == status.incarnation && status.sequence <= record.status.sequence =>
+            {
+                return false;
+            }
+            Some(known) if known == status.incarnation => {
+                if has_stalled {
+                    record.stalls.record_stall(self.clock);
+                }
+            }
+            // A retired incarnation that outlives its successor was the newer of the two.
+            Some(_) if record.retired.contains(&status.incarnation) && !is_lost => return false,
+            Some(known) => {
+                record.retired.push_front(known);
+                record.retired.truncate(MAX_RETIRED_INCARNATIONS);
+                (record.load, record.stalls) = (None, Stalls::default());
+            }
+            None => self.last_new_server_time = self.clock,
+        }
+        if let Some(load) = status.load.take() {
+            record.load = Some(load);
+        }
+        let incarnation = status.incarnation;
+        record.status = status;
+        self.record_contact(server, incarnation);
+        true
+    }
+
+    pub(super) fn record_store(&mut self, store: NodeId, status: StoreStatus) {
+        self.record_contact(store, status.incarnation);
+        let last_writable_time = match (&status.disk_error, self.stores.get(&store)) {
+            (Some(_), Some(record)) => record.last_writable_time,
+            _ => self.clock,
+        };
+        self.stores.insert(store, StoreRecord { status, last_writable_time });
+    }
+
+    pub(super) fn record_gateway(&mut self, gateway: NodeId, status: GatewayStatus) {
+        self.record_contact(gateway, status.incarnation);
+        self.gateways.insert(gateway, status);
+    }
+
+    fn record_contact(&mut self, node: NodeId, incarnation: Incarnation) {
+        let (clock, incarnation) = (self.clock, Some(incarnation));
+        // A gateway also reports to a leader whose directives are lost, so it proves no contact.
+        if node.role != Role::Gateway {
+            self.discount_contact_gap();
+        }
+        let contact = self.contacts.entry(node).or_default();
+        if contact.incarnation != incarnation {
+            *contact = Contact { incarnation, first_status_time: clock, ..Contact::default() };
+        }
+        contact.last_status_time = clock;
+        contact.refusal_time.take_if(|time| clock > *time + REORDERING_WINDOW);
+    }
+
+    fn discount_contact_gap(&mut self) {
+        let gap = self.clock - std::mem::replace(&mut self.last_contact_time, self.clock);
+        if gap > self.settings.get_heartbeat_period() * MAX_CONTACT_GAP_HEARTBEATS {
+            self.isolation_duration += gap;
+            for contact in self.contacts.values_mut() {
+                contact.last_status_time = (contact.last_status_time + gap).min(self.clock);
+            }
+        }
+    }
+
+    /// Returns whether the refusal shows the exit of a node that was not known to be lost.
+    pub(super) fn record_refusal(&mut self, node: NodeId) -> bool {
+        let contact = self.contacts.entry(node).or_default();
+        let is_current = contact.incarnation.is_none()
+            || self.clock > contact.first_status_time + REORDERING_WINDOW;
+        let is_new = is_current && contact.refusal_time.is_none();
+        if is_new {
+            contact.refusal_time = Some(self.clock);
+        }
+        is_new
+    }
+
+    pub(super) fn forget_removed_nodes(&mut self, topology: &Topology) {
+        self.contacts.retain(|node, _| topology.nodes.contains_key(node));
+        self.servers.retain(|node, _| topology.nodes.contains_key(node));
+        self.stores.retain(|node, _| topology.nodes.contains_key(node));
+        self.gateways.retain(|node, _| topology.nodes.contains_key(node));
+    }
+
+    fn get_contact(&self, node: NodeId) -> Contact {
+        let unheard = Contact { last_status_time: self.isolation_duration, ..Contact::default() };
+        self.contacts.get(&node).copied().unwrap_or(unheard)
+    }
+
+    pub(super) fn get_incarnation(&self, node: NodeId) -> Option<Incarnation> {
+        self.get_contact(node).incarnation
+    }
+
+    pub(super) fn get_silence(&self, node: NodeId) -> Duration {
+        let contact = self.get_contact(node);
+        let silence = self.clock - contact.last_status_time;
+        if contact.incarnation.is_some() {
+            return silence;
+        }
+        // Under load a new leader needs seconds to connect to every server. While first reports
+        // keep arriving, a node that has sent none may just be among the last.
+        let limit = self.clock - self.last_new_server_time + self.timeout * 2 / 5;
+        limit.min(silence + self.inherited_silences.get(&node).copied().unwrap_or_default())
+    }
+
+    /// Returns how long this leader has known the current incarnation of `node`.
+    pub(super) fn get_uptime(&self, node: NodeId) -> Duration {
+        self.clock - self.get_contact(node).first_status_time
+    }
+
+    pub(super) fn has_exited(&self, node: NodeId) -> bool {
+        self.get_contact(node).refusal_time.is_some()
+    }
+
+    pub(super) fn is_lost(&self, node: NodeId) -> bool {
+        self.has_exited(node)
+            || self.get_silence(node) > self.timeout && self.has_direct_path_failed(node)
+    }
+
+    /// Returns whether a rollback that starts now should remove `node` for its silence.
+    pub(super) fn is_failing(&self, node: NodeId) -> bool {
+        self.is_nearly_lost(node) && self.has_direct_path_failed(node)
+    }
+
+    /// Returns whether `node` is about to time out. The nodes of a machine that fails silently
+    /// sent their last heartbeats at different times, and one rollback should cover them all.
+    pub(super) fn is_nearly_lost(&self, node: NodeId) -> bool {
+        self.get_silence(node) + (3 * HEARTBEAT_PERIOD).min(self.timeout / 4) > self.timeout
+    }
+
+    /// Returns the shortest time between two probes of one link.
+    pub(super) fn get_probe_period(&self) -> Duration {
+        self.timeout / 20
+    }
+
+    /// Returns whether `node` has missed no more than two heartbeats.
+    pub(super) fn is_responsive(&self, node: NodeId) -> bool {
+        self.is_up(node) && self.get_silence(node) < 3 * HEARTBEAT_PERIOD
+    }
+
+    /// A node that has not reported to this leader yet is neither up nor lost.
+    pub(super) fn is_up(&self, node: NodeId) -> bool {
+        self.get_incarnation(node).is_some() && !self.is_lost(node)
+    }
+
+    /// Returns why `member` counts as lost, or `None` if it does not.
+    pub(super) fn describe_loss(&self, server: NodeId, member: &Member) -> Option<String> {
+        if self.aborting_members.get(&server) == Some(member) {
+            Some(format!("{server} ran a handler that hung or aborted"))
+        } else if self.get_incarnation(server).is_some_and(|current| current != member.incarnation)
+        {
+            Some(format!("{server} restarted"))
+        } else if self.has_exited(server) {
+            Some(format!("{server} exited"))
+        } else {
+            let timeout_ms = self.timeout.as_millis();
+            self.is_lost(server).then(|| format!("{server} was silent for {timeout_ms} ms"))
+        }
+    }
+
+    /// Returns the last status of `server`, if it is that of a member in the current generation.
+    pub(super) fn get_member_status(
+        &self,
+        placement: &Placement,
+        server: NodeId,
+    ) -> Option<&ServerStatus> {
+        let (member, status) =
+            (placement.members.get(&server)?, &self.servers.get(&server)?.status);
+        let is_current = status.incarnation == member.incarnation
+            && status.generation == placement.generation
+            && status.placement_version >= member.joined_version;
+        is_current.then_some(status)
+    }
+
+    /// Returns how long `store` has been silent or unable to write.
+    pub(super) fn get_store_outage(&self, store: NodeId) -> Duration {
+        let record = self.stores.get(&store);
+        self.clock - record.map_or(Duration::ZERO, |record| record.last_writable_time)
+    }
+
+    pub(super) fn is_writable(&self, store: NodeId) -> bool {
+        self.is_up(store) && self.stores[&store].status.disk_error.is_none()
+    }
+
+    /// Returns whether `store` is up and holds all the data of the group at `group_index`, except
+    /// for pinned snapshots that no store can supply.
+    pub(super) fn is_whole(&self, store: NodeId, group_index: usize) -> bool {
+        self.is_up(store) && self.stores[&store].status.whole_groups.contains(&(group_index as u32))
+            || self.get_unavailable_pins(store, group_index).is_some()
+    }
+
+    pub(super) fn get_unavailable_pins(
+        &self,
+        store: NodeId,
+        group_index: usize,
+    ) -> Option<&UnavailablePins> {
+        let record = self.stores.get(&store).filter(|_| self.is_up(store))?;
+        record.status.unavailable_pins.get(&(group_index as u32))
+    }
+
+    /// Returns the pinned snapshots of which a store that is up can get no complete copy.
+    pub(super) fn list_unavailable_snapshots(&self) -> BTreeSet<Epoch> {
+        let records = self.stores.iter().filter(|(store, _)| self.is_up(**store));
+        inventory::list_unavailable_snapshots(&records.map(|(id, it)| (*id, &it.status)).collect())
+    }
+
+    /// Returns whether enough stores of a group work for its parts to become durable.
+    pub(super) fn has_quorum(&self, placement: &Placement, group_index: usize) -> bool {
+        let group = &placement.groups[group_index];
+        let counts =
+            |store: &&NodeId| self.is_writable(**store) && self.is_whole(**store, group_index);
+        group.stores.iter().filter(counts).count() >= group.get_quorum()
+    }
+
+    /// Returns whether most of the nodes that have reported to this leader are now silent. The
+    /// fault is then more likely in the leader's own connectivity than in theirs.
+    pub(super) fn is_isolated(&self) -> bool {
+        let reported =
+            || self.contacts.keys().filter(|node| self.get_incarnation(**node).is_some());
+        let silent =
+            reported().filter(|node| self.is_nearly_lost(**node) && !self.has_exited(**node));
+        2 * silent.count() > reported().count()
+    }
+}

@@ -1,0 +1,405 @@
+//! The leader's loop: reads status messages, chooses the next proposal, and announces the result.
+
+mod proposals;
+mod record_sender;
+mod requests;
+mod statuses;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::node::{Effects, NodeConfig, Time};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState};
+use worldcut_protocol::protocol::control::Directive;
+use worldcut_protocol::protocol::probe::Probe;
+
+pub(super) use self::record_sender::RecordSender;
+use super::admin::Admin;
+use super::broadcast::Broadcaster;
+use super::catalog::{Catalog, RequestKey};
+use super::confirmations::ConfirmationQueue;
+use super::consensus::RaftNode;
+use super::groups::GroupMaintenance;
+use super::handoff::Handoffs;
+use super::health::Health;
+use super::histories::LeaderId;
+use super::identity::Identity;
+use super::observations::Observations;
+use super::probation::Probations;
+use super::queries::Queries;
+use super::recovery::Recovery;
+use super::result_expiry::ResultExpiry;
+use super::retention::Retention;
+use super::rounds::Rounds;
+use super::snapshot_age::SnapshotAge;
+use super::splitter::Splitter;
+use super::standbys::Standbys;
+use super::tickets::Tickets;
+use super::{Event, ManagerOptions, orders};
+
+/// Computing the state visits every server.
+const STATE_PERIOD: Duration = Duration::from_millis(250);
+
+pub(super) struct Leader {
+    pub term: u64,
+    pub identity: Identity,
+    /// `unix_time_ms` is the wall clock at `start_time`.
+    options: ManagerOptions,
+    start_time: Time,
+    observed: Observations,
+    /// The log index that `observed.rounds` and `requested_epoch` reflect.
+    applied_index: u64,
+    requested_epoch: Epoch,
+    /// The outstanding proposal is a placement, which may name the next cut as a handoff's last.
+    is_placement_pending: bool,
+    next_reconciliation_time: Time,
+    /// See [`Directive::is_blocked`]. It is computed again at `next_state_time`.
+    is_blocked: bool,
+    next_state_time: Time,
+    /// This leader has offered its role to a manager that may have better connectivity.
+    has_resigned: bool,
+    next_resignation_time: Time,
+    /// The stores that ignore this leader, since they have seen the term of a forced one, and the
+    /// value of [`Health::clock`] at which each last said so.
+    superseded_stores: BTreeMap<NodeId, Duration>,
+    recovery: Recovery,
+    groups: GroupMaintenance,
+    handoffs: Handoffs,
+    probations: Probations,
+    splitter: Splitter,
+    standbys: Standbys,
+    retention: Retention,
+    result_expiry: ResultExpiry,
+    record_sender: RecordSender,
+    admin: Admin,
+    unconfirmed_requests: ConfirmationQueue<(RequestKey, AdminRequest)>,
+    queries: Queries,
+    tickets: Tickets,
+    broadcaster: Broadcaster,
+}
+
+impl Leader {
+    pub(super) fn new(
+        now: Time,
+        raft_node: &RaftNode,
+        config: NodeConfig,
+        options: ManagerOptions,
+    ) -> Self {
+        let mut health = Health::new(now, &config.settings.failure);
+        if let (Some(previous), Some(placement)) =
+            (raft_node.get_previous_leader(), &raft_node.catalog.placement)
+        {
+            let topology = &placement.topology;
+            let is_colocated =
+                |server: &NodeId| topology.get_machine(*server) == topology.get_machine(previous);
+            health.inherit_silence(
+                topology.list_nodes(Role::Server).filter(is_colocated),
+                raft_node.get_silence(now, previous),
+            );
+        }
+        let (unix_time_ms, mut snapshot_age) = (options.unix_time_ms, SnapshotAge::default());
+        snapshot_age.observe_newest(now, unix_time_ms, &raft_node.catalog.newest);
+        let leader_id = LeaderId {
+            incarnation: config.incarnation,
+            term: raft_node.get_term(),
+            defects: config.defects,
+        };
+        Self {
+            term: raft_node.get_term(),
+            identity: Identity::default(),
+            options,
+            start_time: now,
+            observed: Observations {
+                config,
+                leader_id,
+                health,
+                rounds: None,
+                unix_time_ms,
+                snapshot_age,
+                staleness: None,
+                has_found_fork: false,
+                forked_placement: None,
+                needs_recovery: false,
+                recovery_cause: None,
+                inventory_request_time: Duration::ZERO,
+            },
+            applied_index: 0,
+            requested_epoch: 0,
+            is_placement_pending: false,
+            next_reconciliation_time: now,
+            is_blocked: false,
+            next_state_time: now,
+            has_resigned: false,
+            next_resignation_time: now,
+            superseded_stores: BTreeMap::new(),
+            recovery: Recovery::default(),
+            groups: GroupMaintenance::default(),
+            handoffs: Handoffs::default(),
+            probations: Probations::default(),
+            splitter: Splitter::default(),
+            standbys: Standbys::default(),
+            retention: Retention::default(),
+            result_expiry: ResultExpiry::default(),
+            record_sender: RecordSender::default(),
+            admin: Admin::default(),
+            unconfirmed_requests: ConfirmationQueue::default(),
+            queries: Queries::default(),
+            tickets: Tickets::default(),
+            broadcaster: Broadcaster::default(),
+        }
+    }
+
+    pub(super) fn handle_message(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: Message,
+        raft_node: &mut RaftNode,
+        effects: &mut Effects<Event>,
+    ) {
+        self.follow_catalog(raft_node);
+        let catalog = &raft_node.catalog;
+        let is_known = self.observed.get_topology().nodes.contains_key(&from);
+        let version = match (from.role, message) {
+            (Role::Server, Message::ServerStatus(status)) if is_known => {
+                let version = status.placement_version;
+                self.handle_server_status(now, from, *status, catalog);
+                version
+            }
+            (Role::Store, Message::StoreStatus(status)) if is_known => {
+                let version = status.placement_version;
+                self.expire_superseded(from, status.incarnation);
+                if self.must_ignore_store(from, &status, catalog) {
+                    return;
+                }
+                self.check_store(from, &status, catalog);
+                self.observed.health.record_store(from, *status);
+                self.check_generation_record(catalog);
+                version
+            }
+            (Role::Store, Message::Superseded { term }) if is_known && term > self.term => {
+                return self.record_superseded(from);
+            }
+            (Role::Store, Message::StoreReport(report)) => {
+                if let Some(rounds) = &mut self.observed.rounds {
+                    rounds.handle_store_report(now, from, &report, self.observed.config.defects);
+                }
+                return;
+            }
+            (Role::Gateway, Message::GatewayStatus(status)) if is_known => {
+                self.observed.health.record_gateway(from, status);
+                status.placement_version
+            }
+            (Role::Gateway, Message::TicketRequest { request_id, count }) => {
+                return self.tickets.add_request(from, request_id, count, raft_node);
+            }
+            (_, Message::Probe(probe)) => return self.handle_probe(now, *probe, effects),
+            (_, Message::AdminRequest { request_id, request }) => {
+                let key = (from, request_id);
+                if let AdminRequest::ReportHandler(report) = request {
+                    self.handle_handler_report(report, catalog);
+                }
+                return self.unconfirmed_requests.add_request((key, request), raft_node);
+            }
+            _ => return,
+        };
+        if let Some(rounds) = &self.observed.rounds
+            && version < rounds.placement.version
+            && self.observed.is_authoritative(catalog)
+        {
+            self.broadcaster.resend_placement(now, from, &rounds.placement, effects);
+        }
+    }
+
+    fn handle_probe(&mut self, now: Time, probe: Probe, effects: &mut Effects<Event>) {
+        if !probe.has_returned() {
+            return probe.forward(effects);
+        }
+        self.probations.self_test.handle_probe(now, &probe);
+        let is_awaited = self.handoffs.links.handle_probe(&probe);
+        if self.recovery.handle_probe(&probe, &self.observed.health) || is_awaited {
+            self.next_reconciliation_time = Time::ZERO;
+        }
+    }
+
+    pub(super) fn handle_refusal(&mut self, peer: NodeId) {
+        let is_known = self.observed.get_topology().nodes.contains_key(&peer);
+        if is_known && self.observed.health.record_refusal(peer) && peer.role == Role::Server {
+            // The heartbeat provokes a refusal from every other server that exited with this one.
+            self.broadcaster.schedule_immediate_heartbeat();
+            self.next_reconciliation_time = Time::ZERO;
+        }
+    }
+
+    /// Brings the rounds up to date with the entries that were applied since the last call.
+    fn follow_catalog(&mut self, raft_node: &RaftNode) {
+        if raft_node.applied_index == self.applied_index {
+            return;
+        }
+        let is_takeover = self.applied_index == 0;
+        self.applied_index = raft_node.applied_index;
+        self.admin.needs_evaluation = true;
+        let catalog = &raft_node.catalog;
+        if catalog.is_recovered {
+            (self.observed.has_found_fork, self.observed.staleness) = (false, None);
+            self.observed.needs_recovery = false;
+        }
+        self.requested_epoch = orders::get_requested_epoch(catalog);
+        let Some(placement) = &catalog.placement else { return };
+        if catalog.is_recovered && placement.topology != *self.observed.get_topology() {
+            self.observed.inventory_request_time = self.observed.health.clock;
+        }
+        match &mut self.observed.rounds {
+            Some(rounds) if rounds.placement.version == placement.version => {}
+            Some(rounds) if rounds.placement.generation == placement.generation => {
+                rounds.set_placement(placement.clone());
+                self.observed.health.forget_removed_nodes(&placement.topology);
+            }
+            rounds => {
+                let mut tracer = rounds.take().map(|rounds| rounds.tracer).unwrap_or_default();
+                tracer.forget_uncommitted();
+                rounds.insert(Rounds::new(placement.clone(), catalog, is_takeover)).tracer = tracer;
+            }
+        }
+        if let Some(rounds) = &mut self.observed.rounds {
+            rounds.set_complete(catalog.newest.id);
+        }
+    }
+
+    /// Returns the time of the next call.
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        raft_node: &mut RaftNode,
+        effects: &mut Effects<Event>,
+    ) -> Time {
+        let has_quorum_contact = raft_node.has_quorum_contact(now);
+        self.observed.health.advance_clock(now, has_quorum_contact);
+        let unix_time_ms = self.options.read_wall_clock(now - self.start_time);
+        self.observed.unix_time_ms = unix_time_ms;
+        self.observed.snapshot_age.observe_newest(now, unix_time_ms, &raft_node.catalog.newest);
+        self.follow_catalog(raft_node);
+        if let Some(rounds) = &mut self.observed.rounds {
+            let totals = rounds.drain_totals(self.term);
+            effects
+                .sends
+                .extend(totals.map(|(server, total)| (server, Message::BatchTotal(total))));
+            let (complete, id) = (raft_node.catalog.newest.id, self.observed.config.id);
+            rounds.tracer.poll(now, complete, id, &rounds.placement.topology);
+        }
+        if let Some(context) = self.observed.get_context(&raft_node.catalog) {
+            self.probations.measure_lateness(now, self.observed.config.id, context, effects);
+        }
+        self.serve_confirmed_requests(now, raft_node, effects);
+        if raft_node.catalog.is_recovered && self.has_recovery_contact() {
+            raft_node.extend_recovery(now);
+        }
+        let mut deadline = Time::MAX;
+        if raft_node.can_propose() && has_quorum_contact {
+            self.is_placement_pending = false;
+            self.propose_next_entry(now, raft_node, effects);
+            let Observations { config, health, .. } = &self.observed;
+            self.recovery.send_probes(config.id, health, effects);
+            for (link, path) in self.handoffs.links.due_probes.drain(..) {
+                Probe::new(config.id, link, path, health.clock).forward(effects);
+            }
+            deadline = self.next_reconciliation_time.max(now + Duration::from_millis(1));
+        }
+        let node_count = self.observed.get_topology().nodes.len();
+        if let Some((key, request)) = self.queries.pop_query(now, node_count) {
+            self.serve_admin_request(now, key, request, raft_node, effects);
+        }
+        deadline = deadline.min(self.queries.get_deadline());
+        raft_node.stale_term = self.observed.staleness.as_ref().map(|_| self.term);
+        raft_node.outdated_term = self.has_lost_entries(now).then_some(self.term);
+        let is_authoritative = self.observed.is_authoritative(&raft_node.catalog);
+        if is_authoritative && !self.is_placement_pending {
+            deadline = deadline.min(self.cut_if_due(now));
+        }
+        let rounds = self.observed.rounds.as_ref().filter(|_| is_authoritative);
+        self.tickets.serve_requests(
+            self.observed.leader_id,
+            rounds,
+            &self.observed.health,
+            raft_node,
+            effects,
+        );
+        let is_replicated = self.observed.health.clock < self.groups.replicated_until;
+        let directive = build_directive(now, self.term, rounds, &raft_node.catalog, is_replicated);
+        if now >= self.next_state_time {
+            let state =
+                super::status::get_state(&self.observed, &self.recovery, &raft_node.catalog);
+            self.is_blocked = matches!(state, ClusterState::Blocked { .. });
+            self.next_state_time = now + STATE_PERIOD;
+        }
+        let directive = Directive { is_blocked: self.is_blocked, ..directive };
+        let placement = rounds.map(|rounds| &rounds.placement);
+        if let Some(placement) = placement {
+            let health = &self.observed.health;
+            let is_silent = |node: NodeId| match node.role {
+                Role::Manager => !raft_node.is_in_contact(now, node),
+                _ => health.get_silence(node) > health.timeout,
+            };
+            self.broadcaster.send_to_silent_node(now, placement, is_silent, effects);
+        }
+        deadline =
+            deadline.min(self.broadcaster.poll(now, directive, placement, &self.observed, effects));
+        // A store ignores a record that arrives before the placement of its history.
+        if let Some(context) = self.observed.get_context(&raft_node.catalog)
+            && is_authoritative
+        {
+            self.record_sender.poll(now, context, effects);
+        }
+        deadline
+    }
+
+    /// Returns when the next cut is due.
+    fn cut_if_due(&mut self, now: Time) -> Time {
+        let Some(rounds) = &mut self.observed.rounds else { return Time::MAX };
+        let interval = Duration::from_millis(self.observed.config.settings.snapshot.interval_ms);
+        let awaited_epoch = self.admin.awaited_epoch.max(self.groups.awaited_epoch);
+        match rounds.get_next_cut_time(interval, self.requested_epoch.max(awaited_epoch)) {
+            Some(time) if time <= now => {
+                rounds.announce_cut(now);
+                rounds.get_next_cut_time(interval, 0)
+            }
+            time => time,
+        }
+        .unwrap_or(Time::MAX)
+    }
+}
+
+/// Without `rounds`, the directive only tells nodes where to send their status.
+fn build_directive(
+    send_time: Time,
+    term: u64,
+    rounds: Option<&Rounds>,
+    catalog: &Catalog,
+    is_replicated: bool,
+) -> Directive {
+    let Some(rounds) = rounds else { return Directive { term, send_time, ..Directive::default() } };
+    let placement = &rounds.placement;
+    let if_announced = |epoch| if epoch >= placement.first_epoch { epoch } else { 0 };
+    Directive {
+        term,
+        history: placement.lineage.get_current().id,
+        generation: placement.generation,
+        placement_version: placement.version,
+        is_running: rounds.is_running,
+        is_idle: rounds.is_idle,
+        is_blocked: false,
+        cut: if_announced(rounds.cut),
+        sealed: if_announced(rounds.sealed),
+        complete: catalog.newest.id,
+        tick: rounds.tick,
+        idle_tick: catalog.get_idle_tick(),
+        min_interval_ms: rounds.pacer.get_min_interval().as_millis() as u32,
+        rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
+        is_evacuating: (catalog.probations.keys())
+            .any(|server| catalog.is_on_probation(*server) && rounds.is_essential(*server)),
+        is_underreplicated: !is_replicated,
+        send_time,
+    }
+}

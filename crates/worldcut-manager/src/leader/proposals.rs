@@ -1,0 +1,177 @@
+//! Chooses the next change of the catalog: recovery, requests, maintenance, then completions.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use worldcut_protocol::ids::Role;
+use worldcut_protocol::node::{Effects, Time};
+
+use super::Leader;
+use crate::catalog::{Catalog, Change, record_fork};
+use crate::consensus::RaftNode;
+use crate::probation::is_on_slow_machine;
+use crate::retention::{self};
+use crate::splitter::{self};
+use crate::{Event, orders, topology_change};
+
+/// The time between two reconciliations: the decisions that look at every node.
+const RECONCILIATION_PERIOD: Duration = Duration::from_millis(50);
+
+/// How long a leader on a slow machine waits after a transfer of its role has failed.
+const RESIGNATION_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+impl Leader {
+    /// Completions come last, because at a short interval one is nearly always ready. Only the idle
+    /// tick follows them, since it is always due while commits take over a second.
+    pub(super) fn propose_next_entry(
+        &mut self,
+        now: Time,
+        raft_node: &mut RaftNode,
+        effects: &mut Effects<Event>,
+    ) {
+        let is_reconciliation_due = now >= self.next_reconciliation_time;
+        if is_reconciliation_due {
+            self.next_reconciliation_time = now + RECONCILIATION_PERIOD;
+            self.admin.needs_evaluation = true;
+            self.observed.health.adapt_timeout();
+            let node_count = self.observed.get_topology().nodes.len();
+            self.observed.health.adapt_direct_path_timeout(node_count);
+            self.reconcile_managers(now, raft_node);
+            if let Some(context) = self.observed.get_context(&raft_node.catalog) {
+                self.recovery.preloads.reconcile(context, effects);
+            }
+            if !raft_node.can_propose() {
+                return;
+            }
+        } else if raft_node.is_demotion_confirmed() {
+            self.reconcile_managers(now, raft_node);
+            if !raft_node.can_propose() {
+                return;
+            }
+        }
+        let changes = (is_reconciliation_due
+            .then(|| self.plan_recovery(now, &raft_node.catalog))
+            .flatten())
+        .or_else(|| {
+            let (observed, catalog) = (&self.observed, &raft_node.catalog);
+            self.admin.serve_requests(
+                observed,
+                catalog,
+                &self.recovery,
+                &mut self.retention,
+                &mut self.record_sender,
+                effects,
+            )
+        })
+        .or_else(|| {
+            is_reconciliation_due.then(|| self.plan_maintenance(now, raft_node, effects)).flatten()
+        })
+        .or_else(|| self.plan_completion(&raft_node.catalog))
+        .or_else(|| {
+            is_reconciliation_due.then(|| self.plan_idle_tick(&raft_node.catalog)).flatten()
+        });
+        if let Some(mut changes) = changes {
+            self.identity.assign_world(self.observed.config.incarnation, &mut changes);
+            let is_placement = |change: &Change| matches!(change, Change::SetPlacement(_));
+            self.is_placement_pending = changes.iter().any(is_placement);
+            raft_node.propose_changes(&changes);
+        }
+    }
+
+    fn reconcile_managers(&mut self, now: Time, raft_node: &mut RaftNode) {
+        let health = &self.observed.health;
+        if !self.has_resigned && health.is_isolated() {
+            tracing::warn!("most nodes are silent, so another manager should take over");
+            self.has_resigned = true;
+            return raft_node.resign(now);
+        }
+        let is_slow = |manager| is_on_slow_machine(&raft_node.catalog, manager);
+        let is_better = |voter| !is_slow(voter) && raft_node.is_in_contact(now, voter);
+        // If its own load or a general lack of CPU time makes the leader late, every successor is late too.
+        let is_late = self.probations.self_test.is_leader_late()
+            && !raft_node.are_elections_frequent(now)
+            && !health.is_timeout_extended();
+        if now >= self.next_resignation_time
+            && (is_slow(self.observed.config.id) || is_late)
+            && raft_node.list_voters().into_iter().any(is_better)
+        {
+            self.next_resignation_time = now + RESIGNATION_RETRY_DELAY;
+            return raft_node.resign(now);
+        }
+        let managers = self.observed.get_topology().list_nodes(Role::Manager);
+        let managers: BTreeSet<_> =
+            managers.filter(|manager| !raft_node.catalog.is_departing(*manager)).collect();
+        raft_node.update_membership(now, &self.observed, &managers);
+    }
+
+    fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {
+        if self.observed.has_found_fork {
+            return Some(record_fork(self.observed.forked_placement.clone()));
+        }
+        if self.observed.needs_recovery {
+            return Some(vec![Change::StartRecovery]);
+        }
+        if self.observed.staleness.is_some() {
+            return None;
+        }
+        let changes = self.recovery.plan_changes(&self.observed, catalog, &self.options);
+        // The command repeats its choice while it runs. One that has ended must decide nothing.
+        self.recovery.choice = None;
+        let delay = self.recovery.get_reconciliation_delay(&self.observed.health);
+        self.next_reconciliation_time = now + delay.min(RECONCILIATION_PERIOD);
+        changes
+    }
+
+    fn plan_maintenance(
+        &mut self,
+        now: Time,
+        raft_node: &RaftNode,
+        effects: &mut Effects<Event>,
+    ) -> Option<Vec<Change>> {
+        let context = self.observed.get_context(&raft_node.catalog)?;
+        if !self.observed.is_authoritative(context.catalog) || context.health.stores.is_empty() {
+            return None;
+        }
+        let is_steady = context.rounds.is_fenced() && !self.recovery.is_pending();
+        if is_steady {
+            let orders = self.splitter.plan_orders(context).into_iter();
+            effects.sends.extend(orders.map(|order| splitter::address_order(context, order)));
+        }
+        let splitting = &self.splitter.affected_servers;
+        self.handoffs.links.reconcile(context);
+        self.groups
+            .plan_changes(context, &mut self.handoffs.links)
+            .or_else(|| is_steady.then(|| self.probations.plan_changes(context)).flatten())
+            .or_else(|| is_steady.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
+            .or_else(|| is_steady.then(|| orders::finish_rewrite(context)).flatten())
+            .or_else(|| {
+                topology_change::finish_topology_change(context, &raft_node.list_members(), effects)
+            })
+            .or_else(|| {
+                let allocator = self.options.node_allocator.as_deref().filter(|_| is_steady)?;
+                self.standbys
+                    .plan_changes(context, allocator, |peer| raft_node.is_in_contact(now, peer))
+            })
+            .or_else(|| self.retention.plan_changes(context))
+            .or_else(|| self.result_expiry.plan_marker(context))
+    }
+
+    fn plan_idle_tick(&self, catalog: &Catalog) -> Option<Vec<Change>> {
+        let is_allowed =
+            self.observed.is_authoritative(catalog) && !self.observed.health.stores.is_empty();
+        self.observed.rounds.as_ref().filter(|_| is_allowed)?.plan_idle_tick(catalog)
+    }
+
+    fn plan_completion(&mut self, catalog: &Catalog) -> Option<Vec<Change>> {
+        let is_allowed =
+            self.observed.is_authoritative(catalog) && !self.admin.are_completions_paused;
+        let mut info = self.observed.rounds.as_mut().filter(|_| is_allowed)?.take_audited()?;
+        info.unix_time_ms = self.observed.unix_time_ms;
+        let context = self.observed.get_context(catalog)?;
+        let mut changes = vec![Change::Complete(info.clone())];
+        changes.extend(context.rounds.plan_id_count(catalog));
+        changes.extend(retention::retain_if_due(context, &info));
+        changes.extend(orders::fulfill_orders(catalog, &info));
+        Some(changes)
+    }
+}

@@ -1,0 +1,97 @@
+//! The leader's inputs to its decisions. Every module that plans a change reads them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::node::NodeConfig;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::settings::Settings;
+use worldcut_protocol::topology::Topology;
+
+use super::catalog::Catalog;
+use super::health::Health;
+use super::histories::LeaderId;
+use super::rounds::Rounds;
+use super::snapshot_age::SnapshotAge;
+
+/// Everything that a decision within a generation depends on.
+#[derive(Clone, Copy)]
+pub(super) struct LeaderContext<'a> {
+    pub catalog: &'a Catalog,
+    pub placement: &'a Placement,
+    pub rounds: &'a Rounds,
+    pub health: &'a Health,
+    pub settings: &'a Settings,
+    pub unix_time_ms: u64,
+    /// The age of the newest snapshot at `unix_time_ms`, which no step of the wall clock changes.
+    pub snapshot_age_ms: u64,
+    pub leader_id: LeaderId,
+}
+
+impl LeaderContext<'_> {
+    /// Returns whether `server` owns a shard or is about to.
+    pub(super) fn is_in_use(&self, server: NodeId) -> bool {
+        let mut targets =
+            self.placement.handoff.iter().flat_map(|handoff| handoff.targets.values());
+        self.rounds.is_essential(server) || targets.any(|target| *target == server)
+    }
+}
+
+/// What the leader knows beside the catalog.
+pub(super) struct Observations {
+    pub config: NodeConfig,
+    pub leader_id: LeaderId,
+    pub health: Health,
+    /// `None` until the first generation starts.
+    pub rounds: Option<Rounds>,
+    pub unix_time_ms: u64,
+    pub snapshot_age: SnapshotAge,
+    /// Why the catalog cannot be the newest one, and when that showed. Either this leader has been
+    /// replaced or the managers have lost entries; in both cases it decides nothing more.
+    pub staleness: Option<(String, Duration)>,
+    /// A store has proved a fork, and the catalog has not recorded that yet.
+    pub has_found_fork: bool,
+    /// That store's placement, unless it has lost it.
+    pub forked_placement: Option<Arc<Placement>>,
+    /// A store has a higher generation of a history that saved nothing, and the catalog has not
+    /// recorded yet that the next one must start from the stores.
+    pub needs_recovery: bool,
+    /// Why this leader has started a recovery without an operator.
+    pub recovery_cause: Option<String>,
+    /// Since this value of [`Health::clock`], stores have been asked for their inventories.
+    pub inventory_request_time: Duration,
+}
+
+impl Observations {
+    pub(super) fn get_context<'a>(&'a self, catalog: &'a Catalog) -> Option<LeaderContext<'a>> {
+        let rounds = self.rounds.as_ref()?;
+        Some(LeaderContext {
+            catalog,
+            placement: &rounds.placement,
+            rounds,
+            health: &self.health,
+            settings: &self.config.settings,
+            unix_time_ms: self.unix_time_ms,
+            snapshot_age_ms: self.snapshot_age.get_observed_age_ms(catalog.newest.id),
+            leader_id: self.leader_id,
+        })
+    }
+
+    pub(super) fn get_topology(&self) -> &Arc<Topology> {
+        self.rounds.as_ref().map_or(&self.config.topology, |rounds| &rounds.placement.topology)
+    }
+
+    /// Returns the number of managers that should vote.
+    pub(super) fn get_voter_count(&self) -> usize {
+        self.config.settings.manager.get_voter_count(self.get_topology().count_manager_machines())
+    }
+
+    /// Returns whether the leader may act on `catalog` as the newest one.
+    pub(super) fn is_authoritative(&self, catalog: &Catalog) -> bool {
+        self.staleness.is_none()
+            && !self.has_found_fork
+            && !self.needs_recovery
+            && !catalog.is_recovered
+    }
+}

@@ -1,0 +1,63 @@
+//! Advances the snapshots that operators have ordered: the rewrite, the cut and the reply.
+
+use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::protocol::admin::SnapshotInfo;
+
+use super::catalog::{Catalog, Change, KeptSnapshot, Operation, RequestStage, SnapshotRequest};
+use super::observations::LeaderContext;
+
+/// Returns the number of owners that have finished a rewrite, and the number of owners.
+pub(super) fn count_rewrites(context: LeaderContext, rewrite_id: u64) -> (u64, u64) {
+    let owners = context.rounds.get_owners(context.rounds.cut + 1);
+    let statuses = owners
+        .iter()
+        .filter_map(|owner| context.health.get_member_status(context.placement, *owner));
+    let finished = statuses.filter(|status| status.finished_rewrite_id == rewrite_id);
+    (finished.count() as u64, owners.len() as u64)
+}
+
+/// Orders the snapshot that follows a rewrite, once every base is durable.
+pub(super) fn finish_rewrite(context: LeaderContext) -> Option<Vec<Change>> {
+    // The target of a handoff has yet to rewrite the shards that it gets.
+    let rewrite_id =
+        context.catalog.get_rewrite_id().filter(|_| context.placement.handoff.is_none())?;
+    let (finished_count, owner_count) = count_rewrites(context, rewrite_id);
+    let stage = RequestStage::Rewriting { rewrite_id };
+    let (key, order) =
+        context.catalog.list_snapshot_requests().find(|(_, order)| order.stage == stage)?;
+    let stage = RequestStage::Cutting { first_epoch: context.rounds.cut + 1 };
+    let operation = Operation::Pending(SnapshotRequest { stage, ..order.clone() });
+    (finished_count == owner_count).then(|| vec![Change::SetOperation(key, operation)])
+}
+
+/// Returns the highest epoch that must be cut for the pending orders, or 0.
+pub(super) fn get_requested_epoch(catalog: &Catalog) -> Epoch {
+    let epochs = catalog.list_snapshot_requests().filter_map(|(_, order)| match order.stage {
+        RequestStage::Cutting { first_epoch } => Some(first_epoch.max(catalog.newest.id + 1)),
+        RequestStage::Rewriting { .. } => None,
+    });
+    epochs.max().unwrap_or(0)
+}
+
+/// Finishes the orders that the completion of `info` satisfies. A snapshot has one name, so a
+/// second named order waits for the next.
+pub(super) fn fulfill_orders(catalog: &Catalog, info: &SnapshotInfo) -> Vec<Change> {
+    let (mut info, mut retention, mut keys) = (info.clone(), None, Vec::new());
+    for (key, order) in catalog.list_snapshot_requests() {
+        let is_due =
+            matches!(order.stage, RequestStage::Cutting { first_epoch } if first_epoch <= info.id);
+        if is_due && (order.name.is_none() || info.name.is_none()) {
+            info.name = info.name.or(order.name.clone());
+            retention = retention.max(order.retention);
+            keys.push(key);
+        }
+    }
+    info.is_retained = retention.is_some();
+    let replies =
+        keys.into_iter().map(|key| Change::SetOperation(key, Operation::Created(info.clone())));
+    replies
+        .chain(
+            retention.map(|retention| Change::Keep(KeptSnapshot { info: info.clone(), retention })),
+        )
+        .collect()
+}

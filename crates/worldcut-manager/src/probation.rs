@@ -1,0 +1,308 @@
+//! Keeps shards off servers that are slow or keep failing, for a time that grows with each repeat.
+//!
+//! A server on probation is not assignable, so the balancer empties it as it does a drained one,
+//! and refills it afterwards. It stays a member, and so can still take shards in a failover.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use worldcut_protocol::ids::{NodeId, Role, ShardId};
+use worldcut_protocol::node::{Effects, Time};
+
+use super::catalog::{Catalog, Change};
+use super::join_names;
+use super::lateness::Lateness;
+use super::observations::LeaderContext;
+use super::probation_record::{Cause, Probation};
+use super::self_test::SelfTest;
+
+/// A probation is a repeat if it starts within this time of the last one's end. A server keeps
+/// failing if it causes two rollbacks within this time.
+pub(super) const REPEAT_WINDOW_MS: u64 = 10 * 60 * 1000;
+
+/// One in this many machines, rounded up, may have servers on probation for slowness.
+const MACHINES_PER_SLOW_MACHINE: usize = 8;
+
+/// The mean share of their time for which the remaining servers may be busy when a probation for
+/// slowness starts, and at which it ends early.
+const MAX_BUSY_FRACTION: f32 = 0.8;
+const SATURATED_BUSY_FRACTION: f32 = 0.95;
+
+/// The memory that a server is assumed to need for each live byte of a shard that it loads.
+const MEMORY_PER_LIVE_BYTE: u64 = 2;
+
+/// After this long on a server that is on time, a shard was not the cause of its last server's lateness.
+const SETTLING_TIME: Duration = Duration::from_secs(15);
+/// A server's lateness outlasts its cause by this long at most.
+const LATENESS_DECAY_TIME: Duration = Duration::from_secs(1);
+
+/// A shard that has left a slow server, and whose load may have been the cause.
+struct Suspect {
+    /// The two ends of its last move. They are equal before the first.
+    source: NodeId,
+    owner: NodeId,
+    move_time: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Probations {
+    pub lateness: Lateness,
+    pub self_test: SelfTest,
+    /// Since when each server on probation has been up and not slow. A new leader starts again.
+    recovery_times: BTreeMap<NodeId, Duration>,
+    suspects: BTreeMap<ShardId, Suspect>,
+}
+
+impl Probations {
+    pub(super) fn measure_lateness<E>(
+        &mut self,
+        now: Time,
+        leader: NodeId,
+        context: LeaderContext,
+        effects: &mut Effects<E>,
+    ) {
+        // Servers that create or load shards may be late, and the world waits for them in any case.
+        if !context.rounds.is_running {
+            return;
+        }
+        let is_owner = |server| context.rounds.is_essential(server);
+        self.lateness.take_sample(now, leader, context.placement, context.health, is_owner);
+        self.self_test.send_probes(now, (leader, context), self.lateness.median_lag, effects);
+    }
+
+    pub(super) fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+        self.reconcile_suspects(context);
+        let mut changes = self.end_probations(context);
+        if changes.is_empty() {
+            changes = start_probations(context, &list_failing_servers(context), Cause::Failures);
+        }
+        if changes.is_empty() {
+            changes = self.evacuate_slow_machine(context);
+        }
+        (!changes.is_empty()).then_some(changes)
+    }
+
+    fn end_probations(&mut self, context: LeaderContext) -> Vec<Change> {
+        let LeaderContext { catalog, health, .. } = context;
+        let previous_times = std::mem::take(&mut self.recovery_times);
+        let mut changes = Vec::new();
+        let active = catalog.probations.iter().filter(|(_, it)| it.is_active());
+        let slow_machines = self.lateness.list_slow_machines();
+        // Only new lateness extends a probation.
+        for machine in &slow_machines {
+            let servers = self.lateness.list_slow_servers(*machine, context.placement);
+            if !servers.into_iter().any(|server| catalog.is_assignable(server)) {
+                self.lateness.clamp_share(*machine);
+            }
+        }
+        let has_capacity = active.clone().next().is_none()
+            || has_capacity_without(context, &[], SATURATED_BUSY_FRACTION);
+        for (&server, probation) in active {
+            // The servers of a machine return together, so that one handoff refills them all.
+            let machine = context.placement.topology.get_machine(server);
+            let is_healthy =
+                health.is_up(server) && machine.is_none_or(|it| !slow_machines.contains(&it));
+            let recovery_time = previous_times.get(&server).filter(|_| is_healthy);
+            let recovery_time = recovery_time.copied().unwrap_or(health.clock);
+            self.recovery_times.insert(server, recovery_time);
+            let is_removed = !context.placement.topology.nodes.contains_key(&server);
+            let is_needed = probation.cause == Cause::Slowness && !has_capacity;
+            if is_removed || is_needed || health.clock >= recovery_time + probation.get_duration() {
+                tracing::info!("the probation of {server} has ended");
+                let end_unix_time_ms = Some(context.unix_time_ms);
+                let probation = Probation { end_unix_time_ms, ..*probation };
+                changes.push(Change::SetProbation(server, probation));
+            }
+        }
+        changes
+    }
+
+    fn evacuate_slow_machine(&mut self, context: LeaderContext) -> Vec<Change> {
+        let is_allowed =
+            |servers: &Vec<NodeId>| self.find_evacuation_blocker(context, servers).is_none();
+        let servers = self.list_candidates(context).find(is_allowed).unwrap_or_default();
+        let owners = context.placement.shards.iter().map(|shard| shard.server);
+        let shards = context.placement.topology.map.list_shards().zip(owners);
+        for (shard, source) in shards.filter(|(_, owner)| servers.contains(owner)) {
+            self.suspects
+                .insert(shard, Suspect { source, owner: source, move_time: context.health.clock });
+        }
+        start_probations(context, &servers, Cause::Slowness)
+    }
+
+    /// Lists, for each slow machine that has not just recovered, its slow assignable servers.
+    fn list_candidates(&self, context: LeaderContext) -> impl Iterator<Item = Vec<NodeId>> {
+        self.lateness.list_slow_machines().into_iter().filter_map(move |machine| {
+            let mut servers = self.lateness.list_slow_servers(machine, context.placement);
+            servers.retain(|it| context.catalog.is_assignable(*it) && context.health.is_up(*it));
+            let time = context.health.clock.saturating_sub(LATENESS_DECAY_TIME);
+            servers.iter().any(|it| self.lateness.was_late_after(*it, time)).then_some(servers)
+        })
+    }
+
+    /// Returns why the slow `servers` of one machine must keep their shards, if they must.
+    fn find_evacuation_blocker(
+        &self,
+        context: LeaderContext,
+        servers: &[NodeId],
+    ) -> Option<&'static str> {
+        let topology = &context.placement.topology;
+        let mut machines = list_slow_machines(context.catalog);
+        machines.extend(topology.get_machine(servers[0]));
+        let is_involved =
+            |it: &Suspect| servers.contains(&it.source) || servers.contains(&it.owner);
+        if !context.settings.manager.balance {
+            Some("manager.balance is off")
+        } else if machines.len() > topology.machines.len().div_ceil(MACHINES_PER_SLOW_MACHINE) {
+            Some("the limit of machines on probation is reached")
+        } else if context.health.is_timeout_extended()
+            || !has_capacity_without(context, servers, MAX_BUSY_FRACTION)
+        {
+            Some("the other servers lack capacity")
+        } else if !has_memory_without(context, servers) {
+            Some("the other servers lack memory")
+        } else if self.suspects.values().any(is_involved) {
+            Some("the delay has followed shards from another server")
+        } else {
+            None
+        }
+    }
+
+    /// Clears a shard once its new server is on time with it, or its source is late without it.
+    fn reconcile_suspects(
+        &mut self,
+        LeaderContext { placement, health, catalog, .. }: LeaderContext,
+    ) {
+        self.suspects.retain(|shard, suspect| {
+            let owner = placement.shards[shard.to_index()].server;
+            if owner != suspect.owner {
+                *suspect = Suspect { source: suspect.owner, owner, move_time: health.clock };
+            } else if owner == suspect.source {
+                return catalog.is_on_probation(owner);
+            }
+            let has_settled = health.clock > suspect.move_time + SETTLING_TIME;
+            !(has_settled && self.lateness.is_on_time(owner)
+                || self
+                    .lateness
+                    .was_late_after(suspect.source, suspect.move_time + LATENESS_DECAY_TIME))
+        });
+    }
+
+    pub(super) fn list_warnings(&self, context: LeaderContext) -> Vec<String> {
+        let mut groups = BTreeMap::<_, Vec<NodeId>>::new();
+        for (server, probation) in
+            context.catalog.probations.iter().filter(|(_, it)| it.is_active())
+        {
+            let machine = context.placement.topology.get_machine(*server).unwrap_or_default();
+            let key = (machine, probation.cause, probation.get_duration().as_secs());
+            groups.entry(key).or_default().push(*server);
+        }
+        let active = groups.into_iter().map(|((machine, cause, duration_s), servers)| {
+            let (names, cause) = (join_names(servers), describe_cause(cause));
+            format!(
+                "on probation for {cause}, until healthy for {duration_s} s: {names} of \
+                 machine-{machine}"
+            )
+        });
+        let kept = self.list_candidates(context).filter_map(|servers| {
+            let reason = self.find_evacuation_blocker(context, &servers)?;
+            Some(format!("slow, but not emptied because {reason}: {}", join_names(servers)))
+        });
+        active.chain(kept).collect()
+    }
+}
+
+pub(super) fn is_on_slow_machine(catalog: &Catalog, node: NodeId) -> bool {
+    let machine = catalog.placement.as_ref().and_then(|it| it.topology.get_machine(node));
+    machine.is_some_and(|machine| list_slow_machines(catalog).contains(&machine))
+}
+
+/// Lists the machines that have a server on probation for slowness.
+fn list_slow_machines(catalog: &Catalog) -> BTreeSet<u32> {
+    let probations = catalog.probations.iter();
+    let slow = probations.filter(|(_, it)| it.is_active() && it.cause == Cause::Slowness);
+    slow.filter_map(|(server, _)| catalog.placement.as_ref()?.topology.get_machine(*server))
+        .collect()
+}
+
+fn describe_cause(cause: Cause) -> &'static str {
+    match cause {
+        Cause::Slowness => "being slow",
+        Cause::Failures => "repeated failures",
+    }
+}
+
+/// Lists the servers whose loss caused the last rollback, and another one shortly before.
+fn list_failing_servers(context: LeaderContext) -> Vec<NodeId> {
+    let LeaderContext { catalog, placement, .. } = context;
+    let server_count = placement.topology.list_nodes(Role::Server).count();
+    // The loss of most servers at once, as in a restart of the cluster, is not their fault.
+    let mut rollbacks = catalog.rollbacks.iter().rev().filter(|rollback| {
+        context.unix_time_ms.abs_diff(rollback.unix_time_ms) < REPEAT_WINDOW_MS
+            && 2 * rollback.lost_servers.len() <= server_count
+    });
+    let Some(last) = rollbacks.next() else { return Vec::new() };
+    let is_failing = |server: &NodeId| match catalog.probations.get(server) {
+        Some(probation) if probation.generation >= last.generation => false,
+        _ if count_repeats(context, *server, Cause::Failures) > 0 => true,
+        _ => rollbacks.clone().any(|earlier| earlier.lost_servers.contains(server)),
+    };
+    last.lost_servers.iter().copied().filter(is_failing).collect()
+}
+
+/// Returns whether most servers would remain in use, with time to spare.
+fn has_capacity_without(
+    context: LeaderContext,
+    servers: &[NodeId],
+    max_busy_fraction: f32,
+) -> bool {
+    let LeaderContext { placement, catalog, health, .. } = context;
+    let members = placement.members.keys();
+    let remaining = members.filter(|it| catalog.is_assignable(**it) && !servers.contains(it));
+    let loads = remaining.clone().filter_map(|server| health.servers.get(server)?.load.as_ref());
+    // A slow server's own measurement includes the time for which it did not run.
+    let count = remaining.count();
+    let mean_busy = loads.map(|load| load.busy_fraction).sum::<f32>() / count as f32;
+    2 * count > placement.topology.list_nodes(Role::Server).count()
+        && mean_busy * (count + servers.len()) as f32 <= max_busy_fraction * count as f32
+}
+
+/// Returns whether each other machine has the memory for its servers' shares of the shards of `servers`.
+fn has_memory_without(context: LeaderContext, servers: &[NodeId]) -> bool {
+    let LeaderContext { placement, catalog, health, .. } = context;
+    let loads = servers.iter().filter_map(|server| health.servers.get(server)?.load.as_ref());
+    let sizes = loads.flat_map(|load| &load.shards).map(|shard| shard.live_bytes);
+    let (total_bytes, max_bytes) = (sizes.clone().sum::<u64>(), sizes.max().unwrap_or(0));
+    let mut server_counts = BTreeMap::<_, u64>::new();
+    let members = placement.members.keys();
+    for server in members.filter(|it| catalog.is_assignable(**it) && !servers.contains(it)) {
+        *server_counts.entry(placement.topology.get_machine(*server)).or_default() += 1;
+    }
+    // A shard is not divided, so one server may get a whole one more than the mean.
+    let share_bytes = total_bytes / server_counts.values().sum::<u64>().max(1) + max_bytes;
+    health.gateways.iter().all(|(gateway, status)| {
+        let server_count = server_counts.get(&placement.topology.get_machine(*gateway));
+        let live_bytes = total_bytes.min(share_bytes * server_count.unwrap_or(&0));
+        status.available_memory_bytes.is_none_or(|it| it >= live_bytes * MEMORY_PER_LIVE_BYTE)
+    })
+}
+
+/// Returns the `repeat_count` of a probation of `server` that would start now.
+fn count_repeats(context: LeaderContext, server: NodeId, cause: Cause) -> u32 {
+    let is_recent = |time_ms| context.unix_time_ms.abs_diff(time_ms) < REPEAT_WINDOW_MS;
+    let last = context.catalog.probations.get(&server);
+    let last = last.filter(|it| it.cause == cause && it.end_unix_time_ms.is_none_or(is_recent));
+    last.map_or(0, |last| last.repeat_count + 1)
+}
+
+fn start_probations(context: LeaderContext, servers: &[NodeId], cause: Cause) -> Vec<Change> {
+    let start_probation = |&server: &NodeId| {
+        let (repeat_count, generation) =
+            (count_repeats(context, server, cause), context.placement.generation);
+        let probation = Probation { cause, repeat_count, generation, end_unix_time_ms: None };
+        let (cause, duration) = (describe_cause(cause), probation.get_duration());
+        tracing::warn!("{server} is on probation for {cause}, until healthy for {duration:.0?}");
+        Change::SetProbation(server, probation)
+    };
+    servers.iter().map(start_probation).collect()
+}

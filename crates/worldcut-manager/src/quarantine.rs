@@ -1,0 +1,163 @@
+//! Maintains the placement's list of [quarantined](worldcut_protocol::quarantine) handlers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use worldcut_protocol::ids::{Incarnation, Tick};
+use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerReport};
+
+use super::catalog::{Change, edit_placement, set_fatal_builds};
+use super::health::Health;
+use super::observations::LeaderContext;
+
+/// A server repeats its report of a stall well within this many failure timeouts.
+const STALL_EXPIRY_FACTOR: u32 = 2;
+/// A handler that has been fatal on this many objects is quarantined on all.
+const FATAL_OBJECT_COUNT: usize = 3;
+/// A kill interrupts whichever handler is running. But a rollback replays a fatal one, so that
+/// ends this many processes on the same object, within [`MAX_REPLAY_TICKS`] of the world's time.
+const FATAL_INTERRUPTION_COUNT: usize = 3;
+const MAX_REPLAY_TICKS: Tick = 20;
+const MAX_REMEMBERED_INTERRUPTIONS: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Quarantine {
+    /// The handlers that have been fatal under this leader.
+    pub fatal_handlers: BTreeSet<HandlerId>,
+    /// The program hash of the process that reported each of `fatal_handlers`, if it is known.
+    reported_builds: BTreeMap<HandlerId, u64>,
+    /// The last report of each handler that has stalled a server.
+    stalls: BTreeMap<HandlerId, Stall>,
+    /// Newest first, with one for each process.
+    interruptions: VecDeque<(HandlerId, Tick, Incarnation)>,
+    /// The last reconciliation's result. It is committed before the next, so an operator has released any
+    /// handler that the placement then lacks.
+    last_quarantined: BTreeSet<HandlerId>,
+}
+
+struct Stall {
+    incarnation: Incarnation,
+    timeout_count: u32,
+    expiry: Duration,
+}
+
+impl Quarantine {
+    /// Records `report`, and returns whether its handler is now known to be fatal.
+    pub(super) fn record_report(&mut self, report: HandlerReport, health: &Health) -> bool {
+        let HandlerReport { handler, incarnation, .. } = report;
+        self.stalls.retain(|_, stall| health.clock < stall.expiry);
+        let is_fatal = match report.fault {
+            HandlerFault::Fatal => true,
+            HandlerFault::Interrupted { tick } => {
+                if !self.interruptions.contains(&(handler, tick, incarnation)) {
+                    self.interruptions.push_front((handler, tick, incarnation));
+                    self.interruptions.truncate(MAX_REMEMBERED_INTERRUPTIONS);
+                }
+                let replays = self.interruptions.iter().filter(|(other, other_tick, _)| {
+                    *other == handler && other_tick.abs_diff(tick) <= MAX_REPLAY_TICKS
+                });
+                replays.count() >= FATAL_INTERRUPTION_COUNT
+            }
+            HandlerFault::Stalled { .. } if health.is_timeout_extended() => false,
+            // When a handler blocks a shard's new owner, the previous owner has reported a second
+            // timeout.
+            HandlerFault::Stalled { timeout_count } => {
+                let expiry = health.clock + health.timeout * STALL_EXPIRY_FACTOR;
+                let last =
+                    self.stalls.insert(handler, Stall { incarnation, timeout_count, expiry });
+                last.is_some_and(|last| {
+                    last.incarnation != incarnation && last.timeout_count.max(timeout_count) > 1
+                })
+            }
+        };
+        if is_fatal && self.fatal_handlers.insert(handler) {
+            let status = health.servers.get(&report.server).map(|it| &it.status);
+            let hash =
+                status.filter(|it| it.incarnation == incarnation).and_then(|it| it.program_hash);
+            self.reported_builds.extend(hash.map(|hash| (handler, hash)));
+        }
+        self.fatal_handlers.contains(&handler)
+    }
+
+    /// Adds the handlers that are known to be fatal, or releases all but an operator's once every
+    /// owner has a new build. The same build would only run a fatal timer again.
+    pub(super) fn plan_changes(&mut self, context: LeaderContext) -> Vec<Change> {
+        let LeaderContext { catalog, placement, health, .. } = context;
+        for released in self.last_quarantined.difference(&placement.quarantined) {
+            self.fatal_handlers.remove(released);
+        }
+        self.fatal_handlers
+            .extend(health.servers.values().filter_map(|it| it.status.fatal_handler));
+
+        let mut quarantined = &placement.quarantined | &self.fatal_handlers;
+        for &HandlerId { tag, .. } in self.fatal_handlers.difference(&placement.quarantined) {
+            let fatal =
+                quarantined.iter().filter(|it| it.tag == tag && it.object < HandlerId::ALL_OBJECTS);
+            if fatal.count() >= FATAL_OBJECT_COUNT {
+                quarantined.insert(HandlerId { object: HandlerId::ALL_OBJECTS, tag });
+            }
+        }
+        let fatal_builds = self.collect_fatal_builds(context);
+        let is_released =
+            has_automatic_quarantine(&quarantined) && is_patched(context, &fatal_builds);
+        if is_released {
+            self.fatal_handlers.clear();
+        }
+        self.reported_builds.retain(|handler, _| self.fatal_handlers.contains(handler));
+        quarantined.retain(|it| !is_released || it.object == HandlerId::ALL_OBJECTS_BY_OPERATOR);
+        for handler in quarantined.difference(&placement.quarantined) {
+            tracing::error!("quarantining {handler}, which hung or ended a server");
+        }
+        self.last_quarantined.clone_from(&quarantined);
+        let mut changes = Vec::new();
+        if has_automatic_quarantine(&quarantined) && fatal_builds != catalog.get_fatal_builds() {
+            changes.push(set_fatal_builds(fatal_builds));
+        }
+        if quarantined != placement.quarantined {
+            changes.push(edit_placement(placement, |next| next.quarantined = quarantined));
+        }
+        changes
+    }
+
+    /// Returns the program hashes under which the quarantined and the newly fatal handlers were
+    /// fatal. Every server's hash counts for a handler whose process's hash is unknown.
+    fn collect_fatal_builds(&self, context: LeaderContext) -> BTreeSet<u64> {
+        let LeaderContext { catalog, placement, health, .. } = context;
+        let mut hashes = match has_automatic_quarantine(&placement.quarantined) {
+            true => catalog.get_fatal_builds(),
+            false => BTreeSet::new(),
+        };
+        for handler in &self.fatal_handlers {
+            // A new leader may quarantine a handler before any server has reported its hash.
+            if !placement.quarantined.contains(handler) || hashes.is_empty() {
+                let statuses = health.servers.values().map(|it| &it.status);
+                match self.reported_builds.get(handler) {
+                    Some(hash) => _ = hashes.insert(*hash),
+                    None => hashes.extend(statuses.filter_map(|it| it.program_hash)),
+                }
+            }
+        }
+        hashes
+    }
+}
+
+fn has_automatic_quarantine(quarantined: &BTreeSet<HandlerId>) -> bool {
+    quarantined.iter().any(|it| it.object != HandlerId::ALL_OBJECTS_BY_OPERATOR)
+}
+
+/// Returns whether every owner runs one build, which is none of `fatal_builds`. A fatal build looks
+/// new again after a rollback, and when a shard returns to it from another build.
+fn is_patched(context: LeaderContext, fatal_builds: &BTreeSet<u64>) -> bool {
+    let LeaderContext { placement, health, .. } = context;
+    let owners = placement.shards.iter().map(|shard| shard.server);
+    let statuses = owners.map(|server| health.get_member_status(placement, server));
+    let Some(statuses) = statuses.collect::<Option<Vec<_>>>() else { return false };
+    let hashes = BTreeSet::from_iter(statuses.iter().map(|status| status.program_hash));
+    match Vec::from_iter(hashes)[..] {
+        // In a rolling patch, the last servers get their shards from those that have the patch.
+        [Some(hash)] => {
+            statuses.iter().any(|status| status.has_new_build) && !fatal_builds.contains(&hash)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,443 @@
+//! The snapshot rounds of one generation: cut, seal, complete. See [`worldcut_protocol::protocol::control`].
+//!
+//! A status costs a few lookups for each open snapshot, and only a cut does work for every server.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use worldcut_protocol::defect::{Defect, Defects};
+use worldcut_protocol::ids::{Currency, Epoch, NodeId, Tick};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::SnapshotInfo;
+use worldcut_protocol::protocol::control::{
+    BatchTotal, MAX_OPEN_SNAPSHOTS, ServerStatus, StoreReport,
+};
+use worldcut_protocol::settings::TICK_PERIOD;
+
+use super::catalog::{Catalog, Change, IDLE_TICK_KEY, Operation};
+use super::open_snapshot::{OpenSnapshot, Ownership};
+use super::pacing::{Pacer, find_median};
+use super::trace::Tracer;
+
+/// The most snapshots that are open while no server needs a cut. The rest are reserved for those.
+pub(super) const USUAL_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 4;
+/// The most that are open while no server has to repair a lost chain. Any other cut can wait for a
+/// completion, but then nothing completes before the cut.
+const URGENT_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 2;
+
+/// Cuts are at least the age of the oldest open snapshot, divided by this, apart. Slow rounds so get
+/// evenly spaced cuts, and not a burst up to [`USUAL_OPEN_SNAPSHOTS`] and then none.
+const CUTS_PER_ROUND: u32 = 5;
+
+/// The longest interval while a server reports [`ServerStatus::is_budget_low`].
+const LOW_BUDGET_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Cuts pause after this long without a change. An epoch between two ticks often has none.
+const IDLE_DELAY: Duration = TICK_PERIOD.saturating_mul(2);
+
+/// The catalog records the tick of an idle world whenever that has advanced this far.
+const IDLE_TICK_STEP: Tick = 20;
+
+/// [`Catalog::id_count`] rises in steps of this size, so that few completions have to change it.
+const ID_COUNT_STEP: u64 = 1 << 24;
+
+pub(super) struct Rounds {
+    pub placement: Arc<Placement>,
+    /// The servers that own shards up to the handoff's last epoch, and after it.
+    owners: [Arc<Ownership>; 2],
+    /// `cut`, `sealed` and `complete` start at the epoch before the generation's first.
+    pub cut: Epoch,
+    pub sealed: Epoch,
+    complete: Epoch,
+    pub tick: Tick,
+    pub is_running: bool,
+    /// Cuts are paused, and the last one has been audited.
+    pub is_idle: bool,
+    /// Nothing has changed for [`IDLE_DELAY`], so only a change or a request causes a cut.
+    is_paused: bool,
+    /// The time of the newest cut that is known to follow a change.
+    last_change_time: Option<Time>,
+    /// The members whose last status had no [`ServerStatus::unchanged_since`], or that have sent none.
+    changing: BTreeSet<NodeId>,
+    /// The highest epoch that is known to have a change.
+    last_changed_epoch: Epoch,
+    /// For each idle server, a tick up to which snapshot `complete` has all its changes.
+    idle_ticks: BTreeMap<NodeId, Tick>,
+    is_halted: bool,
+    /// See [`super::histories::is_generation_recorded`].
+    pub is_recorded: bool,
+    /// No earlier leader has announced a cut above `cut`. After a takeover this holds only once
+    /// this leader has cut: its predecessor's last announcement may have reached gateways alone.
+    pub is_cut_known: bool,
+    last_cut_time: Option<Time>,
+    pub pacer: Pacer,
+    pub tracer: Tracer,
+    needs_cut: bool,
+    needs_repair_cut: bool,
+    is_budget_low: bool,
+    has_changes: bool,
+    /// The members that may still follow an earlier leader.
+    unfenced: BTreeSet<NodeId>,
+    /// The owners and targets that do not know the handoff's last epoch.
+    unnotified: BTreeSet<NodeId>,
+    /// The owners that have not reported their shards as loaded since this leader took over the
+    /// generation, or since a handoff's last cut. Other cuts wait for no status.
+    unloaded: BTreeSet<NodeId>,
+    /// The servers that report [`ServerStatus::has_large_backlog`]. Every open snapshot would store
+    /// its own copy of their messages or rows, so only an urgent cut adds a second one.
+    backlogged: BTreeSet<NodeId>,
+    open: BTreeMap<Epoch, OpenSnapshot>,
+    /// The servers that are due the total of an epoch, and that total.
+    due_totals: Vec<(NodeId, Epoch, u64)>,
+    /// The newest audited snapshot that has not been proposed.
+    audited: Option<SnapshotInfo>,
+    /// The newest snapshot that has been audited, whether or not it has been proposed.
+    audited_epoch: Epoch,
+    /// The highest [`worldcut_protocol::audit::Audit::max_id_count`] of an audited snapshot.
+    max_id_count: u64,
+    /// The first violation of this generation. Nothing completes after it.
+    pub fault: Option<String>,
+}
+
+impl Rounds {
+    /// `is_inherited` says that an earlier leader started the generation.
+    pub(super) fn new(placement: Arc<Placement>, catalog: &Catalog, is_inherited: bool) -> Self {
+        let start = catalog.newest.id.max(placement.first_epoch - 1);
+        let members = placement.members.keys().copied();
+        let mut rounds = Self {
+            placement: placement.clone(),
+            owners: Default::default(),
+            cut: start,
+            sealed: start,
+            complete: start,
+            tick: 0,
+            is_running: start >= placement.first_epoch,
+            is_idle: false,
+            is_paused: false,
+            last_change_time: None,
+            changing: members.clone().collect(),
+            last_changed_epoch: placement.first_epoch,
+            idle_ticks: BTreeMap::new(),
+            is_halted: catalog.get_halting_fault().is_some(),
+            is_recorded: false,
+            is_cut_known: !is_inherited,
+            last_cut_time: None,
+            pacer: Pacer::default(),
+            tracer: Tracer::default(),
+            needs_cut: false,
+            needs_repair_cut: false,
+            is_budget_low: false,
+            has_changes: false,
+            unfenced: members.filter(|_| is_inherited).collect(),
+            unnotified: BTreeSet::new(),
+            unloaded: BTreeSet::new(),
+            backlogged: BTreeSet::new(),
+            open: BTreeMap::new(),
+            due_totals: Vec::new(),
+            audited: None,
+            audited_epoch: start,
+            max_id_count: 0,
+            fault: None,
+        };
+        rounds.set_placement(placement);
+        rounds.unloaded = rounds.get_owners(start + 1).clone();
+        rounds
+    }
+
+    /// Adopts another placement of the same generation.
+    pub(super) fn set_placement(&mut self, placement: Arc<Placement>) {
+        self.owners = [0, Epoch::MAX].map(|epoch| Arc::new(Ownership::new(&placement, epoch)));
+        self.unfenced.retain(|server| placement.members.contains_key(server));
+        self.backlogged.retain(|server| placement.members.contains_key(server));
+        self.pacer.retain_servers(|server| placement.members.contains_key(server));
+        self.placement = placement;
+        self.idle_ticks.clear();
+        let members = self.placement.members.keys().copied();
+        self.unnotified = members
+            .filter(|it| self.get_last_epoch().is_some() && self.is_essential(*it))
+            .collect();
+    }
+
+    /// Adopts the newest complete snapshot, which supersedes the open ones before it.
+    pub(super) fn set_complete(&mut self, epoch: Epoch) {
+        if epoch > self.complete {
+            self.complete = epoch;
+            self.sealed = self.sealed.max(epoch);
+            self.is_running = true;
+            self.open = self.open.split_off(&(epoch + 1));
+        }
+    }
+
+    fn get_last_epoch(&self) -> Option<Epoch> {
+        self.placement.handoff.as_ref().and_then(|handoff| handoff.last_epoch)
+    }
+
+    pub(super) fn get_owners(&self, epoch: Epoch) -> &BTreeSet<NodeId> {
+        &self.get_ownership(epoch).owners
+    }
+
+    fn get_ownership(&self, epoch: Epoch) -> &Arc<Ownership> {
+        &self.owners[usize::from(self.get_last_epoch().is_some_and(|last| epoch > last))]
+    }
+
+    /// Returns whether the loss of `server` needs a rollback.
+    pub(super) fn is_essential(&self, server: NodeId) -> bool {
+        self.owners.iter().any(|ownership| ownership.owners.contains(&server))
+    }
+
+    pub(super) fn is_fenced(&self) -> bool {
+        self.unfenced.is_empty()
+    }
+
+    /// `status` has this leader's term, and is the newest of a member in this generation.
+    pub(super) fn handle_status(&mut self, now: Time, server: NodeId, status: &ServerStatus) {
+        if status.epoch > self.complete + MAX_OPEN_SNAPSHOTS + 1 {
+            return;
+        }
+        while self.cut + 1 < status.epoch {
+            self.open_snapshot(now);
+            self.is_running |= self.placement.base != 0;
+        }
+        self.unfenced.remove(&server);
+        match status.has_large_backlog {
+            true => self.backlogged.insert(server),
+            false => self.backlogged.remove(&server),
+        };
+        match status.unchanged_since {
+            Some(epoch) => {
+                self.changing.remove(&server);
+                self.last_changed_epoch = self.last_changed_epoch.max(epoch);
+            }
+            None => _ = self.changing.insert(server),
+        }
+        match status.unchanged_since.is_some_and(|epoch| epoch <= self.complete) {
+            true => self.idle_ticks.insert(server, status.finished_tick),
+            false => self.idle_ticks.remove(&server),
+        };
+        self.pacer.record_host_interval(server, status.host_interval);
+        if status.placement_version >= self.placement.version {
+            self.unnotified.remove(&server);
+        }
+        self.tick = self.tick.max(status.tick);
+        if let Some(fault) = &status.fault {
+            self.fault.get_or_insert_with(|| format!("{server} reported: {fault}"));
+        }
+        if status.epoch == self.cut + 1 {
+            self.handle_current_status(server, status);
+        }
+        for counts in &status.batch_counts {
+            let Some(snapshot) = self.open.get_mut(&counts.epoch) else { continue };
+            let totals = snapshot.record_counts(server, counts).into_iter();
+            self.due_totals.extend(totals.map(|(receiver, total)| (receiver, counts.epoch, total)));
+        }
+        self.record_seal(server, status.sealed);
+        for part in &status.parts {
+            if self.open.get_mut(&part.epoch).is_some_and(|it| it.record_part(now, server, part)) {
+                self.audit_snapshot(part.epoch);
+            }
+        }
+    }
+
+    pub(super) fn handle_store_report(
+        &mut self,
+        now: Time,
+        store: NodeId,
+        report: &StoreReport,
+        defects: Defects,
+    ) {
+        let placement = self.placement.clone();
+        if report.placement != placement.get_id() {
+            return;
+        }
+        for (epoch, index) in report.synced.iter().map(|(epoch, index)| (*epoch, *index as usize)) {
+            let (Some(snapshot), Some(group)) =
+                (self.open.get_mut(&epoch), placement.groups.get(index))
+            else {
+                continue;
+            };
+            let quorum =
+                if defects.contains(Defect::SkipReportQuorum) { 1 } else { group.get_quorum() };
+            if snapshot.record_replica(now, store, index, (&group.stores, quorum)) {
+                self.audit_snapshot(epoch);
+            }
+        }
+    }
+
+    fn handle_current_status(&mut self, server: NodeId, status: &ServerStatus) {
+        self.needs_cut |= status.needs_cut;
+        self.needs_repair_cut |= status.needs_repair_cut;
+        self.is_budget_low |= status.is_budget_low;
+        self.has_changes |= status.has_changes;
+        if status.is_loaded {
+            self.unloaded.remove(&server);
+            self.start_if_ready(&server);
+        }
+    }
+
+    pub(super) fn set_recorded(&mut self) {
+        self.is_recorded = true;
+        self.start_if_ready(&"the stores");
+    }
+
+    fn start_if_ready(&mut self, reporter: &dyn Display) {
+        let may_run = self.placement.base != 0 && self.is_recorded && !self.is_halted;
+        if may_run && self.unloaded.is_empty() && !std::mem::replace(&mut self.is_running, true) {
+            let generation = self.placement.generation;
+            tracing::info!("generation {generation} runs, after waiting last for {reporter}");
+        }
+    }
+
+    /// Takes the totals that the leader of `term` has to send, with their receivers.
+    pub(super) fn drain_totals(&mut self, term: u64) -> impl Iterator<Item = (NodeId, BatchTotal)> {
+        let (generation, sealed) = (self.placement.generation, self.sealed);
+        self.due_totals.drain(..).map(move |(server, epoch, batch_count)| {
+            (server, BatchTotal { term, generation, epoch, batch_count, sealed })
+        })
+    }
+
+    fn record_seal(&mut self, server: NodeId, sealed: Epoch) {
+        for (epoch, snapshot) in self.open.range_mut(..=sealed) {
+            if snapshot.record_seal(server) && *epoch == self.sealed + 1 {
+                self.sealed = *epoch;
+            }
+        }
+    }
+
+    fn report_fault(&mut self, epoch: Epoch, violation: String) {
+        self.fault.get_or_insert_with(|| format!("snapshot {epoch}: {violation}"));
+    }
+
+    /// Every part of the open snapshot `epoch` is durable, and has been reported.
+    fn audit_snapshot(&mut self, epoch: Epoch) {
+        let snapshot = &self.open[&epoch];
+        let timelines = snapshot.list_timelines();
+        self.pacer.record_round_trip(
+            snapshot.cut_time,
+            find_median(timelines.iter().map(|[(_, cut), ..]| *cut)),
+        );
+        self.tracer.record_parts(epoch, snapshot.cut_time, timelines);
+        let audit = &snapshot.audit;
+        if let Err(violation) = audit.check(self.placement.shards.len()) {
+            return self.report_fault(epoch, violation);
+        }
+        if self.audited_epoch > epoch {
+            return;
+        }
+        self.audited_epoch = epoch;
+        self.max_id_count = self.max_id_count.max(audit.max_id_count);
+        let change_time = self.last_change_time.get_or_insert(snapshot.cut_time);
+        if snapshot.change_count > 0 || audit.in_flight.count > 0 {
+            *change_time = snapshot.cut_time.max(*change_time);
+            self.last_changed_epoch = self.last_changed_epoch.max(epoch);
+        }
+        self.is_paused = snapshot.cut_time >= *change_time + IDLE_DELAY;
+        self.is_idle = self.is_paused && epoch == self.cut;
+        self.audited = Some(SnapshotInfo {
+            in_flight_count: audit.in_flight.count as u64,
+            object_count: audit.actual.objects.count as u64,
+            gold_supply: audit.actual.get_amount(Currency::GOLD).try_into().unwrap_or(u64::MAX),
+            ..snapshot.info.clone()
+        });
+    }
+
+    /// Returns whether nothing is known to have changed since the newest complete snapshot.
+    pub(super) fn is_fully_saved(&self) -> bool {
+        self.is_idle && !self.has_changes && self.complete >= self.cut
+    }
+
+    /// Returns a complete snapshot after which nothing is known to have changed, if the world is idle.
+    /// The servers remember their last changes, so the result outlasts a change of the leader.
+    pub(super) fn find_unchanged_since(&self) -> Option<Epoch> {
+        let is_reported = self.placement.handoff.is_none()
+            && self.last_changed_epoch <= self.complete
+            && self.changing.is_disjoint(self.get_owners(Epoch::MAX));
+        (is_reported.then_some(self.last_changed_epoch))
+            .or(self.is_fully_saved().then_some(self.complete))
+    }
+
+    /// Returns the snapshot to commit as complete, if there is one.
+    pub(super) fn take_audited(&mut self) -> Option<SnapshotInfo> {
+        self.audited.take().filter(|info| info.id > self.complete && self.fault.is_none())
+    }
+
+    /// Returns the change that makes [`Catalog::id_count`] cover the audited snapshots, if needed.
+    pub(super) fn plan_id_count(&self, catalog: &Catalog) -> Option<Change> {
+        let is_exceeded = self.max_id_count > catalog.id_count;
+        is_exceeded.then(|| Change::SetIdCount(self.max_id_count.next_multiple_of(ID_COUNT_STEP)))
+    }
+
+    /// Returns the change that saves the time of a world that takes no snapshots, if one is due.
+    pub(super) fn plan_idle_tick(&self, catalog: &Catalog) -> Option<Vec<Change>> {
+        let owners = self.get_owners(Epoch::MAX).iter();
+        let tick = *owners.map(|server| self.idle_ticks.get(server)).min()??;
+        let is_due = self.placement.handoff.is_none()
+            && self.fault.is_none()
+            && catalog.newest.id >= self.placement.first_epoch
+            && tick >= catalog.get_idle_tick().max(catalog.newest.tick) + IDLE_TICK_STEP;
+        is_due.then(|| vec![Change::SetOperation(IDLE_TICK_KEY, Operation::IdleTick(tick))])
+    }
+
+    /// Returns when the next cut is due, or `None` while it depends on a status or a commit.
+    /// `requested_epoch` is the highest epoch that an admin request waits for.
+    pub(super) fn get_next_cut_time(
+        &self,
+        interval: Duration,
+        requested_epoch: Epoch,
+    ) -> Option<Time> {
+        let is_urgent = self.needs_cut || !self.is_cut_known;
+        let max_open_count = match is_urgent {
+            true if self.needs_repair_cut => MAX_OPEN_SNAPSHOTS,
+            true => URGENT_OPEN_SNAPSHOTS,
+            false if self.backlogged.is_empty() => USUAL_OPEN_SNAPSHOTS,
+            false => 1,
+        };
+        let is_handoff = self.get_last_epoch() == Some(self.cut + 1);
+        // A new world is cut before it runs: once for its bases, and then as its servers ask.
+        let is_creation = self.placement.base == 0 && (self.last_cut_time.is_none() || is_urgent);
+        let is_possible = (self.is_running || is_creation && !self.is_halted)
+            && self.fault.is_none()
+            && self.is_fenced()
+            && self.unloaded.is_empty()
+            && self.cut - self.complete < max_open_count
+            && (!is_handoff || self.unnotified.is_empty());
+        if !is_possible {
+            return None;
+        }
+        let interval =
+            if self.is_budget_low { interval.min(LOW_BUDGET_INTERVAL) } else { interval };
+        match self.last_cut_time {
+            _ if is_urgent || is_handoff || requested_epoch > self.cut => Some(Time::ZERO),
+            None => Some(Time::ZERO),
+            Some(_) if self.is_paused && !self.has_changes => None,
+            Some(time) => {
+                let oldest_time = self.open.values().next().map_or(time, |oldest| oldest.cut_time);
+                let spacing = time.saturating_sub(oldest_time) / CUTS_PER_ROUND;
+                Some(time.saturating_add(interval.max(spacing).max(self.pacer.get_min_interval())))
+            }
+        }
+    }
+
+    pub(super) fn announce_cut(&mut self, now: Time) {
+        self.open_snapshot(now);
+        self.is_cut_known = true;
+        self.last_cut_time = Some(now);
+    }
+
+    fn open_snapshot(&mut self, now: Time) {
+        self.cut += 1;
+        if self.get_last_epoch() == Some(self.cut) {
+            self.unloaded = self.get_owners(self.cut + 1).clone();
+        }
+        if self.has_changes {
+            (self.is_paused, self.last_change_time) = (false, Some(now));
+        }
+        (self.needs_cut, self.has_changes, self.is_idle) = (false, false, false);
+        (self.needs_repair_cut, self.is_budget_low) = (false, false);
+        let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
+        let info = SnapshotInfo { id, generation, tick, ..SnapshotInfo::default() };
+        self.open.insert(id, OpenSnapshot::new(now, self.get_ownership(id).clone(), info));
+    }
+}

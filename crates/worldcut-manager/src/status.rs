@@ -1,0 +1,301 @@
+//! Describes the cluster to operators.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use worldcut_protocol::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::ReplicaGroup;
+use worldcut_protocol::protocol::admin::{
+    ClusterState, ClusterStatus, NodeStatus, RECOVERY_IN_PROGRESS,
+};
+
+use super::catalog::Catalog;
+use super::consensus::RaftNode;
+use super::generations::StartError;
+use super::observations::{LeaderContext, Observations};
+use super::recovery::Recovery;
+use super::trace::TRACE_WINDOW;
+use super::{join_names, lost_chains, retention, splitter, topology_change};
+
+/// A deposed leader loses its quorum, and so its clock stops, well within this time. One that is
+/// still behind the stores afterwards has really lost entries.
+const STALENESS_DELAY: Duration = Duration::from_millis(500);
+
+const LISTED_SNAPSHOT_COUNT: usize = 64;
+
+/// See [`NodeStatus::is_silent`].
+const MAX_SILENCE: Duration = Duration::from_secs(1);
+
+/// The share of a shard's serials from which their use is among the warnings.
+const ID_WARNING_PERCENT: u64 = 50;
+
+/// How long a fault that a rollback repaired stays among the warnings.
+const FAULT_WARNING_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// Returns whether the catalog may be old without the status saying so: a new leader has no status
+/// of a store yet, or one has just contradicted it. Either lasts at most [`STALENESS_DELAY`].
+pub(super) fn is_catalog_unverified(observed: &Observations, time_as_leader: Duration) -> bool {
+    match &observed.staleness {
+        Some((_, since)) => observed.health.clock <= *since + STALENESS_DELAY,
+        None => observed.health.stores.is_empty() && time_as_leader <= STALENESS_DELAY,
+    }
+}
+
+pub(super) fn build_status(
+    now: Time,
+    observed: &Observations,
+    recovery: &Recovery,
+    raft_node: &RaftNode,
+) -> ClusterStatus {
+    let (catalog, health) = (&raft_node.catalog, &observed.health);
+    let build_node_status = |node: NodeId| NodeStatus {
+        is_up: match node.role {
+            Role::Manager => raft_node.is_in_contact(now, node),
+            _ => health.is_up(node),
+        },
+        is_silent: node.role != Role::Manager && health.get_silence(node) > MAX_SILENCE,
+        is_drained: catalog.drained.contains(&node),
+        server: health.servers.get(&node).and_then(|record| record.load.clone()),
+        store: health.stores.get(&node).map(|record| record.status.clone()),
+        gateway: health.gateways.get(&node).copied(),
+        ..NodeStatus::default()
+    };
+    let nodes = observed.get_topology().nodes.keys();
+    let nodes: BTreeMap<_, _> = nodes.map(|node| (*node, build_node_status(*node))).collect();
+    let voters = raft_node.list_settled_voters();
+    let mut warnings = list_node_warnings(observed, recovery, &nodes, &voters);
+    if let Some(context) = observed.get_context(catalog) {
+        warnings.extend(list_archive_warnings(context));
+    }
+    let newest = &catalog.newest;
+    let state = get_state(observed, recovery, catalog);
+    let running = observed.get_context(catalog).filter(|_| state == ClusterState::Running);
+    ClusterStatus {
+        state,
+        is_catalog_stale: observed.staleness.is_some()
+            && find_blocked_reason(observed, recovery, catalog).is_some(),
+        is_recovery_pending: catalog.is_recovered,
+        leader: observed.config.id,
+        voters,
+        expected_voter_count: observed.get_voter_count(),
+        placement: catalog.placement.clone(),
+        newest_complete_snapshot: newest.id,
+        milliseconds_since_snapshot: observed.snapshot_age.get_age_ms(now, newest.id),
+        snapshot_interval_ms: observed.config.settings.snapshot.interval_ms,
+        is_idle: running.is_some_and(|context| context.rounds.is_fully_saved()),
+        unchanged_since: running.and_then(|context| context.rounds.find_unchanged_since()),
+        backup_age_ms: catalog
+            .backup_unix_time_ms
+            .map(|time_ms| observed.unix_time_ms.abs_diff(time_ms)),
+        completed_count: catalog.completed_count,
+        recent_snapshots: catalog
+            .recent_snapshots
+            .iter()
+            .rev()
+            .take(LISTED_SNAPSHOT_COUNT)
+            .rev()
+            .cloned()
+            .collect(),
+        trace: observed
+            .rounds
+            .as_ref()
+            .map(|it| it.tracer.summarize(TRACE_WINDOW))
+            .unwrap_or_default(),
+        rollbacks: catalog.rollbacks.iter().cloned().collect(),
+        nodes,
+        foreign_peers: Vec::new(),
+        handlers: Vec::new(),
+        certificates: BTreeMap::new(),
+        split_zones: observed
+            .get_context(catalog)
+            .map(splitter::list_split_zones)
+            .unwrap_or_default(),
+        warnings,
+    }
+}
+
+pub(super) fn get_state(
+    observed: &Observations,
+    recovery: &Recovery,
+    catalog: &Catalog,
+) -> ClusterState {
+    let is_running = observed.get_context(catalog).is_some_and(|context| {
+        let has_loss = || {
+            let mut members = context.placement.members.iter();
+            members.any(|(server, member)| {
+                context.rounds.is_essential(*server)
+                    && context.health.describe_loss(*server, member).is_some()
+            })
+        };
+        context.rounds.is_running
+            && context.rounds.is_fenced()
+            && !recovery.is_pending()
+            && !has_loss()
+    });
+    match find_blocked_reason(observed, recovery, catalog) {
+        Some(reason) => ClusterState::Blocked { reason },
+        // Its generation and newest snapshot may be older than the world's.
+        None if catalog.is_recovered => {
+            ClusterState::Blocked { reason: RECOVERY_IN_PROGRESS.into() }
+        }
+        None if is_running && observed.is_authoritative(catalog) => ClusterState::Running,
+        None if catalog.highest_epoch == 0 => ClusterState::Starting,
+        None => ClusterState::Recovering,
+    }
+}
+
+/// Returns why the world cannot run until a node returns or an operator acts, if that is so.
+pub(super) fn find_blocked_reason(
+    observed: &Observations,
+    recovery: &Recovery,
+    catalog: &Catalog,
+) -> Option<String> {
+    if let Some((reason, since)) = &observed.staleness {
+        return (observed.health.clock > *since + STALENESS_DELAY).then(|| reason.clone());
+    }
+    if let Some(StartError::Blocked(reason)) = &recovery.start_error {
+        return Some(reason.clone());
+    }
+    if let Some(fault) = catalog.get_halting_fault() {
+        return Some(format!(
+            "an inconsistency has recurred ({}); restart every server with a corrected build, or \
+             run `snapshot restore`",
+            fault.description
+        ));
+    }
+    let context @ LeaderContext { placement, health, rounds, .. } =
+        observed.get_context(catalog)?;
+    // A rollback is about to give the shards of these servers to others.
+    let mut replaced = recovery.evictions.list_evicted_servers(context);
+    replaced.extend(lost_chains::list_stalled_servers(context));
+    let servers =
+        placement.members.keys().filter(|it| health.is_up(**it) && !replaced.contains(it));
+    let statuses = servers.filter_map(|it| Some((it, health.get_member_status(placement, *it)?)));
+    // The target of a handoff is not loading a shard of its own, and so blocks nothing.
+    let mut loading = statuses.clone().filter(|(_, status)| !status.is_loaded);
+    if let Some((server, error)) = loading.find_map(|(id, it)| Some((id, it.load_error.as_ref()?)))
+    {
+        return Some(format!("{error} (reported by {server})"));
+    }
+    let shards: BTreeSet<_> = statuses.flat_map(|(_, status)| &status.missing_shards).collect();
+    let can_record = |group: &ReplicaGroup| {
+        group.list_holders().filter(|store| health.is_writable(*store)).count()
+            >= group.get_quorum()
+    };
+    let is_waiting = !rounds.is_running && !rounds.is_recorded && health.clock > health.timeout;
+    if shards.is_empty() && is_waiting && !placement.groups.iter().any(can_record) {
+        let generation = placement.generation;
+        return Some(format!("too few stores can record generation {generation}; start another"));
+    }
+    let holders = shards.iter().flat_map(|shard| placement.get_group(**shard).list_holders());
+    let holders = join_names(holders.collect::<BTreeSet<_>>());
+    (!shards.is_empty()).then(|| {
+        let (shards, id) = (join_names(shards), catalog.newest.id);
+        format!(
+            "no store can supply shards {shards} of snapshot {id}; their replicas are on {holders}"
+        )
+    })
+}
+
+fn list_node_warnings(
+    observed: &Observations,
+    recovery: &Recovery,
+    nodes: &BTreeMap<NodeId, NodeStatus>,
+    voters: &[NodeId],
+) -> Vec<String> {
+    let mut warnings = Vec::new();
+    if let Some(StartError::Waiting(reason)) = &recovery.start_error {
+        warnings.push(reason.clone());
+    }
+    if observed.get_topology().machines.len() == 1 {
+        warnings.push(
+            "the cluster has one machine, so one replica: use it for development only".into(),
+        );
+    }
+    let down: Vec<_> =
+        nodes.iter().filter(|(_, status)| !status.is_up).map(|(node, _)| node).collect();
+    if !down.is_empty() {
+        warnings.push(format!("down or out of service: {}", join_names(down)));
+    }
+    let voter_count =
+        voters.iter().filter(|voter| nodes.get(voter).is_some_and(|status| status.is_up)).count();
+    if voter_count < observed.get_voter_count() {
+        warnings.push(format!("only {voter_count} voting managers are in service"));
+    }
+    for (node, status) in nodes {
+        warnings.extend(recovery.evictions.describe_exclusion(*node, &observed.health));
+        let server = observed.health.servers.get(node).map(|record| &record.status);
+        if let Some(error) = server.filter(|s| s.is_loaded).and_then(|s| s.load_error.as_ref()) {
+            warnings.push(format!("{node} cannot take shards: {error}"));
+        }
+        let Some(store) = &status.store else { continue };
+        if let Some(error) = &store.disk_error {
+            warnings.push(format!("the disk of {node} is failing: {error}"));
+        }
+        if let Some(error) = &store.read_error {
+            warnings.push(format!("{node} may lack data: {error}"));
+        }
+        if store.corrupt_block_count > 0 {
+            let count = store.corrupt_block_count;
+            warnings.push(format!("{node} has found {count} unreadable or corrupt blocks"));
+        }
+        let settings = &observed.config.settings.retention;
+        warnings.extend(retention::describe_excess(*node, store, settings));
+    }
+    warnings
+}
+
+fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
+    let LeaderContext { catalog, placement, health, .. } = context;
+    let mut warnings = Vec::new();
+    if let Some(fault) = &catalog.fault
+        && context.unix_time_ms.abs_diff(fault.unix_time_ms) < FAULT_WARNING_MS
+    {
+        warnings.push(format!(
+            "the world was rolled back after an inconsistency: {}",
+            fault.description
+        ));
+    }
+    warnings.extend(placement.quarantined.iter().map(|handler| format!("quarantined: {handler}")));
+    let offset =
+        get_serial_offset(placement.generation, placement.lineage.get_current().first_epoch);
+    let used_percent = 100 * (offset + catalog.id_count) / SERIAL_COUNT;
+    if used_percent >= ID_WARNING_PERCENT {
+        warnings.push(format!(
+            "{used_percent}% of the range of ids is used; each rollback, cold start and restore skips some"
+        ));
+    }
+    if catalog.highest_epoch == 0 {
+        return warnings;
+    }
+    let (mut degraded, mut unwritable) = (Vec::new(), Vec::new());
+    for (index, group) in placement.groups.iter().enumerate() {
+        if !health.has_quorum(placement, index) {
+            unwritable.push(index);
+        } else if !group.stores.iter().all(|store| health.is_whole(*store, index)) {
+            degraded.push(index);
+        }
+    }
+    if !unwritable.is_empty() {
+        warnings.push(format!(
+            "snapshots wait for a quorum of replica groups {}",
+            join_names(unwritable)
+        ));
+    }
+    let mut unavailable = health.list_unavailable_snapshots();
+    unavailable.retain(|id| catalog.find_snapshot(*id).is_some_and(|info| info.is_retained));
+    if !unavailable.is_empty() {
+        warnings.push(format!(
+            "no running store has all of snapshots {}; bring back a store's disk, or run \
+             `snapshot delete`",
+            join_names(unavailable)
+        ));
+    }
+    warnings.extend(super::last_copies::describe_waiting_removal(context));
+    warnings.extend(topology_change::describe_waiting_removal(context));
+    if !degraded.is_empty() {
+        warnings.push(format!("a replica is missing in groups {}", join_names(degraded)));
+    }
+    warnings
+}

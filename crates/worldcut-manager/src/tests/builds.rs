@@ -1,0 +1,176 @@
+//! Servers whose binaries differ.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState, INCOMPATIBLE_BUILD};
+
+use super::{Cluster, SECOND, to_server};
+
+/// Server 0 has just reported that its build cannot read its shard.
+fn launch_with_incompatible_owner() -> Cluster {
+    let mut cluster = Cluster::launch(3, 3);
+    for index in 1..3 {
+        cluster.edit_server_status(to_server(index), |status| status.program_hash = Some(1));
+    }
+    cluster.run_for(SECOND / 5);
+    cluster.edit_server_status(to_server(0), |status| {
+        (status.program_hash, status.is_loaded) = (Some(2), false);
+        status.load_error = Some(INCOMPATIBLE_BUILD.into());
+        status.missing_shards = vec![ShardId(0)];
+    });
+    cluster
+}
+
+#[test]
+fn the_cluster_is_not_blocked_while_an_incompatible_owner_is_replaced() {
+    for delay_ms in (0..200).step_by(10) {
+        let mut cluster = launch_with_incompatible_owner();
+        cluster.run_for(Duration::from_millis(delay_ms));
+        while cluster.newest.generation == 1 {
+            let state = cluster.get_status().state;
+            assert!(!matches!(state, ClusterState::Blocked { .. }), "{state:?}");
+        }
+        cluster.expect_progress(SECOND);
+    }
+}
+
+#[test]
+fn the_status_says_why_an_incompatible_owner_is_banned() {
+    let mut cluster = launch_with_incompatible_owner();
+    cluster.run_for(SECOND);
+    let mut warnings = cluster.get_status().warnings;
+    warnings.retain(|warning| warning.contains("is banned"));
+    let cause = format!("server-0 cannot take shards: {INCOMPATIBLE_BUILD}");
+    assert_eq!(warnings, [format!("server-0 is banned for now: {cause}")]);
+}
+
+fn set_type_hash(cluster: &mut Cluster, indices: Range<u32>, hash: u64) {
+    for index in indices {
+        cluster.edit_server_status(to_server(index), move |status| {
+            (status.program_hash, status.type_hash) = (Some(hash), Some(hash));
+        });
+    }
+}
+
+fn list_members(cluster: &Cluster) -> Vec<u32> {
+    cluster.get_placement().members.keys().map(|server| server.index).collect()
+}
+
+fn launch_with_type_hash(hash: u64) -> Cluster {
+    let mut cluster = Cluster::new(1, 4, 4);
+    set_type_hash(&mut cluster, 0..4, hash);
+    cluster.create_world()
+}
+
+#[test]
+fn a_server_with_another_type_hash_does_not_join_a_running_world() {
+    let mut cluster = launch_with_type_hash(1);
+    for index in 1..4 {
+        set_type_hash(&mut cluster, index..index + 1, 2);
+        cluster.start_node(to_server(index));
+        cluster.run_for(3 * SECOND);
+        cluster.expect_progress(SECOND);
+    }
+    assert_eq!(list_members(&cluster), [0]);
+    let warnings = cluster.get_status().warnings;
+    assert!(
+        warnings.iter().any(|it| it.starts_with("server-3 cannot take shards")),
+        "{warnings:?}"
+    );
+
+    cluster.kill_node(to_server(0));
+    cluster.run_for(SECOND);
+    cluster.expect_progress(25 * SECOND);
+    assert_eq!(list_members(&cluster), [1, 2, 3]);
+}
+
+#[test]
+fn a_cold_start_takes_the_servers_with_the_most_common_type_hash() {
+    for minority_hash in [1, 3] {
+        let mut cluster = launch_with_type_hash(minority_hash);
+        cluster.kill_all();
+        set_type_hash(&mut cluster, 1..4, 2);
+        cluster.start_all();
+        cluster.run_for(5 * SECOND);
+        cluster.expect_progress(SECOND);
+        assert_eq!(list_members(&cluster), [1, 2, 3]);
+    }
+}
+
+#[test]
+fn an_excluded_server_does_not_take_the_world_while_the_others_restart() {
+    let mut cluster = launch_with_type_hash(1);
+    set_type_hash(&mut cluster, 3..4, 2);
+    cluster.start_node(to_server(3));
+    cluster.run_for(30 * SECOND);
+    (0..3).for_each(|index| cluster.kill_node(to_server(index)));
+    cluster.run_for(5 * SECOND);
+    cluster.start_all();
+    cluster.run_for(5 * SECOND);
+    cluster.expect_progress(SECOND);
+    assert_eq!(list_members(&cluster), [0, 1, 2]);
+}
+
+#[test]
+fn the_other_half_of_the_servers_replaces_a_build_that_cannot_read_the_world() {
+    let mut cluster = launch_with_type_hash(1);
+    cluster.kill_all();
+    for index in 0..2 {
+        cluster.edit_server_status(to_server(index), |status| {
+            (status.program_hash, status.type_hash) = (Some(2), Some(2));
+            (status.is_loaded, status.load_error) = (false, Some(INCOMPATIBLE_BUILD.into()));
+        });
+    }
+    cluster.start_all();
+    cluster.run_for(8 * SECOND);
+    cluster.expect_progress(SECOND);
+    assert_eq!(list_members(&cluster), [2, 3]);
+}
+
+#[test]
+fn a_new_world_waits_until_all_servers_have_one_type_hash() {
+    let mut cluster = Cluster::new(1, 4, 4);
+    set_type_hash(&mut cluster, 0..3, 1);
+    set_type_hash(&mut cluster, 3..4, 2);
+    cluster.start_all();
+    cluster.run_for(3 * SECOND);
+    cluster.expect_blocked("the binary of server-3");
+    set_type_hash(&mut cluster, 3..4, 1);
+    cluster.expect_progress(2 * SECOND);
+}
+
+#[test]
+fn an_empty_server_that_cannot_read_its_preload_holds_up_no_drain() {
+    let mut cluster = Cluster::launch(4, 4);
+    set_type_hash(&mut cluster, 0..3, 1);
+    cluster.edit_server_status(to_server(3), |status| {
+        status.program_hash = Some(2);
+        if std::mem::take(&mut status.is_preloaded) {
+            status.load_error = Some(INCOMPATIBLE_BUILD.into());
+        }
+    });
+    cluster.start_node(to_server(3));
+    cluster.run_for(5 * SECOND);
+    cluster.run_request(AdminRequest::DrainServer { server: to_server(0) });
+    assert_eq!([0, 3].map(|index| cluster.count_shards(to_server(index))), [0, 0]);
+    assert_eq!(cluster.newest.generation, 2);
+}
+
+#[test]
+fn an_owner_that_cannot_read_its_preload_holds_up_no_drain() {
+    let mut cluster = Cluster::launch(4, 4);
+    set_type_hash(&mut cluster, 0..3, 1);
+    cluster.edit_server_status(to_server(3), |status| {
+        (status.program_hash, status.type_hash) = (Some(2), Some(1));
+        if std::mem::take(&mut status.is_preloaded) {
+            status.load_error = Some(INCOMPATIBLE_BUILD.into());
+        }
+    });
+    cluster.run_for(5 * SECOND);
+    cluster.ask_managers(1, &AdminRequest::DrainServer { server: to_server(0) });
+    cluster.run_for(30 * SECOND);
+    let shard_count = cluster.count_shards(to_server(0));
+    assert_eq!(shard_count, 0, "the drain waits for the timeout of the preload");
+}

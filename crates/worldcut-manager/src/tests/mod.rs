@@ -1,0 +1,41 @@
+//! Real managers among nodes that speak only the control protocol, so that a test can make a node
+//! report anything. `worldcut-sim` runs the managers with the real nodes.
+
+mod addresses;
+mod admin;
+mod builds;
+mod cluster;
+mod consensus;
+mod format;
+mod health;
+mod monitoring;
+mod nodes;
+mod placement;
+mod probation;
+mod quarantine;
+mod reads;
+mod recovery;
+mod rounds;
+mod silences;
+mod splits;
+mod store_links;
+
+use std::time::Duration;
+
+use worldcut_protocol::ids::{NodeId, Role};
+
+use self::cluster::Cluster;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+const fn to_manager(index: u32) -> NodeId {
+    NodeId::new(Role::Manager, index)
+}
+
+const fn to_server(index: u32) -> NodeId {
+    NodeId::new(Role::Server, index)
+}
+
+const fn to_store(index: u32) -> NodeId {
+    NodeId::new(Role::Store, index)
+}

@@ -1,0 +1,197 @@
+//! Reports of handlers that hang or abort.
+
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerReport};
+
+use super::{Cluster, SECOND, to_server};
+
+const HANDLER: HandlerId = HandlerId { object: ObjectId(1), tag: 1 };
+
+/// Returns whether the leader answers that the handler is quarantined.
+fn report_handler(cluster: &mut Cluster, server_index: u32, fault: HandlerFault) -> bool {
+    let server = to_server(server_index);
+    let incarnation = cluster.get_placement().members[&server].incarnation;
+    let report = HandlerReport { server, incarnation, handler: HANDLER, fault };
+    matches!(cluster.run_request(AdminRequest::ReportHandler(report)), AdminReply::Done)
+}
+
+fn set_build(cluster: &mut Cluster, server_index: u32, program_hash: u64, has_new_build: bool) {
+    cluster.edit_server_status(to_server(server_index), move |status| {
+        (status.program_hash, status.has_new_build) = (Some(program_hash), has_new_build);
+    });
+}
+
+#[test]
+fn a_fatal_handler_costs_one_rollback_even_if_its_server_does_not_exit() {
+    let mut cluster = Cluster::launch(3, 3);
+    assert!(report_handler(&mut cluster, 0, HandlerFault::Fatal));
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+    let causes = cluster.get_status().rollbacks.into_iter().map(|rollback| rollback.cause);
+    assert_eq!(Vec::from_iter(causes), ["server-0 ran a handler that hung or aborted"]);
+    cluster.expect_progress(SECOND);
+}
+
+#[test]
+fn a_stalled_handler_is_quarantined_only_while_it_stalls_two_servers() {
+    let mut cluster = Cluster::launch(3, 3);
+    for reports in [[(0, 1), (0, 2)], [(1, 1), (2, 1)]] {
+        for (index, timeout_count) in reports {
+            assert!(!report_handler(&mut cluster, index, HandlerFault::Stalled { timeout_count }));
+        }
+        cluster.run_for(5 * SECOND);
+    }
+    assert!(cluster.get_placement().quarantined.is_empty());
+    assert_eq!(cluster.newest.generation, 1);
+    assert!(!report_handler(&mut cluster, 1, HandlerFault::Stalled { timeout_count: 2 }));
+    assert!(report_handler(&mut cluster, 2, HandlerFault::Stalled { timeout_count: 1 }));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+}
+
+#[test]
+fn stalls_quarantine_no_handler_while_most_servers_are_starved() {
+    let mut cluster = Cluster::launch(3, 3);
+    for index in 0..3 {
+        cluster.edit_server_status(to_server(index), |status| status.heartbeat_delay_ms = 50);
+    }
+    cluster.run_for(SECOND);
+    for index in 0..3 {
+        assert!(!report_handler(&mut cluster, index, HandlerFault::Stalled { timeout_count: 2 }));
+    }
+}
+
+#[test]
+fn a_quarantine_outlasts_a_cold_start_and_ends_with_a_new_build() {
+    let mut cluster = Cluster::launch(3, 3);
+    (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));
+    cluster.edit_server_status(to_server(0), |status| {
+        (status.program_hash, status.fatal_handler) = (Some(1), Some(HANDLER));
+    });
+    cluster.run_for(SECOND);
+    (0..3).for_each(|index| set_build(&mut cluster, index, 1, true));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+    cluster.topology.clone().nodes.keys().for_each(|node| cluster.kill_node(*node));
+    cluster.start_all();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_placement().generation, 2);
+    for index in 0..3 {
+        assert!(cluster.get_placement().quarantined.contains(&HANDLER), "{index}");
+        set_build(&mut cluster, index, 2, true);
+        cluster.run_for(SECOND);
+    }
+    assert!(cluster.get_placement().quarantined.is_empty());
+}
+
+#[test]
+fn an_interrupted_handler_is_quarantined_only_if_rollbacks_replay_it() {
+    let mut cluster = Cluster::launch(3, 3);
+    let reports = [(1, 100), (2, 200), (3, 300), (3, 300), (4, 301), (5, 300)];
+    let results = reports.map(|(incarnation, tick)| {
+        let fault = HandlerFault::Interrupted { tick };
+        let report = HandlerReport { server: to_server(0), incarnation, handler: HANDLER, fault };
+        matches!(cluster.run_request(AdminRequest::ReportHandler(report)), AdminReply::Done)
+    });
+    assert_eq!(results, [false, false, false, false, false, true]);
+}
+
+#[test]
+fn a_handler_that_is_fatal_on_three_objects_is_quarantined_on_all() {
+    let mut cluster = Cluster::launch(3, 3);
+    let results = [(2, 1), (3, 1), (4, 2), (4, 1)].map(|(object, tag)| {
+        let handler = HandlerId { object: ObjectId(object), tag };
+        let report = HandlerReport {
+            server: to_server(0),
+            incarnation: 0,
+            handler,
+            fault: HandlerFault::Fatal,
+        };
+        cluster.run_request(AdminRequest::ReportHandler(report));
+        HANDLER.is_quarantined(&cluster.get_placement().quarantined)
+    });
+    assert_eq!(results, [false, false, false, true]);
+    assert!(!HandlerId { tag: 2, ..HANDLER }.is_quarantined(&cluster.get_placement().quarantined));
+}
+
+#[test]
+fn an_operator_releases_a_fatal_handler_until_it_is_fatal_again() {
+    let mut cluster = Cluster::launch(3, 3);
+    for server_index in 0..2 {
+        assert!(report_handler(&mut cluster, server_index, HandlerFault::Fatal));
+        cluster
+            .run_request(AdminRequest::SetQuarantine { tag: HANDLER.tag, is_quarantined: false });
+        cluster.run_for(SECOND);
+        assert!(cluster.get_placement().quarantined.is_empty());
+    }
+}
+
+#[test]
+fn a_quarantine_by_an_operator_outlasts_a_new_build() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.run_request(AdminRequest::SetQuarantine { tag: HANDLER.tag, is_quarantined: true });
+    for index in 0..3 {
+        set_build(&mut cluster, index, 2, true);
+    }
+    cluster.run_for(SECOND);
+    assert!(HANDLER.is_quarantined(&cluster.get_placement().quarantined));
+}
+
+#[test]
+fn a_quarantine_ends_once_a_rolling_patch_has_reached_every_owner() {
+    let mut cluster = Cluster::launch(3, 3);
+    (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));
+    cluster.run_for(SECOND);
+    assert!(report_handler(&mut cluster, 0, HandlerFault::Fatal));
+    cluster.run_for(5 * SECOND);
+    // Only the first server has loaded a shard from the old build.
+    for index in 0..3 {
+        set_build(&mut cluster, (index + 1) % 3, 2, index == 0);
+        cluster.run_for(SECOND);
+        let placement = cluster.get_placement();
+        let has_old_owner = (index + 2..4)
+            .any(|old| placement.shards.iter().any(|shard| shard.server == to_server(old % 3)));
+        assert_eq!(placement.quarantined.contains(&HANDLER), has_old_owner, "{index}");
+    }
+}
+
+#[test]
+fn a_quarantine_outlasts_a_reverted_patch_and_a_change_of_leader() {
+    let mut cluster = Cluster::launch(3, 3);
+    (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));
+    cluster.run_for(SECOND);
+    assert!(report_handler(&mut cluster, 0, HandlerFault::Fatal));
+    // More operations than the catalog keeps.
+    for _ in 0..300 {
+        cluster.run_request(AdminRequest::SetQuarantine { tag: 2, is_quarantined: false });
+    }
+    set_build(&mut cluster, 1, 2, true);
+    cluster.kill_node(cluster.get_leader());
+    cluster.run_for(5 * SECOND);
+    set_build(&mut cluster, 1, 1, true);
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+}
+
+#[test]
+fn only_the_build_that_was_last_fatal_keeps_a_quarantine() {
+    let mut cluster = Cluster::launch(3, 3);
+    for (fatal_hash, next_hash) in [(1, 2), (2, 1)] {
+        // The patch has reached one server when the handler ends another.
+        for (index, hash) in [(0, fatal_hash), (1, fatal_hash), (2, next_hash)] {
+            set_build(&mut cluster, index, hash, true);
+        }
+        cluster.run_for(SECOND);
+        assert!(report_handler(&mut cluster, fatal_hash as u32 - 1, HandlerFault::Fatal));
+        (0..3).for_each(|index| set_build(&mut cluster, index, fatal_hash, true));
+        cluster.run_for(5 * SECOND);
+        assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+        (0..3).for_each(|index| set_build(&mut cluster, index, next_hash, true));
+        cluster.run_for(SECOND);
+        assert!(cluster.get_placement().quarantined.is_empty());
+        cluster.kill_all();
+        cluster.start_all();
+        cluster.run_for(5 * SECOND);
+    }
+}

@@ -1,0 +1,75 @@
+//! Issues the tickets with which gateways serve connections.
+//!
+//! A ticket from a deposed leader could carry an old epoch, and let a player who has seen a later
+//! one act inside the earlier snapshot. So a quorum confirms the leadership after each request.
+
+use std::cell::LazyCell;
+
+use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::node::Effects;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::session::{ConnectionId, Ticket};
+
+use super::Event;
+use super::confirmations::ConfirmationQueue;
+use super::consensus::RaftNode;
+use super::health::Health;
+use super::histories::LeaderId;
+use super::rounds::Rounds;
+
+struct Request {
+    gateway: NodeId,
+    request_id: u64,
+    count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Tickets {
+    waiting: ConfirmationQueue<Request>,
+    issued_count: u64,
+}
+
+impl Tickets {
+    pub(super) fn add_request(
+        &mut self,
+        gateway: NodeId,
+        request_id: u64,
+        count: u32,
+        raft_node: &mut RaftNode,
+    ) {
+        self.waiting.add_request(Request { gateway, request_id, count }, raft_node);
+    }
+
+    pub(super) fn serve_requests(
+        &mut self,
+        leader_id: LeaderId,
+        rounds: Option<&Rounds>,
+        health: &Health,
+        raft_node: &RaftNode,
+        effects: &mut Effects<Event>,
+    ) {
+        let Some(rounds) = rounds.filter(|rounds| rounds.is_cut_known) else { return };
+        let ConnectionId { term, counter } =
+            leader_id.get_first_connection(&rounds.placement.lineage);
+        let mean_connection_count = LazyCell::new(|| compute_mean_connection_count(health));
+        while let Some(request) = self.waiting.pop_confirmed(raft_node) {
+            let first = Ticket {
+                term: leader_id.term,
+                connection: ConnectionId { term, counter: counter + self.issued_count + 1 },
+                history: rounds.placement.get_id().0,
+                generation: rounds.placement.generation,
+                epoch: rounds.cut + 1,
+                mean_connection_count: *mean_connection_count,
+            };
+            self.issued_count += u64::from(request.count);
+            effects
+                .send(request.gateway, Message::Tickets { request_id: request.request_id, first });
+        }
+    }
+}
+
+fn compute_mean_connection_count(health: &Health) -> u32 {
+    let live = health.gateways.iter().filter(|(gateway, _)| health.is_up(**gateway));
+    let counts = Vec::from_iter(live.map(|(_, status)| status.connection_count));
+    counts.iter().sum::<u32>() / counts.len().max(1) as u32
+}

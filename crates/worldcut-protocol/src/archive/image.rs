@@ -1,0 +1,60 @@
+//! A shard's rows, rebuilt from stored blocks with no game code.
+
+use std::collections::BTreeMap;
+
+use super::{Block, BlockError, Change, Operation, Tail, TailParts};
+use crate::codec::{self, DecodeError};
+use crate::ids::{ObjectId, ShardId};
+use crate::rows::{Location, RowKey, tag};
+
+/// One shard as of the last layer that was applied.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ShardImage {
+    pub rows: BTreeMap<(ObjectId, RowKey), Vec<u8>>,
+    pub tail: Tail,
+    /// Empty between two layers.
+    pub tail_parts: TailParts,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ImageError {
+    #[error(transparent)]
+    Block(#[from] BlockError),
+    #[error("a patch of row {key:?} of object {object} has no row or exceeds the row's length")]
+    InvalidPatch { object: ObjectId, key: RowKey },
+}
+
+impl ShardImage {
+    /// Applies the next block of a path, in the order in which a [`super::Fetch`] yields them.
+    pub fn apply_block(&mut self, block: &Block) -> Result<(), ImageError> {
+        let contents = block.open()?;
+        for change in contents.list_changes() {
+            self.apply_change(&change.map_err(BlockError::from)?)?;
+        }
+        if let Some(tail) = contents.tail.and_then(|it| self.tail_parts.add_part(it, block.is_last))
+        {
+            self.tail = tail;
+        }
+        Ok(())
+    }
+
+    pub fn apply_change(&mut self, change: &Change) -> Result<(), ImageError> {
+        let Change { object, key, operation } = *change;
+        match operation {
+            Operation::Put(value) => drop(self.rows.insert((object, key), value.0.to_vec())),
+            Operation::Remove => drop(self.rows.remove(&(object, key))),
+            Operation::Patch { offset, bytes } => {
+                let row = self.rows.get_mut(&(object, key));
+                let target = row.and_then(|row| row.get_mut(offset..)?.get_mut(..bytes.0.len()));
+                target.ok_or(ImageError::InvalidPatch { object, key })?.copy_from_slice(bytes.0);
+            }
+        }
+        Ok(())
+    }
+
+    /// In the home of an absent `object`, returns the shard at which it last reported its arrival.
+    pub fn find_location(&self, object: ObjectId) -> Result<Option<ShardId>, DecodeError> {
+        let row = self.rows.get(&(object, RowKey::new(tag::LOCATION, 0)));
+        row.map(|row| codec::decode::<Location>(row).map(|location| location.shard)).transpose()
+    }
+}

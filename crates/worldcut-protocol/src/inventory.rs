@@ -1,0 +1,148 @@
+//! What a store knows of the catalog. It outlives the managers' logs, and exposes a stale one.
+
+mod epoch_set;
+mod fragments;
+mod recovery_record;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::epoch_set::EpochSet;
+pub use self::fragments::{Fragment, REPAIR_ORIGIN_COUNT, can_join_fragments};
+pub use self::recovery_record::{Completion, RecordVersion, RecoveryRecord};
+use crate::ids::{Epoch, NodeId, ShardId, Tick};
+use crate::lineage::{Cause, HistoryId, Lineage};
+use crate::placement::{Pins, Placement};
+use crate::protocol::control::StoreStatus;
+
+/// The part of a store's status that a leader of another history, or of none, needs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub catalog_copy: CatalogCopy,
+    /// The epochs to which the store has a whole path, for each shard.
+    pub epochs: BTreeMap<ShardId, EpochSet>,
+    /// For each shard, the layers to which the store has no path.
+    pub fragments: BTreeMap<ShardId, Vec<Fragment>>,
+    /// The snapshots that the store knows to be complete, with their ancestors. It may lack them.
+    pub complete_epochs: EpochSet,
+    pub record: Arc<RecoveryRecord>,
+    pub idle_tick: IdleTick,
+}
+
+/// In `history`, `snapshot` lacks no change up to `tick`. A store has this only in memory, since it
+/// writes nothing for an idle world.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdleTick {
+    pub history: HistoryId,
+    pub snapshot: Epoch,
+    pub tick: Tick,
+}
+
+/// The part of the catalog that a store keeps on its disk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CatalogCopy {
+    pub pins: Pins,
+    /// `None` on an empty disk, and on one of format 1.
+    pub placement: Option<Arc<Placement>>,
+}
+
+impl CatalogCopy {
+    pub fn get_lineage(&self) -> Option<&Lineage> {
+        self.placement.as_ref().map(|placement| &placement.lineage)
+    }
+
+    /// Compares a store that has this copy, and knows that snapshot `complete` is, with `other`.
+    pub fn compare(&self, complete: Epoch, other: &Lineage) -> Relation {
+        Relation::between(self.get_lineage().unwrap_or(other), complete, other)
+    }
+}
+
+/// Returns the pinned snapshots of which none of the running stores, whose `statuses` these are, can
+/// supply a complete copy. A store's own report may be from an outage of its sources that has ended.
+pub fn list_unavailable_snapshots(statuses: &BTreeMap<NodeId, &StoreStatus>) -> BTreeSet<Epoch> {
+    let can_answer = |store: &NodeId| {
+        statuses.get(store).is_some_and(|it| it.disk_error.is_none() && it.read_error.is_none())
+    };
+    let reports = statuses.values().flat_map(|status| &status.unavailable_pins);
+    let reports = reports.filter(|(_, pins)| !pins.possible_sources.iter().any(can_answer));
+    let missing =
+        reports.flat_map(|(group, pins)| pins.snapshots.iter().map(move |id| (group, id)));
+    let missing = BTreeSet::from_iter(missing).into_iter();
+    let lost =
+        missing.filter(|(group, id)| !statuses.values().any(|it| has_snapshot(it, **group, **id)));
+    lost.map(|(_, id)| *id).collect()
+}
+
+/// Returns whether `status` confirms that its store has `group`'s part of snapshot `id`, which is
+/// pinned or the newest. The store may still lag behind a recent one; see [`is_up_to_date`].
+pub fn has_snapshot(status: &StoreStatus, group: u32, id: Epoch) -> bool {
+    match status.unavailable_pins.get(&group) {
+        Some(pins) => !pins.snapshots.contains(&id),
+        None => status.whole_groups.contains(&group) || status.other_pins.contains(&(group, id)),
+    }
+}
+
+/// Returns whether [`has_snapshot`] is exact for `group`, every pin of `placement` and snapshot `newest`.
+pub fn is_up_to_date(
+    status: &StoreStatus,
+    group: u32,
+    placement: &Placement,
+    newest: Epoch,
+) -> bool {
+    (status.placement_version, status.newest_known.1) == (placement.version, newest)
+        && !status.lagging_groups.contains(&group)
+}
+
+/// How one node's knowledge relates to another lineage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// The other lineage accounts for every snapshot that the node knows to be complete.
+    Covered,
+    /// The node knows that the other lineage's current history has ended.
+    Newer,
+    /// Each has a history or a snapshot that the other lacks.
+    Diverged,
+}
+
+impl Relation {
+    /// Compares a node that has `lineage`, and knows that snapshot `complete` is, with `other`.
+    pub fn between(lineage: &Lineage, complete: Epoch, other: &Lineage) -> Self {
+        let other_id = other.get_current().id;
+        if lineage.get_current().id != other_id && lineage.find_history(other_id).is_some() {
+            return Self::Newer;
+        }
+        // During a restore, `complete` is the restored snapshot and not the highest.
+        let ends = lineage.list_histories().iter().filter_map(|history| history.end);
+        let highest = ends.map(|(_, epoch)| epoch).fold(complete, Epoch::max);
+        let highest = lineage.locate(highest);
+        // Two recoveries of one history may adopt different epochs that never completed.
+        let is_recovered_twice = lineage.is_recovered(highest.epoch)
+            && (other.list_histories().iter())
+                .any(|it| it.cause == Cause::Recovery && it.base.history == highest.history);
+        if other.contains(highest) || is_recovered_twice { Self::Covered } else { Self::Diverged }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lineage::History;
+
+    fn continue_snapshot(cause: Cause, epoch: Epoch) -> Lineage {
+        let mut lineage = Lineage::default();
+        let (id, base, first) = (HistoryId(epoch), lineage.locate(epoch), *lineage.get_current());
+        lineage.set_end(first.id, Some((1, epoch)));
+        lineage.add_history(History { id, cause, base, first_epoch: 1_000 * epoch, ..first });
+        lineage
+    }
+
+    #[test]
+    fn an_epoch_that_only_a_recovery_adopted_proves_no_fork_of_another_recovery() {
+        let lineage = continue_snapshot(Cause::Recovery, 8);
+        let relations = [Cause::Recovery, Cause::ColdStart]
+            .map(|cause| Relation::between(&lineage, 8, &continue_snapshot(cause, 7)));
+        assert_eq!(relations, [Relation::Covered, Relation::Diverged]);
+    }
+}

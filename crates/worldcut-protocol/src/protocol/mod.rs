@@ -1,0 +1,152 @@
+//! Every message that nodes exchange.
+
+pub mod admin;
+pub mod bulk;
+pub mod control;
+pub mod difference;
+pub mod marker;
+pub mod probe;
+pub mod session;
+pub mod storage;
+pub mod telemetry;
+pub mod tick_gap;
+pub mod trace;
+pub mod traffic;
+pub mod trust;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::inventory::RecoveryRecord;
+use crate::placement::Placement;
+
+/// Nodes with different protocol versions refuse each other's connections.
+pub const PROTOCOL_VERSION: u32 = 11;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Leader to every node, on each change and each heartbeat.
+    Directive(control::Directive),
+    /// Leader to a node that has an older placement, or is about to need this one.
+    Placement(Arc<Placement>),
+    /// The form of a new `Placement` between two [ports](crate::router::Port).
+    PlacementDifference(Box<difference::PlacementDifference>),
+    /// Leader to a server, on each heartbeat while another server is suspected.
+    Preload(control::Preload),
+    /// Leader to the server of a zone, until its load report shows the effect.
+    SplitOrder(crate::split::FencedOrder),
+    /// Server to the leader, on each change and each heartbeat.
+    ServerStatus(Box<control::ServerStatus>),
+    /// Leader to a server whose status has batch counts, once it has those of every server.
+    BatchTotal(control::BatchTotal),
+    /// Router to a server: the same total, summed on its way across the grid.
+    Marker(Box<marker::Marker>),
+    /// Store to the leader, on each heartbeat.
+    StoreStatus(Box<control::StoreStatus>),
+    /// Store to the leader, after each sync that adds to it.
+    StoreReport(control::StoreReport),
+    /// Gateway to the leader, on each heartbeat.
+    GatewayStatus(control::GatewayStatus),
+    /// Gateway to the leader: asks for `count` tickets.
+    TicketRequest { request_id: u64, count: u32 },
+    /// Leader to a gateway: the first of `count` consecutive tickets.
+    Tickets { request_id: u64, first: session::Ticket },
+    /// Manager to manager, in the manager module's own encoding.
+    Consensus(Bytes),
+    /// Server to server.
+    Traffic(traffic::Traffic),
+    /// Gateway to server.
+    SessionRequests(session::SessionRequests),
+    /// Server to gateway.
+    SessionEvents(session::SessionEvents),
+    /// Server to store.
+    Write(storage::Write),
+    /// Store to server.
+    Written(storage::Written),
+    /// Server, store or tool to store.
+    Fetch(storage::FetchRequest),
+    /// Store to the sender of a `Fetch`.
+    Fetched(storage::FetchReply),
+    /// Server to the store of its machine, and to those that receive its bases, periodically.
+    BulkReport(bulk::BulkReport),
+    /// Store to a server whose report asks for one.
+    BulkGrant(bulk::BulkGrant),
+    /// Tool to any manager.
+    AdminRequest { request_id: u64, request: admin::AdminRequest },
+    /// Manager to tool.
+    AdminReply { request_id: u64, reply: admin::AdminReply },
+    /// Tool or manager to any node of a machine that is to stop. The node's driver returns; its state
+    /// machine does not see this.
+    Stop,
+    /// From the leader, through a server and one of its peers, back to the leader.
+    Probe(Box<probe::Probe>),
+    /// Any node's driver to a manager's driver.
+    Telemetry(Box<telemetry::Telemetry>),
+    /// Tool or manager to any node's driver. With a `request_id`, a repeat that finds `trust` applied
+    /// and saved is answered by `AdminReply::Done`.
+    Trust { request_id: Option<u64>, trust: Box<trust::Trust> },
+    /// Between the ports of a manager and another node, and never through a router.
+    KeyShare(trust::KeyShare),
+    /// From the port of a manager to that of a node whose routed messages do not arrive, and never
+    /// through a router. The node also sends them directly.
+    CopyRequest,
+    /// Tool to a gateway, which disconnects its clients, refuses others for `duration`, and answers
+    /// with `AdminReply::Suspended`. Its router keeps running.
+    SuspendClients { request_id: u64, duration: std::time::Duration },
+    /// Leader to a store.
+    RecoveryRecord(Arc<RecoveryRecord>),
+    /// Store to a leader whose directive it ignores, since it follows a forced leader of `term`.
+    Superseded { term: u64 },
+    /// Manager to any node's driver: the `transport.mode` and `transport.relay_count` of most nodes.
+    Routing((crate::settings::TransportMode, u32)),
+}
+
+/// `manager recover` raises the Raft term by at least this much, which elections never do.
+pub const FORCED_TERM_STEP: u64 = 1 << 20;
+
+/// A class of messages with its own connections, so that one class never queues behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small and urgent.
+    Control,
+    /// Between any pair of servers and gateways, so a large cluster aggregates it in routers.
+    World,
+    /// The deltas that a snapshot waits for.
+    Archive,
+    /// Bases, restores and repair.
+    Bulk,
+}
+
+impl Message {
+    /// Returns whether the leader exchanges this kind of message with every node, so that routers
+    /// aggregate it.
+    pub fn is_routed_control(&self) -> bool {
+        matches!(
+            self,
+            Self::Directive(_)
+                | Self::Placement(_)
+                | Self::Preload(_)
+                | Self::RecoveryRecord(_)
+                | Self::ServerStatus(_)
+                | Self::BatchTotal(_)
+                | Self::StoreStatus(_)
+                | Self::StoreReport(_)
+                | Self::GatewayStatus(_)
+                | Self::Telemetry(_)
+        )
+    }
+
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::Traffic(_) | Self::SessionRequests(_) | Self::SessionEvents(_) => Lane::World,
+            Self::Write(write) if write.is_bulk() => Lane::Bulk,
+            Self::Write(_) | Self::Written(_) => Lane::Archive,
+            Self::BulkReport(_) | Self::BulkGrant(_) => Lane::Archive,
+            Self::Fetch(_) | Self::Fetched(_) => Lane::Bulk,
+            Self::Probe(probe) => probe.lane,
+            _ => Lane::Control,
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Keeps a handler that hangs or ends its process from doing so again after each rollback.
+//!
+//! The server publishes the running handler in a [`HandlerTracker`]. If the handler never returns,
+//! the driver has the managers add it to the placement, and only then ends the process: the
+//! rollback may find its timer or message in the snapshot. From then on it fails at once, as if it
+//! had returned an error. If no leader answers in time, the restarted server reports the handler.
+//! If the process ends without notice, its supervisor reads the tracker instead.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::ids::{Incarnation, NodeId, ObjectId, Tick};
+use crate::topology::Topology;
+
+/// One of the game's handlers, on one object or, in a quarantine, on all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HandlerId {
+    pub object: ObjectId,
+    /// The tag of the action, message or continuation; or else one of the constants.
+    pub tag: u32,
+}
+
+impl HandlerId {
+    /// In format 1, every kind's tick handler had this tag.
+    pub const TICK_TAG: u32 = 1 << 30;
+    /// System `n` has this tag plus `n`, and the zone's object.
+    pub const FIRST_SYSTEM_TAG: u32 = Self::TICK_TAG + 1;
+    const FIRST_KIND_TAG: u32 = 1 << 31;
+    /// Stands for all objects, after the handler has been fatal on several.
+    pub const ALL_OBJECTS: ObjectId = ObjectId(u64::MAX - 1);
+    /// Stands for all objects, until an operator releases the handler.
+    pub const ALL_OBJECTS_BY_OPERATOR: ObjectId = ObjectId(u64::MAX);
+
+    /// Returns the tag of the tick handler of `kind`.
+    pub fn compute_tick_tag(kind: &str) -> u32 {
+        Self::FIRST_KIND_TAG | xxh3_64(kind.as_bytes()) as u32
+    }
+
+    pub fn is_system(self) -> bool {
+        (Self::FIRST_SYSTEM_TAG..Self::FIRST_KIND_TAG).contains(&self.tag)
+    }
+
+    pub fn is_quarantined(self, quarantined: &BTreeSet<Self>) -> bool {
+        let objects = [self.object, Self::ALL_OBJECTS, Self::ALL_OBJECTS_BY_OPERATOR];
+        !quarantined.is_empty()
+            && objects.into_iter().any(|object| quarantined.contains(&Self { object, ..self }))
+    }
+}
+
+impl fmt::Display for HandlerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.tag {
+            Self::TICK_TAG => write!(formatter, "the tick handler"),
+            tag @ Self::FIRST_KIND_TAG.. => write!(formatter, "the tick handler with tag {tag}"),
+            tag @ Self::FIRST_SYSTEM_TAG.. => {
+                write!(formatter, "system {}", tag - Self::FIRST_SYSTEM_TAG)
+            }
+            tag => write!(formatter, "the handler of the type with tag {tag}"),
+        }?;
+        match self.object {
+            Self::ALL_OBJECTS => write!(formatter, " on all objects"),
+            Self::ALL_OBJECTS_BY_OPERATOR => write!(formatter, " on all objects, by an operator"),
+            object => write!(formatter, " on object {object}"),
+        }
+    }
+}
+
+/// What a server's watchdog or supervisor knows of a handler that has not returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HandlerFault {
+    /// The process is about to end because of it.
+    Fatal,
+    /// It is asleep after this many timeouts, perhaps only on a lock that a starved thread holds.
+    Stalled { timeout_count: u32 },
+    /// It was running in `tick` when the process ended, perhaps only because that was killed.
+    Interrupted { tick: Tick },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HandlerReport {
+    pub server: NodeId,
+    pub incarnation: Incarnation,
+    pub handler: HandlerId,
+    pub fault: HandlerFault,
+}
+
+/// Tells another thread, or a signal handler, what the tick thread is running.
+///
+/// Only the tick thread writes, and a reader acts only on values that have stopped changing, so
+/// relaxed ordering is enough.
+#[derive(Default)]
+pub struct HandlerTracker {
+    private_state: TrackerState,
+    shared_state: OnceLock<&'static TrackerState>,
+    topology: Mutex<Option<Arc<Topology>>>,
+}
+
+/// The part of a [`HandlerTracker`] that can be in shared memory: a sequence number, which is odd
+/// while a handler runs, and then that handler's object, tag and tick.
+pub type TrackerState = [AtomicU64; 4];
+
+/// Returns the running handler and its tick, given the values of a [`TrackerState`].
+pub fn decode_tracker_state([sequence, object, tag, tick]: [u64; 4]) -> Option<(HandlerId, Tick)> {
+    (sequence % 2 == 1).then_some((HandlerId { object: ObjectId(object), tag: tag as u32 }, tick))
+}
+
+impl HandlerTracker {
+    /// Moves the state to memory that outlives the process. Call it before any handler runs.
+    pub fn share_state(&self, state: &'static TrackerState) {
+        self.shared_state.get_or_init(|| state);
+    }
+
+    fn get_state(&self) -> &TrackerState {
+        self.shared_state.get().copied().unwrap_or(&self.private_state)
+    }
+
+    /// Returns the running handler, with a number that is different for each of its runs.
+    pub fn get_running_handler(&self) -> Option<(u64, HandlerId)> {
+        let values @ [sequence, ..] = self.get_state().each_ref().map(|value| value.load(Relaxed));
+        decode_tracker_state(values).map(|(handler, _)| (sequence, handler))
+    }
+
+    /// Returns the newest placement's topology, which may have other managers than at the start.
+    /// A signal handler must not call this.
+    pub fn get_topology(&self) -> Option<Arc<Topology>> {
+        self.topology.lock().unwrap().clone()
+    }
+
+    pub fn set_topology(&self, topology: Arc<Topology>) {
+        *self.topology.lock().unwrap() = Some(topology);
+    }
+
+    pub fn enter_handler(&self, handler: HandlerId, current_tick: Tick) {
+        let [sequence, object, tag, tick] = self.get_state();
+        object.store(handler.object.0, Relaxed);
+        tag.store(handler.tag.into(), Relaxed);
+        tick.store(current_tick, Relaxed);
+        sequence.store((sequence.load(Relaxed) + 2) | 1, Relaxed);
+    }
+
+    pub fn leave_handler(&self) {
+        let [sequence, ..] = self.get_state();
+        sequence.store(sequence.load(Relaxed) & !1, Relaxed);
+    }
+}

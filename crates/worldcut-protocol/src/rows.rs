@@ -1,0 +1,246 @@
+//! The stored form of the world: rows, and messages in flight.
+//!
+//! All state is rows, `(object, tag, key) -> bytes`. The engine's own rows have the tags below;
+//! the game's components follow them. This file is part of the archive format.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::codec::{self, DecodeError, Slice};
+use crate::ids::{Currency, ItemId, ObjectId, ShardId};
+
+/// Row tags, with the key and value of each.
+pub mod tag {
+    /// Key 0, [`super::Meta`]. An object exists in the shard that has this row.
+    pub const META: u32 = 0;
+    /// Key [`super::pack_balance_key`], a nonzero `u64` amount.
+    pub const BALANCE: u32 = 1;
+    /// Key the item id, [`super::ItemRow`].
+    pub const ITEM: u32 = 2;
+    /// Key 0, the object's position. Key 1, its zone, if that is not the zone of its shard.
+    pub const POSITION: u32 = 3;
+    /// Key 0, empty. The object's kind's tick handler runs on every tick.
+    pub const TICKING: u32 = 4;
+    /// Key the timer id, its due tick and message.
+    pub const TIMER: u32 = 5;
+    /// Key the call id, what to do with the reply.
+    pub const CALL: u32 = 6;
+    /// Key 0, a player's newest connection; under higher keys, its sessions.
+    pub const SESSIONS: u32 = 7;
+    /// Key the session number and sequence number, an action's state or result.
+    pub const ACTION: u32 = 8;
+    /// Key 0, in the home shard of an object that is elsewhere: its location.
+    /// Key 1, in an object that has just migrated: where it came from, and the last tick it had there.
+    /// Key 4, in a zone object: the rest of the tick that the snapshot's cut interrupted.
+    pub const LOCATION: u32 = 9;
+    /// In the home shard of an object that is in transit: an [`super::Envelope`] that waits for it.
+    pub const PARKED: u32 = 10;
+    /// Key the event's id, in a zone object: an event for the studio's back end.
+    pub const EVENT: u32 = 11;
+    /// Key 0, the number of escrow pockets that the object has created.
+    pub const ESCROW_COUNT: u32 = 12;
+    /// Key 0, in a zone object: the `worldcut_core::compatibility::Build` that last ran the shard.
+    /// Key 1, the layouts of the stored types.
+    pub const BUILD: u32 = 13;
+    /// Key a zone, in every zone object: that zone's [`crate::split::Split`], if it was ever split.
+    pub const SPLIT: u32 = 14;
+    /// In a zone object: a `worldcut_core::api::ComponentRepair`, under a key that is never reused.
+    pub const REPAIR: u32 = 15;
+    /// The tag of the game's component 0.
+    pub const FIRST_COMPONENT: u32 = 16;
+}
+
+/// Identifies a row within an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RowKey {
+    pub tag: u32,
+    pub key: u64,
+}
+
+/// By tag and then by key, in one comparison: a search would mispredict a branch between two.
+impl Ord for RowKey {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let pack = |row: &Self| u128::from(row.tag) << u64::BITS | u128::from(row.key);
+        pack(self).cmp(&pack(other))
+    }
+}
+
+impl PartialOrd for RowKey {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl RowKey {
+    pub const META: Self = Self::new(tag::META, 0);
+    /// The balance of [`Currency::GOLD`] in the main pocket.
+    pub const GOLD: Self = Self::new(tag::BALANCE, 0);
+    pub const POSITION: Self = Self::new(tag::POSITION, 0);
+    pub const OFFLOADED_ZONE: Self = Self::new(tag::POSITION, 1);
+
+    pub const fn new(tag: u32, key: u64) -> Self {
+        Self { tag, key }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meta<'a> {
+    pub kind: &'a str,
+    pub migration_count: u64,
+}
+
+/// The newest report that a home has of its object.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Location {
+    /// The home itself, from the object's departure until its first arrival elsewhere.
+    pub shard: ShardId,
+    pub migration_count: u64,
+}
+
+/// A pocket's stored number: 0 is the main pocket, and `n + 1` is escrow `n`.
+pub type PocketNumber = u64;
+
+/// Packs a balance row's key. The main pocket's gold has key 0, which encodes in one byte.
+pub fn pack_balance_key(pocket: PocketNumber, currency: Currency) -> u64 {
+    pocket << u16::BITS | u64::from(currency.0)
+}
+
+/// The inverse of [`pack_balance_key`].
+pub fn unpack_balance_key(key: u64) -> (PocketNumber, Currency) {
+    (key >> u16::BITS, Currency(key as u16))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ItemRow<'a> {
+    pub pocket: PocketNumber,
+    #[serde(borrow)]
+    pub data: Typed<'a>,
+}
+
+/// A value of one of the game's types, with what a later build needs to upgrade it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Typed<'a> {
+    pub tag: u32,
+    pub version: u16,
+    #[serde(borrow)]
+    pub bytes: Slice<'a>,
+}
+
+/// Assets inside a message.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachedAssets<'a> {
+    pub amounts: SmallVec<[(Currency, u64); 1]>,
+    #[serde(borrow)]
+    pub items: Vec<(ItemId, Typed<'a>)>,
+}
+
+impl AttachedAssets<'_> {
+    pub fn is_empty(&self) -> bool {
+        self.amounts.is_empty() && self.items.is_empty()
+    }
+}
+
+/// A counted message between objects: every one is applied exactly once or saved as in flight.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope<'a> {
+    /// The shard that is expected to hold `to`.
+    pub shard: ShardId,
+    pub to: ObjectId,
+    /// The migration count under which the home of `to` last forwarded this message.
+    pub stamp: Option<u64>,
+    #[serde(borrow)]
+    pub attached: AttachedAssets<'a>,
+    #[serde(borrow)]
+    pub body: Body<'a>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body<'a> {
+    /// Runs a handler. If that fails, the assets return to `from`.
+    Request {
+        from: ObjectId,
+        /// The shard of `from` when it sent the request, and the call id, if it expects a reply.
+        call: Option<(ShardId, u64)>,
+        #[serde(borrow)]
+        message: Typed<'a>,
+    },
+    /// Answers a request. The assets are always paid in.
+    Reply {
+        call_id: u64,
+        /// The object that answered, and its shard: a location hint for the caller.
+        from: (ObjectId, ShardId),
+        /// The value, or an error's code and message.
+        #[serde(borrow)]
+        outcome: Result<Typed<'a>, (&'a str, &'a str)>,
+    },
+    /// Pays the assets in and runs no game code.
+    Credit,
+    /// The object `to` itself, with all its rows.
+    Migration {
+        #[serde(borrow)]
+        rows: Vec<(RowKey, Slice<'a>)>,
+    },
+    /// Tells the home of `to` where it has arrived.
+    Arrival { shard: ShardId, migration_count: u64 },
+    /// Tells the home of `to` that it has been destroyed.
+    Tombstone,
+    /// Gives the zone object `to` a new [`tag::SPLIT`] row.
+    Split {
+        #[serde(borrow)]
+        row: Slice<'a>,
+    },
+    /// Like [`Body::Tombstone`], with the results that the object's client has not acknowledged.
+    SessionTombstone {
+        #[serde(borrow)]
+        row: Slice<'a>,
+    },
+}
+
+/// Something that the audit counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holding {
+    Object(ObjectId),
+    Amount(Currency, u64),
+    Item(ItemId),
+}
+
+/// Calls `visit` for the object or each asset that a row holds.
+pub fn visit_row_holdings(
+    object: ObjectId,
+    key: RowKey,
+    value: &[u8],
+    visit: &mut impl FnMut(Holding),
+) -> Result<(), DecodeError> {
+    match key.tag {
+        tag::META => visit(Holding::Object(object)),
+        tag::BALANCE => {
+            visit(Holding::Amount(unpack_balance_key(key.key).1, codec::decode(value)?))
+        }
+        tag::ITEM => visit(Holding::Item(ItemId(key.key))),
+        tag::PARKED => codec::decode::<Envelope>(value)?.visit_holdings(visit)?,
+        _ => {}
+    }
+    Ok(())
+}
+
+impl Envelope<'_> {
+    /// Calls `visit` for the object and each asset that the message carries.
+    pub fn visit_holdings(&self, visit: &mut impl FnMut(Holding)) -> Result<(), DecodeError> {
+        for (currency, amount) in &self.attached.amounts {
+            visit(Holding::Amount(*currency, *amount));
+        }
+        for (item, _) in &self.attached.items {
+            visit(Holding::Item(*item));
+        }
+        if let Body::Migration { rows } = &self.body {
+            for (key, value) in rows {
+                visit_row_holdings(self.to, *key, value.0, visit)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,388 @@
+//! The store's files and the blocks in them.
+//!
+//! Whatever needs a file holds an `Arc` of it, usually through a [`StoredBlock`]: the index, a
+//! fetch stream or a running job. A file is removed once only the [`FileTable`] refers to it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use worldcut_protocol::archive::Block;
+use worldcut_protocol::disk::Disk;
+use worldcut_protocol::node::Time;
+
+use super::frame::Entry;
+use super::holes::Garbage;
+use super::space::Space;
+use super::sync_marker::FrameCounts;
+
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Files that are mostly garbage stay until that garbage is this fraction of the archive. The rest
+/// of such a file usually becomes garbage soon, and then it need not be moved.
+const MAX_SPARSE_GARBAGE_FRACTION: f64 = 1.0 / 16.0;
+
+/// What wrote a file. Data of different kinds has different lifetimes; the format is the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FileKind {
+    /// Deltas from servers.
+    Log,
+    /// Bases from servers, and repaired layers.
+    Bulk,
+    /// The output of one compaction.
+    Pack,
+}
+
+impl FileKind {
+    fn get_extension(self) -> &'static str {
+        match self {
+            Self::Log => "log",
+            Self::Bulk => "bulk",
+            Self::Pack => "pack",
+        }
+    }
+}
+
+/// Returns the number and kind in a file name, or `None` if the file is not the store's.
+pub(super) fn parse_file_name(name: &str) -> Option<(u64, FileKind)> {
+    let (number, extension) = name.split_once('.')?;
+    let kinds = [FileKind::Log, FileKind::Bulk, FileKind::Pack];
+    Some((number.parse().ok()?, kinds.into_iter().find(|kind| kind.get_extension() == extension)?))
+}
+
+pub(super) struct File {
+    pub disk: Arc<dyn Disk>,
+    pub number: u64,
+    pub name: String,
+    pub kind: FileKind,
+    /// The bytes on disk, a torn tail included.
+    pub length: AtomicU64,
+    /// The end of the last frame that is known to have been synced.
+    pub synced_length: AtomicU64,
+    /// The highest `to` epoch of any block.
+    pub max_epoch: AtomicU64,
+    /// An appender or a compaction may still add frames.
+    pub is_open: AtomicBool,
+    /// Part of the file is corrupt, so compaction moves the rest.
+    pub is_damaged: AtomicBool,
+    /// Set by [`FileTable::mark_sparse_files`]. Compaction moves the live blocks.
+    pub is_sparse: AtomicBool,
+    pub block_bytes: AtomicU64,
+    pub live_bytes: AtomicU64,
+    /// The part of `length` that takes no space any more.
+    pub hole_bytes: AtomicU64,
+    pub garbage: Garbage,
+    pub frame_counts: FrameCounts,
+    /// Shared by every file of the store.
+    written_bytes: Arc<AtomicU64>,
+    pub space: Arc<Space>,
+}
+
+impl File {
+    pub(super) fn append(&self, slices: &[&[u8]]) -> io::Result<()> {
+        let byte_count = slices.iter().map(|slice| slice.len() as u64).sum();
+        self.space.check_append(&*self.disk, self.kind, byte_count)?;
+        self.disk.append(&self.name, slices)?;
+        self.length.fetch_add(byte_count, Relaxed);
+        self.written_bytes.fetch_add(byte_count, Relaxed);
+        Ok(())
+    }
+
+    pub(super) fn get_garbage_bytes(&self) -> u64 {
+        self.block_bytes.load(Relaxed).saturating_sub(self.live_bytes.load(Relaxed))
+    }
+
+    /// Returns whether emptying the file would take so much of compaction's reserve that writes stop.
+    pub(super) fn is_oversized(&self) -> bool {
+        let max_bytes = self.space.get_max_reclaimable_bytes();
+        self.live_bytes.load(Relaxed) > max_bytes.max(self.space.get_unreserved_bytes())
+    }
+
+    pub(super) fn has_live_blocks(&self) -> bool {
+        self.live_bytes.load(Relaxed) > 0
+    }
+
+    pub(super) fn get_marker_name(&self) -> String {
+        format!("{}.damaged", self.name)
+    }
+
+    /// Makes the next start verify every block of the file. Otherwise it would index a bad block
+    /// again, and garbage collection could keep that one instead of its repaired copy.
+    pub(super) fn write_damage_marker(&self) {
+        let result = self.disk.append(&self.get_marker_name(), &[]);
+        if let Err(error) = result.and_then(|()| self.disk.sync_directory()) {
+            tracing::warn!(file = self.name, %error, "cannot mark an archive file as damaged");
+        }
+    }
+
+    fn remove_entry(&self, name: &str) -> io::Result<()> {
+        match self.disk.remove_file(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Removes `files`, and returns those that remain. Their sync markers go first, because a marker
+    /// without its file proves a loss.
+    pub(super) fn remove_all(files: Vec<Arc<Self>>) -> Vec<Arc<Self>> {
+        let results =
+            Vec::from_iter(files.iter().map(|it| it.remove_entry(&it.get_sync_marker_name())));
+        if let Some(Err(error)) = files.first().map(|file| file.disk.sync_directory()) {
+            tracing::warn!(%error, "cannot sync the removal of sync markers");
+            // A full disk must still free space. At worst, a start then reports a loss until it is whole.
+            if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+                return files;
+            }
+        }
+        let results = files.into_iter().zip(results);
+        results.filter_map(|(file, result)| (!file.remove(result)).then_some(file)).collect()
+    }
+
+    /// Removes the file, unless `marker_result` is an error. Every layer is a true statement about the
+    /// past, so a removal that a power loss undoes is harmless, and needs no directory sync.
+    /// Returns whether the file is gone.
+    fn remove(&self, marker_result: io::Result<()>) -> bool {
+        let mut result = marker_result.and_then(|()| self.remove_entry(&self.name));
+        if self.is_damaged.load(Relaxed) || self.garbage.has_released_ranges() {
+            // The file must not come back without its marker, or the record of its holes.
+            result = result.and_then(|()| self.disk.sync_directory());
+            result = result.and_then(|()| self.remove_entry(&self.get_marker_name()));
+            result = result.and_then(|()| self.remove_entry(&self.get_holes_name()));
+        }
+        self.space.measure_free_bytes(&*self.disk);
+        if let Err(error) = &result {
+            tracing::warn!(file = self.name, %error, "cannot remove an archive file");
+        }
+        result.is_ok()
+    }
+}
+
+/// The location of a block. It counts as live data of its file until it is dropped.
+pub(super) struct StoredBlock {
+    pub file: Arc<File>,
+    pub offset: u64,
+    pub entry: Entry,
+}
+
+/// A block that cannot be read or fails its checksum.
+pub(super) struct ReadError {
+    pub block: Arc<StoredBlock>,
+    pub cause: String,
+    /// The block fails its checksum. Otherwise it may be intact.
+    pub is_corrupt: bool,
+}
+
+impl StoredBlock {
+    pub(super) fn new(file: &Arc<File>, offset: u64, entry: Entry) -> Arc<Self> {
+        file.block_bytes.fetch_add(entry.length.into(), Relaxed);
+        file.live_bytes.fetch_add(entry.length.into(), Relaxed);
+        file.max_epoch.fetch_max(entry.key.id.to, Relaxed);
+        Arc::new(Self { file: file.clone(), offset, entry })
+    }
+
+    /// Returns whether the block is known to be durable. See `Recovery::unconfirmed`.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.offset < self.file.synced_length.load(Relaxed)
+    }
+
+    /// Reads the block and verifies its checksum. It counts as corrupt only after two reads.
+    pub(super) fn read(self: &Arc<Self>) -> Result<Block, ReadError> {
+        self.read_once()
+            .or_else(|error| if error.is_corrupt { self.read_once() } else { Err(error) })
+    }
+
+    fn read_once(self: &Arc<Self>) -> Result<Block, ReadError> {
+        let build_error = |cause, is_corrupt| ReadError { block: self.clone(), cause, is_corrupt };
+        let bytes =
+            self.file.disk.read_at(&self.file.name, self.offset, self.entry.length as usize);
+        let bytes = bytes.map_err(|error| build_error(error.to_string(), false))?;
+        let block = self.entry.build_block(bytes.into());
+        block.verify().map_err(|error| build_error(error.to_string(), true))?;
+        Ok(block)
+    }
+
+    /// Like [`Self::read`], but after an error it also marks the file as damaged.
+    pub(super) fn read_or_mark(self: &Arc<Self>) -> Result<Block, ReadError> {
+        self.read().inspect_err(|_| self.file.write_damage_marker())
+    }
+}
+
+impl Drop for StoredBlock {
+    fn drop(&mut self) {
+        self.file.live_bytes.fetch_sub(self.entry.length.into(), Relaxed);
+        self.file.garbage.add_range(self.offset..self.offset + u64::from(self.entry.length));
+    }
+}
+
+/// Every file of the store, by number. A later file has a higher number.
+pub(super) struct FileTable {
+    disk: Arc<dyn Disk>,
+    files: BTreeMap<u64, Arc<File>>,
+    /// Each with the time of the next attempt.
+    failed_removals: Vec<(Time, Arc<File>)>,
+    last_number: u64,
+    written_bytes: Arc<AtomicU64>,
+    pub space: Arc<Space>,
+}
+
+impl FileTable {
+    pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
+        Self {
+            disk,
+            files: BTreeMap::new(),
+            failed_removals: Vec::new(),
+            last_number: 0,
+            written_bytes: Arc::default(),
+            space: Arc::default(),
+        }
+    }
+
+    fn build_file(&self, number: u64, name: String, kind: FileKind) -> Arc<File> {
+        Arc::new(File {
+            disk: self.disk.clone(),
+            number,
+            name,
+            kind,
+            length: AtomicU64::default(),
+            synced_length: AtomicU64::default(),
+            max_epoch: AtomicU64::default(),
+            is_open: AtomicBool::default(),
+            is_damaged: AtomicBool::default(),
+            is_sparse: AtomicBool::default(),
+            block_bytes: AtomicU64::default(),
+            live_bytes: AtomicU64::default(),
+            hole_bytes: AtomicU64::default(),
+            garbage: Garbage::default(),
+            frame_counts: FrameCounts::default(),
+            written_bytes: self.written_bytes.clone(),
+            space: self.space.clone(),
+        })
+    }
+
+    pub(super) fn add_file(&mut self, number: u64, name: String, kind: FileKind) -> Arc<File> {
+        let file = self.build_file(number, name, kind);
+        self.reserve_numbers(number);
+        self.files.insert(number, file.clone());
+        file
+    }
+
+    /// Schedules the removal of the markers that remain of file `name`. Another may have its `number`.
+    pub(super) fn add_orphan(&mut self, number: u64, name: String, kind: FileKind) {
+        let file = self.build_file(number, name, kind);
+        self.reserve_numbers(number);
+        self.failed_removals.push((Time::ZERO, file));
+    }
+
+    /// Makes every later file's number higher than `last_number`.
+    pub(super) fn reserve_numbers(&mut self, last_number: u64) {
+        self.last_number = self.last_number.max(last_number);
+    }
+
+    /// Names a new open file. Its first append creates it on disk.
+    pub(super) fn create_file(&mut self, kind: FileKind) -> Arc<File> {
+        let number = self.last_number + 1;
+        let file = self.add_file(number, format!("{number:010}.{}", kind.get_extension()), kind);
+        file.is_open.store(true, Relaxed);
+        file
+    }
+
+    pub(super) fn list_files(&self) -> impl DoubleEndedIterator<Item = &Arc<File>> {
+        self.files.values()
+    }
+
+    pub(super) fn get_last_number(&self) -> u64 {
+        self.last_number
+    }
+
+    /// Returns the first file whose number is at least `number`.
+    pub(super) fn find_file(&self, number: u64) -> Option<(u64, &Arc<File>)> {
+        self.files.range(number..).next().map(|(number, file)| (*number, file))
+    }
+
+    /// Takes the files that nothing refers to, for removal.
+    pub(super) fn take_unused_files(&mut self, now: Time) -> Vec<Arc<File>> {
+        let unused = self.files.extract_if(.., |_, file| Arc::strong_count(file) == 1);
+        let failed = self.failed_removals.extract_if(.., |(retry_time, _)| now >= *retry_time);
+        unused.map(|(_, file)| file).chain(failed.map(|(_, file)| file)).collect()
+    }
+
+    /// Lists the oversized, closed and intact files that have new garbage.
+    pub(super) fn list_releasable_files(&self) -> Vec<Arc<File>> {
+        let files = self.list_files().filter(|file| {
+            file.is_oversized()
+                && !file.is_open.load(Relaxed)
+                && !file.is_damaged.load(Relaxed)
+                && file.garbage.has_new_ranges()
+        });
+        files.cloned().collect()
+    }
+
+    /// Takes back the `files` whose removal has failed.
+    pub(super) fn retry_removals(&mut self, now: Time, files: Vec<Arc<File>>) {
+        self.failed_removals.extend(files.into_iter().map(|it| (now + REMOVAL_RETRY_DELAY, it)));
+    }
+
+    /// Marks the closed files that are less than half live, once their garbage exceeds
+    /// [`MAX_SPARSE_GARBAGE_FRACTION`]. Logs are left out, since their deltas are about to be merged.
+    pub(super) fn mark_sparse_files(&self) {
+        let candidates = self.files.values().filter(|file| {
+            file.kind != FileKind::Log
+                && !file.is_open.load(Relaxed)
+                && (1..file.get_garbage_bytes()).contains(&file.live_bytes.load(Relaxed))
+        });
+        let garbage_bytes: u64 = candidates.clone().map(|file| file.get_garbage_bytes()).sum();
+        if garbage_bytes as f64 > self.get_archive_bytes() as f64 * MAX_SPARSE_GARBAGE_FRACTION {
+            candidates.for_each(|file| file.is_sparse.store(true, Relaxed));
+        }
+    }
+
+    pub(super) fn get_archive_bytes(&self) -> u64 {
+        self.list_files()
+            .map(|it| it.length.load(Relaxed).saturating_sub(it.hole_bytes.load(Relaxed)))
+            .sum()
+    }
+
+    /// Includes the sync markers.
+    pub(super) fn get_disk_bytes(&self) -> u64 {
+        let lengths = self.list_files().map(|file| file.frame_counts.marker_bytes.load(Relaxed));
+        self.get_archive_bytes() + lengths.sum::<u64>()
+    }
+
+    pub(super) fn get_written_bytes(&self) -> u64 {
+        self.written_bytes.load(Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_protocol::disk::MemoryDisk;
+
+    use super::*;
+
+    fn add_closed_file(files: &mut FileTable, kind: FileKind, length: u64, live_bytes: u64) {
+        let file = files.create_file(kind);
+        file.is_open.store(false, Relaxed);
+        file.length.store(length, Relaxed);
+        file.block_bytes.store(length, Relaxed);
+        file.live_bytes.store(live_bytes, Relaxed);
+    }
+
+    fn list_sparse_numbers(files: &FileTable) -> Vec<u64> {
+        files.mark_sparse_files();
+        let sparse_files = files.list_files().filter(|file| file.is_sparse.load(Relaxed));
+        sparse_files.map(|file| file.number).collect()
+    }
+
+    #[test]
+    fn mostly_dead_files_are_marked_once_their_garbage_is_a_sixteenth_of_the_archive() {
+        let mut files = FileTable::new(Arc::new(MemoryDisk::new(0)));
+        add_closed_file(&mut files, FileKind::Pack, 1_000, 500);
+        add_closed_file(&mut files, FileKind::Log, 400, 1);
+        add_closed_file(&mut files, FileKind::Pack, 100, 49);
+        assert!(list_sparse_numbers(&files).is_empty());
+        add_closed_file(&mut files, FileKind::Bulk, 100, 49);
+        assert_eq!(list_sparse_numbers(&files), [3, 4]);
+    }
+}

@@ -1,0 +1,260 @@
+//! The format of a store's files: a sequence of frames, each written with one append and one sync.
+//!
+//! A frame is a 12-byte header, a [`Directory`], and the blocks that the directory lists. The header
+//! is a CRC32C of the rest of the header and the directory, the magic `WCA`, the format version, and
+//! the directory's length. Blocks have their own checksums, so a restart reads only directories.
+//!
+//! A frame is appended only after the previous one was synced, so only a file's last frame can be
+//! torn. A closed file ends with a frame that has no blocks.
+
+use std::io;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use worldcut_protocol::archive::{Block, FORMAT_VERSION, LayerId};
+use worldcut_protocol::codec;
+use worldcut_protocol::defect::{Defect, Defects};
+use worldcut_protocol::ids::{Epoch, Generation};
+
+use super::file::{File, StoredBlock};
+
+const HEADER_BYTES: usize = 12;
+const MAGIC: &[u8; 3] = b"WCA";
+
+/// The frame size of bulk and pack files. A sync of the log may have to wait for one such frame.
+pub(super) const BULK_FRAME_BYTES: usize = 2 << 20;
+
+/// The newest catalog state that the store has seen. The order of the fields is the order in time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Watermark {
+    pub generation: Generation,
+    pub complete: Epoch,
+    pub placement_version: u64,
+}
+
+/// Identifies one sequence of blocks. A server, a compaction and a repair may each produce the same
+/// [`LayerId`] with different blocks, which must never be mixed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct LayerKey {
+    pub id: LayerId,
+    /// [`LayerKey::SERVER_VARIANT`], or a random number.
+    pub variant: u64,
+}
+
+impl LayerKey {
+    pub(super) const SERVER_VARIANT: u64 = 0;
+}
+
+/// The intermediate epochs of a merged delta. It applies to each of them as well as to its `from`,
+/// because it holds the final value of everything that changed since any of them.
+pub(super) type Covers = Vec<RangeInclusive<Epoch>>;
+
+/// Describes one block of a frame.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub key: LayerKey,
+    pub index: u32,
+    pub is_last: bool,
+    pub length: u32,
+    /// Empty except in a layer's last block.
+    pub covers: Covers,
+}
+
+impl Entry {
+    /// Returns whether the layer leads forward in time, and covers only epochs that it spans.
+    fn is_valid(&self) -> bool {
+        let epochs = self.key.id.from..self.key.id.to;
+        let is_spanned = |range: &RangeInclusive<Epoch>| {
+            !range.is_empty() && epochs.contains(range.start()) && epochs.contains(range.end())
+        };
+        !epochs.is_empty() && self.covers.iter().all(is_spanned)
+    }
+
+    pub(super) fn build_block(&self, bytes: Bytes) -> Block {
+        Block { layer: self.key.id, index: self.index, is_last: self.is_last, bytes }
+    }
+}
+
+/// A block to be written.
+#[derive(Clone)]
+pub(super) struct Record {
+    pub entry: Entry,
+    pub bytes: Bytes,
+}
+
+impl Record {
+    pub(super) fn new(block: Block, variant: u64) -> Self {
+        let Block { layer, index, is_last, bytes } = block;
+        let key = LayerKey { id: layer, variant };
+        let length = bytes.len() as u32;
+        Self { entry: Entry { key, index, is_last, length, covers: Covers::new() }, bytes }
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Directory {
+    watermark: Watermark,
+    entries: Vec<Entry>,
+}
+
+fn encode_prefix(directory: &Directory) -> Vec<u8> {
+    let mut prefix = [&[0; 4][..], MAGIC, &[FORMAT_VERSION], &[0; 4]].concat();
+    codec::encode_into(directory, &mut prefix);
+    let directory_length = (prefix.len() - HEADER_BYTES) as u32;
+    prefix[8..HEADER_BYTES].copy_from_slice(&directory_length.to_le_bytes());
+    let checksum = crc32c::crc32c(&prefix[4..]);
+    prefix[..4].copy_from_slice(&checksum.to_le_bytes());
+    prefix
+}
+
+/// Appends, syncs and counts one frame. After an error, nothing more may be appended to `file`.
+pub(super) fn write_frame(
+    file: &Arc<File>,
+    watermark: Watermark,
+    records: Vec<Record>,
+    defects: Defects,
+) -> io::Result<Vec<Arc<StoredBlock>>> {
+    let (entries, blocks): (_, Vec<_>) = records.into_iter().map(|r| (r.entry, r.bytes)).unzip();
+    let directory = Directory { watermark, entries };
+    let prefix = encode_prefix(&directory);
+    let start = file.length.load(Relaxed);
+    let slices = std::iter::once(&prefix[..]).chain(blocks.iter().map(|bytes| &bytes[..]));
+    file.append(&slices.collect::<Vec<_>>())?;
+    if !defects.contains(Defect::SkipFsync) {
+        file.disk.sync_file(&file.name)?;
+    }
+    file.mark_frame_synced(start)?;
+    let frame = Frame::new(directory, start + prefix.len() as u64);
+    file.synced_length.store(frame.end, Relaxed);
+    Ok(frame.locate_blocks(file))
+}
+
+/// Marks a file whose frames were all synced as closed. The mark only saves work at a restart, so
+/// it may fail. It is synced because a disk keeps the descriptor of a file with unsynced bytes.
+pub(super) fn write_trailer(file: &File) {
+    let result = file.append(&[&encode_prefix(&Directory::default())]);
+    let result = result.and_then(|()| file.disk.sync_file(&file.name));
+    if let Err(error) = result.and(file.finish_sync_marker()) {
+        tracing::debug!(file = file.name, %error, "cannot append a trailer");
+    }
+}
+
+/// Returns whether the invalid `range` of the frame at `frame_offset` can be the result of a power
+/// loss: whether it overlaps a sector whose bytes of that frame are all zero.
+pub(super) fn has_torn_sector(
+    file: &File,
+    frame_offset: u64,
+    range: Range<u64>,
+) -> io::Result<bool> {
+    let sector_bytes = file.disk.get_sector_bytes();
+    let start = (range.start - range.start % sector_bytes).max(frame_offset);
+    let end = range.end.next_multiple_of(sector_bytes).min(file.length.load(Relaxed));
+    let bytes = file.disk.read_at(&file.name, start, (end - start) as usize)?;
+    let first_length = ((sector_bytes - start % sector_bytes) as usize).min(bytes.len());
+    let (first, rest) = bytes.split_at(first_length);
+    let mut sectors = std::iter::once(first).chain(rest.chunks(sector_bytes as usize));
+    Ok(sectors.any(|sector| sector.iter().all(|byte| *byte == 0)))
+}
+
+/// Returns the size of the header and directory with which `bytes` start, if they hold all of both.
+/// Either may be damaged.
+fn measure_prefix(bytes: &[u8]) -> Option<usize> {
+    let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+    let (words, _) = header.as_chunks();
+    let length = u32::from_le_bytes(words[2]) as usize;
+    if words[1].starts_with(MAGIC) && length <= rest.len() {
+        return Some(HEADER_BYTES + length);
+    }
+    let prefix = encode_prefix(&codec::decode_next(&mut &rest[..]).ok()?);
+    prefix.starts_with(&words[0]).then_some(prefix.len())
+}
+
+/// Returns whether the frame at `offset`, which [`Frame::read`] rejects, may have been synced. That
+/// holds if no interrupted write can leave its header and directory, or if an intact frame follows
+/// before `limit`. Such a frame is not indexed, since it could also be part of a game's value.
+pub(super) fn is_frame_corrupt(file: &File, offset: u64, limit: u64) -> io::Result<bool> {
+    let bytes = file.disk.read_at(&file.name, offset, (limit - offset) as usize)?;
+    // A frame that ends with its directory has no blocks to lose.
+    if let Some(length) = measure_prefix(&bytes).filter(|length| *length < bytes.len())
+        && bytes[..4] != crc32c::crc32c(&bytes[4..length]).to_le_bytes()
+        && !has_torn_sector(file, offset, offset..offset + length as u64)?
+    {
+        return Ok(true);
+    }
+    let headers = (offset..).zip(bytes.windows(HEADER_BYTES));
+    for (start, _) in headers.filter(|(_, header)| header[4..].starts_with(MAGIC)) {
+        match Frame::read(file, start, limit) {
+            Ok(_) => return Ok(true),
+            Err(FrameError::Io(error)) => return Err(error),
+            Err(_) => {}
+        }
+    }
+    Ok(false)
+}
+
+/// The directory of a frame on disk.
+pub(super) struct Frame {
+    pub watermark: Watermark,
+    /// Each block's offset in the file, and its entry.
+    pub entries: Vec<(u64, Entry)>,
+    /// The offset of the next frame.
+    pub end: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum FrameError {
+    #[error("archive format version {0} is not supported; this build reads 1 to {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error("the frame is torn or corrupt")]
+    Corrupt,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl Frame {
+    fn new(directory: Directory, first_offset: u64) -> Self {
+        let mut end = first_offset;
+        let locate_entry = |entry: Entry| {
+            let offset = end;
+            end += u64::from(entry.length);
+            (offset, entry)
+        };
+        let entries = directory.entries.into_iter().map(locate_entry).collect();
+        Self { watermark: directory.watermark, entries, end }
+    }
+
+    /// Reads the directory of the frame at `offset`, which must end at or before `limit`.
+    pub(super) fn read(file: &File, offset: u64, limit: u64) -> Result<Self, FrameError> {
+        let read_range = |start: u64, length: u32| match start + u64::from(length) <= limit {
+            true => Ok(file.disk.read_at(&file.name, start, length as usize)?),
+            false => Err(FrameError::Corrupt),
+        };
+        let header = read_range(offset, HEADER_BYTES as u32)?;
+        let (words, _) = header.as_chunks();
+        let (checksum, length) = (u32::from_le_bytes(words[0]), u32::from_le_bytes(words[2]));
+        if !words[1].starts_with(MAGIC) {
+            return Err(FrameError::Corrupt);
+        }
+        let directory_offset = offset + HEADER_BYTES as u64;
+        let directory = read_range(directory_offset, length)?;
+        if checksum != crc32c::crc32c_append(crc32c::crc32c(&header[4..]), &directory) {
+            return Err(FrameError::Corrupt);
+        }
+        if !(1..=FORMAT_VERSION).contains(&header[7]) {
+            return Err(FrameError::UnsupportedVersion(header[7]));
+        }
+        let directory = codec::decode(&directory).map_err(|_| FrameError::Corrupt)?;
+        let frame = Self::new(directory, directory_offset + u64::from(length));
+        let is_valid =
+            frame.end <= limit && frame.entries.iter().all(|(_, entry)| entry.is_valid());
+        if is_valid { Ok(frame) } else { Err(FrameError::Corrupt) }
+    }
+
+    pub(super) fn locate_blocks(self, file: &Arc<File>) -> Vec<Arc<StoredBlock>> {
+        let entries = self.entries.into_iter();
+        entries.map(|(offset, entry)| StoredBlock::new(file, offset, entry)).collect()
+    }
+}

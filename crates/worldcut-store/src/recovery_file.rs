@@ -1,0 +1,196 @@
+//! What a store saves for `manager recover` beside its placement: a fence, and a [`RecoveryRecord`].
+//!
+//! A recovery continues from the inventories that stores report to it. If the old leader still ran
+//! and completed a snapshot afterwards, that would be lost. So a store saves the term of a leader
+//! that asks for its inventory before it answers, and then acknowledges no write of the same history
+//! until a leader of at least that term directs it.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use worldcut_protocol::disk::{Disk, RecordFile, decode_record};
+use worldcut_protocol::inventory::{RecordVersion, RecoveryRecord};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::node::{Effects, JobClass};
+use worldcut_protocol::protocol::control::{Directive, UNREAD_FILE_ERROR};
+
+use super::{Event, Store, StoreEvent};
+
+const FILE: RecordFile =
+    RecordFile { name: "recovery", temporary_name: "recovery.new", version: 2 };
+const MAX_COMPLETION_COUNT: usize = 1024;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Contents {
+    /// The fenced history, and the lowest term that may continue it.
+    fence: Option<(HistoryId, u64)>,
+    record: Arc<RecoveryRecord>,
+}
+
+pub(super) struct RecoveryFile {
+    disk: Arc<dyn Disk>,
+    contents: Contents,
+    is_dirty: bool,
+    is_writing: bool,
+    /// The record's version in the last write that has started, and in the last that has succeeded.
+    writing_version: RecordVersion,
+    pub synced_version: RecordVersion,
+    /// The last write failed. The next heartbeat repeats it.
+    has_failed: bool,
+    /// Reads of the file have failed, so it may hold a fence, and is not replaced.
+    pub is_unread: bool,
+}
+
+/// The contents of the file, if it exists.
+pub(super) struct RecoveryFileRead(io::Result<Option<Contents>>);
+
+fn read_contents(disk: &dyn Disk) -> io::Result<Option<Contents>> {
+    let Some((version, records)) = FILE.read(disk)? else {
+        // The file is replaced atomically, so invalid bytes are no torn write, and may be misread.
+        let is_listed = disk.list_files()?.iter().any(|(name, _)| name == FILE.name);
+        return if is_listed { Err(io::Error::other("it fails its checksum")) } else { Ok(None) };
+    };
+    let records = &mut records.as_slice();
+    match version {
+        1 => Ok(decode_record(records)?.map(|(fence, snapshots)| Contents {
+            fence,
+            record: Arc::new(RecoveryRecord { snapshots, ..RecoveryRecord::default() }),
+        })),
+        _ => decode_record(records),
+    }
+}
+
+/// Returns `new` with the completions that only `old` has. A catalog lists only its last rollbacks.
+fn merge_records(old: &RecoveryRecord, new: &RecoveryRecord) -> Arc<RecoveryRecord> {
+    let mut completions = [&old.completions[..], &new.completions].concat();
+    completions.sort_by_key(|it| (it.last.epoch, it.first_epoch));
+    completions.dedup_by_key(|it| it.last);
+    completions.drain(..completions.len().saturating_sub(MAX_COMPLETION_COUNT));
+    Arc::new(RecoveryRecord { completions, ..new.clone() })
+}
+
+impl RecoveryFile {
+    /// A file that cannot be read does not keep the store from starting.
+    pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let (contents, is_unread) = match read_contents(&*disk) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read {}", FILE.name);
+                (Contents::default(), true)
+            }
+            Ok(contents) => (contents.unwrap_or_default(), false),
+        };
+        Ok(Self {
+            disk,
+            contents,
+            is_dirty: false,
+            is_writing: false,
+            writing_version: RecordVersion::default(),
+            synced_version: RecordVersion::default(),
+            has_failed: false,
+            is_unread,
+        })
+    }
+
+    /// Returns the work of a job that reads the file again, if its last read failed.
+    pub(super) fn prepare_read(&self) -> Option<impl FnOnce() -> RecoveryFileRead + use<>> {
+        let disk = self.disk.clone();
+        self.is_unread.then_some(move || RecoveryFileRead(read_contents(&*disk)))
+    }
+
+    /// What leaders have sent since the start is newer than the file, except for a fence's term.
+    pub(super) fn handle_read(&mut self, RecoveryFileRead(read): RecoveryFileRead) {
+        let Ok(saved) = read.map(Option::unwrap_or_default) else { return };
+        self.is_unread = false;
+        let fences = saved.fence.into_iter().chain(self.contents.fence);
+        self.contents.fence = fences.max_by_key(|(_, term)| *term);
+        self.contents.record = match self.contents.record == Arc::default() {
+            true => saved.record,
+            false => merge_records(&saved.record, &self.contents.record),
+        };
+    }
+
+    pub(super) fn get_record(&self) -> Arc<RecoveryRecord> {
+        self.contents.record.clone()
+    }
+
+    /// Adopts `record`, which is of the store's history, unless it is older than the saved one.
+    pub(super) fn follow_record(&mut self, record: &RecoveryRecord) {
+        let old = &self.contents.record;
+        if old.history != record.history || old.version < record.version {
+            (self.contents.record, self.is_dirty) = (merge_records(old, record), true);
+        }
+        // A file that an earlier process renamed may not be durable yet.
+        self.is_dirty |= self.writing_version != self.contents.record.version;
+    }
+
+    fn get_fence_term(&self, history: Option<HistoryId>) -> Option<u64> {
+        self.contents.fence.filter(|(fenced, _)| Some(*fenced) == history).map(|(_, term)| term)
+    }
+
+    /// Sets or lifts the fence of `history`, which is the store's own.
+    pub(super) fn follow_directive(&mut self, history: HistoryId, directive: &Directive) {
+        let fence_term = self.get_fence_term(Some(history));
+        if directive.generation == 0 && fence_term < Some(directive.term) {
+            (self.contents.fence, self.is_dirty) = (Some((history, directive.term)), true);
+        } else if directive.generation > 0
+            && directive.history == history
+            && fence_term.is_some_and(|term| term <= directive.term)
+        {
+            (self.contents.fence, self.is_dirty) = (None, true);
+        }
+    }
+
+    /// Starts a write if the file is out of date and none is running.
+    pub(super) fn poll(&mut self, is_heartbeat: bool, effects: &mut Effects<StoreEvent>) {
+        if self.is_dirty
+            && !self.is_writing
+            && !self.is_unread
+            && (is_heartbeat || !self.has_failed)
+        {
+            (self.is_dirty, self.is_writing) = (false, true);
+            self.writing_version = self.contents.record.version;
+            let (disk, bytes) = (self.disk.clone(), FILE.encode(&self.contents));
+            effects.spawn(JobClass::Urgent, move || {
+                StoreEvent(Event::RecoveryFileWritten(FILE.replace(&*disk, &bytes)))
+            });
+        }
+    }
+
+    /// The log's own writes report a failing disk.
+    pub(super) fn handle_write(&mut self, result: io::Result<()>) {
+        (self.is_writing, self.has_failed) = (false, result.is_err());
+        self.is_dirty |= self.has_failed;
+        if !self.has_failed {
+            self.synced_version = self.writing_version;
+        }
+    }
+}
+
+impl Store {
+    /// Returns whether the store must acknowledge no write.
+    pub(super) fn is_fenced(&self) -> bool {
+        let file = &self.recovery_file;
+        file.is_unread || file.get_fence_term(self.catalog.get_history()).is_some()
+    }
+
+    /// Returns whether the status must wait for the fence's write. A store whose writes fail reports
+    /// all the same, since a recovery may need its data.
+    pub(super) fn is_fence_unsaved(&self) -> bool {
+        let file = &self.recovery_file;
+        self.is_fenced()
+            && (file.is_dirty || file.is_writing)
+            && !file.has_failed
+            && !file.is_unread
+    }
+
+    /// Describes a fence against the current leader, which should then replace this store.
+    pub(super) fn describe_fence(&self) -> Option<String> {
+        if self.recovery_file.is_unread {
+            return Some(UNREAD_FILE_ERROR.into());
+        }
+        let directive = self.get_directive().filter(|_| self.is_fenced())?;
+        Some(format!("a `manager recover` has fenced the leader of term {}", directive.term))
+    }
+}

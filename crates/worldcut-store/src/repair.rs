@@ -1,0 +1,295 @@
+//! Fetches the snapshots that this store should hold and lacks from the group's other stores.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand_pcg::Pcg64Mcg;
+use worldcut_protocol::archive::{Fetch, FetchEvent};
+use worldcut_protocol::bulk::{Budget, Work};
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::inventory::REPAIR_ORIGIN_COUNT;
+use worldcut_protocol::node::{NodeConfig, Time};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::control::UnavailablePins;
+use worldcut_protocol::protocol::storage::FetchReply;
+use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
+
+use super::appender::{Appender, Waiter};
+use super::frame::Record;
+use super::index::{Graph, Index};
+use super::requirements::Requirements;
+
+const MAX_CONCURRENT_REPAIRS: usize = 8;
+/// The delay after no store could supply a snapshot.
+const RETRY_DELAY: Duration = Duration::from_millis(300);
+/// How long such a failure lowers the snapshot's priority.
+const FAILURE_EXPIRY: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    /// The newest complete snapshot. Live deltas accumulate meanwhile and then extend it.
+    Head,
+    /// An open epoch that the server no longer has, such as the base of a new world.
+    Open(Epoch),
+    Pin(Epoch),
+}
+
+impl Target {
+    /// Returns whether a repair may stop at `epoch`. Garbage collection must keep that part of the
+    /// path, or the repair would repeat without end.
+    fn may_pass(self, epoch: Epoch, graph: &Graph, requirements: &Requirements) -> bool {
+        match self {
+            Self::Head => {
+                epoch >= requirements.placement.first_epoch
+                    || requirements.find_newest(graph).is_none()
+            }
+            Self::Open(_) => false,
+            Self::Pin(_) => !requirements.is_low_on_space,
+        }
+    }
+}
+
+fn list_missing_targets(
+    shard: ShardId,
+    graph: &Graph,
+    requirements: &Requirements,
+) -> impl Iterator<Item = Target> {
+    let lacks_head = requirements.find_head(graph).is_none()
+        || requirements.find_late_source(shard, graph).is_some();
+    let head = lacks_head.then_some(Target::Head);
+    let open_gap = requirements.find_open_gap(graph).map(Target::Open);
+    head.into_iter().chain(open_gap).chain(requirements.list_missing_pins(graph).map(Target::Pin))
+}
+
+struct Repair {
+    shard: ShardId,
+    target: Target,
+    fetch: Fetch,
+    /// Changes with each restart, because two stores may encode one layer differently.
+    variant: u64,
+}
+
+pub(super) struct Repairer {
+    id: NodeId,
+    random: Pcg64Mcg,
+    /// By `fetch_id`.
+    repairs: BTreeMap<u64, Repair>,
+    /// The fetches of ended repairs, which the next poll cancels.
+    ended_fetches: Vec<Fetch>,
+    retry_times: BTreeMap<(Target, ShardId), Time>,
+    /// The pins whose last repair found no source, with the holders that did not answer.
+    unavailable_pins: BTreeMap<(Epoch, ShardId), Vec<NodeId>>,
+    /// For a target to which no one store has a path, the epoch at which the longest part ends.
+    intermediate_epochs: BTreeMap<(Target, ShardId), Epoch>,
+    pub fetched_bytes: u64,
+}
+
+impl Repairer {
+    pub(super) fn new(config: &NodeConfig, random: Pcg64Mcg) -> Self {
+        Self {
+            id: config.id,
+            random,
+            repairs: BTreeMap::new(),
+            ended_fetches: Vec::new(),
+            retry_times: BTreeMap::new(),
+            unavailable_pins: BTreeMap::new(),
+            intermediate_epochs: BTreeMap::new(),
+            fetched_bytes: 0,
+        }
+    }
+
+    /// Ends the repairs that are obsolete or stuck, and starts others, heads first. With `has_slow_disk`
+    /// the head is always missing while snapshots complete, so the pins before it then come first.
+    pub(super) fn schedule_repairs(
+        &mut self,
+        now: Time,
+        index: &Index,
+        requirements: &Requirements,
+        log: &Appender,
+        has_slow_disk: bool,
+    ) {
+        self.unavailable_pins.retain(|(pin, _), _| requirements.placement.pinned.contains(pin));
+        self.retry_times.retain(|&(target, shard), retry_time| {
+            now < *retry_time + FAILURE_EXPIRY
+                // Otherwise the first shards would come first again before the last have had a turn.
+                || target == Target::Head && requirements.find_head(index.get_graph(shard)).is_none()
+                || matches!(target, Target::Pin(pin) if self.unavailable_pins.contains_key(&(pin, shard)))
+        });
+        self.intermediate_epochs.retain(|key, _| self.retry_times.contains_key(key));
+        let ended = self.repairs.extract_if(.., |_, Repair { shard, target, fetch, .. }| {
+            if fetch.is_unavailable() {
+                self.retry_times.insert((*target, *shard), now + RETRY_DELAY);
+                let graph = index.get_graph(*shard);
+                let is_kept = |epoch: &Epoch| target.may_pass(*epoch, graph, requirements);
+                if let Some(epoch) = fetch.nearest_epoch.filter(is_kept) {
+                    self.intermediate_epochs.insert((*target, *shard), epoch);
+                } else if let Target::Pin(pin) = *target {
+                    let sources = fetch.list_possible_sources().collect();
+                    self.unavailable_pins.insert((pin, *shard), sources);
+                }
+            }
+            fetch.is_unavailable()
+                || !requirements.assigned_shards.contains(shard)
+                || list_missing_targets(*shard, index.get_graph(*shard), requirements)
+                    .all(|t| t != *target)
+        });
+        self.ended_fetches.extend(ended.map(|(_, repair)| repair.fetch));
+        let is_trailing = has_slow_disk && now < requirements.last_completion + MAX_REPLICA_LAG;
+        let mut candidates = Vec::new();
+        for shard in requirements.assigned_shards.iter().copied() {
+            let graph = index.get_graph(shard);
+            for target in list_missing_targets(shard, graph, requirements) {
+                let retry_time = match target {
+                    // If the next delta only awaits this store's disk, another copy would not help.
+                    Target::Head
+                        if log.list_pending_layers(shard).any(|layer| {
+                            graph.is_reachable(layer.from) && layer.to <= requirements.complete
+                        }) =>
+                    {
+                        if is_trailing {
+                            continue;
+                        }
+                        break;
+                    }
+                    // A reordered or retransmitted write usually fills this gap first.
+                    Target::Open(_) => {
+                        *self.retry_times.entry((target, shard)).or_insert(now + RETRY_DELAY)
+                    }
+                    _ => self.retry_times.get(&(target, shard)).copied().unwrap_or_default(),
+                };
+                // No snapshot waits for a shard whose server has written a new base.
+                let has_new_base = graph.has_written_base(requirements.complete + 1);
+                let precedes_head = is_trailing
+                    && matches!(target, Target::Pin(pin) if Some(pin) < requirements.find_newest(graph));
+                candidates.push((retry_time, !precedes_head, target, has_new_base, shard));
+            }
+        }
+        // Those that have failed come last, so that an unavailable snapshot starves no other.
+        candidates.sort_unstable();
+        for (retry_time, _, target, _, shard) in candidates {
+            if self.repairs.len() >= MAX_CONCURRENT_REPAIRS || now < retry_time {
+                break;
+            }
+            if self.repairs.values().all(|repair| repair.shard != shard) {
+                self.start_repair(shard, target, index.get_graph(shard), requirements);
+            }
+        }
+    }
+
+    /// Adds the pins that `shard` lacks to `pins`. Returns false if a repair may still supply one.
+    pub(super) fn collect_unavailable_pins(
+        &self,
+        shard: ShardId,
+        mut missing_pins: impl Iterator<Item = Epoch>,
+        pins: &mut UnavailablePins,
+    ) -> bool {
+        missing_pins.all(|pin| {
+            let Some(sources) = self.unavailable_pins.get(&(pin, shard)) else { return false };
+            pins.snapshots.insert(pin);
+            pins.possible_sources.extend(sources);
+            true
+        })
+    }
+
+    /// Forgets the answers of the holders, which have changed.
+    pub(super) fn forget_unavailable_pins(&mut self) {
+        self.unavailable_pins.clear();
+    }
+
+    fn start_repair(
+        &mut self,
+        shard: ShardId,
+        target: Target,
+        graph: &Graph,
+        requirements: &Requirements,
+    ) {
+        let to = match target {
+            Target::Head => requirements.complete,
+            Target::Open(epoch) | Target::Pin(epoch) => epoch,
+        };
+        let to = self.intermediate_epochs.remove(&(target, shard)).unwrap_or(to);
+        let mut origins = vec![0];
+        origins.extend(graph.list_reachable(to).take(REPAIR_ORIGIN_COUNT));
+        origins.extend(Some(requirements.placement.base).filter(|base| graph.is_reachable(*base)));
+        let holders = requirements.placement.get_group(shard).list_holders();
+        let mut stores: Vec<_> = holders.filter(|store| *store != self.id).collect();
+        let rotation = self.random.random_range(0..stores.len().max(1));
+        stores.rotate_left(rotation);
+        if let Some(source) = requirements.find_late_source(shard, graph) {
+            // What has delayed that server's writes may also delay the store on its machine.
+            let topology = &requirements.placement.topology;
+            stores.sort_by_key(|it| topology.get_machine(*it) == topology.get_machine(source));
+        }
+        let fetch_id = self.random.random();
+        let to = requirements.placement.lineage.locate(to);
+        let fetch = Fetch::from_origins(fetch_id, shard, origins, to, stores);
+        let variant = self.random.random_range(1..=u64::MAX);
+        self.repairs.insert(fetch_id, Repair { shard, target, fetch, variant });
+    }
+
+    /// Passes fetched blocks to `bulk` as `budget` allows. Returns the time of the next call.
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        budget: &mut Budget,
+        bulk: &mut Appender,
+        sends: &mut Vec<(NodeId, Message)>,
+    ) -> Time {
+        self.ended_fetches.drain(..).for_each(|fetch| fetch.cancel(sends));
+        let mut deadline = Time::MAX;
+        for (fetch_id, repair) in &mut self.repairs {
+            while !bulk.has_backlog() {
+                let start_time = budget.request_step(now, Work::Repair);
+                if now < start_time {
+                    deadline = deadline.min(start_time);
+                    break;
+                }
+                let Some(event) = repair.fetch.take_event() else { break };
+                match event {
+                    FetchEvent::Blocks(blocks) => {
+                        if let Target::Pin(pin) = repair.target {
+                            self.unavailable_pins.remove(&(pin, repair.shard));
+                        }
+                        let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
+                        self.fetched_bytes += byte_count as u64;
+                        budget.charge_bytes(Work::Repair, byte_count as u64);
+                        let records = blocks.into_iter().map(|b| Record::new(b, repair.variant));
+                        bulk.enqueue(records.collect(), None);
+                    }
+                    FetchEvent::Restart => repair.variant = self.random.random_range(1..=u64::MAX),
+                    FetchEvent::Done => {
+                        bulk.enqueue(Vec::new(), Some(Waiter::Repair { fetch_id: *fetch_id }));
+                    }
+                }
+            }
+            deadline = deadline.min(repair.fetch.poll(now, sends));
+        }
+        deadline
+    }
+
+    pub(super) fn handle_reply(&mut self, now: Time, from: NodeId, reply: FetchReply) {
+        if let Some(repair) = self.repairs.get_mut(&reply.fetch_id) {
+            repair.fetch.handle_reply(now, from, reply);
+        }
+    }
+
+    pub(super) fn handle_refusal(&mut self, now: Time, peer: NodeId) {
+        for repair in self.repairs.values_mut() {
+            repair.fetch.handle_refusal(now, peer);
+        }
+    }
+
+    /// Ends a repair whose blocks are all durable.
+    pub(super) fn finish_repair(&mut self, fetch_id: u64) {
+        self.ended_fetches.extend(self.repairs.remove(&fetch_id).map(|repair| repair.fetch));
+    }
+
+    /// Ends every repair, because blocks that they had queued were lost.
+    pub(super) fn abort_repairs(&mut self, now: Time) {
+        for repair in std::mem::take(&mut self.repairs).into_values() {
+            self.retry_times.insert((repair.target, repair.shard), now + RETRY_DELAY);
+            self.ended_fetches.push(repair.fetch);
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! What the catalog requires of this store, and the garbage collection that follows from it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::node::Time;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
+use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
+
+use super::frame::{LayerKey, Watermark};
+use super::index::Graph;
+
+/// A partial layer of a complete snapshot is dropped when it has had no new block for this long.
+const PARTIAL_LAYER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A placement, and a `complete` that the leader announced together with it. A snapshot is pinned
+/// only while it is the newest, so every pin below `complete` is in the placement.
+pub(super) struct Requirements {
+    pub placement: Arc<Placement>,
+    pub complete: Epoch,
+    /// The shards whose group lists this store in `stores`.
+    pub assigned_shards: Vec<ShardId>,
+    /// When `complete` last increased.
+    pub last_completion: Time,
+    pub is_low_on_space: bool,
+    /// A read has failed or returned invalid bytes, so the index may lack layers that are intact.
+    pub has_unread_data: bool,
+    /// The shards with a layer that is out of the index until a recheck of its bad block succeeds.
+    pub suspect_shards: BTreeSet<ShardId>,
+    /// The leader has seen every group whole, so a shard that it assigns elsewhere is there.
+    pub is_replicated: bool,
+    /// No later snapshot can have counted a store that `placement` has retired. Twice the open
+    /// snapshots, since the leader also allows for those that it cuts before servers know the change.
+    pub last_affected_epoch: Epoch,
+    id: NodeId,
+    /// Each `complete` received in this generation, oldest first.
+    history: VecDeque<(Time, Epoch)>,
+    /// The oldest `complete` received within [`MAX_REPLICA_LAG`], and since the groups changed.
+    recent: Epoch,
+    /// Layers of this generation up to this epoch are old enough to merge.
+    horizon: Epoch,
+    /// The last epoch of the newest handoff that has one, and a placement that shows it.
+    last_handoff: Option<(Epoch, Arc<Placement>)>,
+}
+
+/// Returns whether two placements have the same generation and assign shards to the same stores.
+pub(super) fn has_same_replicas(left: &Placement, right: &Placement) -> bool {
+    let list_groups = |placement: &Placement| -> Vec<u32> {
+        placement.shards.iter().map(|shard| shard.group).collect()
+    };
+    left.version == right.version
+        || (left.generation, &left.groups) == (right.generation, &right.groups)
+            && list_groups(left) == list_groups(right)
+}
+
+impl Requirements {
+    pub(super) fn new(now: Time, id: NodeId, placement: Arc<Placement>, complete: Epoch) -> Self {
+        let shards = (0..placement.shards.len()).map(|index| ShardId(index as u16));
+        let is_assigned = |shard: &ShardId| placement.get_group(*shard).stores.contains(&id);
+        let assigned_shards = shards.filter(is_assigned).collect();
+        let history = VecDeque::new();
+        let last_affected_epoch = complete.max(placement.first_epoch) + 2 * MAX_OPEN_SNAPSHOTS;
+        Self {
+            placement,
+            complete,
+            assigned_shards,
+            last_completion: now,
+            is_low_on_space: false,
+            has_unread_data: false,
+            suspect_shards: BTreeSet::new(),
+            is_replicated: false,
+            last_affected_epoch,
+            id,
+            history,
+            recent: complete,
+            horizon: 0,
+            last_handoff: None,
+        }
+    }
+
+    /// Takes over the ages of epochs from `previous`. Otherwise frequent changes of groups would keep
+    /// every layer too young to merge.
+    pub(super) fn inherit_ages(&mut self, previous: Self) {
+        if previous.placement.generation == self.placement.generation
+            && previous.complete <= self.complete
+        {
+            (self.history, self.horizon) = (previous.history, previous.horizon);
+        }
+    }
+
+    /// Returns whether the requirements are as new as every catalog state that the store has seen.
+    /// An older one may omit snapshots that are needed, so nothing is deleted or merged by it.
+    pub(super) fn is_current(&self, newest_known: Watermark) -> bool {
+        self.get_watermark() >= newest_known
+    }
+
+    pub(super) fn get_watermark(&self) -> Watermark {
+        let Placement { generation, version, .. } = *self.placement;
+        Watermark { generation, complete: self.complete, placement_version: version }
+    }
+
+    /// Records an announcement. A new leader's may be behind that of the previous one.
+    pub(super) fn record_complete(&mut self, now: Time, complete: Epoch) {
+        if complete > self.complete {
+            (self.complete, self.last_completion) = (complete, now);
+        }
+        self.history.push_back((now, self.complete));
+    }
+
+    /// Records the placement's handoff. Returns whether `complete`, which is not recorded yet, is the
+    /// first to reach its last epoch.
+    pub(super) fn record_handoff(&mut self, complete: Epoch) -> bool {
+        if let Some(epoch) = self.placement.handoff.as_ref().and_then(|it| it.last_epoch) {
+            self.last_handoff = Some((epoch, self.placement.clone()));
+        }
+        let epochs = self.complete + 1..=complete;
+        self.last_handoff.as_ref().is_some_and(|(last_epoch, _)| epochs.contains(last_epoch))
+    }
+
+    /// Returns the server that has handed off `shard`, if its last snapshot is complete and `graph`
+    /// lacks it. Its writes are about to be refused, so waiting for them would only delay the repair.
+    pub(super) fn find_late_source(&self, shard: ShardId, graph: &Graph) -> Option<NodeId> {
+        let (epoch, placement) = self.last_handoff.as_ref().filter(|it| it.0 <= self.complete)?;
+        let source = placement.get_owner(shard, *epoch);
+        let has_moved = source != placement.get_owner(shard, epoch + 1);
+        (has_moved && self.find_newest(graph) < Some(*epoch)).then_some(source)
+    }
+
+    /// Advances the epochs that trail `complete` in time.
+    pub(super) fn advance_time(&mut self, now: Time, merge_delay: Duration) {
+        let count_older = |age| self.history.partition_point(|(time, _)| *time + age <= now);
+        let recent = self.history.get(count_older(MAX_REPLICA_LAG)).map(|entry| entry.1);
+        self.recent = self.recent.max(recent.unwrap_or(self.complete));
+        if let Some(index) = count_older(merge_delay).checked_sub(1) {
+            self.horizon = self.history[index].1;
+        }
+        self.history.drain(..count_older(merge_delay.max(MAX_REPLICA_LAG)));
+    }
+
+    /// Returns whether a layer that ends at `epoch` is old enough to merge or move.
+    pub(super) fn is_settled(&self, epoch: Epoch) -> bool {
+        epoch <= self.horizon || epoch < self.placement.first_epoch
+    }
+
+    /// Returns the newest complete snapshot of this generation that `graph` holds, or else its base.
+    pub(super) fn find_newest(&self, graph: &Graph) -> Option<Epoch> {
+        let Placement { base, first_epoch, .. } = *self.placement;
+        let newest = graph.list_reachable(self.complete).next().filter(|e| *e >= first_epoch);
+        newest.or_else(|| graph.is_reachable(base).then_some(base))
+    }
+
+    /// Returns the result of [`Self::find_newest`], if it is recent.
+    pub(super) fn find_head(&self, graph: &Graph) -> Option<Epoch> {
+        self.find_newest(graph).filter(|head| *head >= self.recent)
+    }
+
+    pub(super) fn list_missing_pins(&self, graph: &Graph) -> impl Iterator<Item = Epoch> {
+        let is_checked = graph.checked_placement_version == Some(self.placement.version);
+        let pins = self.placement.pinned.iter().copied();
+        pins.filter(move |pin| !is_checked && !graph.is_reachable(*pin))
+    }
+
+    /// Returns the last pin before `head` that `graph` lacks, or else 0.
+    pub(super) fn find_last_gap(&self, graph: &Graph, head: Epoch) -> Epoch {
+        self.list_missing_pins(graph).filter(|pin| *pin < head).last().unwrap_or(0)
+    }
+
+    /// Records in `graph` that it holds every pin, if it does, which spares later searches.
+    pub(super) fn check_pins(&self, graph: &mut Graph) {
+        if self.list_missing_pins(graph).next().is_none() {
+            graph.checked_placement_version = Some(self.placement.version);
+        }
+    }
+
+    /// Returns the first open epoch that `graph` lacks although it has a delta that follows it.
+    pub(super) fn find_open_gap(&self, graph: &Graph) -> Option<Epoch> {
+        let layers = graph.list_layers().rev().map(|layer| layer.key.id);
+        let open_layers = layers.take_while(|id| self.is_after(id.to, self.complete));
+        let gaps = open_layers.filter(|id| !graph.is_reachable(id.to)).map(|id| id.from);
+        gaps.filter(|from| self.is_after(*from, self.complete)).last()
+    }
+
+    pub(super) fn is_whole(&self, graph: &Graph) -> bool {
+        self.find_head(graph).is_some() && self.list_missing_pins(graph).next().is_none()
+    }
+
+    /// Returns whether the store may drop a damaged layer of `shard` that ends at `epoch`. A retiring
+    /// store repairs nothing, and may have the last copy.
+    pub(super) fn is_replaced(&self, shard: ShardId, graph: &Graph, epoch: Epoch) -> bool {
+        let Some(placement) = self.placement.shards.get(shard.to_index()) else { return false };
+        let group = &self.placement.groups[placement.group as usize];
+        match self.find_head(graph) {
+            _ if !group.stores.contains(&self.id) => {
+                self.is_replicated && !group.retiring.contains(&self.id)
+            }
+            Some(head) => self.is_whole(graph) && !self.is_after(epoch, head),
+            None => false,
+        }
+    }
+
+    /// Returns whether the store may forget `shard`. A server may know a newer placement than this
+    /// one, so a shard with a write for an open epoch stays.
+    pub(super) fn is_released(&self, shard: ShardId, graph: &Graph) -> bool {
+        let is_known = shard.to_index() < self.placement.shards.len();
+        is_known
+            && self.is_replicated
+            && !self.placement.get_group(shard).list_holders().any(|store| store == self.id)
+            && !self.is_after(graph.get_max_epoch(), self.complete)
+    }
+
+    /// Returns whether `epoch` may descend from the complete snapshot `head`.
+    fn is_after(&self, epoch: Epoch, head: Epoch) -> bool {
+        epoch > head && epoch >= self.placement.first_epoch
+    }
+
+    /// Drops the layers that no pinned, newest complete or open snapshot needs.
+    ///
+    /// Fragments of a missing snapshot stay, because a repair may only have to bridge them.
+    pub(super) fn collect_garbage(&self, now: Time, graph: &mut Graph) {
+        graph.retain_partial_layers(|key, last_insertion| {
+            let is_from_server = key.variant == LayerKey::SERVER_VARIANT;
+            let is_abandoned = is_from_server && key.id.to < self.placement.first_epoch;
+            let is_active = now < last_insertion + PARTIAL_LAYER_TIMEOUT;
+            self.has_unread_data
+                || !is_abandoned && (is_active || self.is_after(key.id.to, self.complete))
+        });
+        // A store that lacks this generation keeps everything, unless that keeps it from catching up.
+        let must_free_space = self.is_low_on_space && !self.has_unread_data;
+        // The head may be stale only because of a misread, and the later layers the last copies.
+        let first_layer = graph.list_layers().next();
+        let has_suspect =
+            first_layer.is_some_and(|it| self.suspect_shards.contains(&it.key.id.shard));
+        let stale_head = || {
+            graph.list_reachable(self.complete).next().filter(|_| must_free_space && !has_suspect)
+        };
+        let Some(head) = self.find_newest(graph).or_else(stale_head) else { return };
+        let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
+        // A repair of a pin after the head starts at the head. With little space, such a pin keeps
+        // no earlier layer: otherwise merges would free none of their inputs, and fill the disk.
+        let last_gap = match must_free_space {
+            true => self.find_last_gap(graph, head),
+            false => last_missing_pin,
+        };
+        let is_fragment = |to| to <= if to > head { last_missing_pin } else { last_gap };
+        let open_epochs = graph.list_reachable(Epoch::MAX).take_while(|e| self.is_after(*e, head));
+        let paths = graph.find_kept_paths();
+        let mut is_needed = vec![false; graph.list_layers().len()];
+        // A stale head may be in an abandoned generation, and then does not supersede the base.
+        let base = Some(self.placement.base).filter(|_| head < self.placement.first_epoch);
+        let pins = self.placement.pinned.iter().copied();
+        for root in pins.chain([head]).chain(base).chain(open_epochs) {
+            for step in paths.trace_back(root) {
+                if std::mem::replace(&mut is_needed[step.index], true) {
+                    break;
+                }
+            }
+        }
+        let mut is_needed = is_needed.into_iter();
+        graph.retain_layers(|layer| {
+            let to = layer.key.id.to;
+            is_needed.next() == Some(true) || self.is_after(to, head) || is_fragment(to)
+        });
+        self.check_pins(graph);
+    }
+}

@@ -1,0 +1,117 @@
+//! Keeps a store from filling its file system.
+//!
+//! Freeing space takes space: the managers must commit the release of a snapshot, and compaction
+//! must copy what is still live. So as free space shrinks, its users stop in this order:
+//!
+//! 1. Retention removes periodic snapshots (`StoreStatus::is_low_on_space`).
+//! 2. The store refuses new layers, and reports a disk error.
+//! 3. Compaction stops, which leaves [`SHARED_RESERVE_BYTES`].
+
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use worldcut_protocol::disk::Disk;
+pub(super) use worldcut_protocol::protocol::control::SHARED_RESERVE_BYTES;
+use worldcut_protocol::protocol::control::is_low;
+
+use super::file::FileKind;
+
+/// Compaction alone may use free space of the archive's size divided by this, up to the maximum.
+const COMPACTION_RESERVE_DIVISOR: u64 = 8;
+const MAX_COMPACTION_RESERVE_BYTES: u64 = 2 << 30;
+/// A file takes at most compaction's reserve on a full disk, divided by this.
+const FILES_PER_RESERVE: u64 = 8;
+const MIN_FILE_BYTES: u64 = 4 << 10;
+const UNLIMITED: u64 = u64::MAX;
+
+/// Shared by a store's files. Measuring may block, so the jobs that write and remove files do it.
+pub(super) struct Space {
+    free_bytes: AtomicU64,
+    archive_bytes: AtomicU64,
+}
+
+impl Default for Space {
+    fn default() -> Self {
+        Self { free_bytes: UNLIMITED.into(), archive_bytes: 0.into() }
+    }
+}
+
+impl Space {
+    /// Returns the result of the last measurement.
+    pub(super) fn get_free_bytes(&self) -> Option<u64> {
+        Some(self.free_bytes.load(Relaxed)).filter(|free_bytes| *free_bytes != UNLIMITED)
+    }
+
+    pub(super) fn measure_free_bytes(&self, disk: &dyn Disk) -> u64 {
+        let free_bytes = disk.measure_free_bytes().unwrap_or(UNLIMITED);
+        self.free_bytes.store(free_bytes, Relaxed);
+        free_bytes
+    }
+
+    pub(super) fn set_archive_bytes(&self, archive_bytes: u64) {
+        self.archive_bytes.store(archive_bytes, Relaxed);
+    }
+
+    /// See [`StoreStatus::is_low_on_space`].
+    pub(super) fn is_low(&self) -> bool {
+        is_low(self.free_bytes.load(Relaxed), self.archive_bytes.load(Relaxed))
+    }
+
+    /// Returns whether the writes that a full store has missed could fill it again at once.
+    pub(super) fn is_nearly_full(&self) -> bool {
+        self.get_unreserved_bytes() == 0
+    }
+
+    /// Returns the free bytes that a new base may take. It frees nothing while a pin needs the old
+    /// one, so it leaves half of compaction's reserve for new layers.
+    pub(super) fn get_unreserved_bytes(&self) -> u64 {
+        let reserved_bytes = SHARED_RESERVE_BYTES + self.get_compaction_reserve() * 3 / 2;
+        self.free_bytes.load(Relaxed).saturating_sub(reserved_bytes)
+    }
+
+    /// Returns the size at which a file is closed. A full store gains space only by emptying a whole
+    /// file, and compaction's reserve must take what is live in it.
+    pub(super) fn get_max_file_bytes(&self) -> u64 {
+        let capacity =
+            self.free_bytes.load(Relaxed).saturating_add(self.archive_bytes.load(Relaxed));
+        let reserve =
+            capacity.saturating_sub(SHARED_RESERVE_BYTES) / (COMPACTION_RESERVE_DIVISOR + 1);
+        (reserve.min(MAX_COMPACTION_RESERVE_BYTES) / FILES_PER_RESERVE).max(MIN_FILE_BYTES)
+    }
+
+    /// Returns the live bytes of a file that a full store can always empty.
+    pub(super) fn get_max_reclaimable_bytes(&self) -> u64 {
+        2 * self.get_max_file_bytes()
+    }
+
+    fn get_compaction_reserve(&self) -> u64 {
+        (self.archive_bytes.load(Relaxed) / COMPACTION_RESERVE_DIVISOR)
+            .min(MAX_COMPACTION_RESERVE_BYTES)
+    }
+
+    /// Fails if appending `byte_count` bytes to a file of `kind` would use reserved space.
+    pub(super) fn check_append(
+        &self,
+        disk: &dyn Disk,
+        kind: FileKind,
+        byte_count: u64,
+    ) -> io::Result<()> {
+        // A frame may take a quarter of compaction's reserve, so an empty one that probes the disk
+        // gets the same result as any but the largest.
+        let reserve = self.get_compaction_reserve();
+        let needed_bytes = SHARED_RESERVE_BYTES
+            + match kind {
+                FileKind::Pack => byte_count,
+                _ => reserve + byte_count.saturating_sub(reserve / 4),
+            };
+        let free_bytes = self.measure_free_bytes(disk);
+        if free_bytes < needed_bytes {
+            let message = format!(
+                "No space left on device: {free_bytes} bytes are free, and a write needs {needed_bytes}"
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        Ok(())
+    }
+}

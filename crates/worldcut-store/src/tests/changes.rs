@@ -1,0 +1,108 @@
+//! Random layers, and the tests of merging them.
+
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use worldcut_protocol::archive::{
+    Block, Change, ImageError, LayerId, LayerWriter, Operation, ShardImage,
+};
+use worldcut_protocol::codec::Slice;
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::rows::{RowKey, tag};
+
+use crate::merge::Merger;
+
+/// Builds a layer of puts, removals and overlapping patches, and applies it to `image`.
+pub(super) fn build_random_layer(
+    random: &mut Pcg64Mcg,
+    layer: LayerId,
+    image: &mut ShardImage,
+    max_row_bytes: usize,
+) -> Vec<Block> {
+    let (mut writer, mut blocks) = (LayerWriter::new(layer), Vec::new());
+    for _ in 0..if layer.from == 0 { 150 } else { random.random_range(0..12) } {
+        let object_count = random.random_range(1..60);
+        let object = ObjectId(random.random_range(0..object_count));
+        let key = RowKey::new(tag::FIRST_COMPONENT, random.random_range(0..2));
+        let mut bytes = vec![0; random.random_range(0..=max_row_bytes)];
+        random.fill(&mut bytes[..]);
+        let operation = match (random.random_range(0..8), image.rows.get(&(object, key))) {
+            (0, _) => Operation::Remove,
+            (1, _) | (_, None) => Operation::Put(Slice(&bytes)),
+            (_, Some(row)) => {
+                let offset = random.random_range(0..=row.len());
+                let length = random.random_range(0..=bytes.len().min(row.len() - offset));
+                Operation::Patch { offset, bytes: Slice(&bytes[..length]) }
+            }
+        };
+        let change = Change { object, key, operation };
+        image.apply_change(&change).unwrap();
+        blocks.extend(writer.push_change(&change));
+    }
+    image.tail.summary.tick = layer.to;
+    blocks.push(writer.finish(&image.tail));
+    blocks
+}
+
+pub(super) fn merge_blocks(blocks: &[Block]) -> Result<Vec<Block>, ImageError> {
+    let output = LayerId { to: blocks[blocks.len() - 1].layer.to, ..blocks[0].layer };
+    let (mut merger, mut merged) = (Merger::new(output), Vec::new());
+    for block in blocks.iter().rev() {
+        merger.add_older_block(block, &mut merged)?;
+    }
+    merger.finish(&mut merged)?;
+    Ok(merged)
+}
+
+#[test]
+fn a_merged_layer_applies_to_its_origin_and_to_every_epoch_that_it_covers() {
+    for seed in 0..50 {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let (mut images, mut layers) = (vec![ShardImage::default()], Vec::new());
+        for from in 0..30 {
+            let mut image = images[from as usize].clone();
+            let layer = LayerId { shard: ShardId(0), from, to: from + 1 };
+            layers.push(build_random_layer(&mut random, layer, &mut image, 40));
+            images.push(image);
+        }
+        for (first_layer, origins) in [(0, &images[..1]), (3, &images[3..])] {
+            let merged = merge_blocks(&layers[first_layer..].concat()).unwrap();
+            for mut image in origins.iter().cloned() {
+                merged.iter().for_each(|block| image.apply_block(block).unwrap());
+                assert_eq!(image, images[30], "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_size_of_a_block_does_not_grow_with_the_messages_in_flight() {
+    let (mut random, mut blocks) = (Pcg64Mcg::seed_from_u64(1), Vec::new());
+    for (from, byte_count) in (0..).zip([8 << 20, 3 << 20, 100, 8 << 20]) {
+        let (mut messages, mut expected) = (vec![0_u8; byte_count], ShardImage::default());
+        random.fill(&mut messages[..]);
+        expected.tail.in_flight = messages.chunks(64 << 10).collect();
+        expected.tail.summary.tick = from + 1;
+        let layer = LayerId { shard: ShardId(0), from, to: from + 1 };
+        LayerWriter::new(layer).finish_in_parts(&expected.tail, &mut blocks);
+        for path in [&blocks, &merge_blocks(&blocks).unwrap()] {
+            assert!(path.iter().all(|block| block.bytes.len() <= 2 << 20), "a block is too large");
+            let mut image = ShardImage::default();
+            path.iter().for_each(|block| image.apply_block(block).unwrap());
+            assert!(image == expected, "the tail of {layer:?} differs");
+        }
+    }
+}
+
+#[test]
+fn a_patch_without_a_matching_row_fails_the_merge() {
+    let (object, key) = (ObjectId(1), RowKey::new(tag::FIRST_COMPONENT, 0));
+    let patch = Operation::Patch { offset: 2, bytes: Slice(b"ab") };
+    for earlier in [None, Some(Operation::Remove), Some(Operation::Put(Slice(b"xyz")))] {
+        let mut writer = LayerWriter::new(LayerId { shard: ShardId(0), from: 0, to: 1 });
+        for operation in earlier.into_iter().chain([patch]) {
+            assert!(writer.push_change(&Change { object, key, operation }).is_none());
+        }
+        let result = merge_blocks(&[writer.finish(&Default::default())]);
+        assert_eq!(result, Err(ImageError::InvalidPatch { object, key }));
+    }
+}

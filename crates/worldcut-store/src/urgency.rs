@@ -1,0 +1,80 @@
+//! Decides which of a store's bulk work cannot wait for the machine's budget ([`worldcut_protocol::bulk`]).
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use worldcut_protocol::bulk::Work;
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_protocol::node::Time;
+
+use super::Store;
+use super::file::FileKind;
+use super::policy::count_draining_logs;
+use super::streams::ReadClass;
+
+/// When a snapshot has been awaited for this long, it may be waiting for a repair.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The logs may exceed the size of the other files by this many times `store.segment_bytes`.
+const EXTRA_SEGMENT_COUNT: u64 = 8;
+const UNPACED: f64 = f64::INFINITY;
+
+impl Store {
+    /// Returns how the reads of `shard` for `client` are scheduled.
+    pub(super) fn classify_fetch(&self, client: NodeId, shard: ShardId) -> ReadClass {
+        let placement = self.placement.as_ref().filter(|it| shard.to_index() < it.shards.len());
+        let owner = placement.map(|placement| placement.get_owner(shard, Epoch::MAX));
+        let target = placement.and_then(|it| it.handoff.as_ref()?.targets.get(&shard).copied());
+        match client.role {
+            Role::Server if owner == Some(client) => ReadClass::Awaited,
+            Role::Server if target == Some(client) => ReadClass::Paced(Work::Preload),
+            Role::Server => ReadClass::Failover,
+            Role::Store => ReadClass::Paced(Work::RepairRead),
+            _ => ReadClass::Paced(Work::ToolRead),
+        }
+    }
+
+    pub(super) fn update_urgencies(&mut self, now: Time) {
+        let has_play = self.get_directive().is_some_and(|it| it.is_running && !it.is_idle);
+        if has_play && self.get_directive().is_some_and(|it| it.cut <= it.complete) {
+            self.last_without_open_snapshot = now;
+        }
+        let is_stalled = self.requirements.as_ref().is_none_or(|requirements| {
+            now >= requirements.last_completion.max(self.last_without_open_snapshot) + STALL_TIMEOUT
+        });
+        for (work, is_unpaced) in [
+            (Work::Repair, is_stalled),
+            (Work::RepairRead, is_stalled),
+            (Work::Preload, !has_play || self.get_directive().is_some_and(|it| it.is_evacuating)),
+            (Work::ToolRead, !has_play),
+        ] {
+            self.budget.set_urgency(work, if is_unpaced { UNPACED } else { 1.0 });
+        }
+        let urgency = self.compute_compaction_urgency(now);
+        self.budget.set_urgency(Work::Compaction, urgency);
+    }
+
+    /// While several logs wait, the minimum rate doubles in each log's lifetime, so it overtakes
+    /// any rate of writes. Until then, waiting about doubles disk use at most.
+    fn compute_compaction_urgency(&mut self, now: Time) -> f64 {
+        if self
+            .requirements
+            .as_ref()
+            .is_none_or(|requirements| count_draining_logs(&self.files, requirements) <= 1)
+        {
+            self.last_without_backlog = now;
+        }
+        if self.files.space.is_low() || self.has_excess_logs() {
+            return UNPACED;
+        }
+        let log_lifetime = Duration::from_millis(self.config.settings.store.segment_age_ms.max(1));
+        2_f64.powi((now - self.last_without_backlog).div_duration_f64(log_lifetime) as i32)
+    }
+
+    fn has_excess_logs(&self) -> bool {
+        let logs = self.files.list_files().filter(|file| file.kind == FileKind::Log);
+        let log_bytes: u64 = logs.map(|file| file.length.load(Relaxed)).sum();
+        let other_bytes = self.files.get_archive_bytes().saturating_sub(log_bytes);
+        let segment_bytes = self.config.settings.store.segment_bytes;
+        log_bytes.saturating_sub(other_bytes) > segment_bytes.saturating_mul(EXTRA_SEGMENT_COUNT)
+    }
+}
