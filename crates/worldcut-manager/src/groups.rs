@@ -45,7 +45,7 @@ pub(super) fn build_initial_groups(topology: &Topology) -> Vec<ReplicaGroup> {
 
 /// Places shards whose owners are `servers`, and divides the shards of each machine among up to
 /// `groups_per_machine` groups. More groups supply a lost machine's shards faster, but a server
-/// makes three writes in each snapshot for each of its groups (`journal/restore.md`).
+/// makes three writes in each snapshot for each of its groups (`journal/decisions/restore.md`).
 pub(super) fn place_initial_shards(
     topology: &Topology,
     groups: &[ReplicaGroup],

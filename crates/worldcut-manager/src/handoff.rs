@@ -19,7 +19,7 @@ const PRELOAD_TIMEOUTS: u32 = 150;
 
 /// One handoff brings a server about this many bytes at most, and the rest follows after
 /// [`BATCH_PAUSE`]. A moving shard is in memory twice, and its source's allocator returns the pages
-/// only after some seconds (`journal/restore.md`).
+/// only after some seconds (`journal/decisions/restore.md`).
 const MAX_BATCH_BYTES: u64 = 512 << 20;
 const BATCH_PAUSE: Duration = Duration::from_secs(5);
 

@@ -2,7 +2,7 @@
 //!
 //! A server's *lag* is the round trip from a directive to a status, or more while a status is
 //! overdue or lost. It depends on no other server, unlike the time to a seal, and a server without
-//! shards has one too (`journal/slow-machines.md`).
+//! shards has one too (`journal/decisions/slow-machines.md`).
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! Finds the shortest interval between cuts that the cluster sustains (`journal/cut-protocol.md`).
+//! Finds the shortest interval between cuts that the cluster sustains (`journal/decisions/cut-protocol.md`).
 //!
 //! The measure of saturation is the queue delay on the way to the median server and back. Unlike the
 //! duration of a whole round, it does not grow with distance, a slow disk, a lost message or a

@@ -1,4 +1,4 @@
-//! The rows that change most often: an object's gold and its position (`journal/columns.md`).
+//! The rows that change most often: an object's gold and its position (`journal/decisions/columns.md`).
 //!
 //! Each is one [`Word`] in the table's dense array of objects, in a handler's staging buffer and in
 //! the journal. It is encoded only for a layer or a migration, whose readers see an ordinary row.

@@ -110,7 +110,7 @@ define_section!(ManagerSettings {
     tls_key: Option<PathBuf> = None,
     /// Serves the admin API and the dashboard to other hosts without TLS. It is off because the
     /// admin token would then cross the network in clear text. Turn it on only if that network is
-    /// encrypted or trusted (`journal/monitoring.md`).
+    /// encrypted or trusted (`journal/decisions/monitoring.md`).
     allow_plain_http: bool = false,
 });
 
@@ -131,7 +131,7 @@ define_section!(RetentionSettings {
 define_section!(StoreSettings {
     /// The number of replica groups among which a new world divides each machine's shards. With 1,
     /// a server sends the fewest packets and always has a local replica, but two stores supply all
-    /// of a lost machine. Choose it if servers are small (`journal/restore.md`).
+    /// of a lost machine. Choose it if servers are small (`journal/decisions/restore.md`).
     groups_per_machine: usize = 4,
     /// The longest time that a delta waits for the rest of its snapshot, to share one sync with it.
     commit_delay_ms: u64 = 25,
@@ -167,7 +167,7 @@ define_section!(GatewaySettings {
     tls_key: Option<PathBuf> = None,
     /// Serves `ws://` to public addresses too. It is off because players' tokens would then cross
     /// the internet in clear text. Turn it on only if that network is encrypted or trusted
-    /// (`journal/public-ports.md`).
+    /// (`journal/decisions/public-ports.md`).
     allow_plain_ws: bool = false,
     /// Whether clients are told which gateway is on their actor's machine.
     affinity: bool = true,

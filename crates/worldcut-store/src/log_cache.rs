@@ -1,6 +1,6 @@
 //! Decides when the log leaves the page cache.
 //!
-//! Growing the cache can take longer than the sync (`journal/archive.md`), so a slow log releases
+//! Growing the cache can take longer than the sync (`journal/decisions/archive.md`), so a slow log releases
 //! its pages. Otherwise it stays cached, for compaction and above all for a recovery.
 
 use std::time::Duration;

@@ -24,7 +24,7 @@ const PINNED_TIER_RATIO: u64 = 2;
 /// The fewest merged deltas that are merged again when the deltas up to a pin leave the log.
 const MIN_PINNED_FAN_IN: usize = 4;
 /// The same afterwards, when released pins join segments. Pins are released oldest first, so such a
-/// segment grows with each release, and a lower value rewrites it repeatedly (`journal/archive.md`).
+/// segment grows with each release, and a lower value rewrites it repeatedly (`journal/decisions/archive.md`).
 const MIN_JOINED_FAN_IN: usize = 32;
 /// With little space left, all layers up to a pin are merged once the first is at most this many
 /// times the size of the rest. Until then, the release of the pins between them has freed nothing.
@@ -41,7 +41,7 @@ const OVERDUE_FOLD_FACTOR: u64 = 2;
 /// Limits the bases that one pass replaces to what the previous pass made necessary.
 ///
 /// Shards that were created together reach `store.fold_percent` together, on every store. Without
-/// a limit, the whole world is then rewritten in one pass (`journal/archive.md`). The budget is
+/// a limit, the whole world is then rewritten in one pass (`journal/decisions/archive.md`). The budget is
 /// spent in shard order, so the packs of a range of shards still become garbage together.
 pub(super) struct FoldBudget {
     fold_percent: u64,

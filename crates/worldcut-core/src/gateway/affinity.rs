@@ -81,7 +81,7 @@ impl Affinity {
         target.filter(|_| timer.poll_expiry(now)).map(|(_, url)| url.clone())
     }
 
-    /// A crowd on one machine would overload its gateway's one thread (`journal/affinity.md`), and
+    /// A crowd on one machine would overload its gateway's one thread (`journal/decisions/affinity.md`), and
     /// must leave it sockets for logins and for the clients of a gateway that fails.
     pub(super) fn check_capacity(
         &self,

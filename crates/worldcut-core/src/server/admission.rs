@@ -1,4 +1,4 @@
-//! Admission control: turns queue delay into limits on new work (`journal/overload.md`).
+//! Admission control: turns queue delay into limits on new work (`journal/decisions/overload.md`).
 //!
 //! The byte limits bound memory, but a server that gets a small share of a core needs seconds for a
 //! full queue. Snapshots then wait, timers retransmit, and the extra work sustains the overload.

@@ -1,7 +1,7 @@
 //! Decodes the blocks of one fetch in parallel jobs, and returns them in their order.
 //!
 //! Most of a load is decompression and the first touch of fresh memory. One thread cannot do that
-//! for a large shard within the failure timeout (`journal/restore.md`).
+//! for a large shard within the failure timeout (`journal/decisions/restore.md`).
 
 use std::collections::BTreeMap;
 

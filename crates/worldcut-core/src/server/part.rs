@@ -56,7 +56,7 @@ pub(super) struct EncodedPart {
 
 impl OpenPart {
     /// A message costs as much as a change, and every part repeats the inbox's whole backlog. A tick
-    /// thread that encoded those would have no time left to apply them (`journal/bursts.md`).
+    /// thread that encoded those would have no time left to apply them (`journal/decisions/bursts.md`).
     /// Each layer also repeats the ledger and the totals of its shard's tail in `parents`.
     pub(super) fn choose_job_class(&self, parents: &[Arc<Tail>]) -> JobClass {
         let journals = self.shards.iter().map(|cut| &cut.journal);

@@ -1,4 +1,4 @@
-//! Divides the tick thread's time (`journal/scheduler.md`).
+//! Divides the tick thread's time (`journal/decisions/scheduler.md`).
 //!
 //! Polls alternate between a step of the tick and one of the queued work. The four [`Class`]es of
 //! that work share its time equally, and so do the flows within a class. A handler cannot be

@@ -1,7 +1,7 @@
 //! A hash map from object ids to a dense array, whose lookups can be prefetched.
 //!
 //! It has the semantics of `indexmap::IndexMap`, which takes three dependent cache misses to reach
-//! a value and exposes none of their addresses. This takes two (`journal/spatial-index.md`).
+//! a value and exposes none of their addresses. This takes two (`journal/decisions/spatial-index.md`).
 
 use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};

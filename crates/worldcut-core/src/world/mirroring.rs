@@ -1,4 +1,4 @@
-//! Keeps the mirrors of adjacent shards up to date (`journal/spatial-index.md`).
+//! Keeps the mirrors of adjacent shards up to date (`journal/decisions/spatial-index.md`).
 //!
 //! A shard sends each neighbor the objects near that neighbor's area once, and then in each *round*
 //! only what has changed. Every update names the version to which it applies. A neighbor that has

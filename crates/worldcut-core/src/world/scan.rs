@@ -14,7 +14,7 @@ use super::{Object, Value};
 pub(crate) type RowImage = (ObjectId, RowKey, Value);
 
 /// The most rows in one allocation. A single vector would copy megabytes on the tick thread at each
-/// doubling, and on all servers at the same moment (`journal/full-snapshots.md`).
+/// doubling, and on all servers at the same moment (`journal/decisions/full-snapshots.md`).
 const CHUNK_ROW_COUNT: usize = 256;
 
 pub(super) struct Scan {

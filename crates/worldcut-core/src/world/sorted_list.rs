@@ -1,7 +1,7 @@
 //! An ordered collection that is a plain `Vec` while it is small, and a B+ tree above that.
 //!
 //! A `BTreeMap` of single elements would allocate eleven slots for the smallest object, and leave
-//! a large one's nodes half empty (`journal/large-objects.md`).
+//! a large one's nodes half empty (`journal/decisions/large-objects.md`).
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};

@@ -2,7 +2,7 @@
 //!
 //! The bytes are those that postcard would write. The codec is written out because stores decode
 //! every change of the world three times, and Serde's was a fifth slower to merge
-//! (`journal/archive.md`).
+//! (`journal/decisions/archive.md`).
 
 use crate::codec::{DecodeError, Slice};
 use crate::columns::{Column, Word};

@@ -1,4 +1,4 @@
-//! One budget for all the bulk work of a machine (`journal/bulk-budget.md`).
+//! One budget for all the bulk work of a machine (`journal/decisions/bulk-budget.md`).
 //!
 //! Most of the cost of moving bytes is in the kernel, where no thread priority applies. So the rate
 //! follows its effect, as in LEDBAT (RFC 6817): the `controller` compares the delays of ticks,

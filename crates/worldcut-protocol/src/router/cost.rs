@@ -1,4 +1,4 @@
-//! The cost model of the transport (`journal/routers.md`).
+//! The cost model of the transport (`journal/decisions/routers.md`).
 //!
 //! A write costs the same whatever it carries, so each kind of link may use a fixed share of its
 //! host's cores, and its period follows from how many such links the host has.
@@ -20,7 +20,7 @@ const MIN_STEP: Duration = Duration::from_micros(500);
 const MAX_ROW_ROUTER_COUNT: usize = 12;
 /// Up to here, a full mesh on one host takes about a core at one write for each link and tick.
 const MAX_MESH_SERVER_COUNT: usize = 24;
-/// A host runs out of memory and CPU time while it opens more sockets (`journal/overload.md`).
+/// A host runs out of memory and CPU time while it opens more sockets (`journal/decisions/overload.md`).
 const MAX_HOST_SOCKET_COUNT: usize = 1 << 16;
 /// The messages that the leader and a server send each other in a heartbeat period.
 const CONTROL_WRITE_COUNT: u32 = 3;

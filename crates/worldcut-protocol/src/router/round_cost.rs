@@ -1,5 +1,5 @@
 //! What a round costs a host and the leader, and so how often cuts are affordable
-//! (`journal/cut-protocol.md`, `journal/routers.md`).
+//! (`journal/decisions/cut-protocol.md`, `journal/decisions/routers.md`).
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Bugs that random seeds found. A seed stops reproducing its bug as soon as any node's timing
-//! changes, so each is a scenario. `journal/simulator.md` has the causes.
+//! changes, so each is a scenario. `journal/decisions/simulator.md` has the causes.
 
 use std::sync::Arc;
 

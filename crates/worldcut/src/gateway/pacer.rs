@@ -3,7 +3,7 @@
 //! A client's frame is tiny, so a wake-up costs more than the frame that causes it: a context
 //! switch, cold caches, and a packet to the servers that carries one action. A thread that sleeps
 //! between passes pays that once for all the frames of a pass.
-//! `journal/sessions.md` has the measurements.
+//! `journal/decisions/sessions.md` has the measurements.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};

@@ -3,7 +3,7 @@
 //! On a host with few cores, the fair scheduler may leave the tick thread less time than its ticks
 //! need, and a nice value has no effect on other sessions and control groups. A thread that is
 //! always real-time instead delays the host's network processing by a whole tick
-//! (`journal/real-machines.md`). Another thread makes the switch, because a late one may be waiting
+//! (`journal/decisions/real-machines.md`). Another thread makes the switch, because a late one may be waiting
 //! for a core, or inside a long system. That thread's own delays reveal stalls of the host.
 
 use std::convert::Infallible;

@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Handle, LocalOptions, Runtime};
 use tokio::task::JoinHandle;
 
 /// A pool passes its jobs to each idle thread in rotation, and each thread keeps its own cache of
-/// freed memory. With a long timeout, all the threads of one burst would stay (`journal/soak.md`).
+/// freed memory. With a long timeout, all the threads of one burst would stay (`journal/decisions/soak.md`).
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_millis(250);
 
 const MAX_BACKGROUND_THREAD_COUNT: usize = 8;

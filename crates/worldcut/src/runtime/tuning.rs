@@ -1,4 +1,4 @@
-//! Adapts a node's process to the number of nodes on its host (`journal/transport.md`).
+//! Adapts a node's process to the number of nodes on its host (`journal/decisions/transport.md`).
 
 use std::io;
 use std::time::Duration;
@@ -17,7 +17,7 @@ const MAX_NODES_PER_CORE: usize = 4;
 const CROWDED_SERVER_NICE_VALUE: i32 = 4;
 
 /// The leader of 1,000 servers needs a third of a core. At nice 0 it gets about a fifteenth of a
-/// saturated one, and misses its Raft heartbeats (`journal/overload.md`).
+/// saturated one, and misses its Raft heartbeats (`journal/decisions/overload.md`).
 const CROWDED_MANAGER_NICE_VALUE: i32 = -15;
 
 /// On a saturated host, a server's turn comes after a time that is proportional to its slice.
@@ -25,7 +25,7 @@ const CROWDED_SERVER_SLICE: Duration = Duration::from_millis(1);
 
 /// The time slice of gateways, routers, stores and managers. A thread that wakes with a shorter slice
 /// than the running one's preempts it, and gets no more processor time for that. So a message does
-/// not wait for a tick at each hop (`journal/real-machines.md`). Linux ignores it before 6.12.
+/// not wait for a tick at each hop (`journal/decisions/real-machines.md`). Linux ignores it before 6.12.
 const FORWARDING_SLICE: Duration = Duration::from_micros(500);
 
 /// Added to the nice value of the threads that run background jobs.
@@ -33,7 +33,7 @@ const BACKGROUND_NICE_INCREMENT: i32 = 10;
 
 /// Turns huge pages off for new faults while a server rewrites its state. Its memory grows then,
 /// and in a virtual machine one such fault can stop the tick thread for 35 ms
-/// (`journal/real-machines.md`).
+/// (`journal/decisions/real-machines.md`).
 pub(super) struct HugePageSwitch {
     is_host_setting_off: bool,
     is_rewriting: bool,
@@ -92,7 +92,7 @@ pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
 
 /// Lowers the calling thread's share of a busy core, and keeps it from preempting others when it
 /// wakes. `SCHED_IDLE` would yield more, but a saturated host would starve the thread, and with it
-/// any that waits for a lock that it holds (`journal/real-machines.md`).
+/// any that waits for a lock that it holds (`journal/decisions/real-machines.md`).
 pub(super) fn demote_thread() {
     // On Linux the nice value belongs to the calling thread, not to its process.
     _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);

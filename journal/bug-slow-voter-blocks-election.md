@@ -1,16 +1,0 @@
-# A voter with a slow disk blocks the next election (open)
-
-**Found by** an independent model tester of the core under disk faults. `e7b341b` has it too.
-
-**How it showed.** Each sync of one of four voters took 8 s. 24 s later the leader's machine was killed, and after another 60 s there was no leader.
-With syncs of 4.5 s the election took 47 s.
-
-**Cause.** A manager answers heartbeats without waiting for its disk, and only silence demotes a voter.
-Its vote then arrives after the election timeout, which stops growing at 3.6 to 6.3 s, while a write may take 10 s.
-
-**Attempt, reverted.** `054e0a31` demoted a voter for 60 s if it had not acknowledged a committed entry for 4 s and three others could vote.
-That caused [a worse bug](bug-disk-stall-concentrates-voters.md). It was also incomplete: between two snapshots there is no entry to measure,
-so a slow voter kept its vote, or regained it after the 60 s. And it did nothing for three managers.
-`43005f88` and `3f97d219` counted machines, ended the demotion early and added empty entries. They left a disk that became slow after the last entry undetected, and were reverted with it.
-
-**Tests.** `known_issue_a_voter_with_a_slow_disk_blocks_no_election`, `known_issue_a_voter_whose_disk_became_slow_after_the_last_entry_blocks_no_election`.
