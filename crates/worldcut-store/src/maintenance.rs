@@ -182,8 +182,10 @@ impl Store {
 
     /// Must precede garbage collection whenever a read may have failed.
     pub(super) fn update_unread_data(&mut self) {
-        let has_unread_data = self.has_unread_layers(None)
-            || self.read_retry.may_add_blocks(self.files.space.is_low());
+        let may_free_space = self.files.space.is_low()
+            && self.requirements.as_ref().is_some_and(|requirements| requirements.is_replicated);
+        let has_unread_data =
+            self.has_unread_layers(None) || self.read_retry.may_add_blocks(may_free_space);
         let Some(requirements) = &mut self.requirements else { return };
         requirements.has_unread_data = has_unread_data;
         requirements.suspect_shards =

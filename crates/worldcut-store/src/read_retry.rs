@@ -105,9 +105,9 @@ impl ReadRetry {
     }
 
     /// Returns whether garbage collection must allow for blocks that a later attempt reads. Invalid
-    /// bytes are usually permanent, so they delay a store that `is_low_on_space` only briefly.
-    pub(super) fn may_add_blocks(&self, is_low_on_space: bool) -> bool {
-        !self.files.is_empty() && (self.is_start_recent || !is_low_on_space)
+    /// bytes are usually permanent, so they only briefly delay a store that `may_free_space`.
+    pub(super) fn may_add_blocks(&self, may_free_space: bool) -> bool {
+        !self.files.is_empty() && (self.is_start_recent || !may_free_space)
     }
 
     fn get_uptime(&self, now: Time) -> Duration {

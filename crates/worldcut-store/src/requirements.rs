@@ -227,8 +227,9 @@ impl Requirements {
             self.has_unread_data
                 || !is_abandoned && (is_active || self.is_after(key.id.to, self.complete))
         });
-        // A store that lacks this generation keeps everything, unless that keeps it from catching up.
-        let must_free_space = self.is_low_on_space && !self.has_unread_data;
+        // A store that lacks this generation keeps everything, unless it needs the space to catch up
+        // and other stores have every snapshot.
+        let must_free_space = self.is_low_on_space && self.is_replicated && !self.has_unread_data;
         // The head may be stale only because of a misread, and the later layers the last copies.
         let first_layer = graph.list_layers().next();
         let has_suspect =
@@ -240,7 +241,7 @@ impl Requirements {
         let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
         // A repair of a pin after the head starts at the head. With little space, such a pin keeps
         // no earlier layer: otherwise merges would free none of their inputs, and fill the disk.
-        let last_gap = match must_free_space {
+        let last_gap = match self.is_low_on_space && !self.has_unread_data {
             true => self.find_last_gap(graph, head),
             false => last_missing_pin,
         };

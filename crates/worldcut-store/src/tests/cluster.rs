@@ -274,6 +274,9 @@ impl Cluster {
     }
 
     fn broadcast_catalog(&mut self) {
+        let in_sync_stores = self.list_assigned_stores().into_iter().filter(|store| {
+            self.processes[*store].is_some() && self.get_status(*store).whole_groups == [0]
+        });
         let directive = Directive {
             term: 1,
             history: self.placement.lineage.get_current().id,
@@ -283,6 +286,7 @@ impl Cluster {
             placement_version: self.placement.version,
             complete: self.complete,
             min_interval_ms: 100,
+            is_underreplicated: in_sync_stores.count() < 2,
             ..Directive::default()
         };
         let placement = Arc::new(self.placement.clone());

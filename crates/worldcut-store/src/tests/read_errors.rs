@@ -243,6 +243,19 @@ fn a_store_that_is_low_on_space_keeps_the_layers_that_follow_an_unread_one() {
 }
 
 #[test]
+fn a_store_that_is_low_on_space_keeps_its_layers_however_long_it_misreads_from_its_start() {
+    let mut cluster = build_cluster_with_last_copy_on_full_disk();
+    let names = cluster.list_file_names(0);
+    let first_log = names.iter().find(|name| name.ends_with(".log")).unwrap();
+    cluster.disks[0].corrupt_byte(first_log, 0);
+    cluster.start_store(0);
+    cluster.run_for(120 * SECOND);
+    // This flips the bit back.
+    cluster.disks[0].corrupt_byte(first_log, 0);
+    assert_store_resumes(&mut cluster);
+}
+
+#[test]
 fn a_running_store_that_is_low_on_space_keeps_the_layers_that_follow_a_misread_one() {
     let mut cluster = build_cluster_with_last_copy_on_full_disk();
     let files = cluster.disks[0].list_files().unwrap();
