@@ -72,7 +72,7 @@ fn check_archive(disk: MemoryDisk) {
 }
 
 fn get_parent_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixture/store-archives")
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/archives")
 }
 
 fn list_paths(directory: &Path) -> Vec<PathBuf> {
