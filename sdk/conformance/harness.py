@@ -5,20 +5,22 @@ its standard input as an action, numbered from 0. It prints one JSON object a li
 
     {"event": "sync", "generation": 1, "restored": null}
     {"event": "update", "update": {...}}
-    {"event": "result", "id": 0, "result": {"value": ..., "error": null}}
+    {"event": "result", "id": 0, "action_id": 0, "result": {"value": ..., "error": null}}
     {"event": "outcome", "id": 0, "status": "durable", "result": {...}}
     {"event": "details", "id": 0, "start_epoch": 7, "value_error": null}
+    {"event": "stream", "action_id": 0, "status": "revoked", "result": null, "restored": 8}
     {"event": "history_lost"}
     {"event": "closed", "code": "replaced"}
 
+`stream` is an event of the outcome stream; `result`, `outcome` and `details` are from the handle.
+The line `forget 5` forgets the outcomes before that `action_id`.
 For the line `reread`, it waits for the outcome of the last action again, and prints
 `{"event": "reread", "status": "revoked", "has_result": false}`.
 
 The C# driver also takes `frame_period_ms`, with which it runs a game engine's synchronization
 context; the lines `pause` and `resume` control that. For any other line that is not JSON, it prints
 `{"event": "rejected", "id": 0}`. Its callback throws after an update that has `throw_exception`.
-With `record_delay_ms`, a thread blocks on each outcome, prints `{"event": "read", "id": 0}`, and
-prints the outcome after that delay. Its `reread` adds `stored_status`, from a stored task.
+From the line `block` to `unblock`, `OnOutcome` prints `{"event": "blocked"}` and blocks.
 """
 
 import json
@@ -210,6 +212,11 @@ class Driver:
         while not self._lines.empty():
             self._events.append(json.loads(self._lines.get()))
         return sum(it["event"] == event for it in self._events)
+
+    def read_stream(self, event_count: int) -> list[tuple[int, str, int | None]]:
+        """Takes the next events of the outcome stream."""
+        events = [self.wait_for_event("stream") for _ in range(event_count)]
+        return [(it["action_id"], it["status"], it["restored"]) for it in events]
 
     def wait_for_result(self, action_id: int) -> Any:
         return self.wait_for_event("result", id=action_id)["result"]

@@ -31,9 +31,9 @@ def receive_actions(socket: ServerConnection, count: int) -> None:
             return
 
 
-def confirm_action(socket: ServerConnection, seq: int, **fields: object) -> None:
-    send_frame(socket, "result", seq=seq, epoch=9, ok=True, value=None, **fields)
-    send_frame(socket, "durable", snapshot=9, seqs=[seq])
+def confirm_action(socket: ServerConnection, seq: int, epoch: int = 9, **fields: object) -> None:
+    send_frame(socket, "result", seq=seq, epoch=epoch, ok=True, value=None, **fields)
+    send_frame(socket, "durable", snapshot=epoch, seqs=[seq])
 
 
 def start_driver(

@@ -63,10 +63,11 @@ def test_no_revoked_action_is_durable_after_the_notice(language: str, cleanup: E
 
     driver = start_driver(language, cleanup, run_script, compression=None)
     action_ids = [driver.submit_action(kind="pay") for _ in seqs]
-    driver.wait_for_event("sync", restored=8)
-    earlier_count = driver.count_events("outcome")
-    statuses = [driver.wait_for_event("outcome")["status"] for _ in action_ids]
-    assert set(statuses[earlier_count:]) <= {"revoked"}
+    assert driver.read_stream(len(seqs)) == [(it, "durable", None) for it in action_ids]
+    assert driver.read_stream(len(seqs)) == [(it, "revoked", 8) for it in action_ids]
+    driver.submit_line("reread")
+    assert driver.wait_for_event("reread")["status"] == "revoked"
+    assert driver.count_events("stream") == 0
 
 
 @pytest.mark.parametrize(("is_durable", "restored"), [(False, 8), (True, 8), (True, 9)])

@@ -290,6 +290,38 @@ def test_a_restore_revokes_later_actions(cluster: Cluster, player: Player) -> No
     assert driver.inspect_gold() == gold
 
 
+def test_a_record_from_the_stream_matches_the_world_after_restores(
+    cluster: Cluster, player: Player
+) -> None:
+    driver = player.start_driver(resubmit_lost=True)
+    gold = driver.inspect_gold()
+    statuses: dict[int, str] = {}
+
+    def record_payments(count: int) -> list[int]:
+        action_ids = player.submit_payments(driver, count)
+        while not statuses.keys() >= set(action_ids):
+            [(action_id, status, _)] = driver.read_stream(1)
+            statuses[action_id] = status
+        return action_ids
+
+    def restore_snapshot(snapshot: int) -> None:
+        cluster.run_command("snapshot", "restore", str(snapshot), "--yes")
+        driver.wait_for_event("sync", restored=snapshot)
+
+    kept, first_snapshot = record_payments(3), cluster.create_snapshot()
+    revoked, second_snapshot = record_payments(5), cluster.create_snapshot()
+    restore_snapshot(first_snapshot)
+    payments = kept + revoked + record_payments(7)
+    assert [statuses[it] for it in payments] == ["durable"] * 3 + ["revoked"] * 5 + ["durable"] * 7
+    assert driver.inspect_gold() == gold - 10
+
+    restore_snapshot(second_snapshot)
+    payments += record_payments(1)
+    expected = ["durable"] * 3 + ["unknown"] * 5 + ["revoked"] * 7 + ["durable"]
+    assert [statuses[it] for it in payments] == expected
+    assert driver.inspect_gold() == gold - 9
+
+
 def test_every_sdk_connects_over_tls(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     authority, pem = trustme.CA(), tmp_path / "gateway.pem"
     authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem)

@@ -6,48 +6,65 @@ using System.Threading;
 namespace Worldcut
 {
     /// <summary>
-    /// Runs OnSync and OnUpdate in order, on the synchronization context of its creator. The
-    /// connection waits only for a notice of revoked actions, since in Unity that context runs once
-    /// per frame, or not at all while a scene loads.
+    /// Runs OnOutcome, OnSync and OnUpdate in order, on the synchronization context of its creator. The
+    /// connection never waits for that context, which in Unity runs once per frame, or not at all while a
+    /// scene loads. Without a context, RunQueued runs them.
     /// </summary>
     internal sealed class Callbacks : IDisposable
     {
         /// <summary>Further updates are dropped, as a gateway drops those of a slow reader.</summary>
         private const int MaxQueuedCharCount = 4 << 20;
-        /// <summary>The context's thread may be blocked on a later outcome.</summary>
-        private static readonly TimeSpan NoticeTimeout = TimeSpan.FromSeconds(5);
 
         private readonly SynchronizationContext? context = SynchronizationContext.Current;
         private readonly ClientOptions options;
-        /// <summary>Each batch has been posted once. Also the lock for the next two fields.</summary>
+        /// <summary>Each batch has been posted once. Also the lock for the next three fields.</summary>
         private readonly Queue<List<(Action Callback, int CharCount)>> batches = new();
         /// <summary>The last of batches, until it starts.</summary>
         private List<(Action Callback, int CharCount)>? openBatch;
         private int queuedCharCount;
+        /// <summary>Whether a thread is running a batch in RunQueued.</summary>
+        private bool isRunning;
         /// <summary>Keeps the batches in order on a context with several threads.</summary>
         private readonly object runLock = new();
         private volatile bool isDisposed;
 
         public Callbacks(ClientOptions options) => this.options = options;
 
-        /// <summary>
-        /// A batch that was posted earlier would run before the outcomes that sync revokes. It waits for
-        /// such a notice, since the game would apply that to a later outcome that another thread has read.
-        /// </summary>
-        public void PostSync(Sync sync)
-        {
-            PostCallback(() => options.OnSync?.Invoke(sync), 0, startsBatch: sync.RevokesActions);
-            if (!sync.RevokesActions || options.OnSync == null) return;
-            var hasRun = false;
-            PostCallback(() => Volatile.Write(ref hasRun, true), 0, startsBatch: false);
-            SpinWait.SpinUntil(() => Volatile.Read(ref hasRun) || isDisposed, NoticeTimeout);
-        }
+        public void PostOutcome(OutcomeEvent outcomeEvent) =>
+            PostCallback(() => options.OnOutcome?.Invoke(outcomeEvent), 0, startsBatch: false);
+
+        /// <summary>An earlier batch would run before the continuations of the outcomes that sync revokes.</summary>
+        public void PostSync(Sync sync) =>
+            PostCallback(() => InvokeUnlessDisposed(options.OnSync, sync), 0, startsBatch: sync.RevokesActions);
 
         public void PostUpdate(string text) =>
-            PostCallback(() => options.OnUpdate?.Invoke(text), text.Length, startsBatch: false);
+            PostCallback(() => InvokeUnlessDisposed(options.OnUpdate, text), text.Length, startsBatch: false);
 
-        /// <summary>Cancels the callbacks that have not started.</summary>
+        /// <summary>Cancels the calls of OnSync and OnUpdate that have not started. No outcome is dropped.</summary>
         public void Dispose() => isDisposed = true;
+
+        /// <summary>
+        /// Without a context, runs the queued callbacks, unless another call is doing so. The caller must
+        /// hold no lock of the client.
+        /// </summary>
+        public void RunQueued()
+        {
+            while (context == null)
+            {
+                lock (batches)
+                {
+                    if (isRunning || batches.Count == 0) return;
+                    isRunning = true;
+                }
+                RunBatch();
+                lock (batches) isRunning = false;
+            }
+        }
+
+        private void InvokeUnlessDisposed<T>(Action<T>? callback, T argument)
+        {
+            if (!isDisposed) callback?.Invoke(argument);
+        }
 
         private void PostCallback(Action callback, int charCount, bool startsBatch)
         {
@@ -59,9 +76,7 @@ namespace Worldcut
                 openBatch!.Add((callback, charCount));
                 queuedCharCount += charCount;
             }
-            if (!startsBatch) return;
-            if (context == null) RunBatch();
-            else context.Post(_ => RunBatch(), null);
+            if (startsBatch) context?.Post(_ => RunBatch(), null);
         }
 
         private void RunBatch()
@@ -72,7 +87,7 @@ namespace Worldcut
                 {
                     try
                     {
-                        if (!isDisposed) callback();
+                        callback();
                     }
                     catch (Exception error)
                     {

@@ -16,39 +16,20 @@ namespace Worldcut
     /// </summary>
     public sealed class Client : IDisposable
     {
-        private const double FirstReconnectDelayMs = 20;
-        private const double MaxReconnectDelayMs = 1_000;
-        private const int MaxSilenceFactor = 32;
-        /// <summary>A frame of this size can take the whole silence timeout on a slow link.</summary>
-        private const int LargeFrameBytes = 64 << 10;
-        private const int MaxHandshakeFactor = 4;
-        /// <summary>A gateway's own ping waits behind a view in parts, whose pongs cause a ping this often.</summary>
-        private const long KeepaliveIntervalMs = 5_000;
-        /// <summary>How long hints are ignored after a move, and after the start of one that fails.</summary>
-        private const long MoveIntervalMs = 1_000;
-        private const long FailedMoveIntervalMs = 30_000;
-
         private readonly ClientOptions options;
-        /// <summary>Also the lock for itself, socket, stopReason, isPingDue and releasing hasOutput.</summary>
+        /// <summary>Also the lock for itself, outcomes, socket, stopReason, isPingDue and releasing hasOutput.</summary>
         private readonly Session session;
+        private readonly OutcomeLog outcomes;
         private readonly Callbacks callbacks;
         private readonly SemaphoreSlim hasOutput = new(0);
         private readonly CancellationTokenSource stopping = new();
         private readonly TaskCompletionSource<bool> started =
             new(TaskCreationOptions.RunContinuationsAsynchronously);
+        private readonly Timeouts timeouts;
         private readonly Stopwatch clock = Stopwatch.StartNew();
         private GatewaySocket socket = null!;
         private (GatewaySocket Target, Task Handshake, int Location)? pendingMove;
-        private long nextMoveTimeMs, keepaliveTimeMs;
-        private double reconnectDelayMs = FirstReconnectDelayMs;
-        /// <summary>Doubles after each silent connection, so that a large frame can cross a slow link.</summary>
-        private int silenceFactor = 1;
-        /// <summary>Until then the factor stays: a keyframe follows a sync, and one large frame another.</summary>
-        private TimeSpan silenceResetTime;
-        private TimeSpan lastFrameTime;
-        /// <summary>Doubles after each handshake that times out, until one succeeds.</summary>
-        private int handshakeFactor = 1;
-        private Sync? pendingSync;
+        private bool hasSynced;
         private ClientException? stopReason;
         private bool isPingDue;
 
@@ -58,8 +39,10 @@ namespace Worldcut
         private Client(ClientOptions options)
         {
             this.options = options;
-            session = new Session(options.ResubmitLost, affinity: options.Gateways.Count > 1);
+            timeouts = new Timeouts(options.SilenceTimeout.TotalMilliseconds);
             callbacks = new Callbacks(options);
+            outcomes = new OutcomeLog(options.OnOutcome == null ? null : callbacks.PostOutcome);
+            session = new Session(options.ResubmitLost, affinity: options.Gateways.Count > 1, outcomes);
             Closed = Task.Run(RunAsync);
         }
 
@@ -90,6 +73,12 @@ namespace Worldcut
             }
         }
 
+        /// <summary>Frees the finished actions below actionId. OnOutcome gets no revision of them.</summary>
+        public void ForgetOutcomesBefore(long actionId)
+        {
+            lock (session) outcomes.ForgetOutcomesBefore(actionId);
+        }
+
         /// <summary>Ends the session. Sent actions that are not durable finish as Unknown.</summary>
         public void Dispose()
         {
@@ -105,6 +94,7 @@ namespace Worldcut
                 reason = stopReason ??= reason;
                 session.Close();
             }
+            callbacks.RunQueued();
             stopping.Cancel();
             return reason;
         }
@@ -122,16 +112,13 @@ namespace Worldcut
                     }
                     catch (Exception error) when (IsTransient(error)) { }
                     // The jitter spreads out the clients of a gateway that failed.
-                    var delayMs = reconnectDelayMs * (0.5 + random.NextDouble() / 2);
+                    var delayMs = timeouts.TakeReconnectDelay() * (0.5 + random.NextDouble() / 2);
                     await Task.Delay(TimeSpan.FromMilliseconds(delayMs), stopping.Token);
-                    reconnectDelayMs = Math.Min(reconnectDelayMs * 2, MaxReconnectDelayMs);
                 }
             }
             catch (Exception error)
             {
-                var reason = Stop(error as ClientException ?? new("closed", error.Message, error));
-                session.Completions.WaitForContinuations();
-                return reason;
+                return Stop(error as ClientException ?? new("closed", error.Message, error));
             }
         }
 
@@ -167,15 +154,15 @@ namespace Worldcut
 
         private async Task OpenSocketAsync(Uri gateway, CancellationToken token)
         {
-            var timeout = TimeSpan.FromTicks(options.SilenceTimeout.Ticks * handshakeFactor);
+            var timeout = TimeSpan.FromMilliseconds(timeouts.GetHandshakeTimeout());
             try
             {
                 await socket.ConnectAsync(gateway, timeout, token);
-                handshakeFactor = 1;
+                timeouts.RecordHandshake();
             }
             catch (OperationCanceledException)
             {
-                handshakeFactor = Math.Min(handshakeFactor * 2, MaxHandshakeFactor);
+                timeouts.RecordHandshakeTimeout();
                 throw;
             }
         }
@@ -204,7 +191,8 @@ namespace Worldcut
 
         private void QueuePing()
         {
-            (isPingDue, keepaliveTimeMs) = (true, clock.ElapsedMilliseconds + KeepaliveIntervalMs);
+            isPingDue = true;
+            timeouts.RecordPing(clock.ElapsedMilliseconds);
             SignalOutput();
         }
 
@@ -216,14 +204,14 @@ namespace Worldcut
         private async Task WaitForLivenessAsync(CancellationTokenSource ending)
         {
             var reader = ReadUntilLivenessAsync(ending.Token);
-            var halfTimeout = TimeSpan.FromTicks(options.SilenceTimeout.Ticks * silenceFactor / 2);
+            var halfTimeout = TimeSpan.FromMilliseconds(timeouts.GetPingDelay());
             if (!await WaitForAsync(reader, halfTimeout))
             {
                 lock (session) QueuePing();
                 // The reader must end before the next connection's begins.
                 if (!await WaitForAsync(reader, halfTimeout))
                 {
-                    silenceFactor = Math.Min(silenceFactor * 2, MaxSilenceFactor);
+                    timeouts.RecordSilence();
                     ending.Cancel();
                 }
             }
@@ -233,18 +221,10 @@ namespace Worldcut
             }
             finally
             {
-                ReportPendingSync();
+                // The game's callbacks run outside the silence timeout.
+                callbacks.RunQueued();
+                if (hasSynced) started.TrySetResult(true);
             }
-        }
-
-        /// <summary>A notice waits for the game, so this must run outside the silence timeout.</summary>
-        private void ReportPendingSync()
-        {
-            if (pendingSync is not { } sync) return;
-            pendingSync = null;
-            if (sync.RevokesActions) session.Completions.WaitForReaders(sync);
-            callbacks.PostSync(sync);
-            started.TrySetResult(true);
         }
 
         /// <summary>A gateway that lost the archive manager may still send other frames.</summary>
@@ -252,17 +232,12 @@ namespace Worldcut
         {
             while (true)
             {
-                // The last fragment counts too, although it completes the frame.
+                // The last fragment counts as one too, and so does a frame between two fragments.
                 var (wasPartial, wasKeyframe) = (socket.HasPartialFrame, socket.HasPartialKeyframe);
                 var type = HandleFrame(await ReceiveFrameAsync(token), token);
-                var mayPrecedeLargeFrame = type == "sync" || socket.LastByteCount >= LargeFrameBytes
-                    || wasKeyframe || socket.HasPartialKeyframe;
-                // The next fragment will take as long.
-                var isSlowFragment = (wasPartial || type == "fragment")
-                    && (clock.Elapsed - lastFrameTime).Ticks >= options.SilenceTimeout.Ticks / 2;
-                lastFrameTime = clock.Elapsed;
-                if (mayPrecedeLargeFrame || isSlowFragment) silenceResetTime = clock.Elapsed + options.SilenceTimeout;
-                if (type is "durable" or "pong" && clock.Elapsed >= silenceResetTime) silenceFactor = 1;
+                var isFragment = type != "sync" && (wasPartial || type == "fragment");
+                var fragmentKind = wasKeyframe || socket.HasPartialKeyframe ? "keyframe_fragment" : "difference_fragment";
+                timeouts.RecordFrame(clock.ElapsedMilliseconds, isFragment ? fragmentKind : type, socket.LastByteCount);
                 if (type is "sync" or "durable" or "pong") return;
             }
         }
@@ -292,10 +267,10 @@ namespace Worldcut
         /// <summary>Connects only to a URL of Gateways, so no hint can redirect the token or remove TLS.</summary>
         private void FollowHint(string hintedUrl, int location, CancellationToken token)
         {
-            if (pendingMove != null || clock.ElapsedMilliseconds < nextMoveTimeMs) return;
+            if (pendingMove != null) return;
             Uri.TryCreate(hintedUrl, UriKind.Absolute, out var hinted);
             if (options.Gateways.FirstOrDefault(url => url == hinted) is not { } gateway) return;
-            nextMoveTimeMs = clock.ElapsedMilliseconds + FailedMoveIntervalMs;
+            if (!timeouts.StartMove(clock.ElapsedMilliseconds)) return;
             var target = new GatewaySocket();
             pendingMove = (target, target.ConnectAsync(gateway, options.SilenceTimeout, token), location);
         }
@@ -308,7 +283,7 @@ namespace Worldcut
             await target.SendTextAsync(hello, token);
             var text = await target.ReceiveTextAsync(token);
             var answer = Json.ParseFrame(text);
-            if ((string?)answer["type"] == "sync") nextMoveTimeMs = clock.ElapsedMilliseconds + MoveIntervalMs;
+            if ((string?)answer["type"] == "sync") timeouts.FinishMove(clock.ElapsedMilliseconds);
             // After these errors, the previous connection is still the actor's.
             if ((string?)answer["code"] is not ("unauthorized" or "declined")) return text;
             lock (session)
@@ -345,8 +320,8 @@ namespace Worldcut
                 switch (type)
                 {
                     case "sync":
-                        pendingSync = session.HandleSync(frame);
-                        reconnectDelayMs = FirstReconnectDelayMs;
+                        callbacks.PostSync(session.HandleSync(frame));
+                        hasSynced = true;
                         SignalOutput();
                         break;
                     case "result":
@@ -356,19 +331,23 @@ namespace Worldcut
                         session.HandleDurable(frame);
                         SignalOutput();
                         break;
-                    case "pong" when clock.ElapsedMilliseconds >= keepaliveTimeMs:
+                    case "pong" when timeouts.IsKeepaliveDue(clock.ElapsedMilliseconds):
                         QueuePing();
                         break;
                     case "error":
                         var code = (string)frame["code"]!;
                         if (code == "session_expired") session.Restart((bool?)frame["history_lost"] == true);
                         error = new ClientException(code, (string)frame["message"]!);
-                        if (!IsTransient(error)) pendingSync = session.TakePendingNotice();
+                        if (!IsTransient(error) && session.TakePendingNotice() is { } notice) callbacks.PostSync(notice);
                         break;
                 }
             }
             if (error != null) throw error;
-            if (type == "update") callbacks.PostUpdate(text);
+            if (type == "update")
+            {
+                callbacks.PostUpdate(text);
+                callbacks.RunQueued();
+            }
             if (type == "affinity") FollowHint((string)frame["url"]!, (int)frame["location"]!, token);
             return type;
         }

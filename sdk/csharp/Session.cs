@@ -21,23 +21,27 @@ namespace Worldcut
         /// <summary>By seq, from ackSeq + 1 on.</summary>
         private readonly Dictionary<long, ActionHandle> sent = new();
         private readonly LinkedList<ActionHandle> unsent = new();
-        private readonly List<Sync> notices = new();
+        private readonly OutcomeLog outcomes;
+        private long nextActionId;
         private Sync? lastSync;
         private Guid id = Guid.NewGuid();
         private string? resume;
+        /// <summary>The last resume of the evicted session, until the next sync.</summary>
+        private string? expiredResume;
         /// <summary>The generation of the last sync, while its connection is usable.</summary>
         private long? generation;
         /// <summary>The generation in which a move started, until the next sync.</summary>
         private long? moveGeneration;
         private long ackSeq;
+        /// <summary>The highest snapshot of a durable frame since the last notice.</summary>
+        private long durableEpoch;
+        /// <summary>Whether the next Sync has to report a lost history.</summary>
         private bool isHistoryLost;
         /// <summary>The lowest epoch that the cluster can be in, given the frames so far.</summary>
         private long earliestEpoch;
 
-        public Completions Completions { get; } = new();
-
-        public Session(bool resubmitLost, bool affinity) =>
-            (this.resubmitLost, this.affinity) = (resubmitLost, affinity);
+        public Session(bool resubmitLost, bool affinity, OutcomeLog outcomes) =>
+            (this.resubmitLost, this.affinity, this.outcomes) = (resubmitLost, affinity, outcomes);
 
         public ActionHandle Submit(string json)
         {
@@ -46,7 +50,7 @@ namespace Worldcut
                 throw new InvalidOperationException(
                     $"the session has {MaxUnfinishedActions} unfinished actions");
             }
-            return unsent.AddLast(new ActionHandle(json, Completions, notices)).Value;
+            return unsent.AddLast(new ActionHandle(nextActionId++, json, outcomes)).Value;
         }
 
         /// <summary>Holds actions back until the next sync, and returns the hello frame.</summary>
@@ -54,11 +58,13 @@ namespace Worldcut
         {
             generation = null;
             var resumeField = resume == null ? "" : $",\"resume\":{Json.Quote(resume)}";
+            if (expiredResume != null) resumeField = $",\"expired_resume\":{Json.Quote(expiredResume)}";
+            var epochField = durableEpoch == 0 ? "" : $",\"durable_epoch\":{durableEpoch}";
             var affinityField = affinity ? ",\"affinity\":true" : "";
             var locationField = location == null ? "" : $",\"location\":{location}";
             return $"{{\"type\":\"hello\",\"token\":{Json.Quote(token)},\"session\":\"{id}\","
                 + "\"binary_views\":true,\"view_fragments\":true,\"heartbeats\":true,"
-                + $"\"ack_seq\":{ackSeq}{resumeField}{affinityField}{locationField}}}";
+                + $"\"ack_seq\":{ackSeq}{epochField}{resumeField}{affinityField}{locationField}}}";
         }
 
         /// <summary>Like StartConnection, for the gateway that a hint named.</summary>
@@ -89,26 +95,28 @@ namespace Worldcut
             if (restored != null)
             {
                 var revokedSeq = (long?)frame["revoked_seq"];
-                FinishSent((seq, action) => seq >= revokedSeq || action.EarliestEpoch > restored);
+                ApplyNotice(restored);
+                FinishSent(restored, (seq, action) => seq >= revokedSeq || action.EarliestEpoch > restored);
                 earliestEpoch = restored.Value + 1;
             }
             var nextSeq = (long)frame["next_seq"]!;
             // Without a rollback, later actions were only overtaken by the move, and never started.
             var isOvertaken = moveGeneration == (long)frame["generation"]!;
             moveGeneration = null;
-            for (var seq = ackSeq + sent.Count; seq >= nextSeq; seq--)
+            var missing = new List<ActionHandle>();
+            for (var seq = Math.Max(nextSeq, ackSeq + 1); sent.TryGetValue(seq, out var action); seq++)
             {
-                if (sent[seq].IsFinished) isHistoryLost = true;
-                else if (resubmitLost || isOvertaken) unsent.AddFirst(sent[seq]);
-                else sent[seq].Finish(Status.Lost);
+                missing.Add(action);
                 sent.Remove(seq);
             }
+            if (missing.RemoveAll(action => action.IsFinished) > 0) ApplyNotice(null);
+            if (!resubmitLost && !isOvertaken) missing.ForEach(action => action.Finish(Status.Lost));
+            else for (var index = missing.Count - 1; index >= 0; index--) unsent.AddFirst(missing[index]);
             generation = (long)frame["generation"]!;
-            resume = (string?)frame["resume"];
+            (resume, expiredResume) = ((string?)frame["resume"], null);
             var actor = (string)frame["actor"]!;
             var sync = new Sync { Generation = generation.Value, Actor = actor, Restored = restored };
             (sync.IsHistoryLost, isHistoryLost) = (isHistoryLost, false);
-            if (sync.RevokesActions) lock (notices) notices.Add(sync);
             return lastSync = sync;
         }
 
@@ -117,9 +125,7 @@ namespace Worldcut
         {
             if (!isHistoryLost || lastSync == null) return null;
             isHistoryLost = false;
-            var notice = new Sync { Generation = lastSync.Generation, Actor = lastSync.Actor, IsHistoryLost = true };
-            lock (notices) notices.Add(notice);
-            return notice;
+            return new Sync { Generation = lastSync.Generation, Actor = lastSync.Actor, IsHistoryLost = true };
         }
 
         public void HandleResult(JObject frame)
@@ -145,7 +151,7 @@ namespace Worldcut
         {
             var snapshot = (long)frame["snapshot"]!;
             earliestEpoch = Math.Max(earliestEpoch, snapshot + 1);
-            Completions.MaxDurableEpoch = Math.Max(Completions.MaxDurableEpoch, snapshot);
+            durableEpoch = Math.Max(durableEpoch, snapshot);
             foreach (var seq in frame["seqs"]!.Values<long>())
             {
                 if (sent.TryGetValue(seq, out var action)) action.Finish(Status.Durable);
@@ -159,8 +165,9 @@ namespace Worldcut
         /// <summary>Continues under a new id, because the cluster no longer knows the session.</summary>
         public void Restart(bool hasLostHistory = false)
         {
-            FinishSent((_, _) => false);
-            isHistoryLost |= hasLostHistory;
+            if (hasLostHistory) ApplyNotice(null);
+            FinishSent(null, (_, _) => false);
+            expiredResume ??= resume;
             (id, generation, moveGeneration, resume) = (Guid.NewGuid(), null, null, null);
             // The cluster may now be in another history, whose epochs are lower.
             earliestEpoch = 0;
@@ -174,11 +181,19 @@ namespace Worldcut
             unsent.Clear();
         }
 
-        private void FinishSent(Func<long, ActionHandle, bool> isRevoked)
+        /// <summary>Applies the restore of snapshot restored, or a lost history if that is null.</summary>
+        private void ApplyNotice(long? restored)
         {
-            foreach (var entry in sent)
+            isHistoryLost |= restored == null;
+            (durableEpoch, resume, expiredResume) = (0, null, null);
+            outcomes.AddNotice(restored);
+        }
+
+        private void FinishSent(long? restored, Func<long, ActionHandle, bool> isRevoked)
+        {
+            for (var seq = ackSeq + 1; sent.TryGetValue(seq, out var action); seq++)
             {
-                entry.Value.Finish(isRevoked(entry.Key, entry.Value) ? Status.Revoked : Status.Unknown);
+                action.Finish(isRevoked(seq, action) ? Status.Revoked : Status.Unknown, restored);
             }
             sent.Clear();
             ackSeq = 0;

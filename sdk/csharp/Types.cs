@@ -1,7 +1,6 @@
 #nullable enable
 using System;
 using System.Collections.Generic;
-using System.Threading.Tasks;
 
 namespace Worldcut
 {
@@ -17,6 +16,8 @@ namespace Worldcut
         public TimeSpan SilenceTimeout { get; set; } = TimeSpan.FromSeconds(2);
         /// <summary>How long ConnectAsync tries. Later reconnects have no limit.</summary>
         public TimeSpan ConnectTimeout { get; set; } = TimeSpan.FromSeconds(30);
+        /// <summary>Called with each action's outcome and each revision of it, in order. Set it before ConnectAsync.</summary>
+        public Action<OutcomeEvent>? OnOutcome { get; set; }
         /// <summary>Called after each connect and each rollback.</summary>
         public Action<Sync>? OnSync { get; set; }
         /// <summary>Called with the JSON text of each update frame.</summary>
@@ -37,9 +38,7 @@ namespace Worldcut
     {
         public long Generation { get; internal set; }
         public string Actor { get; internal set; } = "";
-        /// <summary>
-        /// A durable result is revoked if its StartEpoch is above this, and unknown if only its Epoch is.
-        /// </summary>
+        /// <summary>The snapshot to which the world has gone back. OnOutcome has named the actions.</summary>
         public long? Restored { get; internal set; }
         /// <summary>The world may lack any of the actions that were reported as durable.</summary>
         public bool IsHistoryLost { get; internal set; }
@@ -84,100 +83,15 @@ namespace Worldcut
         public ActionResult? Result { get; internal set; }
     }
 
-    /// <summary>Follows one action. Neither task fails.</summary>
-    public sealed class ActionHandle
+    /// <summary>An action's first outcome, or a revision of it. Its newest event is its current outcome.</summary>
+    public sealed class OutcomeEvent
     {
-        private readonly Completions completions;
-        /// <summary>The session's notices of revoked actions. Also the lock for itself.</summary>
-        private readonly List<Sync> notices;
-        private readonly TaskCompletionSource<ActionResult?> resultSource;
-        private readonly TaskCompletionSource<Outcome> outcomeSource;
-        private ActionResult? provisional;
-        private volatile Outcome? outcome;
-        /// <summary>How many of notices preceded outcome.</summary>
-        private int noticeCount;
-        private readonly int submissionNoticeCount;
+        public long ActionId { get; }
+        public Outcome Outcome { get; }
+        /// <summary>The snapshot to which the world has gone back, if that caused this event.</summary>
+        public long? Restored { get; }
 
-        /// <summary>The first result, which a rollback can still undo. Null if none, or if a notice has taken it back.</summary>
-        public Task<ActionResult?> Result => IsResultRevoked() ? Task.FromResult<ActionResult?>(null) : resultSource.Task;
-
-        /// <summary>How the action ended. A restore that has revoked it since then counts.</summary>
-        public Task<Outcome> Outcome
-        {
-            get
-            {
-                var task = outcomeSource.Task;
-                if (!IsFinished) return task;
-                var revised = ReviseOutcome();
-                return task.IsCompleted && task.Result.Status == revised.Status ? task : Task.FromResult(revised);
-            }
-        }
-
-        internal string Json { get; }
-        /// <summary>The action cannot have started in an earlier epoch.</summary>
-        internal long EarliestEpoch { get; set; }
-        internal bool IsFinished => outcome != null;
-
-        internal ActionHandle(string json, Completions completions, List<Sync> notices)
-        {
-            (Json, this.completions, this.notices) = (json, completions, notices);
-            lock (notices) submissionNoticeCount = notices.Count;
-            resultSource = completions.CreateSource<ActionResult?>();
-            outcomeSource = completions.CreateSource<Outcome>();
-        }
-
-        internal void SetResult(ActionResult result)
-        {
-            if (provisional == null && !IsFinished)
-            {
-                completions.CompleteSource(resultSource, () => IsResultRevoked() ? null : result);
-            }
-            provisional = result;
-        }
-
-        /// <summary>Only the first outcome counts.</summary>
-        internal void Finish(Status status)
-        {
-            if (IsFinished) return;
-            if (provisional == null) completions.CompleteSource(resultSource, () => null);
-            lock (notices) noticeCount = notices.Count;
-            outcome = new Outcome { Status = status, Result = status == Status.Durable ? provisional : null };
-            completions.CompleteSource(outcomeSource, ReviseOutcome);
-        }
-
-        private bool IsResultRevoked()
-        {
-            lock (notices)
-            {
-                return notices.Count > submissionNoticeCount && IsFinished && ReviseOutcome().Status != Status.Durable;
-            }
-        }
-
-        /// <summary>
-        /// Applies the later notices, which the game may have handled already. Only the newest can
-        /// revoke the action, since a later restore may undo an earlier one.
-        /// </summary>
-        private Outcome ReviseOutcome()
-        {
-            var first = outcome!;
-            lock (notices)
-            {
-                var isUndoPossible = first.Status == Status.Revoked && notices.Count > noticeCount + 1;
-                if (isUndoPossible) return new Outcome { Status = Status.Unknown };
-                if (first.Result is not { } result) return first;
-                foreach (var notice in notices.GetRange(noticeCount, notices.Count - noticeCount))
-                {
-                    if (result.StartEpoch > notice.Restored && notice == notices[notices.Count - 1])
-                    {
-                        return new Outcome { Status = Status.Revoked };
-                    }
-                    if (notice.IsHistoryLost || result.Epoch > notice.Restored)
-                    {
-                        return new Outcome { Status = Status.Unknown };
-                    }
-                }
-            }
-            return first;
-        }
+        internal OutcomeEvent(long actionId, Outcome outcome, long? restored) =>
+            (ActionId, Outcome, Restored) = (actionId, outcome, restored);
     }
 }

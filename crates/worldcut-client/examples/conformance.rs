@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinHandle;
 use worldcut_client::{
-    ActionHandle, ActionResult, Client, ClientError, ClientOptions, Event, Outcome,
+    ActionHandle, ActionResult, Client, ClientError, ClientOptions, Event, Outcome, OutcomeEvent,
+    OutcomeStream,
 };
 
 #[derive(Deserialize)]
@@ -22,9 +23,31 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let config = std::env::args().nth(1).ok_or("expected the configuration as an argument")?;
     let Config { gateways, token, resubmit_lost } = serde_json::from_str(&config)?;
     let options = ClientOptions { resubmit_lost, ..ClientOptions::new(gateways, token) };
-    match Client::connect(options).await {
-        Ok(client) => tokio::try_join!(submit_actions(&client), report_events(&client)).map(drop),
-        Err(error) => report_closure(error),
+    let client = match Client::connect(options).await {
+        Ok(client) => client,
+        Err(error) => return report_closure(error),
+    };
+    let outcomes = client.subscribe_outcomes();
+    let report_until_closed = async {
+        let (error, ()) = tokio::join!(report_events(&client), report_outcomes(outcomes));
+        report_closure(error?)
+    };
+    tokio::try_join!(submit_actions(&client), report_until_closed).map(drop)
+}
+
+async fn report_outcomes(mut outcomes: OutcomeStream) {
+    while let Some(OutcomeEvent { action_id, outcome, restored, .. }) =
+        outcomes.receive_outcome().await
+    {
+        let (status, result) = split_outcome(outcome);
+        let line = json!({
+            "event": "stream",
+            "action_id": action_id,
+            "status": status,
+            "result": result.map(describe_result),
+            "restored": restored,
+        });
+        println!("{line}");
     }
 }
 
@@ -33,9 +56,13 @@ async fn submit_actions(client: &Client) -> Result<(), Box<dyn Error>> {
     let mut last_task: Option<JoinHandle<ActionHandle>> = None;
     for id in 0.. {
         let line = lines.next_line().await?.ok_or("standard input was closed")?;
+        if let Some(action_id) = line.strip_prefix("forget ") {
+            client.forget_outcomes_before(action_id.parse()?);
+            continue;
+        }
         if line == "reread" {
             let mut handle = last_task.ok_or("no action precedes `reread`")?.await?;
-            let (status, _) = wait_for_status(&mut handle).await;
+            let (status, _) = split_outcome(handle.wait_for_outcome().await);
             let has_result = handle.wait_for_result().await.is_some();
             println!("{}", json!({"event": "reread", "status": status, "has_result": has_result}));
             last_task = Some(tokio::spawn(async { handle }));
@@ -47,8 +74,8 @@ async fn submit_actions(client: &Client) -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-async fn wait_for_status(handle: &mut ActionHandle) -> (&'static str, Option<ActionResult>) {
-    match handle.wait_for_outcome().await {
+fn split_outcome(outcome: Outcome) -> (&'static str, Option<ActionResult>) {
+    match outcome {
         Outcome::Durable(result) => ("durable", Some(result)),
         Outcome::Lost => ("lost", None),
         Outcome::Revoked => ("revoked", None),
@@ -58,8 +85,9 @@ async fn wait_for_status(handle: &mut ActionHandle) -> (&'static str, Option<Act
 
 async fn follow_action(id: u64, mut handle: ActionHandle) -> ActionHandle {
     let result = handle.wait_for_result().await.map(describe_result);
-    println!("{}", json!({"event": "result", "id": id, "result": result}));
-    let (status, result) = wait_for_status(&mut handle).await;
+    let action_id = handle.get_id();
+    println!("{}", json!({"event": "result", "id": id, "action_id": action_id, "result": result}));
+    let (status, result) = split_outcome(handle.wait_for_outcome().await);
     let described = result.clone().map(describe_result);
     println!("{}", json!({"event": "outcome", "id": id, "status": status, "result": described}));
     if let Some(ActionResult { start_epoch, value_error, .. }) = result {
@@ -75,7 +103,8 @@ fn describe_result(ActionResult { value, .. }: ActionResult) -> Value {
     json!({"value": value.as_ref().ok(), "error": value.as_ref().err().map(|error| &error.code)})
 }
 
-async fn report_events(client: &Client) -> Result<(), Box<dyn Error>> {
+/// Returns why the client has stopped.
+async fn report_events(client: &Client) -> Result<ClientError, Box<dyn Error>> {
     loop {
         let line = match client.receive_event().await {
             Ok(Event::Synced { generation, restored }) => {
@@ -86,7 +115,7 @@ async fn report_events(client: &Client) -> Result<(), Box<dyn Error>> {
             }
             Ok(Event::Error(error)) if error.history_lost => json!({"event": "history_lost"}),
             Ok(_) => continue,
-            Err(error) => return report_closure(error),
+            Err(error) => return Ok(error),
         };
         println!("{line}");
     }

@@ -1,15 +1,15 @@
 //! The asynchronous SDK: handles to a background task that owns the connection.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::events::{EventReceiver, create_event_channel};
-use crate::revocations::Revocations;
-use crate::worker::{Progress, Status, Submission, Worker};
-use crate::{ActionResult, Event, GatewayError, Json, Outcome, ProtocolError};
+use crate::handle::{ActionHandle, Notices, Progress};
+use crate::worker::{Command, Status, Worker};
+use crate::{ActionId, Event, GatewayError, Json, OutcomeEvent, ProtocolError};
 
 /// [`Client::submit`] waits while this many actions have no outcome.
 const MAX_UNFINISHED_ACTIONS: usize = 16_384;
@@ -22,7 +22,7 @@ pub struct ClientOptions {
     pub gateways: Vec<String>,
     /// The signed token that names the actor and its rights.
     pub token: String,
-    /// Whether a lost action is sent again instead of finishing as [`Outcome::Lost`].
+    /// Whether a lost action is sent again instead of finishing as [`crate::Outcome::Lost`].
     pub resubmit_lost: bool,
     /// A gateway that is silent for this long, despite a ping, is abandoned.
     pub silence_timeout: Duration,
@@ -71,13 +71,15 @@ pub enum ClientError {
 
 /// A session of one actor. It ends when the client and all its [`ActionHandle`]s are dropped.
 pub struct Client {
-    submissions: mpsc::UnboundedSender<Submission>,
+    commands: mpsc::UnboundedSender<Command>,
+    /// Locked while an action is sent to `commands`, since the session numbers them in that order.
+    next_action_id: Mutex<ActionId>,
     /// Each unfinished action holds a permit.
     capacity: Arc<Semaphore>,
     token: watch::Sender<String>,
     status: watch::Receiver<Status>,
     events: EventReceiver,
-    revocations: Revocations,
+    notices: Notices,
 }
 
 impl Client {
@@ -86,14 +88,14 @@ impl Client {
         if options.gateways.is_empty() {
             return Err(ClientError::NoGateways);
         }
-        let (submissions, submission_receiver) = mpsc::unbounded_channel();
+        let (commands, command_receiver) = mpsc::unbounded_channel();
         let (event_sender, events) = create_event_channel();
         let capacity = Arc::new(Semaphore::new(MAX_UNFINISHED_ACTIONS));
         let (token, connect_timeout) =
             (watch::Sender::new(options.token.clone()), options.connect_timeout);
-        let worker = Worker::new(options, token.subscribe(), submission_receiver, event_sender);
+        let worker = Worker::new(options, token.subscribe(), command_receiver, event_sender);
         let mut status = worker.subscribe_status();
-        let revocations = worker.revocations.clone();
+        let (notices, next_action_id) = (worker.notices.clone(), Mutex::new(0));
         tokio::spawn(worker.run());
 
         let settled = status.wait_for(|status| !matches!(status, Status::Connecting { .. }));
@@ -101,7 +103,7 @@ impl Client {
         let first_status = status.borrow().clone();
         match first_status {
             Status::Started => {
-                Ok(Self { submissions, capacity, token, status, events, revocations })
+                Ok(Self { commands, next_action_id, capacity, token, status, events, notices })
             }
             Status::Connecting { last_failure } => Err(ClientError::Unreachable(last_failure)),
             Status::Failed(error) => Err(error),
@@ -115,10 +117,31 @@ impl Client {
             .map_err(|error| ClientError::InvalidAction(error.to_string()))?;
         let (sender, progress) = watch::channel(Progress::Pending);
         let permit = self.capacity.clone().acquire_owned().await.expect("it is never closed");
-        let submission = Submission { action, progress: sender, permit };
-        self.submissions.send(submission).map_err(|_| self.get_failure())?;
-        let revocations = self.revocations.clone();
-        Ok(ActionHandle { progress, revocations, _submissions: self.submissions.clone() })
+        let mut next_id = self.next_action_id.lock().expect("no holder of the lock panics");
+        let command = Command::Submit { action, progress: sender, permit };
+        self.commands.send(command).map_err(|_| self.get_failure())?;
+        let id = *next_id;
+        *next_id += 1;
+        Ok(ActionHandle {
+            id,
+            progress,
+            notices: self.notices.clone(),
+            _commands: self.commands.clone(),
+        })
+    }
+
+    /// Returns a stream with the outcome of every action that is submitted after this call, and each
+    /// revision of it. The client then keeps 32 bytes for each durable action; see
+    /// [`Client::forget_outcomes_before`].
+    pub fn subscribe_outcomes(&self) -> OutcomeStream {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        _ = self.commands.send(Command::SubscribeOutcomes(sender));
+        OutcomeStream(receiver)
+    }
+
+    /// Frees the memory of the finished actions below `action_id`. No stream revises them any more.
+    pub fn forget_outcomes_before(&self, action_id: ActionId) {
+        _ = self.commands.send(Command::ForgetOutcomesBefore(action_id));
     }
 
     /// Returns the next [`Event::Synced`], [`Event::Update`] or [`Event::Error`]. A caller that
@@ -140,42 +163,19 @@ impl Client {
     }
 }
 
-/// Follows one action. Dropping it does not cancel the action.
-pub struct ActionHandle {
-    progress: watch::Receiver<Progress>,
-    revocations: Revocations,
-    /// Keeps the worker running.
-    _submissions: mpsc::UnboundedSender<Submission>,
-}
+/// The outcomes of a client's actions and their revisions, in order. It drops no event, however late
+/// it is read, and does not keep the session open.
+pub struct OutcomeStream(mpsc::UnboundedReceiver<OutcomeEvent>);
 
-impl ActionHandle {
-    /// Waits for a result, which a rollback can still undo or change. Returns `None` if the
-    /// action has an outcome other than [`Outcome::Durable`].
-    pub async fn wait_for_result(&mut self) -> Option<ActionResult> {
-        let progress = self.progress.wait_for(|progress| !matches!(progress, Progress::Pending));
-        match &*progress.await.ok()? {
-            Progress::Provisional(result) => Some(result.clone()),
-            Progress::Finished(outcome, notice_count) => {
-                match self.revocations.revise_outcome(outcome, *notice_count) {
-                    Outcome::Durable(result) => Some(result),
-                    _ => None,
-                }
-            }
-            Progress::Pending => None,
-        }
+impl OutcomeStream {
+    /// Waits for the next event. Returns `None` once the client has stopped and every event has been
+    /// returned. Cancelling it loses no event, and it needs no Tokio runtime.
+    pub async fn receive_outcome(&mut self) -> Option<OutcomeEvent> {
+        self.0.recv().await
     }
 
-    /// Waits until the action's outcome is final. A restore that has revoked it since then counts.
-    pub async fn wait_for_outcome(&mut self) -> Outcome {
-        let progress =
-            self.progress.wait_for(|progress| matches!(progress, Progress::Finished(..)));
-        let (outcome, notice_count) = match progress.await.as_deref() {
-            Ok(Progress::Finished(outcome, notice_count)) => (outcome.clone(), *notice_count),
-            _ => return Outcome::Unknown,
-        };
-        if let Outcome::Durable(_) = outcome {
-            self.revocations.wait_for_notices(notice_count).await;
-        }
-        self.revocations.revise_outcome(&outcome, notice_count)
+    /// Returns the next event if there is one now, as for a game that polls in each frame.
+    pub fn poll_outcome(&mut self) -> Option<OutcomeEvent> {
+        self.0.try_recv().ok()
     }
 }

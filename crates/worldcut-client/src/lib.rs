@@ -21,6 +21,9 @@
 //! # }
 //! ```
 //!
+//! A restore can revoke a durable action. A game that records outcomes therefore reads them, and
+//! their revisions, from [`Client::subscribe_outcomes`].
+//!
 //! [`Session`] is the same logic without I/O, for callers that bring their own sockets, and
 //! [`protocol`] has the frames.
 
@@ -30,19 +33,23 @@
 mod client;
 #[cfg(feature = "async")]
 mod events;
+#[cfg(feature = "async")]
+mod handle;
+mod outcomes;
 pub mod protocol;
-#[cfg(feature = "async")]
-mod readers;
-#[cfg(feature = "async")]
-mod revocations;
 mod session;
 #[cfg(feature = "async")]
 pub mod tcp;
+#[cfg(feature = "async")]
+mod timeouts;
 pub mod view;
 #[cfg(feature = "async")]
 mod worker;
 
 #[cfg(feature = "async")]
-pub use client::{ActionHandle, Client, ClientError, ClientOptions};
+pub use client::{Client, ClientError, ClientOptions, OutcomeStream};
+#[cfg(feature = "async")]
+pub use handle::ActionHandle;
+pub use outcomes::OutcomeEvent;
 pub use protocol::{ActionError, ActionResult, ErrorCode, GatewayError, Json};
 pub use session::{ActionId, Event, Outcome, ProtocolError, Session, SessionOptions};

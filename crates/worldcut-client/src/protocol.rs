@@ -79,9 +79,17 @@ pub struct Hello {
     /// The client has seen `durable` for every action up to this one.
     #[serde(default)]
     pub ack_seq: u64,
+    /// The highest [`Durable::snapshot`] that the client has seen since its last notice of a restore or
+    /// a lost history. With it, the cluster can tell whether a cold start has lost durable actions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub durable_epoch: Option<u64>,
     /// The `resume` of the last [`SyncFrame`], if there was one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resume: Option<String>,
+    /// The last `resume` of the evicted session that this one succeeds, until this one's first
+    /// [`SyncFrame`]. The client then displaces no later login, and misses no restore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expired_resume: Option<String>,
     /// Asks for [`GatewayFrame::Affinity`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub affinity: bool,

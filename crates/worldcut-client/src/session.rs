@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use crate::outcomes::{Notice, OutcomeEvent, OutcomeLog};
 use crate::protocol::{
     Action, ActionResult, AffinityHint, ClientFrame, Durable, ErrorCode, GatewayError,
     GatewayFrame, Hello, Json, ResultFrame, SyncFrame,
@@ -28,7 +29,7 @@ pub struct SessionOptions {
     pub resubmit_lost: bool,
 }
 
-/// How an action ended. Each submitted action gets exactly one outcome.
+/// How an action ended. Only a restore or a lost history revises it; see [`OutcomeEvent`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Outcome {
     /// A complete snapshot holds this result, which may be a failure.
@@ -44,8 +45,8 @@ pub enum Outcome {
 /// What a [`Session`] reports to the game.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// The session takes actions again, after a connect or a rollback. With `restored`, a durable
-    /// result is revoked if its `start_epoch` is above that snapshot, and unknown if only its `epoch` is.
+    /// The session takes actions again, after a connect or a rollback. With `restored`, an
+    /// [`OutcomeEvent`] names each action that the world may now lack.
     Synced {
         /// The generation in which the world now runs.
         generation: u32,
@@ -72,7 +73,7 @@ pub enum Event {
         /// The action.
         id: ActionId,
     },
-    /// The action's last event.
+    /// The action's first outcome, and its last `Event`.
     Finished {
         /// The action.
         id: ActionId,
@@ -137,6 +138,8 @@ pub struct Session {
     /// How often the session has expired. It distinguishes the ids sent in `hello`.
     restart_count: u32,
     resume: Option<String>,
+    /// See [`Hello::expired_resume`].
+    expired_resume: Option<String>,
     /// The generation of the last `sync`, while its connection is usable.
     generation: Option<u32>,
     /// The generation in which a move started, until the next `sync`.
@@ -147,6 +150,8 @@ pub struct Session {
     /// Present if view fragments are enabled.
     fragments: Option<Fragments>,
     ack_seq: u64,
+    /// See [`Hello::durable_epoch`].
+    durable_epoch: Option<u64>,
     /// The lowest epoch that the cluster can be in, given the frames so far.
     earliest_epoch: u64,
     next_id: ActionId,
@@ -154,6 +159,8 @@ pub struct Session {
     sent: VecDeque<SentAction>,
     unsent: VecDeque<(ActionId, Json)>,
     events: VecDeque<Event>,
+    /// Present if the outcome stream is enabled.
+    outcomes: Option<OutcomeLog>,
 }
 
 impl Session {
@@ -163,17 +170,20 @@ impl Session {
             options,
             restart_count: 0,
             resume: None,
+            expired_resume: None,
             generation: None,
             move_generation: None,
             is_affinity_enabled: false,
             view: None,
             fragments: None,
             ack_seq: 0,
+            durable_epoch: None,
             earliest_epoch: 0,
             next_id: 0,
             sent: VecDeque::new(),
             unsent: VecDeque::new(),
             events: VecDeque::new(),
+            outcomes: None,
         }
     }
 
@@ -197,6 +207,19 @@ impl Session {
     pub fn enable_view_fragments(&mut self) {
         self.enable_binary_views();
         self.fragments.get_or_insert_default();
+    }
+
+    /// Makes [`Session::poll_outcome`] return each later outcome and its revisions. The session then
+    /// keeps 32 bytes for each durable action; see [`Session::forget_outcomes_before`].
+    pub fn enable_outcome_stream(&mut self) {
+        self.outcomes.get_or_insert_default();
+    }
+
+    /// Frees the memory of the finished actions below `action_id`, which then get no revision.
+    pub fn forget_outcomes_before(&mut self, action_id: ActionId) {
+        if let Some(outcomes) = &mut self.outcomes {
+            outcomes.forget_outcomes_before(action_id);
+        }
     }
 
     /// Queues an action. The caller bounds the queue, with [`Session::get_unfinished_count`].
@@ -240,7 +263,9 @@ impl Session {
             token: self.options.token.clone(),
             session: format!("{}.{}", self.options.session_id, self.restart_count),
             ack_seq: self.ack_seq,
+            durable_epoch: self.durable_epoch,
             resume: self.resume.clone(),
+            expired_resume: self.expired_resume.clone(),
             affinity: self.is_affinity_enabled,
             location,
             binary_views: self.view.is_some(),
@@ -256,7 +281,10 @@ impl Session {
 
     /// After an error the session has started afresh, as if it had expired: reconnect.
     pub fn handle_frame(&mut self, frame: GatewayFrame) -> Result<(), ProtocolError> {
-        self.apply_frame(frame).inspect_err(|_| self.restart())
+        self.apply_frame(frame).inspect_err(|_| {
+            self.apply_notice(Notice::HistoryLost);
+            self.restart();
+        })
     }
 
     /// Returns the next frame to send.
@@ -279,11 +307,31 @@ impl Session {
         self.events.pop_front()
     }
 
+    /// Removes and returns the oldest event of the [outcome stream](Session::enable_outcome_stream).
+    pub fn poll_outcome(&mut self) -> Option<OutcomeEvent> {
+        self.outcomes.as_mut()?.pop_event()
+    }
+
     /// Finishes every action: the sent ones as unknown, and the others as lost.
     pub fn close(&mut self) {
         self.restart();
-        let lost = self.unsent.drain(..);
-        self.events.extend(lost.map(|(id, _)| Event::Finished { id, outcome: Outcome::Lost }));
+        for (id, _) in std::mem::take(&mut self.unsent) {
+            self.finish_action(id, Outcome::Lost, None);
+        }
+    }
+
+    fn finish_action(&mut self, id: ActionId, outcome: Outcome, restored: Option<u64>) {
+        if let Some(outcomes) = &mut self.outcomes {
+            outcomes.add_event(OutcomeEvent { action_id: id, outcome: outcome.clone(), restored });
+        }
+        self.events.push_back(Event::Finished { id, outcome });
+    }
+
+    fn apply_notice(&mut self, notice: Notice) {
+        (self.durable_epoch, self.resume, self.expired_resume) = (None, None, None);
+        if let Some(outcomes) = &mut self.outcomes {
+            outcomes.add_notice(notice);
+        }
     }
 
     fn get_next_seq(&self) -> u64 {
@@ -321,7 +369,8 @@ impl Session {
             self.void_results();
         }
         if let Some(snapshot) = restored {
-            self.finish_sent(|seq, action| {
+            self.apply_notice(Notice::Restored(snapshot));
+            self.finish_sent(restored, |seq, action| {
                 match action.earliest_epoch > snapshot || revoked_seq.is_some_and(|it| seq >= it) {
                     true => Outcome::Revoked,
                     false => Outcome::Unknown,
@@ -330,7 +379,8 @@ impl Session {
             self.earliest_epoch = snapshot.saturating_add(1);
         }
         self.remove_lost(next_seq)?;
-        (self.generation, self.resume) = (Some(generation), Some(resume));
+        (self.generation, self.resume, self.expired_resume) =
+            (Some(generation), Some(resume), None);
         self.events.push_back(Event::Synced { generation, restored });
         Ok(())
     }
@@ -364,13 +414,13 @@ impl Session {
         if next_seq > self.get_next_seq() {
             return Err(ProtocolError::UnsentAction { seq: next_seq - 1 });
         }
-        let lost = self.sent.drain((next_seq - self.ack_seq - 1) as usize..);
-        for (index, SentAction { id, action, .. }) in lost.enumerate() {
+        let lost = self.sent.split_off((next_seq - self.ack_seq - 1) as usize);
+        for (index, SentAction { id, action, .. }) in lost.into_iter().enumerate() {
             if self.options.resubmit_lost {
                 self.unsent.insert(index, (id, action));
                 self.events.push_back(Event::Resubmitted { id });
             } else {
-                self.events.push_back(Event::Finished { id, outcome: Outcome::Lost });
+                self.finish_action(id, Outcome::Lost, None);
             }
         }
         Ok(())
@@ -391,15 +441,15 @@ impl Session {
 
     fn handle_durable(&mut self, Durable { snapshot, seqs }: Durable) -> Result<(), ProtocolError> {
         self.earliest_epoch = self.earliest_epoch.max(snapshot.saturating_add(1));
+        self.durable_epoch = self.durable_epoch.max(Some(snapshot));
         for seq in seqs {
             let Some(action) = self.find_unfinished(seq)? else { continue };
             let Progress::Provisional(result) = &action.progress else {
                 return Err(ProtocolError::MissingResult { seq });
             };
-            let event =
-                Event::Finished { id: action.id, outcome: Outcome::Durable(result.clone()) };
+            let (id, outcome) = (action.id, Outcome::Durable(result.clone()));
             action.progress = Progress::Durable;
-            self.events.push_back(event);
+            self.finish_action(id, outcome, None);
         }
         while self.sent.pop_front_if(|sent| matches!(sent.progress, Progress::Durable)).is_some() {
             self.ack_seq += 1;
@@ -408,6 +458,9 @@ impl Session {
     }
 
     fn handle_error(&mut self, error: GatewayError) {
+        if error.history_lost {
+            self.apply_notice(Notice::HistoryLost);
+        }
         match error.code {
             ErrorCode::SessionExpired => self.restart(),
             _ => self.handle_disconnect(),
@@ -424,11 +477,14 @@ impl Session {
     }
 
     /// Finishes every sent action, and numbers the next one from 1.
-    fn finish_sent(&mut self, get_outcome: impl Fn(u64, &SentAction) -> Outcome) {
-        for (action, seq) in self.sent.drain(..).zip(self.ack_seq + 1..) {
+    fn finish_sent(
+        &mut self,
+        restored: Option<u64>,
+        get_outcome: impl Fn(u64, &SentAction) -> Outcome,
+    ) {
+        for (action, seq) in std::mem::take(&mut self.sent).into_iter().zip(self.ack_seq + 1..) {
             if !matches!(action.progress, Progress::Durable) {
-                let outcome = get_outcome(seq, &action);
-                self.events.push_back(Event::Finished { id: action.id, outcome });
+                self.finish_action(action.id, get_outcome(seq, &action), restored);
             }
         }
         self.ack_seq = 0;
@@ -436,10 +492,11 @@ impl Session {
 
     /// Continues under a new session id.
     fn restart(&mut self) {
-        self.finish_sent(|_, _| Outcome::Unknown);
+        self.finish_sent(None, |_, _| Outcome::Unknown);
         self.restart_count += 1;
         // The cluster may now be in another history, whose epochs are lower.
         self.earliest_epoch = 0;
-        (self.generation, self.move_generation, self.resume) = (None, None, None);
+        (self.generation, self.move_generation) = (None, None);
+        self.expired_resume = self.resume.take().or(self.expired_resume.take());
     }
 }

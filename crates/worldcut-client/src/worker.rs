@@ -14,41 +14,25 @@ use tokio_tungstenite::Connector;
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::events::EventSender;
+use crate::handle::{Notices, Progress};
+use crate::outcomes::Notice;
 use crate::protocol::{AffinityHint, ClientFrame, GatewayFrame};
-use crate::revocations::Revocations;
 use crate::tcp::{WebSocket, connect_websocket};
+use crate::timeouts::{FrameKind, Timeouts};
 use crate::view::{FRAGMENT_TYPE, is_keyframe};
 use crate::{
-    ActionId, ActionResult, ClientError, ClientOptions, Event, Json, Outcome, Session,
+    ActionId, ClientError, ClientOptions, Event, Json, Outcome, OutcomeEvent, Session,
     SessionOptions,
 };
 
-const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(20);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
-const MAX_SILENCE_FACTOR: u32 = 32;
-/// A frame of this size can take the whole silence timeout on a slow link.
-const LARGE_FRAME_BYTES: usize = 64 << 10;
-/// A gateway's own ping waits behind a view in parts, whose `pong`s therefore cause a ping this often.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_HANDSHAKE_FACTOR: u32 = 4;
 /// How long a socket is still read after a write has failed.
 const LAST_FRAME_TIMEOUT: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 8 << 10;
-/// How long affinity hints are ignored after a move, and after the start of one that fails.
-const MOVE_INTERVAL: Duration = Duration::from_secs(1);
-const FAILED_MOVE_INTERVAL: Duration = Duration::from_secs(30);
 
-pub(crate) struct Submission {
-    pub action: Json,
-    pub progress: watch::Sender<Progress>,
-    pub permit: OwnedSemaphorePermit,
-}
-
-pub(crate) enum Progress {
-    Pending,
-    Provisional(ActionResult),
-    /// With [`Revocations::count_notices`] at that time.
-    Finished(Outcome, usize),
+pub(crate) enum Command {
+    Submit { action: Json, progress: watch::Sender<Progress>, permit: OwnedSemaphorePermit },
+    SubscribeOutcomes(mpsc::UnboundedSender<OutcomeEvent>),
+    ForgetOutcomesBefore(ActionId),
 }
 
 #[derive(Clone)]
@@ -77,29 +61,23 @@ pub(crate) struct Worker {
     options: ClientOptions,
     session: Session,
     token: watch::Receiver<String>,
-    submissions: mpsc::UnboundedReceiver<Submission>,
+    commands: mpsc::UnboundedReceiver<Command>,
     actions: HashMap<ActionId, (watch::Sender<Progress>, OwnedSemaphorePermit)>,
     events: EventSender,
-    pub revocations: Revocations,
+    outcome_streams: Vec<mpsc::UnboundedSender<OutcomeEvent>>,
+    pub notices: Notices,
     status: watch::Sender<Status>,
-    reconnect_delay: Duration,
-    /// Doubles after each silent connection, so that a large frame can cross a slow link.
-    silence_factor: u32,
-    /// Until then the factor stays, since a keyframe follows a `sync`, and one large frame another.
-    silence_reset_at: Instant,
-    last_frame_at: Instant,
+    timeouts: Timeouts,
+    start_time: Instant,
     /// Whether the view frame that has arrived in part is a keyframe.
     is_partial_keyframe: Option<bool>,
-    /// Doubles after each handshake that times out, until one succeeds.
-    handshake_factor: u32,
-    next_move_at: Instant,
 }
 
 impl Worker {
     pub(crate) fn new(
         options: ClientOptions,
         token: watch::Receiver<String>,
-        submissions: mpsc::UnboundedReceiver<Submission>,
+        commands: mpsc::UnboundedReceiver<Command>,
         events: EventSender,
     ) -> Self {
         let mut session = Session::new(SessionOptions {
@@ -113,21 +91,18 @@ impl Worker {
         }
         let last_failure = "the cluster is not taking actions".to_owned();
         Self {
+            timeouts: Timeouts::new(options.silence_timeout),
             options,
             session,
             token,
-            submissions,
+            commands,
             actions: HashMap::new(),
             events,
-            revocations: Revocations::default(),
+            outcome_streams: Vec::new(),
+            notices: Notices::default(),
             status: watch::Sender::new(Status::Connecting { last_failure }),
-            reconnect_delay: FIRST_RECONNECT_DELAY,
-            silence_factor: 1,
-            silence_reset_at: Instant::now(),
-            last_frame_at: Instant::now(),
+            start_time: Instant::now(),
             is_partial_keyframe: None,
-            handshake_factor: 1,
-            next_move_at: Instant::now(),
         }
     }
 
@@ -138,20 +113,20 @@ impl Worker {
     pub(crate) async fn run(mut self) {
         let error = self.reconnect_until_stopped().await;
         if let ClientError::Protocol(_) = error {
-            self.revocations.add_notice(None).await;
+            self.notices.lock_list().push(Notice::HistoryLost);
         }
         self.status.send_replace(Status::Failed(error));
-        self.submissions.close();
-        while let Some(submission) = self.submissions.recv().await {
-            self.add_submission(submission);
+        self.commands.close();
+        while let Some(command) = self.commands.recv().await {
+            self.run_command(command);
         }
         self.session.close();
-        _ = self.dispatch_events().await;
+        _ = self.dispatch_events();
     }
 
     async fn reconnect_until_stopped(&mut self) -> ClientError {
         let mut index = rand::random_range(0..self.options.gateways.len());
-        while !self.submissions.is_closed() {
+        while !self.commands.is_closed() {
             let url = self.options.gateways[index].clone();
             let cause = match self.run_connection(&url).await {
                 Err(Interruption::Stop(error)) => return error,
@@ -163,8 +138,7 @@ impl Worker {
                 }
             });
             // The jitter spreads out the clients of a gateway that failed.
-            sleep(self.reconnect_delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            self.reconnect_delay = MAX_RECONNECT_DELAY.min(self.reconnect_delay * 2);
+            sleep(self.timeouts.take_reconnect_delay().mul_f64(rand::random_range(0.5..1.0))).await;
             index = (index + 1) % self.options.gateways.len();
         }
         ClientError::Stopped
@@ -172,29 +146,29 @@ impl Worker {
 
     async fn run_connection(&mut self, url: &str) -> Result<Infallible, Interruption> {
         let handshake = self.open_socket(url.to_owned()).await;
-        self.handshake_factor = match &handshake {
-            Ok(_) => 1,
+        match &handshake {
+            Ok(_) => self.timeouts.record_handshake(),
             Err(error) if error.kind() == io::ErrorKind::TimedOut => {
-                MAX_HANDSHAKE_FACTOR.min(self.handshake_factor * 2)
+                self.timeouts.record_handshake_timeout()
             }
-            Err(_) => self.handshake_factor,
-        };
+            Err(_) => {}
+        }
         let mut socket = handshake?;
         self.check_client()?;
         let mut move_handshake = pin!(Fuse::terminated());
         self.session.set_token(self.token.borrow().clone());
         let mut control_frame = Some(self.session.start_connection());
-        let mut timer = pin!(start_read_timer(self.get_ping_delay()));
-        let (mut is_ping_unanswered, mut keepalive_at) = (false, Instant::now());
+        let mut timer = pin!(start_read_timer(self.timeouts.get_ping_delay()));
+        let mut is_ping_unanswered = false;
         loop {
             if let Some(ClientFrame::Ping) = control_frame {
-                keepalive_at = Instant::now() + KEEPALIVE_INTERVAL;
+                self.timeouts.record_ping(self.start_time.elapsed());
             }
             if let Err(interruption) = self.send_frames(&mut socket, control_frame.take()).await {
                 // The gateway may have said why it closed, and a reconnect may then be wrong.
                 let deadline = Instant::now() + LAST_FRAME_TIMEOUT;
                 while let Ok(Ok(frame)) = timeout_at(deadline, receive_frame(&mut socket)).await {
-                    self.handle_frame(frame).await?;
+                    self.handle_frame(frame)?;
                 }
                 return Err(interruption);
             }
@@ -203,16 +177,16 @@ impl Worker {
                 (Ok(target), hint) = &mut move_handshake => {
                     self.move_session(&mut socket, target, &hint).await?;
                     is_ping_unanswered = false;
-                    timer.set(start_read_timer(self.get_ping_delay()));
+                    timer.set(start_read_timer(self.timeouts.get_ping_delay()));
                 }
                 frame = receive_frame(&mut socket) => {
                     let frame = frame?;
-                    self.update_silence_factor(&frame);
+                    self.record_frame(&frame);
                     if frame.proves_liveness() {
                         is_ping_unanswered = false;
-                        timer.set(start_read_timer(self.get_ping_delay()));
+                        timer.set(start_read_timer(self.timeouts.get_ping_delay()));
                     }
-                    if matches!(frame, GatewayFrame::Pong) && Instant::now() >= keepalive_at {
+                    if matches!(frame, GatewayFrame::Pong) && self.timeouts.is_keepalive_due(self.start_time.elapsed()) {
                         control_frame = Some(ClientFrame::Ping);
                     }
                     if let GatewayFrame::Affinity(hint) = &frame
@@ -220,18 +194,18 @@ impl Worker {
                     {
                         move_handshake.set(handshake.fuse());
                     }
-                    self.handle_frame(frame).await?;
+                    self.handle_frame(frame)?;
                 }
                 () = &mut timer => {
                     if std::mem::replace(&mut is_ping_unanswered, true) {
-                        self.silence_factor = MAX_SILENCE_FACTOR.min(self.silence_factor * 2);
+                        self.timeouts.record_silence();
                         return Err(Interruption::Retry("the gateway is silent".into()));
                     }
                     control_frame = Some(ClientFrame::Ping);
-                    timer.set(start_read_timer(self.get_ping_delay()));
+                    timer.set(start_read_timer(self.timeouts.get_ping_delay()));
                 }
-                submission = self.submissions.recv() => {
-                    self.add_submission(submission.ok_or(Interruption::Stop(ClientError::Stopped))?);
+                command = self.commands.recv() => {
+                    self.run_command(command.ok_or(Interruption::Stop(ClientError::Stopped))?);
                 }
             }
         }
@@ -239,14 +213,14 @@ impl Worker {
 
     /// Fails if the game has dropped the client, whose `hello` would displace its successor.
     fn check_client(&self) -> Result<(), Interruption> {
-        match self.submissions.is_closed() {
+        match self.commands.is_closed() {
             true => Err(Interruption::Stop(ClientError::Stopped)),
             false => Ok(()),
         }
     }
 
     fn open_socket(&self, url: String) -> impl Future<Output = io::Result<WebSocket>> + use<> {
-        let handshake_timeout = self.options.silence_timeout * self.handshake_factor;
+        let handshake_timeout = self.timeouts.get_handshake_timeout();
         let connector = self.options.tls_config.clone().map(Connector::Rustls);
         async move {
             timeout(handshake_timeout, connect_websocket(&url, READ_BUFFER_BYTES, connector))
@@ -260,8 +234,7 @@ impl Worker {
         hint: AffinityHint,
     ) -> Option<impl Future<Output = (io::Result<WebSocket>, AffinityHint)> + use<>> {
         let url = self.options.gateways.iter().find(|url| hint.matches_url(url));
-        let url = url.filter(|_| Instant::now() >= self.next_move_at)?.clone();
-        self.next_move_at = Instant::now() + FAILED_MOVE_INTERVAL;
+        let url = url.filter(|_| self.timeouts.start_move(self.start_time.elapsed()))?.clone();
         Some(self.open_socket(url).map(|socket| (socket, hint)))
     }
 
@@ -288,19 +261,18 @@ impl Worker {
             return Ok(());
         }
         *socket = target;
-        self.update_silence_factor(&answer);
-        self.handle_frame(answer).await?;
-        self.next_move_at = Instant::now() + MOVE_INTERVAL;
+        self.record_frame(&answer);
+        self.handle_frame(answer)?;
+        self.timeouts.finish_move(self.start_time.elapsed());
         Ok(())
     }
 
-    fn update_silence_factor(&mut self, frame: &GatewayFrame) {
+    fn record_frame(&mut self, frame: &GatewayFrame) {
         let byte_count = match frame {
             GatewayFrame::View(bytes) | GatewayFrame::Update(bytes) => bytes.len(),
             GatewayFrame::Result(it) => it.result.value.as_ref().map_or(0, |it| it.as_str().len()),
             _ => 0,
         };
-        let last_frame_at = std::mem::replace(&mut self.last_frame_at, Instant::now());
         let was_partial_keyframe = self.is_partial_keyframe;
         self.is_partial_keyframe = match frame {
             GatewayFrame::View(bytes) => bytes
@@ -309,25 +281,16 @@ impl Worker {
             GatewayFrame::Sync(_) => None,
             _ => self.is_partial_keyframe,
         };
-        // The next fragment will take as long.
-        let is_slow = last_frame_at.elapsed() >= self.options.silence_timeout / 2;
-        // The last fragment counts too, although it completes the frame.
-        let is_partial_keyframe = self.is_partial_keyframe.or(was_partial_keyframe);
-        if byte_count >= LARGE_FRAME_BYTES
-            || is_partial_keyframe.is_some_and(|is_keyframe| is_keyframe || is_slow)
-            || matches!(frame, GatewayFrame::Sync(_))
-        {
-            self.silence_reset_at = Instant::now() + self.options.silence_timeout;
-        } else if matches!(frame, GatewayFrame::Durable(_) | GatewayFrame::Pong)
-            && Instant::now() >= self.silence_reset_at
-        {
-            self.silence_factor = 1;
-        }
-    }
-
-    /// Returns the silence after which a ping is sent, and the time for its answer.
-    fn get_ping_delay(&self) -> Duration {
-        self.options.silence_timeout * self.silence_factor / 2
+        // The last fragment counts as one too, and so does a frame between two fragments.
+        let kind = match (frame, self.is_partial_keyframe.or(was_partial_keyframe)) {
+            (GatewayFrame::Sync(_), _) => FrameKind::Sync,
+            (_, Some(true)) => FrameKind::KeyframeFragment,
+            (_, Some(false)) => FrameKind::DifferenceFragment,
+            (GatewayFrame::Durable(_), _) => FrameKind::Durable,
+            (GatewayFrame::Pong, _) => FrameKind::Pong,
+            _ => FrameKind::Other,
+        };
+        self.timeouts.record_frame(self.start_time.elapsed(), kind, byte_count);
     }
 
     /// Writes everything that is ready, in as few packets as possible.
@@ -336,8 +299,8 @@ impl Worker {
         socket: &mut WebSocket,
         control_frame: Option<ClientFrame>,
     ) -> Result<(), Interruption> {
-        while let Ok(submission) = self.submissions.try_recv() {
-            self.add_submission(submission);
+        while let Ok(command) = self.commands.try_recv() {
+            self.run_command(command);
         }
         let action_frames = std::iter::from_fn(|| self.session.poll_frame());
         for frame in control_frame.into_iter().chain(action_frames) {
@@ -347,20 +310,29 @@ impl Worker {
         Ok(timeout(self.options.silence_timeout, socket.flush()).await??)
     }
 
-    fn add_submission(&mut self, Submission { action, progress, permit }: Submission) {
-        self.actions.insert(self.session.submit_action(action), (progress, permit));
+    fn run_command(&mut self, command: Command) {
+        match command {
+            Command::Submit { action, progress, permit } => {
+                self.actions.insert(self.session.submit_action(action), (progress, permit));
+            }
+            Command::SubscribeOutcomes(stream) => {
+                self.session.enable_outcome_stream();
+                self.outcome_streams.push(stream);
+            }
+            Command::ForgetOutcomesBefore(id) => self.session.forget_outcomes_before(id),
+        }
     }
 
-    async fn handle_frame(&mut self, frame: GatewayFrame) -> Result<(), Interruption> {
+    fn handle_frame(&mut self, frame: GatewayFrame) -> Result<(), Interruption> {
         let result = self.session.handle_frame(frame);
         result.map_err(|error| Interruption::Stop(ClientError::Protocol(error)))?;
-        self.dispatch_events().await
+        self.dispatch_events()
     }
 
-    async fn dispatch_events(&mut self) -> Result<(), Interruption> {
+    /// Updates the handles before the outcome streams, so that no handle is behind a stream.
+    fn dispatch_events(&mut self) -> Result<(), Interruption> {
         let mut interruption = None;
         while let Some(event) = self.session.poll_event() {
-            let mut guard = None;
             match event {
                 Event::Provisional { id, result } => {
                     self.set_progress(id, Progress::Provisional(result));
@@ -368,30 +340,32 @@ impl Worker {
                 Event::Voided { id, .. } => self.set_progress(id, Progress::Pending),
                 Event::Resubmitted { .. } => {}
                 Event::Finished { id, outcome } => {
-                    let notice_count = self.revocations.count_notices();
-                    self.set_progress(id, Progress::Finished(outcome, notice_count));
+                    // `Revoked` accounts for the notice of the `Event::Synced` that follows it.
+                    let notice_count =
+                        self.notices.lock_list().len() + usize::from(outcome == Outcome::Revoked);
+                    self.set_progress(id, Progress::Finished { outcome, notice_count });
                     self.actions.remove(&id);
                 }
                 Event::Synced { restored, .. } => {
-                    if restored.is_some() {
-                        guard = Some(self.revocations.add_notice(restored).await);
-                    }
-                    self.reconnect_delay = FIRST_RECONNECT_DELAY;
+                    self.notices.lock_list().extend(restored.map(Notice::Restored));
                     self.status.send_replace(Status::Started);
-                    self.events.send_event(event, guard);
+                    self.events.send_event(event);
                 }
                 Event::Error(ref error) => {
-                    if error.history_lost {
-                        guard = Some(self.revocations.add_notice(None).await);
-                    }
+                    self.notices
+                        .lock_list()
+                        .extend(error.history_lost.then_some(Notice::HistoryLost));
                     interruption = Some(match error.code.is_fatal() {
                         true => Interruption::Stop(ClientError::Refused(error.clone())),
                         false => Interruption::Retry(error.to_string()),
                     });
-                    self.events.send_event(event, guard);
+                    self.events.send_event(event);
                 }
-                Event::Update(_) => self.events.send_event(event, None),
+                Event::Update(_) => self.events.send_event(event),
             }
+        }
+        while let Some(event) = self.session.poll_outcome() {
+            self.outcome_streams.retain(|stream| stream.send(event.clone()).is_ok());
         }
         interruption.map_or(Ok(()), Err)
     }

@@ -1,13 +1,10 @@
 //! The asynchronous client, with the test as its gateway.
 
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinHandle;
 use tokio_tungstenite::{WebSocketStream, accept_async};
 use worldcut_client::{Client, ClientError, ClientOptions, ErrorCode, Event, Outcome};
 
@@ -131,105 +128,66 @@ async fn an_outcome_that_is_read_after_the_notice_of_a_restore_accounts_for_it()
     assert!(matches!(actions[3].wait_for_outcome().await, Outcome::Durable(_)));
 }
 
-/// Returns the order in which a game records an outcome and the notice that revokes it, if
-/// `spawn_reader` runs the code that stalls for `stall_time` between reading and recording the outcome.
-async fn record_outcome_and_notice(
-    stall_time: Duration,
-    spawn_reader: impl FnOnce(BoxFuture<'static, ()>) -> JoinHandle<()>,
-) -> Vec<&'static str> {
-    let (client, _listener, mut socket) = connect_client().await;
-    let mut action = client.submit(&0).await.unwrap();
+async fn confirm_first_action(socket: &mut Socket, epoch: u64) {
     socket.next().await.unwrap().unwrap();
-    let result = json!({"type": "result", "seq": 1, "epoch": 9, "ok": true, "value": 0});
-    send_frame(&mut socket, result).await;
-    send_frame(&mut socket, json!({"type": "durable", "snapshot": 9, "seqs": [1]})).await;
-    let (records, (read_sender, read_receiver)) =
-        (Arc::new(Mutex::new(Vec::new())), std::sync::mpsc::channel());
-    let reader_records = records.clone();
-    let reader = spawn_reader(Box::pin(async move {
-        assert!(matches!(action.wait_for_outcome().await, Outcome::Durable(_)));
-        drop(action);
-        read_sender.send(()).unwrap();
-        std::thread::sleep(stall_time);
-        reader_records.lock().unwrap().push("durable");
-    }));
-    tokio::task::spawn_blocking(move || read_receiver.recv()).await.unwrap().unwrap();
+    let result = json!({"type": "result", "seq": 1, "epoch": epoch, "ok": true, "value": 0});
+    send_frame(socket, result).await;
+    send_frame(socket, json!({"type": "durable", "snapshot": epoch, "seqs": [1]})).await;
+}
+
+async fn send_restore(socket: &mut Socket, snapshot: u64) {
     let mut sync = build_sync(2);
-    sync["restored"] = json!(8);
-    send_frame(&mut socket, sync).await;
+    sync["restored"] = json!(snapshot);
+    send_frame(socket, sync).await;
+}
+
+#[tokio::test]
+async fn a_thread_that_stalls_through_a_restore_records_the_revocation_last() {
+    let (client, _listener, mut socket) = connect_client().await;
+    let mut outcomes = client.subscribe_outcomes();
+    let action_id = client.submit(&0).await.unwrap().get_id();
+    confirm_first_action(&mut socket, 9).await;
+    let unrecorded = outcomes.receive_outcome().await;
+    let (resume_sender, resume_receiver) = std::sync::mpsc::channel();
+    let reader = std::thread::spawn(move || {
+        resume_receiver.recv().unwrap();
+        Vec::from_iter(std::iter::successors(unrecorded, |_| outcomes.poll_outcome()))
+    });
+    send_restore(&mut socket, 8).await;
     let notice = Event::Synced { generation: 2, restored: Some(8) };
     while client.receive_event().await.unwrap() != notice {}
-    records.lock().unwrap().push("notice");
-    reader.await.unwrap();
-    records.lock().unwrap().clone()
-}
-
-#[test]
-fn a_notice_waits_for_a_task_that_has_read_an_outcome_until_it_yields() {
-    let game_runtime = tokio::runtime::Runtime::new().unwrap();
-    let records =
-        record_outcome_and_notice(Duration::from_secs(3), |reader| game_runtime.spawn(reader));
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    assert_eq!(runtime.block_on(records), ["durable", "notice"]);
+    resume_sender.send(()).unwrap();
+    let [first, second] = &reader.join().unwrap()[..] else { panic!("expected two events") };
+    assert!(matches!(first.outcome, Outcome::Durable(_)));
+    assert_eq!((&second.outcome, second.restored), (&Outcome::Revoked, Some(8)));
+    assert_eq!([first.action_id, second.action_id], [action_id; 2]);
 }
 
 #[tokio::test]
-async fn a_notice_waits_for_a_thread_that_has_just_read_an_outcome() {
-    let runtime = tokio::runtime::Handle::current();
-    let spawn_reader = |reader| tokio::task::spawn_blocking(move || runtime.block_on(reader));
-    let records = record_outcome_and_notice(Duration::from_millis(100), spawn_reader).await;
-    assert_eq!(records, ["durable", "notice"]);
-}
-
-#[tokio::test]
-#[should_panic(expected = "the notice has overtaken the record")]
-async fn known_issue_a_notice_waits_for_a_thread_that_stalls_for_seconds() {
-    let runtime = tokio::runtime::Handle::current();
-    let spawn_reader = |reader| tokio::task::spawn_blocking(move || runtime.block_on(reader));
-    let records = record_outcome_and_notice(Duration::from_secs(10), spawn_reader).await;
-    assert_eq!(records, ["durable", "notice"], "the notice has overtaken the record");
-}
-
-/// Returns the order in which a game records the notice of a restore and the outcome of a later
-/// action, if it reads that notice `event_delay` after the gateway has confirmed the action.
-async fn record_notice_and_later_outcome(event_delay: Duration) -> Vec<&'static str> {
+async fn a_late_reader_gets_a_revocation_before_later_outcomes_and_delays_no_handle() {
     let (client, _listener, mut socket) = connect_client().await;
     client.receive_event().await.unwrap();
-    let mut revoked = client.submit(&0).await.unwrap();
-    socket.next().await.unwrap().unwrap();
-    let mut sync = build_sync(2);
-    (sync["restored"], sync["revoked_seq"]) = (json!(8), json!(1));
-    send_frame(&mut socket, sync).await;
-    assert_eq!(revoked.wait_for_outcome().await, Outcome::Revoked);
+    let mut outcomes = client.subscribe_outcomes();
     let mut action = client.submit(&0).await.unwrap();
+    confirm_first_action(&mut socket, 9).await;
+    let first_outcome = action.wait_for_outcome().await;
+    action = client.submit(&0).await.unwrap();
     socket.next().await.unwrap().unwrap();
-    let result = json!({"type": "result", "seq": 1, "epoch": 20, "ok": true, "value": 0});
-    send_frame(&mut socket, result).await;
-    send_frame(&mut socket, json!({"type": "durable", "snapshot": 20, "seqs": [1]})).await;
-    let records = Mutex::new(Vec::new());
-    let read_outcome = async {
-        assert!(matches!(action.wait_for_outcome().await, Outcome::Durable(_)));
-        records.lock().unwrap().push("durable");
-    };
-    let read_notice = async {
-        tokio::time::sleep(event_delay).await;
-        let notice = Event::Synced { generation: 2, restored: Some(8) };
-        assert_eq!(client.receive_event().await, Ok(notice));
-        records.lock().unwrap().push("notice");
-    };
-    tokio::join!(read_outcome, read_notice);
-    records.into_inner().unwrap()
-}
+    send_restore(&mut socket, 8).await;
+    assert_eq!(action.wait_for_outcome().await, Outcome::Revoked);
+    action = client.submit(&0).await.unwrap();
+    let mut later_outcomes = client.subscribe_outcomes();
+    confirm_first_action(&mut socket, 20).await;
+    let last_outcome = later_outcomes.receive_outcome().await.unwrap().outcome;
+    assert!(matches!([&first_outcome, &last_outcome], [Outcome::Durable(_), Outcome::Durable(_)]));
+    assert_eq!(action.wait_for_outcome().now_or_never().as_ref(), Some(&last_outcome));
 
-#[tokio::test]
-async fn an_outcome_from_after_a_restore_waits_until_the_game_has_read_the_notice() {
-    let records = record_notice_and_later_outcome(Duration::from_secs(2)).await;
-    assert_eq!(records, ["notice", "durable"]);
-}
-
-#[tokio::test]
-#[should_panic(expected = "the outcome has overtaken the notice")]
-async fn known_issue_an_outcome_waits_for_a_notice_that_is_unread_for_many_seconds() {
-    let records = record_notice_and_later_outcome(Duration::from_secs(12)).await;
-    assert_eq!(records, ["notice", "durable"], "the outcome has overtaken the notice");
+    drop((client, action));
+    let mut events = Vec::new();
+    while let Some(event) = outcomes.receive_outcome().await {
+        events.push((event.action_id, event.outcome));
+    }
+    let expected =
+        [(0, first_outcome), (0, Outcome::Revoked), (1, Outcome::Revoked), (2, last_outcome)];
+    assert_eq!(events, expected);
 }

@@ -91,8 +91,9 @@ fn lost_actions_are_resubmitted_in_order_before_newer_ones() {
 fn ack_seq_stops_at_a_gap_and_a_repeated_notice_has_no_second_outcome() {
     let mut session = start_session(false, 2);
     receive_durable_result(&mut session, 2, 5);
-    let expected =
-        json!({"type": "hello", "token": "t", "session": "s.0", "ack_seq": 0, "resume": "r1"});
+    let expected = json!({
+        "type": "hello", "token": "t", "session": "s.0", "ack_seq": 0, "durable_epoch": 5, "resume": "r1",
+    });
     assert_eq!(encode_hello(&mut session), expected);
     receive_frame(&mut session, build_sync(1, 3)).unwrap();
     receive_durable_result(&mut session, 2, 5);
@@ -108,7 +109,10 @@ fn an_expired_session_is_never_resubmitted_and_continues_under_a_new_id() {
     let error = json!({"type": "error", "code": "session_expired", "message": ""});
     receive_frame(&mut session, error).unwrap();
     assert_eq!(take_events(&mut session), ["0 Durable in 5", "1 Unknown"]);
-    let expected = json!({"type": "hello", "token": "t", "session": "s.1", "ack_seq": 0});
+    let expected = json!({
+        "type": "hello", "token": "t", "session": "s.1", "ack_seq": 0, "durable_epoch": 5,
+        "expired_resume": "r1",
+    });
     assert_eq!(encode_hello(&mut session), expected);
 }
 
@@ -183,4 +187,15 @@ fn a_restore_revokes_every_action_from_its_revoked_seq_on() {
     (sync["restored"], sync["revoked_seq"]) = (json!(9), json!(2));
     receive_frame(&mut session, sync).unwrap();
     assert_eq!(take_events(&mut session), ["0 Unknown", "1 Revoked"]);
+}
+
+#[test]
+fn a_protocol_error_revises_every_durable_outcome() {
+    let mut session = start_session(false, 2);
+    session.enable_outcome_stream();
+    receive_durable_result(&mut session, 2, 5);
+    assert!(matches!(session.poll_outcome().unwrap().outcome, Outcome::Durable(_)));
+    receive_frame(&mut session, build_sync(2, 2)).unwrap_err();
+    let events = std::iter::from_fn(|| session.poll_outcome()).map(|it| (it.action_id, it.outcome));
+    assert_eq!(Vec::from_iter(events), [(1, Outcome::Unknown), (0, Outcome::Unknown)]);
 }

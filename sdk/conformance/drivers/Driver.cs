@@ -11,12 +11,13 @@ using Worldcut;
 
 var config = JsonNode.Parse(args[0])!;
 var framePeriodMs = (int?)config["frame_period_ms"];
-var recordDelayMs = (int?)config["record_delay_ms"];
+var mayRecord = new ManualResetEventSlim(true);
 var options = new ClientOptions
 {
     Gateways = config["gateways"]!.AsArray().Select(url => new Uri((string)url!)).ToList(),
     Token = (string)config["token"]!,
     ResubmitLost = (bool)config["resubmit_lost"]!,
+    OnOutcome = RecordOutcome,
     OnSync = sync =>
     {
         if (sync.IsHistoryLost) ReportCallback(new { @event = "history_lost" });
@@ -48,7 +49,6 @@ async Task RunClientAsync()
 void SubmitLines(Client client)
 {
     ActionHandle? last = null;
-    Task<Outcome>? storedTask = null;
     for (var id = 0; Console.ReadLine() is string line; id++)
     {
         try
@@ -57,16 +57,13 @@ void SubmitLines(Client client)
             else if (line == "reread") Report(new
             {
                 @event = "reread",
-                status = WaitForStatus(last!.Outcome),
+                status = FormatStatus(last!.Outcome.Result),
                 has_result = last.Result.Result != null,
-                stored_status = WaitForStatus(storedTask!),
             });
-            else if (recordDelayMs is { } delayMs) RecordOutcome(id, client.Submit(line), delayMs);
-            else
-            {
-                _ = FollowActionAsync(id, last = client.Submit(line));
-                storedTask = last.Outcome;
-            }
+            else if (line == "block") mayRecord.Reset();
+            else if (line == "unblock") mayRecord.Set();
+            else if (line.StartsWith("forget ")) client.ForgetOutcomesBefore(long.Parse(line.Split(' ')[1]));
+            else _ = FollowActionAsync(id, last = client.Submit(line));
         }
         catch (ArgumentException)
         {
@@ -96,21 +93,27 @@ static object? DescribeResult(ActionResult? result) => result == null
     ? null
     : new { value = JsonNode.Parse(result.ValueJson ?? "null"), error = result.ErrorCode };
 
-static string WaitForStatus(Task<Outcome> task) => task.Result.Status.ToString().ToLowerInvariant();
+static string FormatStatus(Outcome outcome) => outcome.Status.ToString().ToLowerInvariant();
 
-static void RecordOutcome(int id, ActionHandle handle, int delayMs)
+void RecordOutcome(OutcomeEvent outcomeEvent)
 {
-    var status = WaitForStatus(handle.Outcome);
-    Report(new { @event = "read", id });
-    Thread.Sleep(delayMs);
-    Report(new { @event = "outcome", id, status });
+    if (!mayRecord.IsSet) Report(new { @event = "blocked" });
+    mayRecord.Wait();
+    ReportCallback(new
+    {
+        @event = "stream",
+        action_id = outcomeEvent.ActionId,
+        status = FormatStatus(outcomeEvent.Outcome),
+        result = DescribeResult(outcomeEvent.Outcome.Result),
+        restored = outcomeEvent.Restored,
+    });
 }
 
 static async Task FollowActionAsync(int id, ActionHandle handle)
 {
-    Report(new { @event = "result", id, result = DescribeResult(await handle.Result) });
+    Report(new { @event = "result", id, action_id = handle.Id, result = DescribeResult(await handle.Result) });
     var outcome = await handle.Outcome;
-    var status = outcome.Status.ToString().ToLowerInvariant();
+    var status = FormatStatus(outcome);
     Report(new { @event = "outcome", id, status, result = DescribeResult(outcome.Result) });
     if (outcome.Result is not { } result) return;
     Report(new { @event = "details", id, start_epoch = result.StartEpoch, value_error = result.ValueErrorCode });

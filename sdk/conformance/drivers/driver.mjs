@@ -9,7 +9,7 @@ const describeResult = (result) =>
   result ? { value: result.value ?? null, error: result.error?.code ?? null } : null;
 
 async function followAction(id, handle) {
-  report("result", { id, result: describeResult(await handle.result) });
+  report("result", { id, action_id: handle.id, result: describeResult(await handle.result) });
   const { status, result } = await handle.outcome;
   report("outcome", { id, status, result: describeResult(result) });
   if (!result) return;
@@ -23,6 +23,8 @@ try {
     gateways,
     token,
     resubmitLost: resubmit_lost,
+    onOutcome: ({ action_id, outcome: { status, result }, restored = null }) =>
+      report("stream", { action_id, status, result: describeResult(result), restored }),
     onSync: ({ generation, restored, history_lost }) => {
       if (history_lost) report("history_lost");
       report("sync", { generation, restored: restored ?? null });
@@ -35,9 +37,11 @@ try {
     if (line === "reread") {
       const { status } = await last.outcome;
       report("reread", { status, has_result: (await last.result) !== undefined });
+    } else if (line.startsWith("forget ")) {
+      client.forgetOutcomesBefore(Number(line.split(" ")[1]));
     } else {
-      const { result, outcome } = client.submit(JSON.parse(line));
-      followAction(id, (last = { result, outcome }));
+      const { id: actionId, result, outcome } = client.submit(JSON.parse(line));
+      followAction(id, (last = { id: actionId, result, outcome }));
     }
     id += 1;
   }

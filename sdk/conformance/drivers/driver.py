@@ -5,7 +5,7 @@ import itertools
 import json
 import sys
 
-from worldcut import ActionHandle, ActionResult, Client, ClientError, Sync
+from worldcut import ActionHandle, ActionResult, Client, ClientError, OutcomeEvent, Sync
 
 
 def report(event: str, **fields: object) -> None:
@@ -21,12 +21,18 @@ def describe_result(result: ActionResult | None) -> object:
 
 
 async def follow_action(action_id: int, handle: ActionHandle) -> None:
-    report("result", id=action_id, result=describe_result(await handle.wait_for_result()))
+    provisional = describe_result(await handle.wait_for_result())
+    report("result", id=action_id, action_id=handle.id, result=provisional)
     outcome = await handle.wait_for_outcome()
     report("outcome", id=action_id, status=outcome.status, result=describe_result(outcome.result))
     if result := outcome.result:
         value_error = result.value_error and result.value_error.code
         report("details", id=action_id, start_epoch=result.start_epoch, value_error=value_error)
+
+
+def report_outcome(event: OutcomeEvent) -> None:
+    fields = {"status": event.outcome.status, "result": describe_result(event.outcome.result)}
+    report("stream", action_id=event.action_id, restored=event.restored, **fields)
 
 
 def report_sync(sync: Sync) -> None:
@@ -42,6 +48,7 @@ async def report_closure(client: Client) -> None:
 async def main() -> None:
     client = Client(
         **json.loads(sys.argv[1]),
+        on_outcome=report_outcome,
         on_sync=report_sync,
         on_update=lambda update: report("update", update=update),
     )
@@ -52,7 +59,9 @@ async def main() -> None:
                 action_ids = itertools.count()
                 while line := await asyncio.to_thread(sys.stdin.readline):
                     action_id = next(action_ids)
-                    if line.strip() != "reread":
+                    if line.startswith("forget "):
+                        client.forget_outcomes_before(int(line.split()[1]))
+                    elif line.strip() != "reread":
                         handle = client.submit(json.loads(line))
                         tasks.create_task(follow_action(action_id, handle))
                     else:

@@ -1,7 +1,8 @@
 """The worldcut client SDK for asyncio."""
 
 from ._client import Client, ClientError
-from ._session import ActionError, ActionHandle, ActionResult, Outcome, Status, Sync
+from ._outcomes import ActionError, ActionResult, Outcome, OutcomeEvent, Status
+from ._session import ActionHandle, Sync
 
 __all__ = [
     "ActionError",
@@ -10,6 +11,7 @@ __all__ = [
     "Client",
     "ClientError",
     "Outcome",
+    "OutcomeEvent",
     "Status",
     "Sync",
 ]

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import json
 import logging
 import random
 import time
@@ -15,17 +14,11 @@ from websockets.exceptions import WebSocketException
 from websockets.uri import parse_uri
 
 from ._json import decode_json
+from ._outcomes import OutcomeEvent, OutcomeLog
 from ._session import ActionHandle, Session, Sync
+from ._timeouts import Timeouts
 from ._view import View
 
-FIRST_RECONNECT_DELAY_S = 0.02
-MAX_RECONNECT_DELAY_S = 1.0
-MAX_SILENCE_FACTOR = 32
-# A frame of this size can take the whole silence timeout on a slow link.
-LARGE_FRAME_BYTES = 64 << 10
-MAX_HANDSHAKE_FACTOR = 4
-# A gateway's own ping waits behind a view in parts, whose `pong`s cause a ping this often.
-KEEPALIVE_INTERVAL_S = 5.0
 # The reader yields to the event loop after it has decoded frames for this long.
 MAX_DECODE_TIME_S = 0.05
 # After these, a reconnect would fail again or displace the actor's newer client.
@@ -34,9 +27,6 @@ FATAL_CODES = frozenset({"unauthorized", "malformed", "replaced"})
 LIVENESS_TYPES = frozenset({"sync", "durable", "pong"})
 # After these answers to the `hello` of a move, the previous connection is still the actor's.
 MOVE_REFUSAL_CODES = frozenset({"unauthorized", "declined"})
-# How long affinity hints are ignored after a move, and after the start of one that fails.
-MOVE_INTERVAL_S = 1.0
-FAILED_MOVE_INTERVAL_S = 30.0
 
 logger = logging.getLogger("worldcut")
 
@@ -79,6 +69,7 @@ class Client:
         resubmit_lost: Whether a lost action is sent again instead of finishing as LOST.
         silence_timeout_s: A gateway that is silent for this long, despite a ping, is abandoned.
         connect_timeout_s: How long the first connect tries. Later ones have no limit.
+        on_outcome: Called with each action's outcome and each revision of it, in order.
         on_sync: Called after each connect and each rollback.
         on_update: Called with each `update` frame.
     """
@@ -91,6 +82,7 @@ class Client:
         resubmit_lost: bool = False,
         silence_timeout_s: float = 2.0,
         connect_timeout_s: float = 30.0,
+        on_outcome: Callable[[OutcomeEvent], object] | None = None,
         on_sync: Callable[[Sync], object] | None = None,
         on_update: Callable[[dict[str, Any]], object] | None = None,
     ) -> None:
@@ -104,21 +96,13 @@ class Client:
         self._connect_timeout_s = connect_timeout_s
         self._on_sync = on_sync
         self._on_update = on_update
-        self._session = Session(resubmit_lost, affinity=len(gateways) > 1)
+        self._outcomes = OutcomeLog(on_outcome)
+        self._session = Session(resubmit_lost, affinity=len(gateways) > 1, outcomes=self._outcomes)
         self._view = View()
         # The URL and `location` of each hint to follow.
         self._hints: asyncio.Queue[tuple[str, int]] = asyncio.Queue()
-        self._next_move_time_s = 0.0
-        self._reconnect_delay_s = FIRST_RECONNECT_DELAY_S
-        # Doubles after each silent connection, so that a large frame can cross a slow link.
-        self._silence_factor = 1
-        # Until then the factor stays: a keyframe follows a `sync`, and one large frame another.
-        self._silence_reset_time_s = 0.0
-        self._last_frame_time_s = 0.0
-        self._keepalive_time_s = 0.0
+        self._timeouts = Timeouts(silence_timeout_s)
         self._decode_time_s = 0.0
-        # Doubles after each handshake that times out, until one succeeds.
-        self._handshake_factor = 1
         self._has_output = asyncio.Event()
         self._is_ping_due = False
         self._has_started = asyncio.Event()
@@ -159,6 +143,10 @@ class Client:
         self._has_output.set()
         return self._session.submit(action)
 
+    def forget_outcomes_before(self, action_id: int) -> None:
+        """Frees the finished actions below `action_id`. `on_outcome` gets no revision of them."""
+        self._outcomes.forget_outcomes_before(action_id)
+
     async def wait_closed(self) -> ClientError:
         """Returns the reason once the client has stopped and every action has its outcome."""
         await self._has_stopped.wait()
@@ -182,17 +170,16 @@ class Client:
                     return
                 logger.info("the connection to %s ended: %r", url, error)
             # The jitter spreads out the clients of a gateway that failed.
-            await asyncio.sleep(self._reconnect_delay_s * random.uniform(0.5, 1))
-            self._reconnect_delay_s = min(self._reconnect_delay_s * 2, MAX_RECONNECT_DELAY_S)
+            await asyncio.sleep(self._timeouts.take_reconnect_delay() * random.uniform(0.5, 1))
 
     async def _open_socket(self, url: str) -> ClientConnection:
-        timeout_s = self._silence_timeout_s * self._handshake_factor
+        timeout_s = self._timeouts.get_handshake_timeout()
         try:
             socket = await connect(url, open_timeout=timeout_s, ping_interval=None, max_size=None)
         except TimeoutError:
-            self._handshake_factor = min(self._handshake_factor * 2, MAX_HANDSHAKE_FACTOR)
+            self._timeouts.record_handshake_timeout()
             raise
-        self._handshake_factor = 1
+        self._timeouts.record_handshake()
         return socket
 
     async def _run_connection(self, url: str) -> None:
@@ -235,20 +222,19 @@ class Client:
         """Returns whether the gateway of `target` has accepted the move."""
         async with _limit_read_time(self._silence_timeout_s):
             await target.send(self._session.start_move(self.token, location))
-            answer = json.loads(await target.recv())
+            answer = self._decode_frame(await target.recv())
         if answer["type"] == "error" and answer["code"] in MOVE_REFUSAL_CODES:
             self._session.cancel_move()
             return False
         self._handle_frame(answer)
-        self._next_move_time_s = time.monotonic() + MOVE_INTERVAL_S
+        self._timeouts.finish_move(time.monotonic())
         return True
 
     def _handle_hint(self, hinted_url: str, location: int) -> None:
         """Accepts only a URL of `gateways`, so no hint can redirect the token or remove TLS."""
         for url in self._gateways:
             is_match = url.rstrip("/").lower() == hinted_url.rstrip("/").lower()
-            if is_match and time.monotonic() >= self._next_move_time_s:
-                self._next_move_time_s = time.monotonic() + FAILED_MOVE_INTERVAL_S
+            if is_match and self._timeouts.start_move(time.monotonic()):
                 self._hints.put_nowait((url, location))
 
     async def _read_frames(self, socket: ClientConnection) -> NoReturn:
@@ -274,11 +260,11 @@ class Client:
             try:
                 await self._read_until_liveness(socket)
             except TimeoutError:
-                self._silence_factor = min(self._silence_factor * 2, MAX_SILENCE_FACTOR)
+                self._timeouts.record_silence()
                 raise
 
     async def _read_until_liveness(self, socket: ClientConnection) -> None:
-        async with _limit_read_time(self._silence_timeout_s * self._silence_factor / 2):
+        async with _limit_read_time(self._timeouts.get_ping_delay()):
             while True:
                 message, start_time_s = await socket.recv(), time.monotonic()
                 frame = self._decode_frame(message)
@@ -292,30 +278,21 @@ class Client:
                     await asyncio.sleep(0)
 
     def _queue_ping(self) -> None:
-        self._keepalive_time_s = time.monotonic() + KEEPALIVE_INTERVAL_S
+        self._timeouts.record_ping(time.monotonic())
         self._is_ping_due = True
         self._has_output.set()
 
-    def _postpone_silence_reset(self) -> None:
-        self._silence_reset_time_s = time.monotonic() + self._silence_timeout_s
-
-    def _reset_silence_factor(self) -> None:
-        if time.monotonic() >= self._silence_reset_time_s:
-            self._silence_factor = 1
-
     def _decode_frame(self, message: str | bytes) -> Any:
-        # The last fragment counts too, although it completes the frame.
+        # The last fragment counts as one too, and so does a frame between two fragments.
         was_partial, was_keyframe = bool(self._view.fragments), self._view.has_partial_keyframe()
         frame = (
             decode_json(message) if isinstance(message, str) else self._view.add_message(message)
         )
-        last_frame_time_s, self._last_frame_time_s = self._last_frame_time_s, time.monotonic()
-        is_slow = self._last_frame_time_s - last_frame_time_s >= self._silence_timeout_s / 2
-        # The next fragment will take as long.
-        is_slow_fragment = is_slow and (was_partial or frame["type"] == "fragment")
-        is_large = len(message) >= LARGE_FRAME_BYTES or self._view.has_partial_keyframe()
-        if is_large or was_keyframe or is_slow_fragment:
-            self._postpone_silence_reset()
+        kind = frame["type"]
+        if kind != "sync" and (was_partial or self._view.fragments):
+            is_keyframe = was_keyframe or self._view.has_partial_keyframe()
+            kind = "keyframe_fragment" if is_keyframe else "difference_fragment"
+        self._timeouts.record_frame(time.monotonic(), kind, len(message))
         return frame
 
     def _handle_frame(self, frame: dict[str, Any]) -> None:
@@ -326,8 +303,6 @@ class Client:
                 sync = self._session.handle_sync(frame)
                 # The previous connection may have ended within a frame.
                 self._view.fragments.clear()
-                self._postpone_silence_reset()
-                self._reconnect_delay_s = FIRST_RECONNECT_DELAY_S
                 self._has_output.set()
                 self._has_started.set()
                 if self._on_sync:
@@ -336,12 +311,9 @@ class Client:
                 self._session.handle_result(frame)
             case "durable":
                 self._session.handle_durable(frame)
-                self._reset_silence_factor()
                 self._has_output.set()
-            case "pong":
-                self._reset_silence_factor()
-                if time.monotonic() >= self._keepalive_time_s:
-                    self._queue_ping()
+            case "pong" if self._timeouts.is_keepalive_due(time.monotonic()):
+                self._queue_ping()
             case "update" if self._on_update:
                 call_soon(self._on_update, frame)
             case "affinity":

@@ -1,7 +1,7 @@
 """The client's side of the protocol, without I/O."""
 
 import asyncio
-import enum
+import itertools
 import json
 import math
 import uuid
@@ -10,49 +10,11 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
+from ._outcomes import ActionError, ActionResult, Outcome, OutcomeLog, Status
+
 # The most actions sent ahead of the acknowledgement: half the gateway's limit.
 MAX_SENT_ACTIONS = 8_192
 MAX_UNFINISHED_ACTIONS = 16_384
-
-
-@dataclass(frozen=True)
-class ActionError:
-    """The failure of one action, such as `insufficient_funds`."""
-
-    code: str
-    message: str
-
-
-@dataclass(frozen=True)
-class ActionResult:
-    """What an action returned, and the epoch in which it finished. `error` is None on success."""
-
-    epoch: int
-    value: Any
-    error: ActionError | None
-    start_epoch: int
-    """Restoring an earlier snapshot revokes the action."""
-    value_error: ActionError | None
-    """The action succeeded, but this error has replaced its `value` by None."""
-
-
-class Status(enum.StrEnum):
-    DURABLE = "durable"
-    """A complete snapshot holds the result, which may be a failure."""
-    LOST = "lost"
-    """The action has no effect, now or later. It is safe to submit it again."""
-    REVOKED = "revoked"
-    """The world went back to a snapshot from before the action started. It has no effect."""
-    UNKNOWN = "unknown"
-    """The action may have taken effect, at most once."""
-
-
-@dataclass(frozen=True)
-class Outcome:
-    """How an action ended. `result` is present if `status` is DURABLE."""
-
-    status: Status
-    result: ActionResult | None = None
 
 
 @dataclass(frozen=True)
@@ -62,19 +24,20 @@ class Sync:
     generation: int
     actor: str
     restored: int | None
-    """A durable result is revoked if `start_epoch` is above this, and unknown if `epoch` is."""
+    """The snapshot to which the world has gone back. `on_outcome` has named the actions."""
     history_lost: bool
     """The world may lack any of the actions that were reported as durable."""
 
 
 class _Action:
-    def __init__(self, text: str, notices: list[Sync]) -> None:
+    def __init__(self, action_id: int, text: str, outcomes: OutcomeLog) -> None:
         loop = asyncio.get_running_loop()
+        self.id = action_id
         self.text = text
-        # The session's notices of revoked actions, and how many preceded the outcome.
-        self._notices = notices
+        self._outcomes = outcomes
+        # How many notices preceded the first outcome.
         self._notice_count = 0
-        self._submission_notice_count = len(notices)
+        self._submission_notice_count = outcomes.count_notices()
         # The action cannot have started in an earlier epoch.
         self.earliest_epoch = 0
         self.provisional: ActionResult | None = None
@@ -86,42 +49,32 @@ class _Action:
         if not self.first_result.done():
             self.first_result.set_result(result)
 
-    def finish(self, status: Status) -> None:
+    def finish(self, status: Status, restored: int | None = None) -> None:
         """Only the first outcome counts."""
         self.set_result(self.provisional if status is Status.DURABLE else None)
         if not self.outcome.done():
-            self._notice_count = len(self._notices)
+            self._notice_count = self._outcomes.count_notices()
             self.outcome.set_result(Outcome(status, self.provisional))
+            self._outcomes.add_event(self.id, self.outcome.result(), restored)
 
     def is_result_revoked(self) -> bool:
-        if len(self._notices) == self._submission_notice_count or not self.outcome.done():
-            return False
-        return self.revise_outcome(self.outcome.result()).status is not Status.DURABLE
+        has_notice = self._outcomes.count_notices() > self._submission_notice_count
+        return has_notice and self.outcome.done() and self.get_current_outcome().result is None
 
-    def revise_outcome(self, outcome: Outcome) -> Outcome:
-        """Applies the later notices, which the game may have handled already.
-
-        Only the newest can revoke the action, since a later restore may undo an earlier one.
-        """
-        notices = self._notices[self._notice_count :]
-        if outcome.status is Status.REVOKED and len(notices) > 1:
-            return Outcome(Status.UNKNOWN)
-        if (result := outcome.result) is None:
-            return outcome
-        for notice in notices:
-            restored = math.inf if notice.restored is None else notice.restored
-            if result.start_epoch > restored and notice is notices[-1]:
-                return Outcome(Status.REVOKED)
-            if notice.history_lost or result.epoch > restored:
-                return Outcome(Status.UNKNOWN)
-        return outcome
+    def get_current_outcome(self) -> Outcome:
+        return self._outcomes.revise_outcome(self.outcome.result(), self._notice_count)
 
 
 class ActionHandle:
-    """Follows one action. Cancelling a wait does not cancel the action."""
+    """Reports the current state of one action. Cancelling a wait does not cancel the action."""
 
     def __init__(self, action: _Action) -> None:
         self._action = action
+
+    @property
+    def id(self) -> int:
+        """The `action_id` of the action's outcome events. A client numbers its actions from 0."""
+        return self._action.id
 
     async def wait_for_result(self) -> ActionResult | None:
         """Returns the first result, which a rollback can still undo.
@@ -132,25 +85,32 @@ class ActionHandle:
         return None if self._action.is_result_revoked() else result
 
     async def wait_for_outcome(self) -> Outcome:
-        """Returns how the action ended. A restore that has revoked it since then counts."""
-        return self._action.revise_outcome(await asyncio.shield(self._action.outcome))
+        """Waits until the action has an outcome, and returns its current one."""
+        await asyncio.shield(self._action.outcome)
+        return self._action.get_current_outcome()
 
 
 class Session:
     """Numbers one actor's actions and tracks each to its outcome, across connections."""
 
-    def __init__(self, resubmit_lost: bool, affinity: bool) -> None:
+    def __init__(self, resubmit_lost: bool, affinity: bool, outcomes: OutcomeLog) -> None:
+        self._outcomes = outcomes
+        self._action_ids = itertools.count()
         self._affinity = affinity
         self._resubmit_lost = resubmit_lost
         self._id = uuid.uuid4().hex
         self._resume: str | None = None
+        # The last `resume` of the evicted session, until the next `sync`.
+        self._expired_resume: str | None = None
         # The generation of the last `sync`, while its connection is usable.
         self._generation: int | None = None
         # The generation in which a move started, until the next `sync`.
         self._move_generation: int | None = None
         self._ack_seq = 0
+        # The highest `snapshot` of a `durable` frame since the last notice.
+        self._durable_epoch = 0
+        # Whether the next `Sync` has to report a lost history.
         self._history_lost = False
-        self._notices: list[Sync] = []
         self._last_sync: Sync | None = None
         # The lowest epoch that the cluster can be in, given the frames so far.
         self._earliest_epoch = 0
@@ -163,7 +123,8 @@ class Session:
             raise asyncio.QueueFull(f"the session has {MAX_UNFINISHED_ACTIONS} unfinished actions")
         text = json.dumps(dict(action), allow_nan=False, ensure_ascii=False, separators=(",", ":"))
         # Only a lone surrogate has no UTF-8, and its escape in Python is also that of JSON.
-        self._unsent.append(_Action(text.encode(errors="backslashreplace").decode(), self._notices))
+        text = text.encode(errors="backslashreplace").decode()
+        self._unsent.append(_Action(next(self._action_ids), text, self._outcomes))
         return ActionHandle(self._unsent[-1])
 
     def start_connection(self, token: str, location: int | None = None) -> str:
@@ -172,6 +133,8 @@ class Session:
         hello = {"type": "hello", "token": token, "session": self._id, "ack_seq": self._ack_seq}
         hello["binary_views"] = hello["view_fragments"] = True
         options = {"resume": self._resume, "affinity": self._affinity, "location": location}
+        options["durable_epoch"] = self._durable_epoch or None
+        options["expired_resume"] = self._expired_resume
         return json.dumps(hello | {key: it for key, it in options.items() if it is not None})
 
     def start_move(self, token: str, location: int) -> str:
@@ -197,11 +160,16 @@ class Session:
         restored = frame.get("restored")
         if restored is not None:
             revoked_seq = frame.get("revoked_seq", math.inf)
-            self._finish_sent(lambda seq, it: seq >= revoked_seq or it.earliest_epoch > restored)
+            self._apply_notice(restored)
+            self._finish_sent(
+                restored, lambda seq, it: seq >= revoked_seq or it.earliest_epoch > restored
+            )
             self._earliest_epoch = restored + 1
         missing = [self._sent.pop(seq) for seq in list(self._sent) if seq >= frame["next_seq"]]
         lost = [action for action in missing if not action.outcome.done()]
-        history_lost, self._history_lost = self._history_lost or len(lost) < len(missing), False
+        if len(lost) < len(missing):
+            self._apply_notice(None)
+        history_lost, self._history_lost = self._history_lost, False
         # Without a rollback, these actions were only overtaken by the move, and have never started.
         is_overtaken = self._move_generation == frame["generation"]
         self._move_generation = None
@@ -211,18 +179,16 @@ class Session:
             for action in lost:
                 action.finish(Status.LOST)
         self._generation, self._resume = frame["generation"], frame["resume"]
-        sync = self._last_sync = Sync(frame["generation"], frame["actor"], restored, history_lost)
-        if restored is not None or history_lost:
-            self._notices.append(sync)
-        return sync
+        self._expired_resume = None
+        self._last_sync = Sync(frame["generation"], frame["actor"], restored, history_lost)
+        return self._last_sync
 
     def take_pending_notice(self) -> Sync | None:
         """Returns the notice of a lost history that the next `sync` would have carried."""
         if not self._history_lost or self._last_sync is None:
             return None
         self._history_lost = False
-        self._notices.append(replace(self._last_sync, restored=None, history_lost=True))
-        return self._notices[-1]
+        return replace(self._last_sync, restored=None, history_lost=True)
 
     def handle_result(self, frame: Mapping[str, Any]) -> None:
         self._earliest_epoch = max(self._earliest_epoch, frame["epoch"])
@@ -235,6 +201,7 @@ class Session:
 
     def handle_durable(self, frame: Mapping[str, Any]) -> None:
         self._earliest_epoch = max(self._earliest_epoch, frame["snapshot"] + 1)
+        self._durable_epoch = max(self._durable_epoch, frame["snapshot"])
         for seq in frame["seqs"]:
             if action := self._sent.get(seq):
                 action.finish(Status.DURABLE)
@@ -244,9 +211,11 @@ class Session:
 
     def restart(self, history_lost: bool = False) -> None:
         """Continues under a new id, because the cluster no longer knows the session."""
-        self._finish_sent(lambda _seq, _action: False)
-        self._history_lost |= history_lost
+        if history_lost:
+            self._apply_notice(None)
+        self._finish_sent(None, lambda _seq, _action: False)
         self._id = uuid.uuid4().hex
+        self._expired_resume = self._resume or self._expired_resume
         self._generation = self._move_generation = self._resume = None
         # The cluster may now be in another history, whose epochs are lower.
         self._earliest_epoch = 0
@@ -257,8 +226,16 @@ class Session:
         while self._unsent:
             self._unsent.popleft().finish(Status.LOST)
 
-    def _finish_sent(self, is_revoked: Callable[[int, _Action], bool]) -> None:
+    def _apply_notice(self, restored: int | None) -> None:
+        """Applies the restore of snapshot `restored`, or a lost history if that is None."""
+        self._history_lost |= restored is None
+        self._durable_epoch, self._resume, self._expired_resume = 0, None, None
+        self._outcomes.add_notice(restored)
+
+    def _finish_sent(
+        self, restored: int | None, is_revoked: Callable[[int, _Action], bool]
+    ) -> None:
         for seq, action in self._sent.items():
-            action.finish(Status.REVOKED if is_revoked(seq, action) else Status.UNKNOWN)
+            action.finish(Status.REVOKED if is_revoked(seq, action) else Status.UNKNOWN, restored)
         self._sent.clear()
         self._ack_seq = 0

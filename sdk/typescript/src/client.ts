@@ -1,29 +1,20 @@
 /** The worldcut client SDK for browsers and Node.js. */
 
-import { type ActionHandle, type ActionResult, Session, type Sync } from "./session.js";
+import { type ActionResult, type OutcomeEvent, OutcomeLog } from "./outcomes.js";
+import { type ActionHandle, Session, type Sync } from "./session.js";
 import { createSocket, discardSocket, loadSocketClass } from "./socket.js";
+import { Timeouts } from "./timeouts.js";
 import { View } from "./view.js";
 
-export type { ActionHandle, ActionResult, Outcome, Sync } from "./session.js";
+export type { ActionResult, Outcome, OutcomeEvent } from "./outcomes.js";
+export type { ActionHandle, Sync } from "./session.js";
 
-const FIRST_RECONNECT_DELAY_MS = 20;
-const MAX_RECONNECT_DELAY_MS = 1_000;
-const MAX_SILENCE_FACTOR = 32;
-/** A frame of this size can take the whole silence timeout on a slow link. */
-const LARGE_FRAME_BYTES = 64 << 10;
-/** After many failures, Chromium delays each handshake by up to 5 s. */
-const MAX_HANDSHAKE_FACTOR = 4;
-/** A gateway's own ping waits behind a view in parts, whose `pong`s cause a ping this often. */
-const KEEPALIVE_INTERVAL_MS = 5_000;
 /** After these, a reconnect would fail again or displace the actor's newer client. */
 const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
 /** A gateway that has lost the archive manager may still send results and updates. */
 const LIVENESS_TYPES = ["sync", "durable", "pong"];
 /** After these answers to the `hello` of a move, the previous connection is still the actor's. */
 const MOVE_REFUSAL_CODES = ["unauthorized", "declined"];
-/** How long affinity hints are ignored after a move, and after the start of one that fails. */
-const MOVE_INTERVAL_MS = 1_000;
-const FAILED_MOVE_INTERVAL_MS = 30_000;
 
 export interface ClientOptions {
   /** `ws://` or `wss://` URLs. The client starts at a random one and tries them in turn. */
@@ -35,6 +26,8 @@ export interface ClientOptions {
   silenceTimeoutMs?: number;
   /** How long `connect` tries. Later reconnects have no limit. Default: 30,000. */
   connectTimeoutMs?: number;
+  /** Called with each action's outcome and each revision of it, in order. */
+  onOutcome?: (event: OutcomeEvent) => void;
   /** Called after each connect and each rollback. */
   onSync?: (sync: Sync) => void;
   onUpdate?: (update: Record<string, unknown>) => void;
@@ -68,7 +61,9 @@ export class Client {
   readonly closed: Promise<ClientError>;
 
   readonly #options: ClientOptions;
+  readonly #outcomes: OutcomeLog;
   readonly #session: Session;
+  readonly #timeouts: Timeouts;
   readonly #view = new View();
   #resolveClosed!: (error: ClientError) => void;
   #resolveStarted: (() => void) | undefined;
@@ -76,17 +71,7 @@ export class Client {
   #socket: WebSocket | undefined;
   /** The socket of a move that has no answer yet. */
   #moveTarget: WebSocket | undefined;
-  #nextMoveTimeMs = 0;
   #gatewayIndex: number;
-  #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
-  /** Doubles after each silent connection, so that a large frame can cross a slow link. */
-  #silenceFactor = 1;
-  /** Until then the factor stays: a keyframe follows a `sync`, and one large frame another. */
-  #silenceResetTimeMs = 0;
-  #lastFrameTimeMs = 0;
-  #keepaliveTimeMs = 0;
-  /** Doubles after each handshake that times out, until one succeeds. */
-  #handshakeFactor = 1;
   /** The next reconnect, ping or silence timeout. */
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -111,7 +96,10 @@ export class Client {
     this.token = options.token;
     this.closed = new Promise((resolve) => (this.#resolveClosed = resolve));
     this.#options = options;
-    this.#session = new Session(options.resubmitLost ?? false, options.gateways.length > 1);
+    const { onOutcome, resubmitLost = false } = options;
+    this.#outcomes = new OutcomeLog(onOutcome && ((event) => runCallback(() => onOutcome(event))));
+    this.#session = new Session(resubmitLost, options.gateways.length > 1, this.#outcomes);
+    this.#timeouts = new Timeouts(options.silenceTimeoutMs ?? 2_000);
     this.#gatewayIndex = Math.floor(Math.random() * options.gateways.length);
   }
 
@@ -126,25 +114,26 @@ export class Client {
     return handle as ActionHandle<T>;
   }
 
+  /** Frees the finished actions below `actionId`. `onOutcome` gets no revision of them. */
+  forgetOutcomesBefore(actionId: number): void {
+    this.#outcomes.forgetOutcomesBefore(actionId);
+  }
+
   /** Ends the session. Actions that were sent and are not yet durable finish as `unknown`. */
   close(): void {
     this.#stop("closed", "the client was closed");
-  }
-
-  get #silenceTimeoutMs(): number {
-    return this.#options.silenceTimeoutMs ?? 2_000;
   }
 
   #openSocket(): void {
     const { gateways } = this.#options;
     const socket = createSocket(gateways[this.#gatewayIndex++ % gateways.length]!);
     this.#socket = socket;
-    this.#setTimer(this.#silenceTimeoutMs * this.#handshakeFactor, () => {
-      this.#handshakeFactor = Math.min(this.#handshakeFactor * 2, MAX_HANDSHAKE_FACTOR);
+    this.#setTimer(this.#timeouts.getHandshakeTimeout(), () => {
+      this.#timeouts.recordHandshakeTimeout();
       this.#reconnect();
     });
     socket.onopen = () => {
-      this.#handshakeFactor = 1;
+      this.#timeouts.recordHandshake();
       socket.send(this.#session.buildHello(this.token));
       this.#restartSilenceTimer(socket);
     };
@@ -156,48 +145,40 @@ export class Client {
     socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
       const frame = this.#decodeFrame(data);
       if (LIVENESS_TYPES.includes(frame.type)) this.#restartSilenceTimer(socket);
-      if (frame.type === "pong" && performance.now() >= this.#keepaliveTimeMs) {
+      if (frame.type === "pong" && this.#timeouts.isKeepaliveDue(performance.now())) {
         this.#sendPing(socket);
       }
       this.#handleFrame(frame);
+      this.#outcomes.deliverEvents();
     };
   }
 
   #decodeFrame(data: string | ArrayBuffer): Frame {
-    // The last fragment counts too, although it completes the frame.
+    // The last fragment counts as one too, and so does a frame between two fragments.
     const wasPartial = this.#view.fragments.length > 0;
     const wasKeyframe = this.#view.hasPartialKeyframe();
     const isText = typeof data === "string";
     const frame = isText ? (JSON.parse(data) as Frame) : this.#view.addMessage(data);
-    const byteCount = isText ? data.length : data.byteLength;
-    const isLarge = byteCount >= LARGE_FRAME_BYTES || this.#view.hasPartialKeyframe();
-    const isFragment = wasPartial || frame.type === "fragment";
-    this.#updateSilenceFactor(frame, isLarge || wasKeyframe, isFragment);
+    let kind: string = frame.type;
+    if (kind !== "sync" && (wasPartial || kind === "fragment")) {
+      const isKeyframe = wasKeyframe || this.#view.hasPartialKeyframe();
+      kind = isKeyframe ? "keyframe_fragment" : "difference_fragment";
+    }
+    this.#timeouts.recordFrame(performance.now(), kind, isText ? data.length : data.byteLength);
     return frame;
   }
 
-  #updateSilenceFactor({ type }: Frame, isLarge: boolean, isFragment: boolean): void {
-    const isSlow = performance.now() - this.#lastFrameTimeMs >= this.#silenceTimeoutMs / 2;
-    this.#lastFrameTimeMs = performance.now();
-    // The next fragment will take as long.
-    if (type === "sync" || isLarge || (isSlow && isFragment)) {
-      this.#silenceResetTimeMs = performance.now() + this.#silenceTimeoutMs;
-    } else if (type === "durable" || type === "pong") {
-      if (performance.now() >= this.#silenceResetTimeMs) this.#silenceFactor = 1;
-    }
-  }
-
   #sendPing(socket: WebSocket): void {
-    this.#keepaliveTimeMs = performance.now() + KEEPALIVE_INTERVAL_MS;
+    this.#timeouts.recordPing(performance.now());
     socket.send('{"type":"ping"}');
   }
 
   #restartSilenceTimer(socket: WebSocket): void {
-    const halfTimeoutMs = (this.#silenceTimeoutMs * this.#silenceFactor) / 2;
+    const halfTimeoutMs = this.#timeouts.getPingDelay();
     this.#setTimer(halfTimeoutMs, () => {
       this.#sendPing(socket);
       this.#setReadTimer(halfTimeoutMs, () => {
-        this.#silenceFactor = Math.min(this.#silenceFactor * 2, MAX_SILENCE_FACTOR);
+        this.#timeouts.recordSilence();
         this.#reconnect();
       });
     });
@@ -210,8 +191,8 @@ export class Client {
         // The previous connection may have ended within a frame.
         this.#view.fragments = [];
         this.#sendActions();
-        this.#reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
         this.#resolveStarted?.();
+        this.#outcomes.deliverEvents();
         return runCallback(() => this.#options.onSync?.(sync));
       }
       case "result":
@@ -239,8 +220,7 @@ export class Client {
   /** Connects only to a URL of `gateways`, so that no hint can redirect the token or remove TLS. */
   #followHint(hintedUrl: string, location: number): void {
     const url = this.#options.gateways.find((url) => normalizeUrl(url) === normalizeUrl(hintedUrl));
-    if (url === undefined || performance.now() < this.#nextMoveTimeMs) return;
-    this.#nextMoveTimeMs = performance.now() + FAILED_MOVE_INTERVAL_MS;
+    if (url === undefined || !this.#timeouts.startMove(performance.now())) return;
     discardSocket(this.#moveTarget);
     const target = createSocket(url);
     this.#moveTarget = target;
@@ -253,13 +233,13 @@ export class Client {
     source.onmessage = (message) => deferred.push(message);
     source.onerror = source.onclose = null;
     target.send(this.#session.startMove(this.token, location));
-    this.#setReadTimer(this.#silenceTimeoutMs, () => this.#reconnect());
+    this.#setReadTimer(this.#timeouts.silenceTimeoutMs, () => this.#reconnect());
     target.onerror = target.onclose = () => this.#reconnect();
     target.onmessage = (answer: MessageEvent<string>) => {
       const frame = JSON.parse(answer.data) as Frame;
       const isRefused = frame.type === "error" && MOVE_REFUSAL_CODES.includes(frame.code);
       if (isRefused) this.#session.cancelMove();
-      if (frame.type === "sync") this.#nextMoveTimeMs = performance.now() + MOVE_INTERVAL_MS;
+      if (frame.type === "sync") this.#timeouts.finishMove(performance.now());
       const socket = isRefused ? source : target;
       discardSocket(isRefused ? target : source);
       [this.#socket, this.#moveTarget] = [socket, undefined];
@@ -277,8 +257,8 @@ export class Client {
   #reconnect(): void {
     this.#closeSocket();
     // The jitter spreads out the clients of a gateway that failed.
-    this.#setTimer(this.#reconnectDelayMs * (0.5 + Math.random() / 2), () => this.#openSocket());
-    this.#reconnectDelayMs = Math.min(this.#reconnectDelayMs * 2, MAX_RECONNECT_DELAY_MS);
+    const delayMs = this.#timeouts.takeReconnectDelay() * (0.5 + Math.random() / 2);
+    this.#setTimer(delayMs, () => this.#openSocket());
   }
 
   #stop(code: string, message: string): void {
@@ -286,6 +266,7 @@ export class Client {
     clearTimeout(this.#timer);
     this.#closeSocket();
     this.#session.close();
+    this.#outcomes.deliverEvents();
     this.#resolveClosed(this.#error);
   }
 

@@ -1,41 +1,15 @@
 /** The client's side of the protocol, without I/O. */
 
+import type { ActionResult, Outcome, OutcomeLog } from "./outcomes.js";
+
 /** The most actions sent ahead of the acknowledgement: half the gateway's limit. */
 const MAX_SENT_ACTIONS = 8_192;
 const MAX_UNFINISHED_ACTIONS = 16_384;
 
-interface ActionError {
-  code: string;
-  message: string;
-}
-
-/**
- * What an action returned, and the epochs in which it started and finished. With `value_error` it
- * succeeded, but that error has replaced its `value` by `null`.
- */
-export type ActionResult<T = unknown> =
-  | {
-      ok: true;
-      start_epoch: number;
-      epoch: number;
-      value: T;
-      value_error?: ActionError;
-    }
-  | { ok: false; start_epoch: number; epoch: number; error: ActionError };
-
-/** How an action ended. */
-export type Outcome<T = unknown> =
-  /** A complete snapshot holds this result, which may be a failure. */
-  | { status: "durable"; result: ActionResult<T> }
-  /** The action has no effect, now or later. It is safe to submit it again. */
-  | { status: "lost" }
-  /** The world has gone back to a snapshot from before the action started, so it has no effect. */
-  | { status: "revoked" }
-  /** The action may have taken effect, at most once. */
-  | { status: "unknown" };
-
-/** Follows one action. Neither promise rejects. */
+/** Reports the current state of one action to each wait. Neither promise rejects. */
 export interface ActionHandle<T = unknown> {
+  /** The `action_id` of the action's outcome events. A client numbers its actions from 0. */
+  readonly id: number;
   /**
    * The first result, which a rollback can still undo; `undefined` if the action had none, or a
    * notice has taken it back.
@@ -50,7 +24,7 @@ export interface Sync {
   next_seq: number;
   actor: string;
   resume: string;
-  /** A durable result is revoked if `start_epoch` is above this, and unknown if only `epoch` is. */
+  /** The snapshot to which the world has gone back. `onOutcome` has named the actions. */
   restored?: number;
   revoked_seq?: number;
   /** The world may lack any of the actions that were reported as durable. */
@@ -80,53 +54,42 @@ class Action implements ActionHandle {
   /** The action cannot have started in an earlier epoch. */
   earliestEpoch = 0;
   provisional: ActionResult | undefined;
-  isFinished = false;
   resolveResult!: (result: ActionResult | undefined) => void;
   #resolveOutcome!: (outcome: Outcome) => void;
   readonly result: ActionHandle["result"];
   readonly outcome: ActionHandle["outcome"];
-  /** How many of `notices` preceded the outcome. */
+  /** How many notices preceded `firstOutcome`. */
   #noticeCount = 0;
   #firstOutcome: Outcome | undefined;
 
-  /** `notices` has the session's notices of revoked actions. */
   constructor(
+    readonly id: number,
     readonly json: string,
-    private readonly notices: readonly Sync[],
+    private readonly outcomes: OutcomeLog,
   ) {
-    const submissionNoticeCount = notices.length;
+    const submissionNoticeCount = outcomes.noticeCount;
+    const reviseOutcome = (outcome: Outcome) => outcomes.reviseOutcome(outcome, this.#noticeCount);
     const result: Action["result"] = new Promise((resolve) => (this.resolveResult = resolve));
     this.result = new RevisedPromise(result, (value) => {
-      if (notices.length === submissionNoticeCount || !this.#firstOutcome) return value;
-      return this.#reviseOutcome(this.#firstOutcome).status === "durable" ? value : undefined;
+      if (outcomes.noticeCount === submissionNoticeCount || !this.#firstOutcome) return value;
+      return reviseOutcome(this.#firstOutcome).status === "durable" ? value : undefined;
     });
     const first = new Promise<Outcome>((resolve) => (this.#resolveOutcome = resolve));
-    this.outcome = new RevisedPromise(first, (outcome) => this.#reviseOutcome(outcome));
+    this.outcome = new RevisedPromise(first, reviseOutcome);
   }
 
-  /**
-   * Applies the later notices, which the game may have handled already. Only the newest can revoke
-   * the action, since a later restore may undo an earlier one.
-   */
-  #reviseOutcome(outcome: Outcome): Outcome {
-    const notices = this.notices.slice(this.#noticeCount);
-    if (outcome.status === "revoked" && notices.length > 1) return { status: "unknown" };
-    if (outcome.status !== "durable") return outcome;
-    for (const [index, { restored = Infinity, history_lost }] of notices.entries()) {
-      const isNewest = index === notices.length - 1;
-      if (outcome.result.start_epoch > restored && isNewest) return { status: "revoked" };
-      if (history_lost || outcome.result.epoch > restored) return { status: "unknown" };
-    }
-    return outcome;
+  get isFinished(): boolean {
+    return this.#firstOutcome !== undefined;
   }
 
   /** Only the first outcome counts. */
-  finish(outcome: Outcome): void {
-    if (!this.isFinished) this.#noticeCount = this.notices.length;
-    this.isFinished = true;
-    this.#firstOutcome ??= outcome;
+  finish(outcome: Outcome, restored?: number): void {
+    if (this.isFinished) return;
+    this.#noticeCount = this.outcomes.noticeCount;
+    this.#firstOutcome = outcome;
     this.resolveResult(undefined);
     this.#resolveOutcome(outcome);
+    this.outcomes.addEvent(this.id, outcome, restored);
   }
 }
 
@@ -134,13 +97,18 @@ class Action implements ActionHandle {
 export class Session {
   #id = generateSessionId();
   #resume: string | undefined;
+  /** The last `resume` of the evicted session, until the next `sync`. */
+  #expiredResume: string | undefined;
   /** The generation of the last `sync`, while its connection is usable. */
   #generation: number | undefined;
   /** The generation in which a move started, until the next `sync`. */
   #moveGeneration: number | undefined;
   #ackSeq = 0;
+  /** The highest `snapshot` of a `durable` frame since the last notice. */
+  #durableEpoch: number | undefined;
+  #nextActionId = 0;
+  /** Whether the next `Sync` has to report a lost history. */
   #isHistoryLost = false;
-  readonly #notices: Sync[] = [];
   #lastSync: Omit<Sync, "history_lost"> | undefined;
   /** The lowest epoch that the cluster can be in, given the frames so far. */
   #earliestEpoch = 0;
@@ -151,13 +119,15 @@ export class Session {
   constructor(
     private readonly resubmitLost: boolean,
     private readonly affinity: boolean,
+    private readonly outcomes: OutcomeLog,
   ) {}
 
   submit(action: object): ActionHandle {
     if (this.#sent.length + this.#unsent.length >= MAX_UNFINISHED_ACTIONS) {
       throw new RangeError(`the session has ${MAX_UNFINISHED_ACTIONS} unfinished actions`);
     }
-    const entry = new Action(JSON.stringify(action), this.#notices);
+    const entry = new Action(this.#nextActionId, JSON.stringify(action), this.outcomes);
+    this.#nextActionId += 1;
     this.#unsent.push(entry);
     return entry;
   }
@@ -167,7 +137,9 @@ export class Session {
       token,
       session: this.#id,
       ack_seq: this.#ackSeq,
+      durable_epoch: this.#durableEpoch,
       resume: this.#resume,
+      expired_resume: this.#expiredResume,
     };
     const options = { affinity: this.affinity, location, binary_views: true, view_fragments: true };
     return JSON.stringify({ type: "hello", ...hello, ...options });
@@ -198,12 +170,17 @@ export class Session {
   handleSync(frame: Omit<Sync, "history_lost">): Sync {
     const { generation, next_seq, resume, restored, revoked_seq = Infinity } = frame;
     if (restored !== undefined) {
-      this.#finishSent((seq, action) => seq >= revoked_seq || action.earliestEpoch > restored);
+      this.#applyNotice(restored);
+      this.#finishSent(
+        restored,
+        (seq, action) => seq >= revoked_seq || action.earliestEpoch > restored,
+      );
       this.#earliestEpoch = restored + 1;
     }
     const missing = this.#sent.splice(next_seq - this.#ackSeq - 1);
     const lost = missing.filter((action) => !action.isFinished);
-    const history_lost = this.#isHistoryLost || lost.length < missing.length;
+    if (lost.length < missing.length) this.#applyNotice(undefined);
+    const history_lost = this.#isHistoryLost;
     this.#isHistoryLost = false;
     // Without a rollback, these actions were only overtaken by the move, and have never started.
     const isOvertaken = this.#moveGeneration === generation;
@@ -211,9 +188,8 @@ export class Session {
     if (this.resubmitLost || isOvertaken) this.#unsent.unshift(...lost);
     else for (const action of lost) action.finish({ status: "lost" });
     this.#generation = generation;
-    this.#resume = resume;
+    [this.#resume, this.#expiredResume] = [resume, undefined];
     this.#lastSync = { generation, next_seq, actor: frame.actor, resume };
-    if (restored !== undefined || history_lost) this.#notices.push({ ...frame, history_lost });
     return { ...frame, history_lost };
   }
 
@@ -221,7 +197,6 @@ export class Session {
   takePendingNotice(): Sync | undefined {
     if (!this.#isHistoryLost || this.#lastSync === undefined) return undefined;
     this.#isHistoryLost = false;
-    this.#notices.push({ ...this.#lastSync, history_lost: true });
     return { ...this.#lastSync, history_lost: true };
   }
 
@@ -235,6 +210,7 @@ export class Session {
 
   handleDurable(snapshot: number, seqs: number[]): void {
     this.#earliestEpoch = Math.max(this.#earliestEpoch, snapshot + 1);
+    this.#durableEpoch = Math.max(this.#durableEpoch ?? 0, snapshot);
     for (const seq of seqs) {
       const action = this.#sent[seq - this.#ackSeq - 1];
       if (action?.provisional) action.finish({ status: "durable", result: action.provisional });
@@ -252,9 +228,10 @@ export class Session {
 
   /** Continues under a new id, because the cluster no longer knows the session. */
   restart(isHistoryLost = false): void {
-    this.#finishSent(() => false);
-    this.#isHistoryLost ||= isHistoryLost;
+    if (isHistoryLost) this.#applyNotice(undefined);
+    this.#finishSent(undefined, () => false);
     this.#id = generateSessionId();
+    this.#expiredResume ??= this.#resume;
     this.#generation = this.#moveGeneration = this.#resume = undefined;
     // The cluster may now be in another history, whose epochs are lower.
     this.#earliestEpoch = 0;
@@ -266,11 +243,20 @@ export class Session {
     for (const action of this.#unsent.splice(0)) action.finish({ status: "lost" });
   }
 
-  #finishSent(isRevoked: (seq: number, action: Action) => boolean): void {
+  /** Applies the restore of snapshot `restored`, or a lost history if that is `undefined`. */
+  #applyNotice(restored: number | undefined): void {
+    this.#isHistoryLost ||= restored === undefined;
+    this.#durableEpoch = this.#resume = this.#expiredResume = undefined;
+    this.outcomes.addNotice(restored);
+  }
+
+  #finishSent(
+    restored: number | undefined,
+    isRevoked: (seq: number, action: Action) => boolean,
+  ): void {
     for (const [index, action] of this.#sent.splice(0).entries()) {
-      action.finish({
-        status: isRevoked(this.#ackSeq + 1 + index, action) ? "revoked" : "unknown",
-      });
+      const status = isRevoked(this.#ackSeq + 1 + index, action) ? "revoked" : "unknown";
+      action.finish({ status }, restored);
     }
     this.#ackSeq = 0;
   }

@@ -20,7 +20,7 @@ use crate::workload::{Layout, Workload};
 
 /// The path, media type and contents of the page's files. `page/sdk` is the compiled TypeScript
 /// SDK: `npm run embed` in `sdk/typescript` writes it, so that cargo needs no Node.js.
-const PAGE_FILES: [(&str, &str, &str); 11] = [
+const PAGE_FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/play.css", "text/css", include_str!("page/play.css")),
     ("/play.js", "text/javascript", include_str!("page/play.js")),
@@ -29,8 +29,10 @@ const PAGE_FILES: [(&str, &str, &str); 11] = [
     ("/offers.js", "text/javascript", include_str!("page/offers.js")),
     ("/scene.js", "text/javascript", include_str!("page/scene.js")),
     ("/sdk/client.js", "text/javascript", include_str!("page/sdk/client.js")),
+    ("/sdk/outcomes.js", "text/javascript", include_str!("page/sdk/outcomes.js")),
     ("/sdk/session.js", "text/javascript", include_str!("page/sdk/session.js")),
     ("/sdk/socket.js", "text/javascript", include_str!("page/sdk/socket.js")),
+    ("/sdk/timeouts.js", "text/javascript", include_str!("page/sdk/timeouts.js")),
     ("/sdk/view.js", "text/javascript", include_str!("page/sdk/view.js")),
 ];
 

@@ -1,25 +1,15 @@
 /** The worldcut client SDK for browsers and Node.js. */
+import { OutcomeLog } from "./outcomes.js";
 import { Session } from "./session.js";
 import { createSocket, discardSocket, loadSocketClass } from "./socket.js";
+import { Timeouts } from "./timeouts.js";
 import { View } from "./view.js";
-const FIRST_RECONNECT_DELAY_MS = 20;
-const MAX_RECONNECT_DELAY_MS = 1_000;
-const MAX_SILENCE_FACTOR = 32;
-/** A frame of this size can take the whole silence timeout on a slow link. */
-const LARGE_FRAME_BYTES = 64 << 10;
-/** After many failures, Chromium delays each handshake by up to 5 s. */
-const MAX_HANDSHAKE_FACTOR = 4;
-/** A gateway's own ping waits behind a view in parts, whose `pong`s cause a ping this often. */
-const KEEPALIVE_INTERVAL_MS = 5_000;
 /** After these, a reconnect would fail again or displace the actor's newer client. */
 const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
 /** A gateway that has lost the archive manager may still send results and updates. */
 const LIVENESS_TYPES = ["sync", "durable", "pong"];
 /** After these answers to the `hello` of a move, the previous connection is still the actor's. */
 const MOVE_REFUSAL_CODES = ["unauthorized", "declined"];
-/** How long affinity hints are ignored after a move, and after the start of one that fails. */
-const MOVE_INTERVAL_MS = 1_000;
-const FAILED_MOVE_INTERVAL_MS = 30_000;
 /** Why a client stopped. `code` is the gateway's, or `unreachable`, or `closed`. */
 export class ClientError extends Error {
     code;
@@ -36,7 +26,9 @@ export class Client {
     /** Resolves with the reason once the client has stopped and every action has its outcome. */
     closed;
     #options;
+    #outcomes;
     #session;
+    #timeouts;
     #view = new View();
     #resolveClosed;
     #resolveStarted;
@@ -44,17 +36,7 @@ export class Client {
     #socket;
     /** The socket of a move that has no answer yet. */
     #moveTarget;
-    #nextMoveTimeMs = 0;
     #gatewayIndex;
-    #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
-    /** Doubles after each silent connection, so that a large frame can cross a slow link. */
-    #silenceFactor = 1;
-    /** Until then the factor stays: a keyframe follows a `sync`, and one large frame another. */
-    #silenceResetTimeMs = 0;
-    #lastFrameTimeMs = 0;
-    #keepaliveTimeMs = 0;
-    /** Doubles after each handshake that times out, until one succeeds. */
-    #handshakeFactor = 1;
     /** The next reconnect, ping or silence timeout. */
     #timer;
     /** Starts a new session, and resolves once a gateway has accepted it. */
@@ -80,7 +62,10 @@ export class Client {
         this.token = options.token;
         this.closed = new Promise((resolve) => (this.#resolveClosed = resolve));
         this.#options = options;
-        this.#session = new Session(options.resubmitLost ?? false, options.gateways.length > 1);
+        const { onOutcome, resubmitLost = false } = options;
+        this.#outcomes = new OutcomeLog(onOutcome && ((event) => runCallback(() => onOutcome(event))));
+        this.#session = new Session(resubmitLost, options.gateways.length > 1, this.#outcomes);
+        this.#timeouts = new Timeouts(options.silenceTimeoutMs ?? 2_000);
         this.#gatewayIndex = Math.floor(Math.random() * options.gateways.length);
     }
     /**
@@ -94,23 +79,24 @@ export class Client {
         this.#sendActions();
         return handle;
     }
+    /** Frees the finished actions below `actionId`. `onOutcome` gets no revision of them. */
+    forgetOutcomesBefore(actionId) {
+        this.#outcomes.forgetOutcomesBefore(actionId);
+    }
     /** Ends the session. Actions that were sent and are not yet durable finish as `unknown`. */
     close() {
         this.#stop("closed", "the client was closed");
-    }
-    get #silenceTimeoutMs() {
-        return this.#options.silenceTimeoutMs ?? 2_000;
     }
     #openSocket() {
         const { gateways } = this.#options;
         const socket = createSocket(gateways[this.#gatewayIndex++ % gateways.length]);
         this.#socket = socket;
-        this.#setTimer(this.#silenceTimeoutMs * this.#handshakeFactor, () => {
-            this.#handshakeFactor = Math.min(this.#handshakeFactor * 2, MAX_HANDSHAKE_FACTOR);
+        this.#setTimer(this.#timeouts.getHandshakeTimeout(), () => {
+            this.#timeouts.recordHandshakeTimeout();
             this.#reconnect();
         });
         socket.onopen = () => {
-            this.#handshakeFactor = 1;
+            this.#timeouts.recordHandshake();
             socket.send(this.#session.buildHello(this.token));
             this.#restartSilenceTimer(socket);
         };
@@ -122,46 +108,37 @@ export class Client {
             const frame = this.#decodeFrame(data);
             if (LIVENESS_TYPES.includes(frame.type))
                 this.#restartSilenceTimer(socket);
-            if (frame.type === "pong" && performance.now() >= this.#keepaliveTimeMs) {
+            if (frame.type === "pong" && this.#timeouts.isKeepaliveDue(performance.now())) {
                 this.#sendPing(socket);
             }
             this.#handleFrame(frame);
+            this.#outcomes.deliverEvents();
         };
     }
     #decodeFrame(data) {
-        // The last fragment counts too, although it completes the frame.
+        // The last fragment counts as one too, and so does a frame between two fragments.
         const wasPartial = this.#view.fragments.length > 0;
         const wasKeyframe = this.#view.hasPartialKeyframe();
         const isText = typeof data === "string";
         const frame = isText ? JSON.parse(data) : this.#view.addMessage(data);
-        const byteCount = isText ? data.length : data.byteLength;
-        const isLarge = byteCount >= LARGE_FRAME_BYTES || this.#view.hasPartialKeyframe();
-        const isFragment = wasPartial || frame.type === "fragment";
-        this.#updateSilenceFactor(frame, isLarge || wasKeyframe, isFragment);
+        let kind = frame.type;
+        if (kind !== "sync" && (wasPartial || kind === "fragment")) {
+            const isKeyframe = wasKeyframe || this.#view.hasPartialKeyframe();
+            kind = isKeyframe ? "keyframe_fragment" : "difference_fragment";
+        }
+        this.#timeouts.recordFrame(performance.now(), kind, isText ? data.length : data.byteLength);
         return frame;
     }
-    #updateSilenceFactor({ type }, isLarge, isFragment) {
-        const isSlow = performance.now() - this.#lastFrameTimeMs >= this.#silenceTimeoutMs / 2;
-        this.#lastFrameTimeMs = performance.now();
-        // The next fragment will take as long.
-        if (type === "sync" || isLarge || (isSlow && isFragment)) {
-            this.#silenceResetTimeMs = performance.now() + this.#silenceTimeoutMs;
-        }
-        else if (type === "durable" || type === "pong") {
-            if (performance.now() >= this.#silenceResetTimeMs)
-                this.#silenceFactor = 1;
-        }
-    }
     #sendPing(socket) {
-        this.#keepaliveTimeMs = performance.now() + KEEPALIVE_INTERVAL_MS;
+        this.#timeouts.recordPing(performance.now());
         socket.send('{"type":"ping"}');
     }
     #restartSilenceTimer(socket) {
-        const halfTimeoutMs = (this.#silenceTimeoutMs * this.#silenceFactor) / 2;
+        const halfTimeoutMs = this.#timeouts.getPingDelay();
         this.#setTimer(halfTimeoutMs, () => {
             this.#sendPing(socket);
             this.#setReadTimer(halfTimeoutMs, () => {
-                this.#silenceFactor = Math.min(this.#silenceFactor * 2, MAX_SILENCE_FACTOR);
+                this.#timeouts.recordSilence();
                 this.#reconnect();
             });
         });
@@ -173,8 +150,8 @@ export class Client {
                 // The previous connection may have ended within a frame.
                 this.#view.fragments = [];
                 this.#sendActions();
-                this.#reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
                 this.#resolveStarted?.();
+                this.#outcomes.deliverEvents();
                 return runCallback(() => this.#options.onSync?.(sync));
             }
             case "result":
@@ -203,9 +180,8 @@ export class Client {
     /** Connects only to a URL of `gateways`, so that no hint can redirect the token or remove TLS. */
     #followHint(hintedUrl, location) {
         const url = this.#options.gateways.find((url) => normalizeUrl(url) === normalizeUrl(hintedUrl));
-        if (url === undefined || performance.now() < this.#nextMoveTimeMs)
+        if (url === undefined || !this.#timeouts.startMove(performance.now()))
             return;
-        this.#nextMoveTimeMs = performance.now() + FAILED_MOVE_INTERVAL_MS;
         discardSocket(this.#moveTarget);
         const target = createSocket(url);
         this.#moveTarget = target;
@@ -217,7 +193,7 @@ export class Client {
         source.onmessage = (message) => deferred.push(message);
         source.onerror = source.onclose = null;
         target.send(this.#session.startMove(this.token, location));
-        this.#setReadTimer(this.#silenceTimeoutMs, () => this.#reconnect());
+        this.#setReadTimer(this.#timeouts.silenceTimeoutMs, () => this.#reconnect());
         target.onerror = target.onclose = () => this.#reconnect();
         target.onmessage = (answer) => {
             const frame = JSON.parse(answer.data);
@@ -225,7 +201,7 @@ export class Client {
             if (isRefused)
                 this.#session.cancelMove();
             if (frame.type === "sync")
-                this.#nextMoveTimeMs = performance.now() + MOVE_INTERVAL_MS;
+                this.#timeouts.finishMove(performance.now());
             const socket = isRefused ? source : target;
             discardSocket(isRefused ? target : source);
             [this.#socket, this.#moveTarget] = [socket, undefined];
@@ -243,14 +219,15 @@ export class Client {
     #reconnect() {
         this.#closeSocket();
         // The jitter spreads out the clients of a gateway that failed.
-        this.#setTimer(this.#reconnectDelayMs * (0.5 + Math.random() / 2), () => this.#openSocket());
-        this.#reconnectDelayMs = Math.min(this.#reconnectDelayMs * 2, MAX_RECONNECT_DELAY_MS);
+        const delayMs = this.#timeouts.takeReconnectDelay() * (0.5 + Math.random() / 2);
+        this.#setTimer(delayMs, () => this.#openSocket());
     }
     #stop(code, message) {
         this.#error ??= new ClientError(code, message);
         clearTimeout(this.#timer);
         this.#closeSocket();
         this.#session.close();
+        this.#outcomes.deliverEvents();
         this.#resolveClosed(this.#error);
     }
     #closeSocket() {

@@ -15,90 +15,84 @@ class RevisedPromise extends Promise {
     }
 }
 class Action {
+    id;
     json;
-    notices;
+    outcomes;
     /** The action cannot have started in an earlier epoch. */
     earliestEpoch = 0;
     provisional;
-    isFinished = false;
     resolveResult;
     #resolveOutcome;
     result;
     outcome;
-    /** How many of `notices` preceded the outcome. */
+    /** How many notices preceded `firstOutcome`. */
     #noticeCount = 0;
     #firstOutcome;
-    /** `notices` has the session's notices of revoked actions. */
-    constructor(json, notices) {
+    constructor(id, json, outcomes) {
+        this.id = id;
         this.json = json;
-        this.notices = notices;
-        const submissionNoticeCount = notices.length;
+        this.outcomes = outcomes;
+        const submissionNoticeCount = outcomes.noticeCount;
+        const reviseOutcome = (outcome) => outcomes.reviseOutcome(outcome, this.#noticeCount);
         const result = new Promise((resolve) => (this.resolveResult = resolve));
         this.result = new RevisedPromise(result, (value) => {
-            if (notices.length === submissionNoticeCount || !this.#firstOutcome)
+            if (outcomes.noticeCount === submissionNoticeCount || !this.#firstOutcome)
                 return value;
-            return this.#reviseOutcome(this.#firstOutcome).status === "durable" ? value : undefined;
+            return reviseOutcome(this.#firstOutcome).status === "durable" ? value : undefined;
         });
         const first = new Promise((resolve) => (this.#resolveOutcome = resolve));
-        this.outcome = new RevisedPromise(first, (outcome) => this.#reviseOutcome(outcome));
+        this.outcome = new RevisedPromise(first, reviseOutcome);
     }
-    /**
-     * Applies the later notices, which the game may have handled already. Only the newest can revoke
-     * the action, since a later restore may undo an earlier one.
-     */
-    #reviseOutcome(outcome) {
-        const notices = this.notices.slice(this.#noticeCount);
-        if (outcome.status === "revoked" && notices.length > 1)
-            return { status: "unknown" };
-        if (outcome.status !== "durable")
-            return outcome;
-        for (const [index, { restored = Infinity, history_lost }] of notices.entries()) {
-            const isNewest = index === notices.length - 1;
-            if (outcome.result.start_epoch > restored && isNewest)
-                return { status: "revoked" };
-            if (history_lost || outcome.result.epoch > restored)
-                return { status: "unknown" };
-        }
-        return outcome;
+    get isFinished() {
+        return this.#firstOutcome !== undefined;
     }
     /** Only the first outcome counts. */
-    finish(outcome) {
-        if (!this.isFinished)
-            this.#noticeCount = this.notices.length;
-        this.isFinished = true;
-        this.#firstOutcome ??= outcome;
+    finish(outcome, restored) {
+        if (this.isFinished)
+            return;
+        this.#noticeCount = this.outcomes.noticeCount;
+        this.#firstOutcome = outcome;
         this.resolveResult(undefined);
         this.#resolveOutcome(outcome);
+        this.outcomes.addEvent(this.id, outcome, restored);
     }
 }
 /** Numbers one actor's actions and tracks each to its outcome, across connections. */
 export class Session {
     resubmitLost;
     affinity;
+    outcomes;
     #id = generateSessionId();
     #resume;
+    /** The last `resume` of the evicted session, until the next `sync`. */
+    #expiredResume;
     /** The generation of the last `sync`, while its connection is usable. */
     #generation;
     /** The generation in which a move started, until the next `sync`. */
     #moveGeneration;
     #ackSeq = 0;
+    /** The highest `snapshot` of a `durable` frame since the last notice. */
+    #durableEpoch;
+    #nextActionId = 0;
+    /** Whether the next `Sync` has to report a lost history. */
     #isHistoryLost = false;
-    #notices = [];
     #lastSync;
     /** The lowest epoch that the cluster can be in, given the frames so far. */
     #earliestEpoch = 0;
     /** The actions from `ackSeq + 1` on. */
     #sent = [];
     #unsent = [];
-    constructor(resubmitLost, affinity) {
+    constructor(resubmitLost, affinity, outcomes) {
         this.resubmitLost = resubmitLost;
         this.affinity = affinity;
+        this.outcomes = outcomes;
     }
     submit(action) {
         if (this.#sent.length + this.#unsent.length >= MAX_UNFINISHED_ACTIONS) {
             throw new RangeError(`the session has ${MAX_UNFINISHED_ACTIONS} unfinished actions`);
         }
-        const entry = new Action(JSON.stringify(action), this.#notices);
+        const entry = new Action(this.#nextActionId, JSON.stringify(action), this.outcomes);
+        this.#nextActionId += 1;
         this.#unsent.push(entry);
         return entry;
     }
@@ -107,7 +101,9 @@ export class Session {
             token,
             session: this.#id,
             ack_seq: this.#ackSeq,
+            durable_epoch: this.#durableEpoch,
             resume: this.#resume,
+            expired_resume: this.#expiredResume,
         };
         const options = { affinity: this.affinity, location, binary_views: true, view_fragments: true };
         return JSON.stringify({ type: "hello", ...hello, ...options });
@@ -135,12 +131,15 @@ export class Session {
     handleSync(frame) {
         const { generation, next_seq, resume, restored, revoked_seq = Infinity } = frame;
         if (restored !== undefined) {
-            this.#finishSent((seq, action) => seq >= revoked_seq || action.earliestEpoch > restored);
+            this.#applyNotice(restored);
+            this.#finishSent(restored, (seq, action) => seq >= revoked_seq || action.earliestEpoch > restored);
             this.#earliestEpoch = restored + 1;
         }
         const missing = this.#sent.splice(next_seq - this.#ackSeq - 1);
         const lost = missing.filter((action) => !action.isFinished);
-        const history_lost = this.#isHistoryLost || lost.length < missing.length;
+        if (lost.length < missing.length)
+            this.#applyNotice(undefined);
+        const history_lost = this.#isHistoryLost;
         this.#isHistoryLost = false;
         // Without a rollback, these actions were only overtaken by the move, and have never started.
         const isOvertaken = this.#moveGeneration === generation;
@@ -151,10 +150,8 @@ export class Session {
             for (const action of lost)
                 action.finish({ status: "lost" });
         this.#generation = generation;
-        this.#resume = resume;
+        [this.#resume, this.#expiredResume] = [resume, undefined];
         this.#lastSync = { generation, next_seq, actor: frame.actor, resume };
-        if (restored !== undefined || history_lost)
-            this.#notices.push({ ...frame, history_lost });
         return { ...frame, history_lost };
     }
     /** Returns the notice of a lost history that the next `sync` would have carried. */
@@ -162,7 +159,6 @@ export class Session {
         if (!this.#isHistoryLost || this.#lastSync === undefined)
             return undefined;
         this.#isHistoryLost = false;
-        this.#notices.push({ ...this.#lastSync, history_lost: true });
         return { ...this.#lastSync, history_lost: true };
     }
     handleResult(seq, result) {
@@ -175,6 +171,7 @@ export class Session {
     }
     handleDurable(snapshot, seqs) {
         this.#earliestEpoch = Math.max(this.#earliestEpoch, snapshot + 1);
+        this.#durableEpoch = Math.max(this.#durableEpoch ?? 0, snapshot);
         for (const seq of seqs) {
             const action = this.#sent[seq - this.#ackSeq - 1];
             if (action?.provisional)
@@ -191,9 +188,11 @@ export class Session {
     }
     /** Continues under a new id, because the cluster no longer knows the session. */
     restart(isHistoryLost = false) {
-        this.#finishSent(() => false);
-        this.#isHistoryLost ||= isHistoryLost;
+        if (isHistoryLost)
+            this.#applyNotice(undefined);
+        this.#finishSent(undefined, () => false);
         this.#id = generateSessionId();
+        this.#expiredResume ??= this.#resume;
         this.#generation = this.#moveGeneration = this.#resume = undefined;
         // The cluster may now be in another history, whose epochs are lower.
         this.#earliestEpoch = 0;
@@ -204,11 +203,16 @@ export class Session {
         for (const action of this.#unsent.splice(0))
             action.finish({ status: "lost" });
     }
-    #finishSent(isRevoked) {
+    /** Applies the restore of snapshot `restored`, or a lost history if that is `undefined`. */
+    #applyNotice(restored) {
+        this.#isHistoryLost ||= restored === undefined;
+        this.#durableEpoch = this.#resume = this.#expiredResume = undefined;
+        this.outcomes.addNotice(restored);
+    }
+    #finishSent(restored, isRevoked) {
         for (const [index, action] of this.#sent.splice(0).entries()) {
-            action.finish({
-                status: isRevoked(this.#ackSeq + 1 + index, action) ? "revoked" : "unknown",
-            });
+            const status = isRevoked(this.#ackSeq + 1 + index, action) ? "revoked" : "unknown";
+            action.finish({ status }, restored);
         }
         this.#ackSeq = 0;
     }

@@ -1,0 +1,75 @@
+#nullable enable
+using System;
+using System.Collections.Generic;
+
+namespace Worldcut
+{
+    /// <summary>
+    /// Turns a session's first outcomes and notices into OutcomeEvents. Only NoticeCount and
+    /// ReviseOutcome are thread-safe.
+    /// </summary>
+    internal sealed class OutcomeLog
+    {
+        private readonly Action<OutcomeEvent>? queueEvent;
+        /// <summary>The snapshot of each restore, or null for a lost history. Also the lock for itself.</summary>
+        private readonly List<long?> notices = new();
+        /// <summary>In the order of the first outcomes. It stays empty without queueEvent.</summary>
+        private List<(long ActionId, (long Start, long End)? Epochs)> revisable = new();
+
+        public OutcomeLog(Action<OutcomeEvent>? queueEvent) => this.queueEvent = queueEvent;
+
+        public int NoticeCount
+        {
+            get { lock (notices) return notices.Count; }
+        }
+
+        public void AddEvent(long actionId, Outcome outcome, long? restored)
+        {
+            if (queueEvent == null) return;
+            if (IsRevisable(outcome)) revisable.Add((actionId, GetEpochs(outcome)));
+            queueEvent(new OutcomeEvent(actionId, outcome, restored));
+        }
+
+        /// <summary>Applies the restore of snapshot restored, or a lost history if that is null.</summary>
+        public void AddNotice(long? restored)
+        {
+            lock (notices) notices.Add(restored);
+            var previous = revisable;
+            revisable = new();
+            foreach (var (actionId, epochs) in previous)
+            {
+                if (ApplyNotice(epochs, restored) is { } outcome) AddEvent(actionId, outcome, restored);
+                else revisable.Add((actionId, epochs));
+            }
+        }
+
+        /// <summary>Returns the current state of an outcome that followed noticeCount notices.</summary>
+        public Outcome ReviseOutcome(Outcome outcome, int noticeCount)
+        {
+            lock (notices)
+            {
+                for (var index = noticeCount; index < notices.Count && IsRevisable(outcome); index++)
+                {
+                    outcome = ApplyNotice(GetEpochs(outcome), notices[index]) ?? outcome;
+                }
+            }
+            return outcome;
+        }
+
+        public void ForgetOutcomesBefore(long actionId) => revisable.RemoveAll(entry => entry.ActionId < actionId);
+
+        private static bool IsRevisable(Outcome outcome) => outcome.Status is Status.Durable or Status.Revoked;
+
+        private static (long Start, long End)? GetEpochs(Outcome outcome) =>
+            outcome.Result is { } result ? (result.StartEpoch, result.Epoch) : null;
+
+        /// <summary>Returns the revision of a revisable outcome, or null if it is unchanged.</summary>
+        private static Outcome? ApplyNotice((long Start, long End)? epochs, long? restored)
+        {
+            // A revoked action has no epochs. It becomes unknown, since a restore may undo an earlier one.
+            if (epochs == null || restored == null) return new Outcome { Status = Status.Unknown };
+            if (epochs.Value.End <= restored) return null;
+            return new Outcome { Status = epochs.Value.Start > restored ? Status.Revoked : Status.Unknown };
+        }
+    }
+}

@@ -1,0 +1,95 @@
+/**
+ * When a client pings, gives up on a gateway, reconnects and moves.
+ * `sdk/conformance/timeouts/vectors.json` specifies this for every SDK.
+ */
+
+const FIRST_RECONNECT_DELAY_MS = 20;
+const MAX_RECONNECT_DELAY_MS = 1_000;
+const MAX_SILENCE_FACTOR = 32;
+/** After many failures, Chromium delays each handshake by up to 5 s. */
+const MAX_HANDSHAKE_FACTOR = 4;
+/** A frame of this size can take the whole silence timeout on a slow link. */
+const LARGE_FRAME_BYTES = 64 << 10;
+/** A gateway's own ping waits behind a view in parts, whose `pong`s cause a ping this often. */
+const KEEPALIVE_INTERVAL_MS = 5_000;
+/** How long affinity hints are ignored after a move, and after the start of one that fails. */
+const MOVE_INTERVAL_MS = 1_000;
+const FAILED_MOVE_INTERVAL_MS = 30_000;
+
+/** Times and durations are in milliseconds. */
+export class Timeouts {
+  #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
+  /** Doubles after each handshake that times out, until one succeeds. */
+  #handshakeFactor = 1;
+  /** Doubles after each silent connection, so that a large frame can cross a slow link. */
+  #silenceFactor = 1;
+  /** Until then the factor stays: a keyframe follows a `sync`, and one large frame another. */
+  #silenceResetTimeMs = 0;
+  #lastFrameTimeMs = 0;
+  #keepaliveTimeMs = 0;
+  #nextMoveTimeMs = 0;
+
+  constructor(readonly silenceTimeoutMs: number) {}
+
+  /** Returns the longest delay before the next connection, and doubles the one after it. */
+  takeReconnectDelay(): number {
+    const delayMs = this.#reconnectDelayMs;
+    this.#reconnectDelayMs = Math.min(delayMs * 2, MAX_RECONNECT_DELAY_MS);
+    return delayMs;
+  }
+
+  getHandshakeTimeout(): number {
+    return this.silenceTimeoutMs * this.#handshakeFactor;
+  }
+
+  recordHandshake(): void {
+    this.#handshakeFactor = 1;
+  }
+
+  recordHandshakeTimeout(): void {
+    this.#handshakeFactor = Math.min(this.#handshakeFactor * 2, MAX_HANDSHAKE_FACTOR);
+  }
+
+  /** Returns the silence after which a ping is sent, and the time for its answer. */
+  getPingDelay(): number {
+    return (this.silenceTimeoutMs * this.#silenceFactor) / 2;
+  }
+
+  recordSilence(): void {
+    this.#silenceFactor = Math.min(this.#silenceFactor * 2, MAX_SILENCE_FACTOR);
+  }
+
+  /** `kind` is the frame's type, `keyframe_fragment` or `difference_fragment`. */
+  recordFrame(nowMs: number, kind: string, byteCount: number): void {
+    // The next fragment will take as long.
+    const isSlow = nowMs - this.#lastFrameTimeMs >= this.silenceTimeoutMs / 2;
+    this.#lastFrameTimeMs = nowMs;
+    if (kind === "sync") this.#reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
+    const isLarge = byteCount >= LARGE_FRAME_BYTES || kind === "keyframe_fragment";
+    if (kind === "sync" || isLarge || (kind === "difference_fragment" && isSlow)) {
+      this.#silenceResetTimeMs = nowMs + this.silenceTimeoutMs;
+    } else if ((kind === "durable" || kind === "pong") && nowMs >= this.#silenceResetTimeMs) {
+      this.#silenceFactor = 1;
+    }
+  }
+
+  /** Returns whether a `pong` at `nowMs` is answered by a ping. */
+  isKeepaliveDue(nowMs: number): boolean {
+    return nowMs >= this.#keepaliveTimeMs;
+  }
+
+  recordPing(nowMs: number): void {
+    this.#keepaliveTimeMs = nowMs + KEEPALIVE_INTERVAL_MS;
+  }
+
+  /** Returns whether an affinity hint at `nowMs` is followed. */
+  startMove(nowMs: number): boolean {
+    if (nowMs < this.#nextMoveTimeMs) return false;
+    this.#nextMoveTimeMs = nowMs + FAILED_MOVE_INTERVAL_MS;
+    return true;
+  }
+
+  finishMove(nowMs: number): void {
+    this.#nextMoveTimeMs = nowMs + MOVE_INTERVAL_MS;
+  }
+}
