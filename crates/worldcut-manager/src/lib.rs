@@ -18,7 +18,7 @@
 //! | `identity` | Gives the world its id, and lists the nodes of other worlds. |
 //! | `quarantine` | Lists the handlers that must not run. |
 //! | `failover`, `store_links` | Chooses the servers that load a lost server's shards. |
-//! | `groups` | Chooses the stores that replicate each shard. |
+//! | `groups`, `planner` | Choose the stores and servers of each shard, within their capacities. |
 //! | `lost_chains` | Lets servers save the shards that the stores have lost. |
 //! | `handoff`, `handoff_links`, `balancer` | Move shards between servers without a rollback. |
 //! | `splitter` | Divides crowded zones among shards, and merges them. |
@@ -61,6 +61,7 @@ mod observations;
 mod open_snapshot;
 mod orders;
 mod pacing;
+mod planner;
 mod probation;
 mod probation_record;
 mod quarantine;

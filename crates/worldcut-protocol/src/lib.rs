@@ -9,11 +9,13 @@
 pub mod archive;
 pub mod audit;
 pub mod bulk;
+pub mod capacity;
 pub mod codec;
 pub mod columns;
 pub mod defect;
 pub mod disk;
 pub mod envelope;
+pub mod failure_domains;
 pub mod follower;
 pub mod ids;
 pub mod inventory;

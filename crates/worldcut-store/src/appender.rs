@@ -123,6 +123,14 @@ impl Appender {
         self.queue_bytes >= MAX_QUEUE_BYTES
     }
 
+    pub(super) fn get_queue_bytes(&self) -> usize {
+        self.queue_bytes
+    }
+
+    pub(super) fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
+        self.max_frame_bytes = max_frame_bytes;
+    }
+
     pub(super) fn is_writing(&self) -> bool {
         self.is_writing
     }

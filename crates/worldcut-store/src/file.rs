@@ -218,7 +218,7 @@ impl Drop for StoredBlock {
 
 /// Every file of the store, by number. A later file has a higher number.
 pub(super) struct FileTable {
-    disk: Arc<dyn Disk>,
+    pub disk: Arc<dyn Disk>,
     files: BTreeMap<u64, Arc<File>>,
     /// Each with the time of the next attempt.
     failed_removals: Vec<(Time, Arc<File>)>,

@@ -189,6 +189,13 @@ impl Graph {
         if self.layers.get(index).is_some_and(|l| l.key == key) { Ok(index) } else { Err(index) }
     }
 
+    /// Returns the size of all layers, including partial ones.
+    pub(super) fn count_bytes(&self) -> u64 {
+        let blocks = self.partial_layers.values().flat_map(|partial| partial.blocks.values());
+        let partial_bytes: u64 = blocks.map(|block| u64::from(block.entry.length)).sum();
+        partial_bytes + self.layers.iter().map(|layer| layer.byte_count).sum::<u64>()
+    }
+
     /// Returns the highest `to` of any layer, whole or partial.
     pub(super) fn get_max_epoch(&self) -> Epoch {
         let newest_layer = self.list_layers().next_back().map(|layer| &layer.key);

@@ -42,6 +42,7 @@ mod sync_marker;
 #[cfg(test)]
 mod tests;
 mod urgency;
+mod usage;
 mod void_epochs;
 mod writes;
 
@@ -270,6 +271,7 @@ impl Store {
             );
         }
         self.sweep_shards(now);
+        self.refresh_free_bytes(effects);
         self.update_urgencies(now);
         self.start_background_work(now, effects);
         self.check_disk(now);
@@ -311,6 +313,10 @@ impl Node for Store {
                 if Some(record.history) == self.catalog.get_history() =>
             {
                 self.recovery_file.follow_record(&record)
+            }
+            Message::RepairPlan(plan) => {
+                self.repairer.set_plan(plan, now + self.config.settings.failure.get_timeout());
+                self.is_repair_due = true;
             }
             Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.repairer.handle_reply(now, from, reply),
@@ -378,7 +384,8 @@ impl Node for Store {
             );
         }
         let (budget, sends) = (&mut self.budget, &mut effects.sends);
-        deadline = deadline.min(self.repairer.poll(now, budget, &mut self.bulk, sends));
+        deadline =
+            deadline.min(self.repairer.poll(now, budget, &self.files.space, &mut self.bulk, sends));
         deadline = deadline.min(self.reports.poll(now, self.watermark.complete, effects));
         if self.unconfirmed.is_empty() && self.read_retry.finished_attempt.is_none() {
             self.bulk.poll(now, self.get_frame_watermark(), &mut self.files, effects);

@@ -7,6 +7,7 @@ use rand::RngExt;
 use rand_pcg::Pcg64Mcg;
 use worldcut_protocol::archive::{Fetch, FetchEvent};
 use worldcut_protocol::bulk::{Budget, Work};
+use worldcut_protocol::capacity::{CopyClass, RepairPlan};
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::inventory::REPAIR_ORIGIN_COUNT;
 use worldcut_protocol::node::{NodeConfig, Time};
@@ -16,11 +17,17 @@ use worldcut_protocol::protocol::storage::FetchReply;
 use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
 
 use super::appender::{Appender, Waiter};
-use super::frame::Record;
+use super::frame::{BULK_FRAME_BYTES, Record};
 use super::index::{Graph, Index};
 use super::requirements::Requirements;
+use super::space::Space;
 
+/// Repairs of a lower class do not count against a higher one.
 const MAX_CONCURRENT_REPAIRS: usize = 8;
+/// While snapshots wait for a repair, no delta needs the disk, so fewer syncs shorten the wait.
+const QUORUM_FRAME_BYTES: usize = 8 << 20;
+/// The delay after a repair has reached the limit of its class.
+const SPACE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The delay after no store could supply a snapshot.
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// How long such a failure lowers the snapshot's priority.
@@ -65,6 +72,9 @@ fn list_missing_targets(
 struct Repair {
     shard: ShardId,
     target: Target,
+    class: CopyClass,
+    /// It fetches only the deltas that the store has missed, so it may use the space of deltas.
+    is_catch_up: bool,
     fetch: Fetch,
     /// Changes with each restart, because two stores may encode one layer differently.
     variant: u64,
@@ -73,6 +83,8 @@ struct Repair {
 pub(super) struct Repairer {
     id: NodeId,
     random: Pcg64Mcg,
+    plan: RepairPlan,
+    plan_expiry_time: Time,
     /// By `fetch_id`.
     repairs: BTreeMap<u64, Repair>,
     /// The fetches of ended repairs, which the next poll cancels.
@@ -90,6 +102,8 @@ impl Repairer {
         Self {
             id: config.id,
             random,
+            plan: RepairPlan::default(),
+            plan_expiry_time: Time::ZERO,
             repairs: BTreeMap::new(),
             ended_fetches: Vec::new(),
             retry_times: BTreeMap::new(),
@@ -97,6 +111,18 @@ impl Repairer {
             intermediate_epochs: BTreeMap::new(),
             fetched_bytes: 0,
         }
+    }
+
+    pub(super) fn set_plan(&mut self, plan: RepairPlan, expiry_time: Time) {
+        (self.plan, self.plan_expiry_time) = (plan, expiry_time);
+    }
+
+    pub(super) fn get_plan(&self) -> &RepairPlan {
+        &self.plan
+    }
+
+    pub(super) fn is_restoring_quorum(&self) -> bool {
+        self.repairs.values().any(|repair| repair.class == CopyClass::Quorum)
     }
 
     /// Ends the repairs that are obsolete or stuck, and starts others, heads first. With `has_slow_disk`
@@ -109,6 +135,13 @@ impl Repairer {
         log: &Appender,
         has_slow_disk: bool,
     ) {
+        if now >= self.plan_expiry_time {
+            self.plan = RepairPlan::default();
+        }
+        let get_class = |shard: ShardId| {
+            self.plan.get_class(requirements.placement.shards[shard.to_index()].group, self.id)
+        };
+        self.repairs.values_mut().for_each(|repair| repair.class = get_class(repair.shard));
         self.unavailable_pins.retain(|(pin, _), _| requirements.placement.pinned.contains(pin));
         self.retry_times.retain(|&(target, shard), retry_time| {
             now < *retry_time + FAILURE_EXPIRY
@@ -162,17 +195,19 @@ impl Repairer {
                 let has_new_base = graph.has_written_base(requirements.complete + 1);
                 let precedes_head = is_trailing
                     && matches!(target, Target::Pin(pin) if Some(pin) < requirements.find_newest(graph));
-                candidates.push((retry_time, !precedes_head, target, has_new_base, shard));
+                let class = get_class(shard);
+                candidates.push((class, retry_time, !precedes_head, target, has_new_base, shard));
             }
         }
         // Those that have failed come last, so that an unavailable snapshot starves no other.
         candidates.sort_unstable();
-        for (retry_time, _, target, _, shard) in candidates {
-            if self.repairs.len() >= MAX_CONCURRENT_REPAIRS || now < retry_time {
-                break;
-            }
-            if self.repairs.values().all(|repair| repair.shard != shard) {
-                self.start_repair(shard, target, index.get_graph(shard), requirements);
+        for (class, retry_time, _, target, _, shard) in candidates {
+            let running_count = self.repairs.values().filter(|it| it.class <= class).count();
+            if running_count < MAX_CONCURRENT_REPAIRS
+                && now >= retry_time
+                && self.repairs.values().all(|repair| repair.shard != shard)
+            {
+                self.start_repair((shard, target), class, index.get_graph(shard), requirements);
             }
         }
     }
@@ -199,8 +234,8 @@ impl Repairer {
 
     fn start_repair(
         &mut self,
-        shard: ShardId,
-        target: Target,
+        (shard, target): (ShardId, Target),
+        class: CopyClass,
         graph: &Graph,
         requirements: &Requirements,
     ) {
@@ -212,10 +247,14 @@ impl Repairer {
         let mut origins = vec![0];
         origins.extend(graph.list_reachable(to).take(REPAIR_ORIGIN_COUNT));
         origins.extend(Some(requirements.placement.base).filter(|base| graph.is_reachable(*base)));
-        let holders = requirements.placement.get_group(shard).list_holders();
-        let mut stores: Vec<_> = holders.filter(|store| *store != self.id).collect();
+        let is_catch_up =
+            origins.iter().any(|epoch| *epoch > 0) && !matches!(target, Target::Pin(_));
+        let group = requirements.placement.get_group(shard);
+        let mut stores: Vec<_> = group.list_holders().filter(|store| *store != self.id).collect();
         let rotation = self.random.random_range(0..stores.len().max(1));
         stores.rotate_left(rotation);
+        // A retiring store is usually down or outdated.
+        stores.sort_by_key(|store| group.retiring.contains(store));
         if let Some(source) = requirements.find_late_source(shard, graph) {
             // What has delayed that server's writes may also delay the store on its machine.
             let topology = &requirements.placement.topology;
@@ -225,22 +264,34 @@ impl Repairer {
         let to = requirements.placement.lineage.locate(to);
         let fetch = Fetch::from_origins(fetch_id, shard, origins, to, stores);
         let variant = self.random.random_range(1..=u64::MAX);
-        self.repairs.insert(fetch_id, Repair { shard, target, fetch, variant });
+        self.repairs.insert(fetch_id, Repair { shard, target, class, is_catch_up, fetch, variant });
     }
 
-    /// Passes fetched blocks to `bulk` as `budget` allows. Returns the time of the next call.
+    /// Passes fetched blocks to `bulk` as `budget` and `space` allow, the higher classes first.
+    /// Returns the time of the next call.
     pub(super) fn poll(
         &mut self,
         now: Time,
         budget: &mut Budget,
+        space: &Space,
         bulk: &mut Appender,
         sends: &mut Vec<(NodeId, Message)>,
     ) -> Time {
         self.ended_fetches.drain(..).for_each(|fetch| fetch.cancel(sends));
         let mut deadline = Time::MAX;
-        for (fetch_id, repair) in &mut self.repairs {
+        let is_restoring_quorum = self.is_restoring_quorum();
+        bulk.set_max_frame_bytes(if is_restoring_quorum {
+            QUORUM_FRAME_BYTES
+        } else {
+            BULK_FRAME_BYTES
+        });
+        let (mut repairs, mut refused_ids) = (Vec::from_iter(&mut self.repairs), Vec::new());
+        repairs.sort_by_key(|(_, repair)| (repair.class, !repair.is_catch_up));
+        for (fetch_id, repair) in repairs {
+            let is_paced = repair.class != CopyClass::Quorum;
             while !bulk.has_backlog() {
-                let start_time = budget.request_step(now, Work::Repair);
+                let start_time =
+                    if is_paced { budget.request_step(now, Work::Repair) } else { now };
                 if now < start_time {
                     deadline = deadline.min(start_time);
                     break;
@@ -252,8 +303,15 @@ impl Repairer {
                             self.unavailable_pins.remove(&(pin, repair.shard));
                         }
                         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
+                        let pending_bytes = (bulk.get_queue_bytes() + byte_count) as u64;
+                        if !repair.is_catch_up && !space.admits_copy(repair.class, pending_bytes) {
+                            refused_ids.push(*fetch_id);
+                            break;
+                        }
                         self.fetched_bytes += byte_count as u64;
-                        budget.charge_bytes(Work::Repair, byte_count as u64);
+                        if is_paced {
+                            budget.charge_bytes(Work::Repair, byte_count as u64);
+                        }
                         let records = blocks.into_iter().map(|b| Record::new(b, repair.variant));
                         bulk.enqueue(records.collect(), None);
                     }
@@ -265,6 +323,7 @@ impl Repairer {
             }
             deadline = deadline.min(repair.fetch.poll(now, sends));
         }
+        refused_ids.into_iter().for_each(|id| self.abort_repair(id, now + SPACE_RETRY_DELAY));
         deadline
     }
 
@@ -287,8 +346,14 @@ impl Repairer {
 
     /// Ends every repair, because blocks that they had queued were lost.
     pub(super) fn abort_repairs(&mut self, now: Time) {
-        for repair in std::mem::take(&mut self.repairs).into_values() {
-            self.retry_times.insert((repair.target, repair.shard), now + RETRY_DELAY);
+        for fetch_id in Vec::from_iter(self.repairs.keys().copied()) {
+            self.abort_repair(fetch_id, now + RETRY_DELAY);
+        }
+    }
+
+    fn abort_repair(&mut self, fetch_id: u64, retry_time: Time) {
+        if let Some(repair) = self.repairs.remove(&fetch_id) {
+            self.retry_times.insert((repair.target, repair.shard), retry_time);
             self.ended_fetches.push(repair.fetch);
         }
     }

@@ -3,23 +3,24 @@
 //! Freeing space takes space: the managers must commit the release of a snapshot, and compaction
 //! must copy what is still live. So as free space shrinks, its users stop in this order:
 //!
-//! 1. Retention removes periodic snapshots (`StoreStatus::is_low_on_space`).
-//! 2. The store refuses new layers, and reports a disk error.
-//! 3. Compaction stops, which leaves [`SHARED_RESERVE_BYTES`].
+//! 1. Retention removes periodic snapshots ([`is_low_on_space`]).
+//! 2. Copies from other stores stop, one [`CopyClass`] after the other, and so do full snapshots.
+//! 3. The store refuses deltas, and reports a disk error.
+//! 4. Compaction stops, which leaves [`SHARED_RESERVE_BYTES`].
 
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+pub(super) use worldcut_protocol::capacity::SHARED_RESERVE_BYTES;
+use worldcut_protocol::capacity::{
+    COMPACTION_RESERVE_DIVISOR, CopyClass, MAX_COMPACTION_RESERVE_BYTES, compute_capacity_bytes,
+    is_low_on_space,
+};
 use worldcut_protocol::disk::Disk;
-pub(super) use worldcut_protocol::protocol::control::SHARED_RESERVE_BYTES;
-use worldcut_protocol::protocol::control::is_low;
 
 use super::file::FileKind;
 
-/// Compaction alone may use free space of the archive's size divided by this, up to the maximum.
-const COMPACTION_RESERVE_DIVISOR: u64 = 8;
-const MAX_COMPACTION_RESERVE_BYTES: u64 = 2 << 30;
 /// A file takes at most compaction's reserve on a full disk, divided by this.
 const FILES_PER_RESERVE: u64 = 8;
 const MIN_FILE_BYTES: u64 = 4 << 10;
@@ -29,11 +30,13 @@ const UNLIMITED: u64 = u64::MAX;
 pub(super) struct Space {
     free_bytes: AtomicU64,
     archive_bytes: AtomicU64,
+    /// The calls of [`Self::expire_measurement`] since `free_bytes` was measured.
+    measurement_age: AtomicU64,
 }
 
 impl Default for Space {
     fn default() -> Self {
-        Self { free_bytes: UNLIMITED.into(), archive_bytes: 0.into() }
+        Self { free_bytes: UNLIMITED.into(), archive_bytes: 0.into(), measurement_age: 1.into() }
     }
 }
 
@@ -46,16 +49,30 @@ impl Space {
     pub(super) fn measure_free_bytes(&self, disk: &dyn Disk) -> u64 {
         let free_bytes = disk.measure_free_bytes().unwrap_or(UNLIMITED);
         self.free_bytes.store(free_bytes, Relaxed);
+        self.measurement_age.store(0, Relaxed);
         free_bytes
+    }
+
+    /// Returns whether nothing was measured since the last call. That is true once for each
+    /// measurement, so no jobs accumulate on a disk that hangs.
+    pub(super) fn expire_measurement(&self) -> bool {
+        self.measurement_age.fetch_add(1, Relaxed) == 1
+    }
+
+    /// Returns whether a copy of `class` may add `byte_count` bytes.
+    pub(super) fn admits_copy(&self, class: CopyClass, byte_count: u64) -> bool {
+        let free_bytes = self.free_bytes.load(Relaxed);
+        let capacity = compute_capacity_bytes(free_bytes, self.archive_bytes.load(Relaxed));
+        let headroom_bytes = capacity - class.get_max_archive_bytes(capacity);
+        free_bytes >= SHARED_RESERVE_BYTES + headroom_bytes + byte_count
     }
 
     pub(super) fn set_archive_bytes(&self, archive_bytes: u64) {
         self.archive_bytes.store(archive_bytes, Relaxed);
     }
 
-    /// See [`StoreStatus::is_low_on_space`].
     pub(super) fn is_low(&self) -> bool {
-        is_low(self.free_bytes.load(Relaxed), self.archive_bytes.load(Relaxed))
+        is_low_on_space(self.free_bytes.load(Relaxed), self.archive_bytes.load(Relaxed))
     }
 
     /// Returns whether the writes that a full store has missed could fill it again at once.
@@ -111,6 +128,10 @@ impl Space {
                 "No space left on device: {free_bytes} bytes are free, and a write needs {needed_bytes}"
             );
             return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        if free_bytes != UNLIMITED {
+            self.free_bytes.store(free_bytes.saturating_sub(byte_count), Relaxed);
+            self.archive_bytes.fetch_add(byte_count, Relaxed);
         }
         Ok(())
     }

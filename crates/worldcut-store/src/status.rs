@@ -33,6 +33,7 @@ impl Store {
             synced_record_version: self.recovery_file.synced_version,
             inventory: self.get_directive().is_none().then(|| self.build_inventory()),
             disk_bytes: self.get_disk_bytes(),
+            group_usage: self.measure_group_usage(),
             whole_groups,
             trailing_groups: self.list_trailing_groups(),
             lagging_groups,

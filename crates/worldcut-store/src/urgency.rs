@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use worldcut_protocol::bulk::Work;
+use worldcut_protocol::capacity::CopyClass;
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::node::Time;
 
@@ -16,6 +17,8 @@ use super::streams::ReadClass;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The logs may exceed the size of the other files by this many times `store.segment_bytes`.
 const EXTRA_SEGMENT_COUNT: u64 = 8;
+/// Stores stay low on space for as long as a zone is down, so that alone must not end the pacing.
+const LOW_SPACE_URGENCY: f64 = 8.0;
 const UNPACED: f64 = f64::INFINITY;
 
 impl Store {
@@ -24,10 +27,13 @@ impl Store {
         let placement = self.placement.as_ref().filter(|it| shard.to_index() < it.shards.len());
         let owner = placement.map(|placement| placement.get_owner(shard, Epoch::MAX));
         let target = placement.and_then(|it| it.handoff.as_ref()?.targets.get(&shard).copied());
+        let group = placement.map(|placement| placement.shards[shard.to_index()].group);
+        let class = group.map(|index| self.repairer.get_plan().get_class(index, client));
         match client.role {
             Role::Server if owner == Some(client) => ReadClass::Awaited,
             Role::Server if target == Some(client) => ReadClass::Paced(Work::Preload),
             Role::Server => ReadClass::Failover,
+            Role::Store if class == Some(CopyClass::Quorum) => ReadClass::Awaited,
             Role::Store => ReadClass::Paced(Work::RepairRead),
             _ => ReadClass::Paced(Work::ToolRead),
         }
@@ -41,9 +47,11 @@ impl Store {
         let is_stalled = self.requirements.as_ref().is_none_or(|requirements| {
             now >= requirements.last_completion.max(self.last_without_open_snapshot) + STALL_TIMEOUT
         });
+        // Loads and the repair of a quorum end the stall, so other copies must not compete with them.
+        let has_awaited_work = now < self.recovering_until || self.repairer.is_restoring_quorum();
         for (work, is_unpaced) in [
-            (Work::Repair, is_stalled),
-            (Work::RepairRead, is_stalled),
+            (Work::Repair, is_stalled && !has_awaited_work),
+            (Work::RepairRead, is_stalled && !has_awaited_work),
             (Work::Preload, !has_play || self.get_directive().is_some_and(|it| it.is_evacuating)),
             (Work::ToolRead, !has_play),
         ] {
@@ -63,11 +71,14 @@ impl Store {
         {
             self.last_without_backlog = now;
         }
-        if self.files.space.is_low() || self.has_excess_logs() {
+        if !self.files.space.admits_copy(CopyClass::Redundancy, 0) || self.has_excess_logs() {
             return UNPACED;
         }
         let log_lifetime = Duration::from_millis(self.config.settings.store.segment_age_ms.max(1));
-        2_f64.powi((now - self.last_without_backlog).div_duration_f64(log_lifetime) as i32)
+        let min_urgency = if self.files.space.is_low() { LOW_SPACE_URGENCY } else { 1.0 };
+        2_f64
+            .powi((now - self.last_without_backlog).div_duration_f64(log_lifetime) as i32)
+            .max(min_urgency)
     }
 
     fn has_excess_logs(&self) -> bool {

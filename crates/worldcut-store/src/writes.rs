@@ -38,6 +38,9 @@ impl Store {
         if !placement.is_some_and(|placement| is_authorized(placement, node, &write)) {
             return self.pending_writes.push_write(now, node, write);
         }
+        if is_bulk && !self.has_space_for_base(&write.blocks) {
+            return;
+        }
         let Write { generation, write_id, mut blocks, .. } = write;
         let is_invalid = |b: &&Block| b.layer.from >= b.layer.to || b.verify().is_err();
         if let Some(block) = blocks.iter().find(is_invalid) {
@@ -65,6 +68,16 @@ impl Store {
             let delay = batching::compute_commit_delay(&self.config.settings, min_interval_ms);
             self.log.enqueue_until(if may_wait { now + delay } else { now }, records, Some(waiter));
         }
+    }
+
+    /// A base of a shard whose deltas already extend a chain is optional, so it leaves space for deltas.
+    /// Its server repeats the write until there is space.
+    fn has_space_for_base(&self, blocks: &[Block]) -> bool {
+        let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
+        let graph = self.index.get_graph(blocks[0].layer.shard);
+        let head = self.requirements.as_ref().and_then(|it| it.find_head(graph));
+        head.is_none_or(|epoch| epoch == 0)
+            || byte_count as u64 <= self.files.space.get_unreserved_bytes()
     }
 
     pub(super) fn handle_commit(

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::Lane;
 use super::tick_gap::LongTickGap;
 use crate::audit::Audit;
+use crate::capacity::{GroupUsage, is_low_on_space};
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
 use crate::inventory::{Inventory, RecordVersion};
 use crate::lineage::HistoryId;
@@ -286,6 +287,8 @@ pub struct StoreStatus {
     /// The pinned snapshots that the store has of its other groups, each with the group's index.
     pub other_pins: BTreeSet<(u32, Epoch)>,
     pub disk_bytes: u64,
+    /// By group index, for every group of which the store has a layer.
+    pub group_usage: BTreeMap<u32, GroupUsage>,
     /// The free space of the store's file system, as of its last write or removal.
     pub free_bytes: Option<u64>,
     /// The bytes written since the process started, compaction and repair included.
@@ -326,9 +329,6 @@ pub struct UnavailablePins {
 
 pub const UNREAD_FILE_ERROR: &str = "cannot read recovery";
 
-/// For a manager's log and the cluster directory's small files, which may share the file system.
-pub const SHARED_RESERVE_BYTES: u64 = 4 << 20;
-
 impl StoreStatus {
     /// Returns whether the store still retries the read of its `recovery` file.
     pub fn has_unread_record(&self) -> bool {
@@ -337,16 +337,13 @@ impl StoreStatus {
 
     /// Returns whether the archive fills over two thirds of the space that it could have.
     pub fn is_low_on_space(&self) -> bool {
-        self.free_bytes.is_some_and(|free_bytes| is_low(free_bytes, self.disk_bytes))
+        self.free_bytes.is_some_and(|free_bytes| is_low_on_space(free_bytes, self.disk_bytes))
     }
 
     /// Returns whether the store could take `byte_count` more bytes without being low on space.
     pub fn has_space_for(&self, byte_count: u64) -> bool {
         let archive_bytes = self.disk_bytes.saturating_add(byte_count);
-        self.free_bytes.is_none_or(|free| !is_low(free.saturating_sub(byte_count), archive_bytes))
+        self.free_bytes
+            .is_none_or(|free| !is_low_on_space(free.saturating_sub(byte_count), archive_bytes))
     }
-}
-
-pub fn is_low(free_bytes: u64, archive_bytes: u64) -> bool {
-    free_bytes < SHARED_RESERVE_BYTES + archive_bytes / 2
 }

@@ -101,6 +101,8 @@ pub enum Message {
     Superseded { term: u64 },
     /// Manager to any node's driver: the `transport.mode` and `transport.relay_count` of most nodes.
     Routing((crate::settings::TransportMode, u32)),
+    /// Leader to a store, repeatedly while it makes or supplies an urgent copy.
+    RepairPlan(crate::capacity::RepairPlan),
 }
 
 /// `manager recover` raises the Raft term by at least this much, which elections never do.
@@ -129,6 +131,7 @@ impl Message {
                 | Self::Placement(_)
                 | Self::Preload(_)
                 | Self::RecoveryRecord(_)
+                | Self::RepairPlan(_)
                 | Self::ServerStatus(_)
                 | Self::BatchTotal(_)
                 | Self::StoreStatus(_)

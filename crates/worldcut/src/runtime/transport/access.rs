@@ -42,6 +42,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         | Message::Placement(_)
         | Message::Preload(_)
         | Message::RecoveryRecord(_)
+        | Message::RepairPlan(_)
         | Message::Routing(_)
         | Message::SplitOrder(_)
         | Message::BatchTotal(_)
