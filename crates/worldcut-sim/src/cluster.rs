@@ -21,10 +21,11 @@ use worldcut_protocol::topology::Topology;
 
 pub use self::transport::CpuCosts;
 use self::transport::{Packet, RouterEvent, Transport};
+use crate::faults::restore_hidden_files;
 use crate::game;
 use crate::network::Network;
 use crate::plan::Plan;
-use crate::process::{AnyEvent, AnyJob, InterruptibleDisk, Program};
+use crate::process::{AnyEvent, AnyJob, InterruptibleDisk, Program, RemovalLog};
 use crate::queue::EventQueue;
 use crate::random::{Random, Stream};
 use crate::simulation::Event;
@@ -95,6 +96,8 @@ struct Process {
 struct NodeSlot {
     process: Option<Process>,
     disk: Arc<MemoryDisk>,
+    /// It also applies to a disk that replaces this one.
+    capacity_bytes: Option<u64>,
     stop_mode: StopMode,
     start_time: Time,
     /// Messages that were sent to or from this node before this time are lost.
@@ -142,6 +145,7 @@ pub(crate) struct Cluster {
     pub origin: Option<(Origin, OriginReader)>,
     /// The nodes that start without `origin`.
     pub nodes_without_origin: Vec<NodeId>,
+    pub removal_log: RemovalLog,
     plan: Arc<Plan>,
     random: Random,
     slots: BTreeMap<NodeId, NodeSlot>,
@@ -157,6 +161,7 @@ impl Cluster {
             forced_voters: BTreeMap::new(),
             origin: None,
             nodes_without_origin: Vec::new(),
+            removal_log: RemovalLog::default(),
             random: Random::new(plan.seed, Stream::Cluster),
             plan,
             slots: BTreeMap::new(),
@@ -179,6 +184,7 @@ impl Cluster {
                 NodeSlot {
                     process: None,
                     disk: Arc::new(MemoryDisk::new(self.random.draw_u64())),
+                    capacity_bytes: None,
                     stop_mode: StopMode::Crash,
                     start_time,
                     reset_time: Time::ZERO,
@@ -203,12 +209,15 @@ impl Cluster {
         &self.slots[&node].disk
     }
 
-    /// Returns what a power loss now would leave of the disk of `node`.
+    /// Returns what a power loss now would leave of the disk of `node`, without its transient faults.
     pub fn copy_disk(&self, node: NodeId) -> MemoryDisk {
         let copy = MemoryDisk::clone(self.get_disk(node));
         copy.set_error_probability(0.0);
         copy.set_unreadable("", 0..0);
+        copy.set_misread_bytes("", 0..0);
+        copy.set_quota(None);
         copy.lose_power();
+        restore_hidden_files(&copy);
         copy
     }
 

@@ -136,7 +136,7 @@ impl Plan {
             mean_action_gap: load_duration / random.choose_one(&[10, 20, 40, 100]),
             operation_weights: draw_weights(&OperationKind::ALL, 0.7, random),
             mean_fault_gap: load_duration / random.choose_one(&[2, 4, 8, 16]),
-            fault_weights: draw_weights(&FaultKind::ALL, 0.4, random),
+            fault_weights: draw_weights(&FaultKind::GENERAL, 0.4, random),
             has_early_faults: random.draw_bool(0.1),
             loses_a_machine: random.draw_bool(0.05),
             has_machine_losses: false,

@@ -2,16 +2,18 @@
 
 use std::any::Any;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use worldcut_protocol::disk::{Disk, MemoryDisk};
-use worldcut_protocol::ids::{Generation, NodeId};
+use worldcut_protocol::ids::{Generation, NodeId, Role};
 use worldcut_protocol::node::{Effects, JobClass, Node, Time};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::control::BatchCounts;
 use worldcut_protocol::topology::Topology;
+
+use crate::faults::HIDDEN_FILE_PREFIX;
 
 /// A value of some node's [`Node::Event`] type.
 pub(crate) type AnyEvent = Box<dyn Any>;
@@ -86,10 +88,29 @@ impl<N: Node + 'static> Program for Driver<N> {
     }
 }
 
+/// A file that a node has removed, with the bytes that a power loss would have left of it.
+pub(crate) struct RemovedFile {
+    pub node: NodeId,
+    pub name: String,
+    pub bytes: Vec<u8>,
+}
+
+/// The files that stores have removed, until the checker takes them.
+#[derive(Clone, Default)]
+pub(crate) struct RemovalLog(Arc<Mutex<Vec<RemovedFile>>>);
+
+impl RemovalLog {
+    pub fn lock_files(&self) -> MutexGuard<'_, Vec<RemovedFile>> {
+        self.0.lock().expect("nothing panics with this lock")
+    }
+}
+
 /// A process's handle to its disk. A job runs in one step, so a crash in the middle of a job is
 /// modelled by running it while every write after the first few fails with no effect.
 pub(crate) struct InterruptibleDisk {
+    node: NodeId,
     disk: Arc<MemoryDisk>,
+    removal_log: RemovalLog,
     remaining_write_count: AtomicI64,
     /// Whether there has been a read, and a write, since [`Self::take_accesses`].
     accesses: [AtomicBool; 2],
@@ -97,9 +118,11 @@ pub(crate) struct InterruptibleDisk {
 }
 
 impl InterruptibleDisk {
-    pub fn new(disk: Arc<MemoryDisk>) -> Self {
+    pub fn new(node: NodeId, disk: Arc<MemoryDisk>, removal_log: RemovalLog) -> Self {
         Self {
+            node,
             disk,
+            removal_log,
             remaining_write_count: AtomicI64::new(i64::MAX),
             accesses: Default::default(),
             appended_bytes: AtomicU64::new(0),
@@ -120,6 +143,18 @@ impl InterruptibleDisk {
         self.remaining_write_count.store(write_count as i64, Ordering::Relaxed);
     }
 
+    /// Must precede each operation that unlinks the file `name`.
+    fn log_removal(&self, name: &str) {
+        if self.node.role == Role::Store
+            && let Some(inode) = self.disk.find_inode_number(name)
+            && self.disk.list_durable_files().contains_key(&inode)
+        {
+            tracing::debug!(node = %self.node, name, "removing a file");
+            let (name, bytes) = (name.into(), self.disk.read_durable_bytes(inode, 0));
+            self.removal_log.lock_files().push(RemovedFile { node: self.node, name, bytes });
+        }
+    }
+
     fn start_write(&self) -> io::Result<&MemoryDisk> {
         self.accesses[1].store(true, Ordering::Relaxed);
         match self.remaining_write_count.fetch_sub(1, Ordering::Relaxed) > 0 {
@@ -131,7 +166,13 @@ impl InterruptibleDisk {
 
 impl Disk for InterruptibleDisk {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
-        self.disk.list_files()
+        let mut files = self.disk.list_files()?;
+        files.retain(|(name, _)| !name.starts_with(HIDDEN_FILE_PREFIX));
+        Ok(files)
+    }
+
+    fn measure_free_bytes(&self) -> Option<u64> {
+        self.disk.measure_free_bytes()
     }
 
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
@@ -154,10 +195,14 @@ impl Disk for InterruptibleDisk {
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        self.start_write()?.rename_file(old_name, new_name)
+        let disk = self.start_write()?;
+        self.log_removal(new_name);
+        disk.rename_file(old_name, new_name)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.start_write()?.remove_file(name)
+        let disk = self.start_write()?;
+        self.log_removal(name);
+        disk.remove_file(name)
     }
 }

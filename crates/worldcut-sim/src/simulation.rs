@@ -18,7 +18,7 @@ use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState,
 use crate::check::{Check, Checker, Snapshot, Violation, ensure};
 use crate::clients::{ClientEvent, Clients};
 use crate::cluster::{Cluster, NodeEvent, Outputs};
-use crate::faults::{Fault, FaultGenerator};
+use crate::faults::{Fault, FaultGenerator, FaultKind};
 use crate::game::{ActionIndex, Operation};
 use crate::operator::{Operator, RequestId};
 use crate::plan::Plan;
@@ -45,7 +45,7 @@ pub(crate) enum Event {
     /// A random fault that involves this node.
     Fault(NodeId),
     RepairDisk(NodeId),
-    RepairReads(NodeId),
+    RepairStorage(NodeId, FaultKind),
 }
 
 /// Selects messages by sender, receiver and contents.
@@ -62,6 +62,8 @@ pub struct Simulation {
     pub(crate) backups: BTreeMap<NodeId, MemoryDisk>,
     /// When the last fault so far is repaired.
     pub(crate) repair_time: Time,
+    /// When the last of the overlapping storage faults of each node and kind ends.
+    pub(crate) storage_repair_times: BTreeMap<(NodeId, FaultKind), Time>,
     pub(crate) statistics: Statistics,
     pub(crate) operator: Operator,
     pub(crate) faults: FaultGenerator,
@@ -88,6 +90,7 @@ impl Simulation {
             checker: Checker::new(Arc::clone(&plan)),
             backups: BTreeMap::new(),
             repair_time: Time::ZERO,
+            storage_repair_times: BTreeMap::new(),
             statistics: Statistics::default(),
             operator: Operator::default(),
             workload: Workload::new(Arc::clone(&plan)),
@@ -237,6 +240,16 @@ impl Simulation {
 
     pub fn get_time(&self) -> Time {
         self.cluster.get_time()
+    }
+
+    /// Limits the disk of `node`, and any that replaces it, to `capacity_bytes`.
+    pub fn set_disk_capacity(&mut self, node: NodeId, capacity_bytes: u64) {
+        self.cluster.set_disk_capacity(node, capacity_bytes);
+    }
+
+    /// Returns the total size of the files of `node`.
+    pub fn get_used_bytes(&self, node: NodeId) -> u64 {
+        self.cluster.get_disk(node).get_used_bytes()
     }
 
     pub fn get_plan(&self) -> &Plan {
@@ -409,14 +422,15 @@ impl Simulation {
             }
             Event::FaultTimer if self.has_faults => self.faults.handle_timer(&mut self.cluster),
             Event::Fault(target) if self.has_faults && target.role != Role::Tool => {
-                let fault = self.faults.draw_fault(target, &self.cluster, &mut self.checker);
-                fault.into_iter().for_each(|(fault, duration)| self.inject_fault(fault, duration));
+                let faults = self.faults.draw_faults(target, &self.cluster, &mut self.checker);
+                faults.into_iter().for_each(|(fault, duration)| self.inject_fault(fault, duration));
             }
             Event::RepairDisk(node) => self.cluster.get_disk(node).set_error_probability(0.0),
-            Event::RepairReads(node) => self.cluster.get_disk(node).set_unreadable("", 0..0),
+            Event::RepairStorage(node, kind) => self.repair_storage(node, kind),
             Event::FaultTimer => self.has_fault_timer = false,
             Event::ActionTimer | Event::Fault(_) => {}
         }
+        self.checker.check_removals(&self.cluster)?;
         Ok(true)
     }
 

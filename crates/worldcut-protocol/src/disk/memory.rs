@@ -27,10 +27,15 @@ struct State {
     /// The indices of the reads that return wrong bytes, where 0 is the next one, and the value of
     /// each such byte.
     misreads: (Range<u64>, u8),
+    /// Reads of the files whose names end with the string return one flipped bit, if they overlap the
+    /// range.
+    misread_bytes: Option<(String, Range<u64>)>,
     max_append_bytes: usize,
     sector_bytes: usize,
     is_removal_failing: bool,
     capacity_bytes: Option<u64>,
+    /// The part of the capacity that another program has left for this disk's files.
+    quota_bytes: Option<u64>,
     inodes: BTreeMap<InodeNumber, Inode>,
     next_inode: InodeNumber,
     directory: BTreeMap<String, InodeNumber>,
@@ -90,7 +95,27 @@ impl Inode {
     }
 }
 
+/// Returns the offset of the first byte of the read of `offsets` in file `name` that `fault` affects.
+fn find_affected_offset(
+    fault: Option<&(String, Range<u64>)>,
+    name: &str,
+    offsets: &Range<u64>,
+) -> Option<u64> {
+    let (_, range) = fault.filter(|(suffix, _)| name.ends_with(suffix))?;
+    Some(range.start.max(offsets.start)).filter(|offset| *offset < range.end.min(offsets.end))
+}
+
 impl State {
+    fn get_used_bytes(&self) -> u64 {
+        let inodes = self.directory.values().filter_map(|number| self.inodes.get(number));
+        inodes.map(|it| it.bytes.len() as u64 - it.punched_pages.len() as u64 * PAGE_BYTES).sum()
+    }
+
+    fn get_free_bytes(&self) -> Option<u64> {
+        let limit_bytes = self.capacity_bytes.into_iter().chain(self.quota_bytes).min()?;
+        Some(limit_bytes.saturating_sub(self.get_used_bytes()))
+    }
+
     fn inject_error(&mut self) -> io::Result<()> {
         match self.error_probability > 0.0 && self.random.random_bool(self.error_probability) {
             true => Err(io::Error::other("injected disk error")),
@@ -130,10 +155,12 @@ impl MemoryDisk {
             unreadable: None,
             read_error_kind: io::ErrorKind::Other,
             misreads: (0..0, 0),
+            misread_bytes: None,
             max_append_bytes: usize::MAX,
             sector_bytes: 1,
             is_removal_failing: false,
             capacity_bytes: None,
+            quota_bytes: None,
             inodes: BTreeMap::new(),
             next_inode: 0,
             directory: BTreeMap::new(),
@@ -168,6 +195,12 @@ impl MemoryDisk {
         self.lock_state().misreads = (indices, value);
     }
 
+    /// Makes each read of `offsets` in the files whose names end with `suffix` return one flipped
+    /// bit, instead of those of the previous call. No stored byte changes. An empty range ends it.
+    pub fn set_misread_bytes(&self, suffix: &str, offsets: Range<u64>) {
+        self.lock_state().misread_bytes = Some((suffix.into(), offsets));
+    }
+
     /// Returns whether a read that [`Self::set_misreads`] has selected is still to come.
     pub fn has_pending_misreads(&self) -> bool {
         !self.lock_state().misreads.0.is_empty()
@@ -187,9 +220,24 @@ impl MemoryDisk {
         self.lock_state().is_removal_failing = is_failing;
     }
 
-    /// Sets the size from which [`Disk::measure_free_bytes`] subtracts the files. No append fails.
+    /// Sets the size from which [`Disk::measure_free_bytes`] subtracts the files. An append beyond
+    /// it writes the bytes that fit, and fails.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.lock_state().capacity_bytes = Some(capacity_bytes);
+    }
+
+    /// Sets a second limit like [`Self::set_capacity`], as when another program fills the file system.
+    pub fn set_quota(&self, quota_bytes: Option<u64>) {
+        self.lock_state().quota_bytes = quota_bytes;
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.lock_state().get_used_bytes()
+    }
+
+    /// Like [`Disk::sync_directory`], but no injected error applies.
+    pub fn commit_directory(&self) {
+        self.lock_state().commit_directory();
     }
 
     /// Drops, tears or keeps each file's unsynced bytes and each unsynced directory change.
@@ -239,6 +287,10 @@ impl MemoryDisk {
         numbers.map(|number| (*number, state.inodes[number].synced_length)).collect()
     }
 
+    pub fn find_inode_number(&self, name: &str) -> Option<u64> {
+        self.lock_state().find_inode_number(name).ok()
+    }
+
     /// Returns what a power loss must leave of a file from `offset` on.
     ///
     /// # Panics
@@ -282,12 +334,7 @@ impl Disk for MemoryDisk {
     }
 
     fn measure_free_bytes(&self) -> Option<u64> {
-        let state = self.lock_state();
-        let capacity_bytes = state.capacity_bytes?;
-        let inodes = state.directory.values().map(|number| &state.inodes[number]);
-        let sizes =
-            inodes.map(|it| it.bytes.len() as u64 - it.punched_pages.len() as u64 * PAGE_BYTES);
-        Some(capacity_bytes.saturating_sub(sizes.sum()))
+        self.lock_state().get_free_bytes()
     }
 
     fn punch_hole(&self, name: &str, range: Range<u64>) -> io::Result<()> {
@@ -311,12 +358,16 @@ impl Disk for MemoryDisk {
             state.change_directory(number, None, Some(name));
         }
         let mut bytes = slices.concat();
-        let result = match bytes.len() > state.max_append_bytes {
+        let mut result = match bytes.len() > state.max_append_bytes {
             true => Err(io::ErrorKind::QuotaExceeded.into()),
             false => state.inject_error(),
         };
         if result.is_err() {
             bytes.truncate(state.random.random_range(0..=bytes.len()));
+        }
+        if let Some(free_bytes) = state.get_free_bytes().filter(|it| *it < bytes.len() as u64) {
+            bytes.truncate(free_bytes as usize);
+            result = Err(io::ErrorKind::StorageFull.into());
         }
         state.find_inode(name)?.bytes.append(&mut bytes);
         result
@@ -324,11 +375,8 @@ impl Disk for MemoryDisk {
 
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut state = self.lock_state();
-        if let Some((suffix, offsets)) = &state.unreadable
-            && name.ends_with(suffix)
-            && offset < offsets.end
-            && offsets.start < offset + length as u64
-        {
+        let offsets = offset..offset + length as u64;
+        if find_affected_offset(state.unreadable.as_ref(), name, &offsets).is_some() {
             return Err(io::Error::new(state.read_error_kind, "injected read error"));
         }
         let (indices, value) = state.misreads.clone();
@@ -338,7 +386,11 @@ impl Disk for MemoryDisk {
         }
         let rest = state.find_inode(name)?.bytes.get(offset as usize..);
         let bytes = rest.and_then(|rest| rest.get(..length));
-        bytes.map(Vec::from).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+        let mut bytes = bytes.ok_or(io::ErrorKind::UnexpectedEof)?.to_vec();
+        if let Some(flipped) = find_affected_offset(state.misread_bytes.as_ref(), name, &offsets) {
+            bytes[(flipped - offset) as usize] ^= 0x80;
+        }
+        Ok(bytes)
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {

@@ -103,12 +103,23 @@ impl DiskIndex {
                     byte.into_iter().for_each(|byte| *byte ^= 1);
                 }
             }
-            let mut rest = Bytes::from(bytes);
-            while let Some(frame_length) = self.read_frame(inode, &rest) {
-                rest = rest.slice(frame_length..);
-            }
-            self.offsets.insert(inode, length - rest.len());
+            let byte_count = self.read_frames(inode, bytes.into());
+            self.offsets.insert(inode, start + byte_count);
         }
+    }
+
+    /// Adds the valid frames that start `bytes`, and returns their total length.
+    pub fn read_frames(&mut self, inode: u64, bytes: Bytes) -> usize {
+        let mut offset = 0;
+        while let Some(frame_length) = self.read_frame(inode, &bytes.slice(offset..)) {
+            offset += frame_length;
+        }
+        offset
+    }
+
+    /// Lists the ends of the layers that have a block here.
+    pub fn list_vertices(&self) -> BTreeSet<Vertex> {
+        self.blocks.keys().map(|key| key.vertex).collect()
     }
 
     /// Adds the new blocks of `shards` as they were written. Their frames still count as unread.

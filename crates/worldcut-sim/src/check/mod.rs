@@ -6,6 +6,7 @@ mod catalog;
 mod causes;
 mod disk_index;
 mod history;
+mod last_copies;
 mod lost_files;
 mod recount;
 mod replicas;
@@ -41,6 +42,9 @@ pub enum Check {
     /// P1: two machines hold each shard's whole chain durably, from a snapshot's completion for
     /// as long as it is kept.
     Replication,
+    /// P1: no store removes the last copy of a block that a kept snapshot needs, whatever faults
+    /// have done to the other copies.
+    LastCopy,
     /// P1, P6: the managers agree on one history, and restart from its newest snapshot.
     Catalog,
     /// P1: every replica of a snapshot yields the rows that the snapshot had when it completed.

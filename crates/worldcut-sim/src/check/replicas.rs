@@ -83,6 +83,11 @@ impl Replicas {
         }
     }
 
+    /// Returns the index of each store's disk, as of the last [`Self::read_disks`].
+    pub(super) fn get_disks(&mut self) -> &mut BTreeMap<NodeId, DiskIndex> {
+        &mut self.disks
+    }
+
     /// Fails unless the present bytes of one store's disk yield the snapshot's rows of `shard`.
     pub(super) fn check_copy(
         &self,

@@ -16,6 +16,7 @@ use worldcut_protocol::rows::{RowKey, tag};
 
 use super::*;
 use crate::game::{CanvasDigest, Hop, Operation, Receipt, Stage};
+use crate::process::InterruptibleDisk;
 use crate::{Fault, Simulation, StopMode};
 
 const SERVER: NodeId = NodeId::new(Role::Server, 0);
@@ -317,6 +318,23 @@ fn the_only_copy_of_an_adopted_base_must_still_yield_its_rows() {
     checker.check_kept_snapshots(&cluster).unwrap();
     corrupt_first_frames(&STORES, &cluster);
     assert_eq!(get_check(checker.check_kept_snapshots(&cluster)), Check::Replication);
+}
+
+#[test]
+fn removing_the_last_copy_is_a_violation_although_faults_explain_the_other_two() {
+    for wiped_count in [1, 2] {
+        let mut simulation = run_payment();
+        for store in &STORES[..wiped_count] {
+            simulation.inject_fault(Fault::WipeDisk(*store), Duration::from_secs(1));
+        }
+        let Simulation { mut checker, cluster, .. } = simulation;
+        let (disk, log) = (Arc::clone(cluster.get_disk(STORES[2])), cluster.removal_log.clone());
+        let disk = InterruptibleDisk::new(STORES[2], disk, log);
+        disk.list_files().unwrap().iter().for_each(|(name, _)| disk.remove_file(name).unwrap());
+        checker.check_kept_snapshots(&cluster).unwrap();
+        let check = checker.check_removals(&cluster).err().map(|violation| violation.check);
+        assert_eq!(check, (wiped_count == 2).then_some(Check::LastCopy));
+    }
 }
 
 #[test]

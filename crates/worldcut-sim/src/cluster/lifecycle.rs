@@ -64,7 +64,8 @@ impl Cluster {
             settings: self.plan.settings.clone(),
             defects: self.plan.defects,
         };
-        let disk = Arc::new(InterruptibleDisk::new(Arc::clone(self.get_disk(node))));
+        let (disk, removal_log) = (Arc::clone(self.get_disk(node)), self.removal_log.clone());
+        let disk = Arc::new(InterruptibleDisk::new(node, disk, removal_log));
         let (system_run_count, work_clock) = (Arc::default(), game::WorkClock::default());
         let origin = self.origin.clone().filter(|_| !self.nodes_without_origin.contains(&node));
         let program = match node.role {
@@ -172,7 +173,16 @@ impl Cluster {
 
     /// Gives a stopped node another disk.
     pub fn replace_disk(&mut self, node: NodeId, disk: MemoryDisk) {
-        self.get_slot(node).disk = Arc::new(disk);
+        // The copies that justified these removals may have been on the old disk.
+        self.removal_log.lock_files().clear();
+        let slot = self.get_slot(node);
+        slot.capacity_bytes.into_iter().for_each(|byte_count| disk.set_capacity(byte_count));
+        slot.disk = Arc::new(disk);
+    }
+
+    pub fn set_disk_capacity(&mut self, node: NodeId, capacity_bytes: u64) {
+        self.get_slot(node).capacity_bytes = Some(capacity_bytes);
+        self.get_disk(node).set_capacity(capacity_bytes);
     }
 
     pub fn reset_connections(&mut self, node: NodeId) {

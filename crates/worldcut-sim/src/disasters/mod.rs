@@ -1,6 +1,7 @@
-//! Random events after which the world continues in another history. Each starts at a random
+//! Random events that use up all redundancy. Most begin another history. Each starts at a random
 //! instant of the plan's load and faults, and some players are offline across several.
 
+mod lagging_catalog;
 mod procedures;
 
 use std::time::Duration;
@@ -24,11 +25,21 @@ pub enum Disaster {
     RestoreTree,
     /// New clusters start from one backup.
     LostCluster,
+    /// A cold start in which every manager's disk is empty or a few snapshots behind the stores.
+    LaggingCatalog,
+    /// Transient faults of every store's disk that outlast the engine's timeouts.
+    StorageOutage,
 }
 
 impl Disaster {
-    pub const ALL: [Self; 4] =
-        [Self::LostQuorum, Self::StaleColdStart, Self::RestoreTree, Self::LostCluster];
+    /// The disasters that begin a history.
+    pub const ALL: [Self; 5] = [
+        Self::LostQuorum,
+        Self::StaleColdStart,
+        Self::RestoreTree,
+        Self::LostCluster,
+        Self::LaggingCatalog,
+    ];
 }
 
 impl Simulation {
@@ -47,6 +58,8 @@ impl Simulation {
             Disaster::StaleColdStart if self.cluster.topology.machines.len() < 3 => Ok(()),
             Disaster::StaleColdStart => self.fork_history(),
             Disaster::RestoreTree => (0..2 * count).try_for_each(|_| self.restore_any_snapshot()),
+            Disaster::LaggingCatalog => self.start_with_lagging_catalog(),
+            Disaster::StorageOutage => self.start_storage_outage(),
             Disaster::LostCluster => {
                 self.run_random_interval()?;
                 let mut backup = self.push_backup()?;
@@ -69,6 +82,17 @@ impl Simulation {
         let duration = self.random.draw_duration(limit);
         self.run_for(duration)?;
         self.stop_faults();
+        Ok(())
+    }
+
+    fn start_storage_outage(&mut self) -> Result<(), Violation> {
+        // A shard's layers are in several files only after some seconds of load.
+        let age = self.random.draw_duration(Duration::from_secs(3));
+        self.run_for(age)?;
+        self.run_random_interval()?;
+        for (fault, duration) in self.faults.draw_storage_outage(&self.cluster) {
+            self.inject_fault(fault, duration);
+        }
         Ok(())
     }
 

@@ -1,5 +1,7 @@
 //! Draws random faults that stay within the fault model.
 
+mod storage;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +20,7 @@ use crate::random::{Random, Stream};
 use crate::simulation::Event;
 
 /// The families of faults among which a [`Plan`] weights its choice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum FaultKind {
     Partition,
     PartialPartition,
@@ -41,12 +43,25 @@ pub enum FaultKind {
     HungDisk,
     MarkerLoss,
     FileLoss,
+    HiddenFile,
+    Misreads,
+    FullDisk,
 }
 
 impl FaultKind {
-    /// The kinds among which a seed chooses. Another one would change what every seed does, so later
-    /// kinds are injected only by name.
-    pub const ALL: [Self; 17] = [
+    /// The kinds that may strike every replica of a group at once. Only some seeds have them.
+    pub(crate) const STORAGE: [Self; 7] = [
+        Self::ReadErrors,
+        Self::HungDisk,
+        Self::MarkerLoss,
+        Self::FileLoss,
+        Self::HiddenFile,
+        Self::Misreads,
+        Self::FullDisk,
+    ];
+
+    /// The kinds among which every seed chooses.
+    pub(crate) const GENERAL: [Self; 17] = [
         Self::Partition,
         Self::PartialPartition,
         Self::WorldLaneOutage,
@@ -86,8 +101,8 @@ pub(crate) struct FaultGenerator {
     trigger: Option<fn(&Message) -> bool>,
     /// Only one manager ever loses its disk, so each committed entry keeps a copy.
     damaged_manager: Option<NodeId>,
-    /// The store that last lost data, and the newest epoch that it may have acknowledged.
-    damaged_store: Option<(NodeId, Epoch)>,
+    /// The stores that last lost data, and the newest epoch that they may have acknowledged.
+    damaged_stores: (Vec<NodeId>, Epoch),
     has_backups: bool,
     drained_servers: BTreeSet<NodeId>,
     has_changed_topology: bool,
@@ -102,7 +117,7 @@ impl FaultGenerator {
             plan,
             trigger: None,
             damaged_manager: None,
-            damaged_store: None,
+            damaged_stores: (Vec::new(), 0),
             has_backups: false,
             drained_servers: BTreeSet::new(),
             has_changed_topology: false,
@@ -132,19 +147,42 @@ impl FaultGenerator {
         }
     }
 
-    /// Returns a fault that involves `target` where it can, and its duration.
-    pub fn draw_fault(
+    /// Returns simultaneous faults that involve `target` where they can, and their durations.
+    pub fn draw_faults(
         &mut self,
         target: NodeId,
         cluster: &Cluster,
         checker: &mut Checker,
-    ) -> Option<(Fault, Duration)> {
+    ) -> Vec<(Fault, Duration)> {
+        match self.random.choose_weighted(&self.plan.fault_weights) {
+            Some(kind) if FaultKind::STORAGE.contains(&kind) => {
+                self.draw_storage_faults(kind, target, cluster, checker)
+            }
+            Some(kind) => {
+                let fault = self.draw_general_fault(kind, target, cluster, checker);
+                Vec::from_iter(fault.map(|fault| (fault, self.draw_short_duration())))
+            }
+            None => Vec::new(),
+        }
+    }
+
+    /// Returns a duration of up to two failure timeouts.
+    fn draw_short_duration(&mut self) -> Duration {
+        let timeout = self.plan.get_failure_timeout();
+        let limit = self.random.choose_one(&[timeout / 20, timeout / 4, timeout / 2, timeout * 2]);
+        self.random.draw_duration(limit)
+    }
+
+    fn draw_general_fault(
+        &mut self,
+        kind: FaultKind,
+        target: NodeId,
+        cluster: &Cluster,
+        checker: &mut Checker,
+    ) -> Option<Fault> {
         let topology = &*cluster.topology;
-        let fault = match self.random.choose_weighted(&self.plan.fault_weights)? {
-            FaultKind::DiskLoss
-            | FaultKind::FileLoss
-            | FaultKind::DiskCorruption
-            | FaultKind::TopologyChange
+        Some(match kind {
+            FaultKind::DiskLoss | FaultKind::DiskCorruption | FaultKind::TopologyChange
                 if self.is_transient_only =>
             {
                 return None;
@@ -192,28 +230,6 @@ impl FaultGenerator {
                 let node = self.choose_disk(target, topology);
                 Fault::FailDisk(node, self.random.choose_one(&[0.1, 0.5, 1.0]))
             }
-            FaultKind::ReadErrors => Fault::FailReads {
-                node: self.choose_disk(target, topology),
-                suffix: self
-                    .random
-                    .choose_one(&["", "", ".log", ".bulk", ".pack", "pins", "recovery"]),
-                offset: self.random.choose_one(&[0, 0, 100, 1_000, 10_000]),
-                restarts: self.random.draw_bool(0.6),
-            },
-            FaultKind::HungDisk => Fault::HangDisk {
-                node: self.choose_disk(target, topology),
-                includes_writes: self.random.draw_bool(0.5),
-            },
-            FaultKind::MarkerLoss => Fault::TruncateSyncMarker {
-                node: self.choose_node(topology, Role::Store),
-                index: self.random.draw_index(4),
-                byte_count: self.random.choose_one(&[1, 2, 10, u64::MAX]),
-            },
-            FaultKind::FileLoss => {
-                let store = self.choose_node(topology, Role::Store);
-                let node = self.choose_disk_to_damage(store, cluster, checker)?;
-                Fault::RemoveArchiveFile { node, index: self.random.draw_index(4) }
-            }
             FaultKind::SlowJobs => Fault::SlowJobs(target),
             FaultKind::Reconnect => match self.random.draw_index(self.plan.player_count) {
                 player if self.random.draw_bool(0.5) => Fault::Reconnect { player },
@@ -231,10 +247,8 @@ impl FaultGenerator {
             FaultKind::TopologyChange => {
                 Fault::Admin(self.draw_topology_change(&cluster.topology)?)
             }
-        };
-        let timeout = self.plan.get_failure_timeout();
-        let limit = self.random.choose_one(&[timeout / 20, timeout / 4, timeout / 2, timeout * 2]);
-        Some((fault, self.random.draw_duration(limit)))
+            _ => unreachable!("{kind:?} is not in FaultKind::GENERAL"),
+        })
     }
 
     fn choose_node(&mut self, topology: &Topology, role: Role) -> NodeId {
@@ -278,15 +292,20 @@ impl FaultGenerator {
         if node.role == Role::Manager {
             return Some(*self.damaged_manager.get_or_insert(node));
         }
-        if let Some((store, epoch)) = self.damaged_store
-            && (checker.catalog.get_newest_epoch() <= epoch
-                || !checker.has_repaired_corruption(store, cluster)
-                || checker.find_missing_replica(cluster).is_some())
-        {
+        if self.has_unrepaired_damage(cluster, checker) {
+            let [store] = self.damaged_stores.0[..] else { return None };
             node = store;
         }
-        self.damaged_store = Some((node, checker.catalog.get_newest_cut()));
+        self.damaged_stores = (vec![node], checker.catalog.get_newest_cut());
         Some(node)
+    }
+
+    fn has_unrepaired_damage(&self, cluster: &Cluster, checker: &mut Checker) -> bool {
+        let (stores, epoch) = &self.damaged_stores;
+        !stores.is_empty()
+            && (checker.catalog.get_newest_epoch() <= *epoch
+                || !stores.iter().all(|store| checker.has_repaired_corruption(*store, cluster))
+                || checker.find_missing_replica(cluster).is_some())
     }
 
     pub fn choose_pinned_snapshot(&mut self, checker: &Checker) -> Option<Epoch> {

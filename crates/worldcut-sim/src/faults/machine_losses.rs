@@ -26,8 +26,13 @@ use crate::statistics::Statistics;
 
 /// Together with a machine's loss, these could remove the last copy of a snapshot or the last
 /// server, or race with the leader's own topology changes.
-const EXCLUDED_FAULTS: [FaultKind; 4] =
-    [FaultKind::DiskLoss, FaultKind::DiskCorruption, FaultKind::Drain, FaultKind::TopologyChange];
+const EXCLUDED_FAULTS: [FaultKind; 5] = [
+    FaultKind::DiskLoss,
+    FaultKind::FileLoss,
+    FaultKind::DiskCorruption,
+    FaultKind::Drain,
+    FaultKind::TopologyChange,
+];
 
 impl Plan {
     /// Gives the plan four to eight machines and the default voters, and makes it lose all but three.

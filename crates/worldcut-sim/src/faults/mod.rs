@@ -1,15 +1,17 @@
 //! Faults, and their effect on a simulation.
 
+mod files;
 mod generator;
 mod machine_losses;
-mod sync_markers;
 
 use std::time::Duration;
 
+pub(crate) use files::{HIDDEN_FILE_PREFIX, restore_hidden_files};
 pub(crate) use generator::FaultGenerator;
 pub use generator::FaultKind;
 use worldcut_protocol::disk::MemoryDisk;
 use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::admin::AdminRequest;
 
 use crate::cluster::StopMode;
@@ -53,6 +55,26 @@ pub enum Fault {
     RemoveArchiveFile {
         node: NodeId,
         index: usize,
+    },
+    /// The stores lose power together. Each then loses its file as in [`Fault::RemoveArchiveFile`],
+    /// unless the replicas of a shard would together lack a part of a required snapshot.
+    RemoveRedundantFiles(Vec<(NodeId, usize)>),
+    /// Like [`Fault::RemoveArchiveFile`], but the store starts at once. When the fault ends, an
+    /// operator puts the file back and restarts the store.
+    HideArchiveFile {
+        node: NodeId,
+        index: usize,
+    },
+    /// Another program takes all but `free_bytes` of the file system.
+    FillDisk {
+        node: NodeId,
+        free_bytes: u64,
+    },
+    /// Reads from `offset` on return a flipped bit in the files whose names end with `suffix`.
+    MisreadDisk {
+        node: NodeId,
+        suffix: &'static str,
+        offset: u64,
     },
     /// Each write and sync fails with this probability.
     FailDisk(NodeId, f64),
@@ -119,9 +141,7 @@ impl Simulation {
                 }
             }
             Fault::WipeDisk(node) => {
-                if let Some(placement) = self.checker.catalog.get_placement() {
-                    self.checker.causes.record_wiped_disk(node, placement);
-                }
+                self.record_missing_data(node);
                 self.replace_disk(node, None, duration);
             }
             Fault::RevertDisk(node) => {
@@ -139,14 +159,29 @@ impl Simulation {
             }
             Fault::TruncateSyncMarker { node, index, byte_count } => {
                 self.stop_node(node, StopMode::PowerLoss, duration);
-                sync_markers::truncate_marker(self.cluster.get_disk(node), index, byte_count);
+                files::truncate_marker(self.cluster.get_disk(node), index, byte_count);
             }
             Fault::RemoveArchiveFile { node, index } => {
                 let disk = self.cluster.copy_disk(node);
-                if let Some(name) = sync_markers::remove_marked_file(&disk, index) {
+                if let Some(name) = files::remove_marked_file(&disk, index) {
                     self.checker.lost_files.add_file(node, name);
                 }
                 self.replace_disk(node, Some(disk), duration);
+            }
+            Fault::RemoveRedundantFiles(files) => self.remove_redundant_files(&files, duration),
+            Fault::HideArchiveFile { node, index } => {
+                self.stop_node(node, StopMode::PowerLoss, Duration::ZERO);
+                self.record_missing_data(node);
+                files::hide_marked_file(self.cluster.get_disk(node), index);
+                self.schedule_storage_repair(node, FaultKind::HiddenFile, end_time);
+            }
+            Fault::FillDisk { node, free_bytes } => {
+                self.cluster.get_disk(node).set_quota(Some(self.get_used_bytes(node) + free_bytes));
+                self.schedule_storage_repair(node, FaultKind::FullDisk, end_time);
+            }
+            Fault::MisreadDisk { node, suffix, offset } => {
+                self.cluster.get_disk(node).set_misread_bytes(suffix, offset..u64::MAX);
+                self.schedule_storage_repair(node, FaultKind::Misreads, end_time);
             }
             Fault::FailDisk(node, probability) => {
                 self.cluster.get_disk(node).set_error_probability(probability);
@@ -157,7 +192,7 @@ impl Simulation {
                     self.stop_node(node, StopMode::Crash, Duration::ZERO);
                 }
                 self.cluster.get_disk(node).set_unreadable(suffix, offset..u64::MAX);
-                self.cluster.queue.schedule_event(end_time, Event::RepairReads(node));
+                self.schedule_storage_repair(node, FaultKind::ReadErrors, end_time);
             }
             Fault::HangDisk { node, includes_writes } => {
                 self.cluster.hang_disk(node, includes_writes, end_time);
@@ -171,6 +206,54 @@ impl Simulation {
             }
             Fault::Admin(request) => drop(self.send_admin_request(request)),
         }
+    }
+
+    fn record_missing_data(&mut self, node: NodeId) {
+        if let Some(placement) = self.checker.catalog.get_placement() {
+            self.checker.causes.record_wiped_disk(node, placement);
+        }
+    }
+
+    fn remove_redundant_files(&mut self, files: &[(NodeId, usize)], duration: Duration) {
+        files.iter().for_each(|(node, _)| self.stop_node(*node, StopMode::PowerLoss, duration));
+        for &(node, index) in files {
+            let disk = self.cluster.copy_disk(node);
+            if let Some(name) = files::remove_marked_file(&disk, index)
+                && self.checker.is_loss_repairable(node, &disk, &self.cluster)
+            {
+                tracing::info!(%node, name, "removed a file");
+                self.checker.lost_files.add_file(node, name);
+                self.record_missing_data(node);
+                self.replace_disk(node, Some(disk), duration);
+            }
+        }
+    }
+
+    fn schedule_storage_repair(&mut self, node: NodeId, kind: FaultKind, end_time: Time) {
+        let repair_time = self.storage_repair_times.entry((node, kind)).or_default();
+        *repair_time = end_time.max(*repair_time);
+        self.cluster.queue.schedule_event(end_time, Event::RepairStorage(node, kind));
+    }
+
+    /// Ends the faults of `kind` on `node`, unless one of them lasts longer.
+    pub(crate) fn repair_storage(&mut self, node: NodeId, kind: FaultKind) {
+        let disk = self.cluster.get_disk(node);
+        match kind {
+            _ if self.get_time() < self.storage_repair_times[&(node, kind)] => {}
+            FaultKind::ReadErrors => disk.set_unreadable("", 0..0),
+            FaultKind::Misreads => disk.set_misread_bytes("", 0..0),
+            FaultKind::FullDisk => disk.set_quota(None),
+            FaultKind::HiddenFile => self.restore_files(node),
+            _ => unreachable!("a fault of kind {kind:?} needs no repair"),
+        }
+    }
+
+    fn restore_files(&mut self, node: NodeId) {
+        let has_hidden_file = !files::list_hidden_files(self.cluster.get_disk(node)).is_empty();
+        if has_hidden_file && self.cluster.get_incarnation(node).is_some() {
+            self.stop_node(node, StopMode::Crash, Duration::ZERO);
+        }
+        restore_hidden_files(self.cluster.get_disk(node));
     }
 
     fn stop_node(&mut self, node: NodeId, mode: StopMode, duration: Duration) {

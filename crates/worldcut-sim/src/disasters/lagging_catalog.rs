@@ -1,0 +1,81 @@
+//! A cold start in which only the stores know the newest complete snapshot.
+
+use std::time::Duration;
+
+use worldcut_protocol::ids::{NodeId, Role};
+
+use super::DiskImages;
+use crate::check::{Violation, ensure};
+use crate::simulation::{LIVENESS_TIMEOUT, Simulation};
+
+/// The operator runs `manager recover` if the world has not resumed after this many failure timeouts.
+const RESUME_TIMEOUTS: u32 = 12;
+
+impl Simulation {
+    /// The world may resume by itself or after `manager recover`. Either way the checkers require
+    /// it to continue the newest complete snapshot.
+    pub(super) fn start_with_lagging_catalog(&mut self) -> Result<(), Violation> {
+        self.run_random_interval()?;
+        self.wait_for_repairs()?;
+        self.complete_snapshot()?;
+        let images = self.copy_disks();
+        for _ in 0..self.random.choose_one(&[1, 1, 1, 2, 5]) {
+            self.complete_snapshot()?;
+        }
+        let limit = Duration::from_millis(self.random.choose_one(&[0, 10, 100, 1_000]));
+        let delay = self.random.draw_duration(limit);
+        self.run_for(delay)?;
+
+        let nodes = self.list_nodes();
+        self.power_off(&nodes);
+        let managers = Vec::from_iter(self.cluster.topology.list_nodes(Role::Manager));
+        let follower = self.random.choose_one(&managers);
+        for &manager in &managers {
+            let is_stale = manager == follower || self.random.draw_bool(0.5);
+            self.replace_disks(&[manager], is_stale.then_some(&images));
+        }
+        if self.random.draw_bool(0.3) {
+            self.revert_redundant_stores(&images);
+        }
+        // A manager whose log is longer than the new leader's starts a catalog reconstruction by itself.
+        self.checker.causes.record_recovery();
+        let generation = self.get_placement().generation;
+        let timeout = self.plan.get_failure_timeout();
+        for node in nodes {
+            let delay = self.random.draw_duration(timeout / 10);
+            self.power_on(&[node], delay);
+        }
+        for _ in 0..RESUME_TIMEOUTS {
+            self.run_for(timeout)?;
+            if self.get_placement().generation > generation {
+                return Ok(());
+            }
+        }
+        self.recover_without_loss(&managers)
+    }
+
+    /// Runs until the instant at which the next snapshot is announced as complete.
+    fn complete_snapshot(&mut self) -> Result<(), Violation> {
+        let epoch = self.get_newest_snapshot().epoch;
+        let deadline = self.get_time() + LIVENESS_TIMEOUT;
+        // A rollback or a blocked cluster fails a request.
+        while self.get_newest_snapshot().epoch == epoch {
+            ensure!(self.get_time() < deadline, Liveness, "no snapshot follows snapshot {epoch}");
+            let request = self.request_snapshot();
+            self.run_until("a snapshot completes", |it| {
+                it.get_newest_snapshot().epoch > epoch || it.operator.replies.contains_key(&request)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Gives all stores but one their disks in `images`, if that one has every kept snapshot.
+    fn revert_redundant_stores(&mut self, images: &DiskImages) {
+        let current_store = self.choose_store();
+        if self.checker.has_every_kept_snapshot(current_store, &self.cluster) {
+            let mut stores: Vec<NodeId> = self.cluster.topology.list_nodes(Role::Store).collect();
+            stores.retain(|store| *store != current_store);
+            self.replace_disks(&stores, Some(images));
+        }
+    }
+}
