@@ -1,56 +1,18 @@
 //! The stored form of the world: rows, and messages in flight.
 //!
-//! All state is rows, `(object, tag, key) -> bytes`. The engine's own rows have the tags below;
-//! the game's components follow them. This file is part of the archive format.
+//! All state is rows, `(object, tag, key) -> bytes`. [`tag`] and the constants of [`RowKey`] list
+//! the engine's own rows. This module is part of the archive format.
+
+mod registry;
 
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::registry::tag;
 use crate::codec::{self, DecodeError, Slice};
 use crate::ids::{Currency, ItemId, ObjectId, ShardId};
-
-/// Row tags, with the key and value of each.
-pub mod tag {
-    /// Key 0, [`super::Meta`]. An object exists in the shard that has this row.
-    pub const META: u32 = 0;
-    /// Key [`super::pack_balance_key`], a nonzero `u64` amount.
-    pub const BALANCE: u32 = 1;
-    /// Key the item id, [`super::ItemRow`].
-    pub const ITEM: u32 = 2;
-    /// Key 0, the object's position. Key 1, its zone, if that is not the zone of its shard.
-    pub const POSITION: u32 = 3;
-    /// Key 0, empty. The object's kind's tick handler runs on every tick.
-    pub const TICKING: u32 = 4;
-    /// Key the timer id, its due tick and message.
-    pub const TIMER: u32 = 5;
-    /// Key the call id, what to do with the reply.
-    pub const CALL: u32 = 6;
-    /// Key 0, a player's newest connection; under higher keys, its sessions.
-    pub const SESSIONS: u32 = 7;
-    /// Key the session number and sequence number, an action's state or result.
-    pub const ACTION: u32 = 8;
-    /// Key 0, in the home shard of an object that is elsewhere: its location.
-    /// Key 1, in an object that has just migrated: where it came from, and the last tick it had there.
-    /// Key 4, in a zone object: the rest of the tick that the snapshot's cut interrupted.
-    pub const LOCATION: u32 = 9;
-    /// In the home shard of an object that is in transit: an [`super::Envelope`] that waits for it.
-    pub const PARKED: u32 = 10;
-    /// Key the event's id, in a zone object: an event for the studio's back end.
-    pub const EVENT: u32 = 11;
-    /// Key 0, the number of escrow pockets that the object has created.
-    pub const ESCROW_COUNT: u32 = 12;
-    /// Key 0, in a zone object: the `worldcut_core::compatibility::Build` that last ran the shard.
-    /// Key 1, the layouts of the stored types.
-    pub const BUILD: u32 = 13;
-    /// Key a zone, in every zone object: that zone's [`crate::split::Split`], if it was ever split.
-    pub const SPLIT: u32 = 14;
-    /// In a zone object: a `worldcut_core::api::ComponentRepair`, under a key that is never reused.
-    pub const REPAIR: u32 = 15;
-    /// The tag of the game's component 0.
-    pub const FIRST_COMPONENT: u32 = 16;
-}
 
 /// Identifies a row within an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,12 +38,6 @@ impl PartialOrd for RowKey {
 }
 
 impl RowKey {
-    pub const META: Self = Self::new(tag::META, 0);
-    /// The balance of [`Currency::GOLD`] in the main pocket.
-    pub const GOLD: Self = Self::new(tag::BALANCE, 0);
-    pub const POSITION: Self = Self::new(tag::POSITION, 0);
-    pub const OFFLOADED_ZONE: Self = Self::new(tag::POSITION, 1);
-
     pub const fn new(tag: u32, key: u64) -> Self {
         Self { tag, key }
     }
@@ -221,7 +177,7 @@ pub fn visit_row_holdings(
             visit(Holding::Amount(unpack_balance_key(key.key).1, codec::decode(value)?))
         }
         tag::ITEM => visit(Holding::Item(ItemId(key.key))),
-        tag::PARKED => codec::decode::<Envelope>(value)?.visit_holdings(visit)?,
+        tag::PARKED | tag::SUSPENDED => codec::decode::<Envelope>(value)?.visit_holdings(visit)?,
         _ => {}
     }
     Ok(())

@@ -103,7 +103,12 @@ impl Workload {
     }
 
     fn draw_hop(&mut self) -> Hop {
-        let behaviors = [(Behavior::Serve, 10), (Behavior::Fail, 1), (Behavior::Panic, 1)];
+        let behaviors = [
+            (Behavior::Serve, 9),
+            (Behavior::Refund, 1),
+            (Behavior::Fail, 1),
+            (Behavior::Panic, 1),
+        ];
         Hop {
             object: self.draw_player(),
             behavior: self.random.choose_weighted(&behaviors).expect("the weights are positive"),

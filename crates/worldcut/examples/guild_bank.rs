@@ -57,12 +57,13 @@ fn register(game: &mut Game) {
     });
 
     game.add_action("found_guild", |cx, FoundGuild| {
-        let bank = cx.create_object("guild_bank", FoundGuild)?;
+        // The bank and its leader commit together, so no request finds a bank without one.
+        let founder = cx.get_id();
+        let bank = cx.create_object_with("guild_bank", |bank| {
+            bank.set(founder, Rank::Leader);
+            Ok(())
+        })?;
         cx.reply(bank)
-    });
-    game.add_handler("guild_bank", |cx, FoundGuild| {
-        cx.set(cx.get_sending_object()?, Rank::Leader);
-        cx.reply(cx.get_id())
     });
 
     game.add_action("set_rank", |cx, request: SetRank| cx.call(request.bank, request, &[]));

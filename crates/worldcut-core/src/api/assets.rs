@@ -105,7 +105,7 @@ impl Context<'_> {
     /// Returns an escrow pocket that this object has not created before. The keys count down from
     /// [`MAX_ESCROW_KEY`], so they stay clear of small keys that the game chooses itself.
     pub fn create_escrow(&mut self) -> Pocket {
-        let key = RowKey::new(tag::ESCROW_COUNT, 0);
+        let key = RowKey::ESCROW_COUNT;
         let count: u64 = self.decode_row(key).expect("only the engine writes it").unwrap_or(0);
         self.write_row(key, &(count + 1));
         Pocket::Escrow(MAX_ESCROW_KEY - count)

@@ -1,4 +1,4 @@
-//! One handler's view of one object: identity, components and lifecycle.
+//! One handler's view of one object: identity and components.
 
 use std::any::type_name;
 
@@ -11,11 +11,9 @@ use worldcut_protocol::ids::{
 };
 use worldcut_protocol::protocol::session::Principal;
 use worldcut_protocol::quarantine::HandlerId;
-use worldcut_protocol::rows::{Holding, Meta, RowKey, Typed, tag};
+use worldcut_protocol::rows::{RowKey, Typed, tag};
 
-use super::{
-    Blob, Component, Error, Game, Key, MAX_TAG, Message, Origin, Result, TypedExt, ZONE_KIND,
-};
+use super::{Blob, Component, Error, Game, Key, MAX_TAG, Origin, Result, TypedExt};
 use crate::compatibility::assert_round_trip;
 use crate::world::{Executor, Object, Shard, Value};
 
@@ -71,7 +69,10 @@ impl<'a> Context<'a> {
 
     /// Returns the kind with which the object was created.
     pub fn get_kind(&self) -> &'a str {
-        self.shard.table.get_kind(self.object).unwrap_or_default()
+        match self.executor.staging.initialized_object {
+            Some((kind, _)) => kind,
+            None => self.shard.table.get_kind(self.object).unwrap_or_default(),
+        }
     }
 
     /// In a continuation, this is the sender of the handler that made the call.
@@ -191,25 +192,8 @@ impl<'a> Context<'a> {
 
     /// Starts or stops running the kind's tick handler on this object.
     pub fn set_ticking(&mut self, is_ticking: bool) {
-        let key = RowKey::new(tag::TICKING, 0);
+        let key = RowKey::TICKING;
         if is_ticking { self.write_row(key, &()) } else { self.remove_row(key) }
-    }
-
-    /// Creates an empty object in this zone, and sends it `first`.
-    pub fn create_object<M: Message>(&mut self, kind: &'static str, first: M) -> Result<ObjectId> {
-        self.check_capacity(self.shard.id)?;
-        // A handler may ignore the error, so the step that can fail comes before the creation.
-        let id = self.allocate_object_id(kind)?;
-        self.send(id, first, &[])?;
-        self.stage_object(id, kind);
-        Ok(id)
-    }
-
-    /// Destroys this object when the handler returns. Fails if it holds assets or awaits a reply.
-    pub fn destroy_object(&mut self) -> Result<()> {
-        self.check_destructible()?;
-        self.executor.staging.is_destroyed = true;
-        Ok(())
     }
 
     /// Calls the game's `handler` for `tag`, unless it is quarantined on this object.
@@ -224,40 +208,6 @@ impl<'a> Context<'a> {
         result
     }
 
-    pub(crate) fn check_destructible(&self) -> Result<()> {
-        let cause = if self.get_kind() == ZONE_KIND {
-            "is a zone"
-        } else if self.holds_assets() {
-            "holds assets"
-        } else if self.read_next_row(tag::CALL, None).is_some() {
-            "has an unanswered call"
-        } else {
-            return Ok(());
-        };
-        let message = format!("object {} {cause}, so it cannot be destroyed", self.id);
-        Err(Error::new(Error::FORBIDDEN, message))
-    }
-
-    pub(crate) fn allocate_object_id(&mut self, kind: &str) -> Result<ObjectId> {
-        if kind == ZONE_KIND {
-            return Err(Error::new(Error::FORBIDDEN, format!("the kind {kind} is the engine's")));
-        }
-        // Counter 0 is the zone object's.
-        let id = self.pack_id(self.executor.staging.counters.objects + 1)?;
-        self.executor.staging.counters.objects += 1;
-        Ok(ObjectId(id))
-    }
-
-    pub(crate) fn stage_object(&mut self, id: ObjectId, kind: &str) {
-        let meta = Value::encode(&Meta { kind, migration_count: 0 }, &mut self.executor.scratch);
-        self.executor.staging.new_objects.push((id, RowKey::META, meta));
-        // What an offloaded object creates is in the same zone.
-        if let Some(zone) = self.object.get_row(RowKey::OFFLOADED_ZONE) {
-            self.executor.staging.new_objects.push((id, RowKey::OFFLOADED_ZONE, zone.clone()));
-        }
-        self.executor.staging.mints.push((Holding::Object(id), 0));
-    }
-
     fn get_component_tag<C: Component>(&self) -> u32 {
         self.game.check_tag_owner::<C>(C::TAG);
         const { get_row_tag(C::TAG) }
@@ -268,7 +218,7 @@ impl<'a> Context<'a> {
         RowKey::new(const { get_row_tag(B::TAG) }, key)
     }
 
-    fn pack_id(&self, counter: u64) -> Result<u64> {
+    pub(super) fn pack_id(&self, counter: u64) -> Result<u64> {
         let (executor, shard) = (&*self.executor, self.shard.id);
         let earlier_count = self.shard.count_ids_before(executor.epoch);
         if executor.staging.counters.count_unique_ids() - earlier_count >= MAX_IDS_PER_EPOCH {

@@ -53,6 +53,11 @@ impl Error {
         Self { code: code.into(), message: message.into() }
     }
 
+    /// Returns whether the engine repeats a timer or a first message that fails with this error.
+    pub(crate) fn is_temporary(&self) -> bool {
+        [Self::OVERLOADED, Self::QUARANTINED].contains(&&*self.code)
+    }
+
     /// Returns the error as it may be sent. Its text can quote input, and cannot be refused.
     pub(crate) fn truncate(&self) -> Self {
         let truncate = |text: &str| text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned();

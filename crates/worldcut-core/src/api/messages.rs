@@ -32,7 +32,8 @@ const MAX_SMALL_REPLY_BYTES: usize = 4 << 10;
 const REPLY_BACKLOG_TICKS: Tick = 4;
 
 /// Proof that a handler has arranged a reply of type `R`. Only [`Context::reply`],
-/// [`Context::call`] and [`Context::call_then`] construct one, and a handler may construct one only.
+/// [`Context::reply_error`], [`Context::call`] and [`Context::call_then`] construct one, and a
+/// handler may construct one only.
 #[derive(Debug)]
 #[must_use]
 pub struct Step<R>(PhantomData<R>);
@@ -95,7 +96,17 @@ impl Context<'_> {
             MAX_MESSAGE_BYTES,
         )?;
         std::mem::swap(&mut staging.reply_bytes, buffer);
-        staging.reply_type = Some((R::TAG, R::VERSION));
+        staging.reply = Some(Ok((R::TAG, R::VERSION)));
+        staging.step_count += 1;
+        Ok(Step(PhantomData))
+    }
+
+    /// Answers the request or action with `error`, and commits this handler's effects. Returning
+    /// `Err` would discard them, so use this to report a failure after a refund.
+    pub fn reply_error<R>(&mut self, error: impl Into<Error>) -> Result<Step<R>> {
+        let staging = &mut self.executor.staging;
+        let error = staging.progress.qualify_error(error.into()).truncate();
+        staging.reply = Some(Err(Box::new(error)));
         staging.step_count += 1;
         Ok(Step(PhantomData))
     }
@@ -107,7 +118,8 @@ impl Context<'_> {
     }
 
     /// Sends a request, and runs the handler registered for `continuation` on its reply. Assets
-    /// that come with the reply are already in the main pocket by then.
+    /// that come with the reply are already in the main pocket by then. While the continuation is
+    /// quarantined, the reply and its assets wait.
     pub fn call_then<M: Message, C: Message>(
         &mut self,
         to: ObjectId,
@@ -296,7 +308,7 @@ impl Context<'_> {
     /// Returns the row of the handler's call, if that has no continuation. It then holds no game data.
     pub(crate) fn find_forwarding_row(&self) -> Option<&[u8]> {
         let staging = &self.executor.staging;
-        let has_called = staging.step_count == 1 && staging.reply_type.is_none();
+        let has_called = staging.step_count == 1 && staging.reply.is_none();
         let row = self.read_row(RowKey::new(tag::CALL, has_called.then_some(staging.call_id)?))?;
         worldcut_protocol::codec::decode::<CallRow>(row).ok()?.continuation.is_none().then_some(row)
     }
@@ -309,7 +321,18 @@ impl Context<'_> {
             return Err(Error::new(Error::INTERNAL, message));
         }
         let call_id = staging.call_id;
-        let Some((tag, version)) = staging.reply_type else { return self.hold_refund(call_id) };
+        let (tag, version) = match &staging.reply {
+            None => return self.hold_refund(call_id),
+            Some(Ok(reply_type)) => *reply_type,
+            Some(Err(error)) => {
+                let error = error.clone();
+                // The caller must not conclude from the error that nothing has changed.
+                if staging.has_effects() {
+                    staging.progress = staging.progress.max(Progress::CallerChanged);
+                }
+                return self.answer_origin(Err(&error));
+            }
+        };
         let bytes = std::mem::take(&mut staging.reply_bytes);
         let result = self.answer_origin(Ok(Typed { tag, version, bytes: Slice(&bytes) }));
         self.executor.staging.reply_bytes = bytes;

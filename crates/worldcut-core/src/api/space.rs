@@ -19,7 +19,10 @@ impl Context<'_> {
 
     /// Returns the zone that this object is in. If that is split, another shard may hold the object.
     pub fn get_shard(&self) -> ShardId {
-        self.shard.get_zone(self.id)
+        match self.executor.staging.initialized_object {
+            Some((_, zone)) => zone,
+            None => self.shard.get_zone(self.id),
+        }
     }
 
     /// Places this object on the map, which wraps at its edges. If `position` is more than

@@ -7,13 +7,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use worldcut_protocol::codec::{self, Slice};
 use worldcut_protocol::ids::{ItemId, ObjectId, UniqueId};
-use worldcut_protocol::rows::Typed;
+use worldcut_protocol::rows::{Typed, tag};
 
 use super::{Error, Game, Result};
 use crate::compatibility::assert_round_trip;
 
 /// The highest tag that a game's type may have. The engine's own types have higher ones.
-pub const MAX_TAG: u32 = (1 << 20) - 1;
+pub const MAX_TAG: u32 = tag::LAST_COMPONENT - tag::FIRST_COMPONENT;
 
 /// A type that can be saved in the world.
 ///

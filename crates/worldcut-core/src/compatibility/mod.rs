@@ -31,14 +31,12 @@ pub(crate) use self::layout::Layouts;
 pub use self::layout::is_tracing_layout;
 pub use self::record::TypeRecord;
 pub(crate) use self::record::record_layouts;
-use self::record::{LAYOUTS_KEY, SAMPLES_KEY, SIGNATURES_KEY};
 pub(crate) use self::round_trip::assert_round_trip;
 pub(crate) use self::sampling::{Sampler, TypeTracer};
 pub(crate) use self::signatures::Signatures;
 use crate::api::{CallRow, Game, Result, TimerRow, TypedExt};
 
-/// The zone object's row that holds its shard's [`Build`].
-pub const BUILD_KEY: RowKey = RowKey::new(tag::BUILD, 0);
+const UNKNOWN_ROW: &str = "a later version of the engine wrote this kind of row";
 
 /// Identifies the program that runs a game.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +61,8 @@ pub enum Usage {
     Continuation,
     Request,
     Reply,
+    /// A row of the engine itself. Its tag is a row tag, and not that of a type.
+    EngineRow,
 }
 
 /// The unreadable values of one type, version and usage.
@@ -83,6 +83,9 @@ impl fmt::Display for Incompatibility {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { tag, version, usage, count, object, cause, .. } = self;
         let name = self.type_name.unwrap_or("an unknown type");
+        if *usage == Usage::EngineRow {
+            return write!(formatter, "an engine row with tag {tag} on object {object}: {cause}");
+        }
         if *usage == Usage::Layout {
             return write!(
                 formatter,
@@ -170,19 +173,19 @@ impl Checker<'_> {
                     kind = codec::decode::<Meta>(row)?.kind;
                     continue;
                 }
-                tag::BUILD if key == LAYOUTS_KEY => {
+                tag::BUILD if key == RowKey::LAYOUTS => {
                     (self.stored.layouts, self.zone_object) = (codec::decode(row)?, Some(object));
                     continue;
                 }
-                tag::BUILD if key == SIGNATURES_KEY => {
+                tag::BUILD if key == RowKey::SIGNATURES => {
                     self.stored.signatures = codec::decode(row)?;
                     continue;
                 }
-                tag::BUILD if key == SAMPLES_KEY => {
+                tag::BUILD if key == RowKey::SAMPLES => {
                     self.stored.samples = codec::decode(row)?;
                     continue;
                 }
-                tag::PARKED => {
+                tag::PARKED | tag::SUSPENDED => {
                     self.check_message(row)?;
                     continue;
                 }
@@ -195,13 +198,21 @@ impl Checker<'_> {
                     }
                     None => continue,
                 },
-                tag::FIRST_COMPONENT.. => {
+                tag::FIRST_COMPONENT..=tag::LAST_COMPONENT => {
                     let value = Typed::from_row(key.tag - tag::FIRST_COMPONENT, row)?;
                     if let Err(error) = self.game.check_key(value.tag, key.key) {
                         let id = (value.tag, value.version, Usage::Component);
                         self.add_failure(id, (object, 1), error.message.into());
                     }
                     (Usage::Component, value)
+                }
+                row_tag if !tag::is_known(row_tag) => {
+                    self.add_failure(
+                        (row_tag, 0, Usage::EngineRow),
+                        (object, 1),
+                        UNKNOWN_ROW.into(),
+                    );
+                    continue;
                 }
                 _ => continue,
             };
@@ -361,6 +372,15 @@ mod tests {
             [(Component, 2), (Item, 3), (Timer, 2), (Continuation, 2), (Request, 3), (Reply, 1)];
         assert_eq!(count_failures(|_| {}), expected);
         assert_eq!(count_failures(Game::add_type::<Unversioned>), expected);
+    }
+
+    #[test]
+    fn a_row_of_a_later_engine_is_refused() {
+        let rows = [(OBJECT, RowKey::new(tag::FIRST_EXTENDED + 999, 0), &[][..])];
+        let game = Game::new(serde_json::Value::Null);
+        let report =
+            CompatibilityReport::check_shard(&game, rows.into_iter(), &MessageLog::default());
+        assert!(report.unwrap().describe_failure().unwrap().ends_with(UNKNOWN_ROW));
     }
 
     #[test]

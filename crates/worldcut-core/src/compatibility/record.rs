@@ -5,19 +5,12 @@ use std::collections::BTreeMap;
 use worldcut_protocol::archive::ShardImage;
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, ShardId};
-use worldcut_protocol::rows::{RowKey, Typed, tag};
+use worldcut_protocol::rows::{RowKey, Typed};
 
 use super::layout::Samples;
 use super::{Layouts, Signatures};
 use crate::api::{Game, Result, TypedExt};
 use crate::world::{Shard, Value};
-
-/// The zone object's row with the layout of every tag and version that its shard has run.
-pub(super) const LAYOUTS_KEY: RowKey = RowKey::new(tag::BUILD, 1);
-/// The zone object's row with its shard's [`Signatures`].
-pub(super) const SIGNATURES_KEY: RowKey = RowKey::new(tag::BUILD, 2);
-/// The zone object's row with the samples that those layouts needed, if there are any.
-pub(super) const SAMPLES_KEY: RowKey = RowKey::new(tag::BUILD, 3);
 
 /// The layouts and signatures of one shard. Either is empty if an earlier engine last ran it.
 #[derive(Default)]
@@ -36,9 +29,12 @@ impl TypeRecord {
 
     fn from_rows<'a>(get_row: impl Fn(RowKey) -> Option<&'a [u8]>) -> Result<Self> {
         Ok(Self {
-            layouts: get_row(LAYOUTS_KEY).map(codec::decode).transpose()?.unwrap_or_default(),
-            samples: get_row(SAMPLES_KEY).map(codec::decode).transpose()?.unwrap_or_default(),
-            signatures: get_row(SIGNATURES_KEY).map(codec::decode).transpose()?.unwrap_or_default(),
+            layouts: get_row(RowKey::LAYOUTS).map(codec::decode).transpose()?.unwrap_or_default(),
+            samples: get_row(RowKey::SAMPLES).map(codec::decode).transpose()?.unwrap_or_default(),
+            signatures: get_row(RowKey::SIGNATURES)
+                .map(codec::decode)
+                .transpose()?
+                .unwrap_or_default(),
         })
     }
 
@@ -84,12 +80,12 @@ pub(crate) fn record_layouts(shard: &mut Shard, game: &Game) {
     shard.sampler_revision = game.sampler.get_revision();
     record.add_game(game);
     let layouts = Value::encode(&record.layouts, &mut Vec::new());
-    shard.table.write_row(zone_object, LAYOUTS_KEY, Some(layouts));
+    shard.table.write_row(zone_object, RowKey::LAYOUTS, Some(layouts));
     let signatures = Value::encode(&record.signatures, &mut Vec::new());
-    shard.table.write_row(zone_object, SIGNATURES_KEY, Some(signatures));
+    shard.table.write_row(zone_object, RowKey::SIGNATURES, Some(signatures));
     let samples =
         (!record.samples.is_empty()).then(|| Value::encode(&record.samples, &mut Vec::new()));
-    shard.table.write_row(zone_object, SAMPLES_KEY, samples);
+    shard.table.write_row(zone_object, RowKey::SAMPLES, samples);
 }
 
 #[cfg(test)]
@@ -99,7 +95,7 @@ mod tests {
     #[test]
     fn samples_keep_their_stored_form() {
         let row = [1, 7, 4, 2, 1, 10, 2, 11, 12];
-        let get_row = |key| (key == RowKey::new(tag::BUILD, 3)).then_some(&row[..]);
+        let get_row = |key| (key == RowKey::SAMPLES).then_some(&row[..]);
         let samples = TypeRecord::from_rows(get_row).unwrap().samples;
         assert_eq!(samples, [((7, 4), [vec![10], vec![11, 12]].into())].into());
         assert_eq!(codec::encode(&samples), row);

@@ -184,7 +184,7 @@ fn describe_change(entry: &JournalEntry) -> Option<Operation<'_>> {
     match (entry.before.as_deref(), entry.after.as_deref()) {
         (before, after) if before == after => None,
         (Some(before), Some(after))
-            if entry.key.tag >= tag::FIRST_COMPONENT
+            if (tag::FIRST_COMPONENT..=tag::LAST_COMPONENT).contains(&entry.key.tag)
                 && before.len() == after.len()
                 && after.len() >= MIN_PATCHED_ROW_BYTES =>
         {

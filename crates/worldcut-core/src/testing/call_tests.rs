@@ -166,9 +166,20 @@ fn a_failure_of_the_engine_after_a_commit_is_incomplete() {
     assert_eq!(market.buy(1, "", "panic"), (Error::INCOMPLETE.into(), 1));
     assert_eq!(market.buy(1, "", "call"), (Error::INCOMPLETE.into(), 1));
     assert_eq!(market.buy(1, "", "refuse"), ("unwanted".into(), 1));
+}
+
+#[test]
+fn a_continuation_that_is_quarantined_on_its_object_finishes_after_the_release() {
+    let mut market = Market::new();
     let continuation = HandlerId { object: market.buyer, tag: Conclude::TAG };
     market.world.executor.quarantined.insert(continuation);
-    assert_eq!(market.buy(1, "", "reply"), (Error::INCOMPLETE.into(), 1));
+    let id = market.submit_purchase(1, "", "reply");
+    market.world.run_ticks(3);
+    assert_eq!(market.world.get_action_state(id), ActionState::Pending);
+    market.world.executor.quarantined.clear();
+    market.world.run_tick();
+    assert_eq!(market.describe_result(id), "value");
+    assert_eq!(market.world.get_balance(market.shop, GOLD), 1);
 }
 
 /// A dealer keeps the attached gold, and passes the purchase on without a price.

@@ -288,9 +288,13 @@ fn a_quarantine_covers_the_deserialization_of_actions_and_replies() {
     });
     let object = world.create_object(ShardId(0), "player", |_| Ok(()));
     world.executor.quarantined.insert(HandlerId { object, tag: Fatal::TAG });
-    for kind in ["fatal", "call", "call_then"] {
+    for kind in ["fatal", "call"] {
         expect_code(world.run_action(object, json!({"kind": kind})), Error::QUARANTINED);
     }
+    // Decoding the continuation or its reply would panic, and so finish the action.
+    let action = world.submit_action(object, json!({"kind": "call_then"}));
+    world.run_ticks(3);
+    assert_eq!(world.get_action_state(action), ActionState::Pending);
 }
 
 #[test]

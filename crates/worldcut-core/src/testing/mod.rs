@@ -5,6 +5,10 @@ mod call_tests;
 #[cfg(test)]
 mod command_tests;
 #[cfg(test)]
+mod creation_tests;
+#[cfg(test)]
+mod exchange_tests;
+#[cfg(test)]
 mod large_objects;
 #[cfg(test)]
 mod mirror_tests;
@@ -38,11 +42,12 @@ use worldcut_protocol::defect::Defects;
 use worldcut_protocol::envelope::{list_messages, peek_shard};
 use worldcut_protocol::ids::{Currency, ItemId, NodeId, ObjectId, Role, ShardId};
 pub use worldcut_protocol::protocol::session::Principal;
+use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::Envelope;
 use worldcut_protocol::topology::WorldMap;
 
 pub use self::sessions::{ActionId, ActionState};
-use crate::api::{Component, Context, Game, Pocket, Result, Zone};
+use crate::api::{Component, Context, Game, Message, Pocket, Result, Zone};
 use crate::world::{Dispatcher, Executor, Mirrors, Shard, TickProgress};
 
 /// A game that has not settled after this many messages is taken to loop.
@@ -204,6 +209,14 @@ impl TestWorld {
             self.run_tick();
             self.deliver_all_messages();
         }
+    }
+
+    /// Quarantines the handlers and the continuation of `M` on all objects, or releases them, as
+    /// `handler quarantine` and `handler release` do.
+    pub fn set_quarantine<M: Message>(&mut self, is_quarantined: bool) {
+        let handler = HandlerId { object: HandlerId::ALL_OBJECTS_BY_OPERATOR, tag: M::TAG };
+        self.executor.quarantined.retain(|other| other.tag != M::TAG);
+        self.executor.quarantined.extend(is_quarantined.then_some(handler));
     }
 
     /// Cuts the world as it is, messages in flight included, and completes the snapshot at once.

@@ -6,13 +6,10 @@
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
-use worldcut_protocol::rows::{RowKey, tag};
+use worldcut_protocol::rows::RowKey;
 
 use super::dispatch::Dispatcher;
 use super::{Shard, Value};
-
-/// The key of an [`Arrival`]. It is a row, so that it outlasts a rollback and a move of the shard.
-pub(super) const ARRIVAL_KEY: RowKey = RowKey::new(tag::LOCATION, 1);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Arrival {
@@ -25,11 +22,11 @@ impl Shard {
     /// Adds the [`Arrival`] to the sorted `rows` of an object that leaves this shard.
     pub(super) fn add_arrival_row(&self, rows: &mut Vec<(RowKey, Value)>) {
         let mut arrival = Arrival { source: self.id, tick: self.summary.tick };
-        let index = rows.partition_point(|(key, _)| *key < ARRIVAL_KEY);
-        if rows.get(index).is_some_and(|(key, _)| *key == ARRIVAL_KEY) {
+        let index = rows.partition_point(|(key, _)| *key < RowKey::ARRIVAL);
+        if rows.get(index).is_some_and(|(key, _)| *key == RowKey::ARRIVAL) {
             arrival.tick = arrival.tick.max(decode_arrival(&rows.remove(index).1).tick);
         }
-        rows.insert(index, (ARRIVAL_KEY, Value::encode(&arrival, &mut Vec::new())));
+        rows.insert(index, (RowKey::ARRIVAL, Value::encode(&arrival, &mut Vec::new())));
     }
 
     /// Returns whether `id` has had this shard's current tick in another shard.
@@ -49,7 +46,7 @@ impl Shard {
         let past =
             self.table.indexes.arrivals.iter().filter(|(_, tick)| **tick < self.summary.tick);
         for id in Vec::from_iter(past.map(|(id, _)| *id)) {
-            self.table.write_row(id, ARRIVAL_KEY, None);
+            self.table.write_row(id, RowKey::ARRIVAL, None);
         }
     }
 }

@@ -14,7 +14,7 @@ use worldcut_protocol::rows::{
     AttachedAssets, Body, Envelope, Holding, Location, Meta, RowKey, tag,
 };
 
-use super::arrivals::{ARRIVAL_KEY, decode_arrival};
+use super::arrivals::decode_arrival;
 use super::dispatch::Dispatcher;
 use super::object::get_row_bytes;
 use super::outbox::{MIN_LARGE_MESSAGE_BYTES, encode_batch};
@@ -22,7 +22,6 @@ use super::session::pack_results;
 use super::{Invocation, Value};
 use crate::api::Error;
 
-const LOCATION_KEY: RowKey = RowKey::new(tag::LOCATION, 0);
 const HINT_COUNT: usize = 4096;
 
 /// A fixed-size cache of where objects last answered from. A wrong hint costs two more hops.
@@ -97,7 +96,7 @@ impl Dispatcher<'_> {
     pub(super) fn install_object(&mut self, id: ObjectId, rows: &[(RowKey, Slice)]) {
         let values = rows.iter().map(|(key, bytes)| (*key, Some(Value::from(bytes.0))));
         self.shard.table.write_rows(id, values);
-        if let Some(row) = self.shard.table.get_row(id, ARRIVAL_KEY) {
+        if let Some(row) = self.shard.table.get_row(id, RowKey::ARRIVAL) {
             self.record_immigrant(id, decode_arrival(row).source);
         }
         if self.shard.is_late_arrival(id) {
@@ -137,7 +136,7 @@ impl Dispatcher<'_> {
     /// Updates the home's entry, and sends the parked messages on their way again.
     pub(super) fn set_location(&mut self, id: ObjectId, location: Option<Location>) {
         let row = location.map(|location| Value::encode(&location, &mut self.executor.scratch));
-        self.shard.table.write_row(id, LOCATION_KEY, row);
+        self.shard.table.write_row(id, RowKey::LOCATION, row);
         let Some(object) = self.shard.table.get_object(id) else { return };
         let rows = object.list_rows(RowKey::new(tag::PARKED, 0));
         let parked = rows.take_while(|(key, _)| key.tag == tag::PARKED);
@@ -198,7 +197,7 @@ impl Dispatcher<'_> {
     }
 
     fn get_location(&self, id: ObjectId) -> Option<Location> {
-        let row = self.shard.table.get_row(id, LOCATION_KEY)?;
+        let row = self.shard.table.get_row(id, RowKey::LOCATION)?;
         Some(codec::decode(row).expect("only the engine writes location rows"))
     }
 
@@ -221,7 +220,7 @@ impl Dispatcher<'_> {
         });
     }
 
-    fn send_envelope(&mut self, envelope: &Envelope) {
+    pub(super) fn send_envelope(&mut self, envelope: &Envelope) {
         let mut buffer = std::mem::take(&mut self.executor.scratch);
         buffer.clear();
         codec::encode_into(envelope, &mut buffer);

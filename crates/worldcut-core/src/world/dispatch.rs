@@ -118,6 +118,14 @@ impl Dispatcher<'_> {
 
     fn deliver_message(&mut self, slot: usize, envelope: &Envelope) -> Option<u32> {
         let game = self.game;
+        if let Some(first_message) = self.match_first_message(slot, envelope) {
+            self.deliver_first_message(slot, envelope, first_message);
+            return None;
+        }
+        if let Some(continuation_tag) = self.find_quarantined_continuation(envelope) {
+            self.suspend_message(envelope, continuation_tag);
+            return None;
+        }
         if let Some((invocation, message)) = Invocation::from_request(slot, envelope) {
             self.answer_request(invocation, &envelope.attached, |context| {
                 game.run_handler(context, message)
@@ -291,6 +299,9 @@ impl Dispatcher<'_> {
         } else if let Some(target) = migration_target {
             self.emigrate_object(id, target);
         }
+        while let Some((new_id, target)) = self.executor.staging.new_object_targets.pop() {
+            self.emigrate_object(new_id, target);
+        }
     }
 
     #[inline(never)]
@@ -367,7 +378,7 @@ impl Context<'_> {
 }
 
 #[inline]
-fn check_object_limits(context: &Context) -> Result<()> {
+pub(super) fn check_object_limits(context: &Context) -> Result<()> {
     let staging = &context.executor.staging;
     check_size("a handler's messages", staging.message_bytes.len(), MAX_SENT_BYTES)?;
     if staging.is_destroyed {

@@ -180,11 +180,17 @@ impl Executor {
         self.owners.get(shard.to_index()) == Some(&self.server)
     }
 
-    /// Publishes that game code is about to run, unless it is quarantined.
-    pub(crate) fn enter_handler(&mut self, handler: HandlerId) -> Result<()> {
+    #[inline]
+    pub(crate) fn check_quarantine(&self, handler: HandlerId) -> Result<()> {
         if handler.is_quarantined(&self.quarantined) {
             return Err(Error::new(Error::QUARANTINED, format!("{handler} is quarantined")));
         }
+        Ok(())
+    }
+
+    /// Publishes that game code is about to run, unless it is quarantined.
+    pub(crate) fn enter_handler(&mut self, handler: HandlerId) -> Result<()> {
+        self.check_quarantine(handler)?;
         self.process.tracker.enter_handler(handler, self.tick);
         self.process.handler_meter.record_run(handler);
         Ok(())

@@ -10,11 +10,11 @@ use worldcut_protocol::rows::{RowKey, tag};
 use worldcut_protocol::split::Split;
 
 use super::Value;
-use super::arrivals::{ARRIVAL_KEY, decode_arrival};
-use super::missed_ticks::HANDLED_TICK_KEY;
+use super::arrivals::decode_arrival;
 use super::object::get_row_bytes;
 use super::positions::Positions;
-use super::session::{CONNECTION_KEY, ConnectionRow, TOMBSTONE_KEY};
+use super::session::ConnectionRow;
+use super::suspension::SuspendedMessage;
 
 #[derive(Default)]
 pub(crate) struct Indexes {
@@ -25,6 +25,7 @@ pub(crate) struct Indexes {
     pub timers: BTreeSet<(Tick, ObjectId, u64)>,
     /// The tick at which each tombstone expires, and its object.
     pub tombstones: BTreeSet<(Tick, ObjectId)>,
+    pub suspended_messages: BTreeSet<SuspendedMessage>,
     pub positions: Positions,
     /// The zone of each object that is in another zone than this shard's own.
     pub offloaded_objects: IndexMap<ObjectId, ShardId, FixedState>,
@@ -64,6 +65,11 @@ impl Indexes {
                 }
                 self.timers.extend(after.and_then(get_due).map(|due| (due, id, key.key)));
             }
+            tag::SUSPENDED => {
+                let entry = SuspendedMessage::from_row(id, key);
+                self.suspended_messages.remove(&entry);
+                self.suspended_messages.extend(after.map(|_| entry));
+            }
             tag::SPLIT => {
                 let split = after.and_then(|row| codec::decode::<Split>(row).ok());
                 self.splits.remove(&ShardId(key.key as u16));
@@ -77,20 +83,20 @@ impl Indexes {
                     after.and_then(|row| codec::decode(row).ok()),
                 );
             }
-            tag::LOCATION if key == ARRIVAL_KEY => {
+            tag::LEGACY if key == RowKey::ARRIVAL => {
                 set_entry(&mut self.arrivals, id, after.map(|row| decode_arrival(row).tick));
             }
-            tag::LOCATION if key == HANDLED_TICK_KEY => {
+            tag::LEGACY if key == RowKey::HANDLED_TICK => {
                 let tick = after.and_then(|row| codec::decode(row).ok());
                 set_entry(&mut self.handled_ticks, id, tick);
             }
-            tag::LOCATION if key == TOMBSTONE_KEY => {
+            tag::LEGACY if key == RowKey::TOMBSTONE => {
                 if let Some(due) = before.and_then(get_due) {
                     self.tombstones.remove(&(due, id));
                 }
                 self.tombstones.extend(after.and_then(get_due).map(|due| (due, id)));
             }
-            tag::SESSIONS if key == CONNECTION_KEY => {
+            tag::SESSIONS if key == RowKey::CONNECTION => {
                 let row = after.and_then(|row| codec::decode::<ConnectionRow>(row).ok());
                 set_entry(&mut self.connections, id, row.filter(|row| row.is_open));
             }

@@ -4,13 +4,10 @@
 //! object therefore carries the last tick of its handler, and the target runs the later ones in order.
 
 use worldcut_protocol::ids::{ObjectId, Tick};
-use worldcut_protocol::rows::{RowKey, tag};
+use worldcut_protocol::rows::RowKey;
 
 use super::dispatch::Dispatcher;
 use super::{Shard, TickTask, Value};
-
-/// The key of the last tick of an object's handler, until that has run in a current tick of the target.
-pub(super) const HANDLED_TICK_KEY: RowKey = RowKey::new(tag::LOCATION, 2);
 
 /// A shard skips the missed ticks beyond this many, and an object that has more skips them all.
 pub(crate) const MAX_MISSED_TICKS: u64 = 200;
@@ -73,7 +70,7 @@ impl Shard {
         }
     }
 
-    /// Gives an object that is about to leave a [`HANDLED_TICK_KEY`] row, if it is ticking.
+    /// Gives an object that is about to leave a [`RowKey::HANDLED_TICK`] row, if it is ticking.
     pub(super) fn record_handled_tick(&mut self, id: ObjectId) {
         let object = self.table.get_object(id).expect("a handler just ran on the object");
         if object.is_ticking && !self.table.indexes.handled_ticks.contains_key(&id) {
@@ -99,7 +96,7 @@ impl Shard {
         let (mut tasks, tick) = (Vec::new(), self.summary.tick);
         for id in Vec::from_iter(self.table.indexes.handled_ticks.keys().copied()) {
             if !self.table.get_object(id).is_some_and(|object| object.is_ticking) {
-                self.table.write_row(id, HANDLED_TICK_KEY, None);
+                self.table.write_row(id, RowKey::HANDLED_TICK, None);
             } else if !self.has_had_tick(id) {
                 let first_tick = self.get_object_tick(id);
                 tasks.extend((first_tick..tick).map(|tick| TickTask::MissedTick(id, tick)));
@@ -117,14 +114,14 @@ impl Shard {
             Some(_) if tick < self.get_object_tick(id) => return false,
             // Regular ticks omit a hidden object, so its row has to last.
             Some(_) if tick < self.summary.tick || is_hidden => self.write_handled_tick(id, tick),
-            Some(_) => self.table.write_row(id, HANDLED_TICK_KEY, None),
+            Some(_) => self.table.write_row(id, RowKey::HANDLED_TICK, None),
             None => return tick == self.summary.tick && !is_hidden,
         }
         true
     }
 
     fn write_handled_tick(&mut self, id: ObjectId, tick: Tick) {
-        self.table.write_row(id, HANDLED_TICK_KEY, Some(Value::encode(&tick, &mut Vec::new())));
+        self.table.write_row(id, RowKey::HANDLED_TICK, Some(Value::encode(&tick, &mut Vec::new())));
     }
 }
 

@@ -27,15 +27,11 @@ pub(super) use self::action_rows::pack_results;
 use self::continuity::{Divergence, SessionRecords};
 pub(super) use self::gateway_checks::UnansweredChecks;
 pub(super) use self::presence::MissedDetaches;
-pub(super) use self::tombstones::TOMBSTONE_KEY;
 use super::dispatch::Dispatcher;
 use super::{Executor, Invocation};
 use crate::api::{
     Context, Error, MAX_RESULT_BYTES, Origin, Progress, Result, Sender, check_json, check_size,
 };
-
-/// The rows after it are [`SessionRow`]s, keyed by session number.
-pub(super) const CONNECTION_KEY: RowKey = RowKey::new(tag::SESSIONS, 0);
 
 /// A new session evicts the oldest of an object that has this many.
 const MAX_SESSION_COUNT: usize = 8;
@@ -300,8 +296,8 @@ impl Context<'_> {
             self.acknowledge_results(number, &mut session, ack_seq);
         }
         self.write_row(RowKey::new(tag::SESSIONS, number), &session);
-        self.write_row(CONNECTION_KEY, &ConnectionRow { session_number: number, ..connection });
-        self.remove_row(gateway_checks::CHECK_COUNT_KEY);
+        self.write_row(RowKey::CONNECTION, &ConnectionRow { session_number: number, ..connection });
+        self.remove_row(RowKey::CHECK_COUNT);
         if let Some(previous) = previous.filter(|row| row.is_open && row.id != caller.connection) {
             self.notify_connection(&previous, EventKind::Refused(Refusal::Replaced));
         }
@@ -360,7 +356,7 @@ impl Context<'_> {
             others.retain(|(other_number, _)| *other_number != number && !has_acknowledged);
             if has_acknowledged || !others.is_empty() {
                 self.evict_sessions(&mut connection, &others);
-                self.write_row(CONNECTION_KEY, &connection);
+                self.write_row(RowKey::CONNECTION, &connection);
                 self.write_row(session_key, &session);
                 self.answer_caller(caller, EventKind::Expected { next_seq: seq });
                 return Ok(None);
@@ -408,7 +404,7 @@ impl Context<'_> {
             row_key,
             &ActionRow::Result { epoch, epoch_count, kind, json: Slice(&json) },
         );
-        let connection: Option<ConnectionRow> = self.decode_row(CONNECTION_KEY)?;
+        let connection: Option<ConnectionRow> = self.decode_row(RowKey::CONNECTION)?;
         if let Some(connection) = connection.filter(|row| row.session_number == key >> SEQ_BITS) {
             let result = SavedResult { start_epoch, epoch, kind, json: json.into() };
             let seq = key % (1 << SEQ_BITS);
@@ -463,7 +459,7 @@ impl Context<'_> {
     }
 
     fn list_sessions(&self) -> Result<Vec<(u64, SessionRow)>> {
-        let rows = self.list_rows(tag::SESSIONS).filter(|(key, _)| *key != CONNECTION_KEY.key);
+        let rows = self.list_rows(tag::SESSIONS).filter(|(key, _)| *key != RowKey::CONNECTION.key);
         rows.map(|(number, row)| Ok((number, codec::decode(row)?))).collect()
     }
 

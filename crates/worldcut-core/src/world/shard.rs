@@ -14,10 +14,11 @@ use worldcut_protocol::topology::{Area, Position, WorldMap};
 
 use super::decoded_block::{DecodedBlock, OwnedOperation};
 use super::dispatch::Dispatcher;
+use super::suspension::SuspendedMessage;
 use super::table::Table;
 use super::{Executor, Mirrors, Value, Views};
 use crate::api::{Game, ZONE_KIND};
-use crate::compatibility::{BUILD_KEY, record_layouts};
+use crate::compatibility::record_layouts;
 
 pub(crate) struct Shard {
     pub id: ShardId,
@@ -47,6 +48,8 @@ pub(crate) struct Shard {
     pub sampler_revision: u32,
     /// Objects that another shard should hold, as of the last search. Each is checked again.
     pub misplaced: Vec<ObjectId>,
+    /// The last suspended message that a tick has examined, if it left others.
+    pub suspension_cursor: Option<SuspendedMessage>,
     /// The last epoch in which an id was requested, and the number of ids before that epoch.
     epoch_id_count: Cell<(Epoch, u64)>,
     zone_area: OnceCell<Area>,
@@ -71,6 +74,7 @@ impl Shard {
             missed_detaches: Default::default(),
             sampler_revision: 0,
             misplaced: Vec::new(),
+            suspension_cursor: None,
             epoch_id_count: Cell::default(),
             zone_area: OnceCell::new(),
         }
@@ -155,10 +159,10 @@ impl Shard {
         }
     }
 
-    /// Returns the [`BUILD_KEY`] row for `game`, unless the shard already has it.
+    /// Returns the [`RowKey::BUILD`] row for `game`, unless the shard already has it.
     pub(crate) fn find_new_build(&self, game: &Game) -> Option<Value> {
         let row = Value::encode(&game.get_build()?, &mut Vec::new());
-        let stored = self.table.get_row(ObjectId::from_zone(self.id), BUILD_KEY);
+        let stored = self.table.get_row(ObjectId::from_zone(self.id), RowKey::BUILD);
         stored.is_none_or(|stored| stored[..] != row[..]).then_some(row)
     }
 
@@ -166,7 +170,7 @@ impl Shard {
     /// Returns whether that is a change.
     pub(crate) fn record_build(&mut self, game: &Game) -> bool {
         let Some(row) = self.find_new_build(game) else { return false };
-        self.table.write_row(ObjectId::from_zone(self.id), BUILD_KEY, Some(row));
+        self.table.write_row(ObjectId::from_zone(self.id), RowKey::BUILD, Some(row));
         record_layouts(self, game);
         true
     }

@@ -11,7 +11,7 @@ use worldcut_protocol::rows::{Envelope, Holding, RowKey};
 use super::Value;
 use super::sorted_list::SortedList;
 use super::staged_rows::StagedRows;
-use crate::api::Progress;
+use crate::api::{Error, Progress};
 
 #[derive(Default)]
 pub(crate) struct Staging {
@@ -29,8 +29,12 @@ pub(crate) struct Staging {
     pub destructions: Vec<(Holding, u16)>,
     /// The sum of the handler's `mint_currency` calls for each currency.
     minted_amounts: SortedList<(Currency, i128)>,
-    /// The first rows of new objects.
+    /// The rows of new objects. Each object's [`RowKey::META`] precedes its other rows.
     pub new_objects: Vec<(ObjectId, RowKey, Value)>,
+    /// The new objects that migrate right after the commit, and their targets.
+    pub new_object_targets: Vec<(ObjectId, ShardId)>,
+    /// The kind and the zone of the running initializer's object, which is in no table yet.
+    pub initialized_object: Option<(&'static str, ShardId)>,
     /// Events and records of repairs to add to the zone's object.
     pub outbox_rows: Vec<(RowKey, Value)>,
     /// The size of the events in `outbox_rows`.
@@ -41,8 +45,8 @@ pub(crate) struct Staging {
     pub step_count: u32,
     /// The id of the handler's call, if it has made one.
     pub call_id: u64,
-    /// The tag and version of the value in `reply_bytes`.
-    pub reply_type: Option<(u32, u16)>,
+    /// The tag and version of the value in `reply_bytes`, or the error of `reply_error`.
+    pub reply: Option<Result<(u32, u16), Box<Error>>>,
     pub reply_bytes: Vec<u8>,
     pub migration_target: Option<ShardId>,
     pub is_destroyed: bool,
@@ -62,6 +66,7 @@ impl Staging {
             self.mints.clear();
             self.destructions.clear();
             self.new_objects.clear();
+            self.new_object_targets.clear();
             self.outbox_rows.clear();
         }
         self.minted_amounts.clear();
@@ -69,9 +74,23 @@ impl Staging {
         self.counters = counters;
         self.has_used_attached = false;
         self.step_count = 0;
-        self.reply_type = None;
+        self.reply = None;
         self.migration_target = None;
         self.is_destroyed = false;
+    }
+
+    /// Returns an empty buffer for game code that runs inside this handler, and shares its limits.
+    pub(super) fn start_nested(&mut self) -> Self {
+        let Self { is_new_work, counters, event_bytes, .. } = *self;
+        let minted_amounts = std::mem::take(&mut self.minted_amounts);
+        Self { is_new_work, counters, event_bytes, minted_amounts, ..Self::default() }
+    }
+
+    /// Takes back what [`Self::start_nested`] has passed to `inner`, even if that has failed: its
+    /// error can quote an id.
+    pub(super) fn finish_nested(&mut self, inner: &mut Self) {
+        self.counters = inner.counters;
+        self.minted_amounts = std::mem::take(&mut inner.minted_amounts);
     }
 
     /// Returns whether a commit would change the world.

@@ -384,7 +384,7 @@ mod tests {
             assert_eq!(kind, Some(codec::decode::<Meta>(row).unwrap().kind));
         }
         let ticking = BTreeSet::from_iter(table.list_ticking().map(|(id, _)| id));
-        assert!(ticking.iter().eq(list_rows(RowKey::new(tag::TICKING, 0)).map(|((id, _), _)| id)));
+        assert!(ticking.iter().eq(list_rows(RowKey::TICKING).map(|((id, _), _)| id)));
         let mut positions = Vec::from_iter(table.indexes.positions.list_positions());
         positions.sort_by_key(|(id, _)| *id);
         let decode_row =
@@ -402,7 +402,7 @@ mod tests {
                 0 => (RowKey::META, codec::encode(&Meta { kind, migration_count: 0 })),
                 1 => (RowKey::GOLD, codec::encode(&(u64::MAX >> random.random_range(0..64)))),
                 2 => (RowKey::POSITION, codec::encode(&[random.random_range(0.0..9.0f32); 2])),
-                3 => (RowKey::new(tag::TICKING, 0), Vec::new()),
+                3 => (RowKey::TICKING, Vec::new()),
                 key => {
                     (RowKey::new(20, key), vec![random.random(); 13 * random.random_range(0..4)])
                 }

@@ -94,6 +94,7 @@ impl Dispatcher<'_> {
                     self.refresh_cell_mirrors();
                     self.migrate_misplaced_objects();
                     self.check_connections();
+                    self.resume_messages();
                     let start = timer_cursor.take().map_or(Unbounded, Excluded);
                     let timers = self.shard.table.indexes.timers.range((start, Unbounded));
                     for timer in timers.take_while(|timer| timer.0 <= self.shard.summary.tick) {
@@ -216,8 +217,7 @@ impl Dispatcher<'_> {
             // Nobody receives the error, so nobody knows the ids that the handler has generated.
             self.shard.summary.counters = counters;
         }
-        let temporary_codes = [Error::OVERLOADED, Error::QUARANTINED];
-        if let Some(error) = result.err().filter(|error| !temporary_codes.contains(&&*error.code)) {
+        if let Some(error) = result.err().filter(|error| !error.is_temporary()) {
             // A timer has no caller, and these codes mean a mistake in the game, not a decision.
             let codes = [Error::UNREADABLE, Error::UNSUPPORTED, Error::LIMIT_EXCEEDED];
             let (tag, tick) = (timer.message.tag, self.executor.tick);

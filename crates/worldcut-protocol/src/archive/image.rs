@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{Block, BlockError, Change, Operation, Tail, TailParts};
 use crate::codec::{self, DecodeError};
 use crate::ids::{ObjectId, ShardId};
-use crate::rows::{Location, RowKey, tag};
+use crate::rows::{Location, RowKey};
 
 /// One shard as of the last layer that was applied.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -54,7 +54,7 @@ impl ShardImage {
 
     /// In the home of an absent `object`, returns the shard at which it last reported its arrival.
     pub fn find_location(&self, object: ObjectId) -> Result<Option<ShardId>, DecodeError> {
-        let row = self.rows.get(&(object, RowKey::new(tag::LOCATION, 0)));
+        let row = self.rows.get(&(object, RowKey::LOCATION));
         row.map(|row| codec::decode::<Location>(row).map(|location| location.shard)).transpose()
     }
 }

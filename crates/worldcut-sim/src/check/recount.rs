@@ -69,6 +69,8 @@ pub struct Snapshot {
     pub tick_sum: u64,
     pub in_flight_count: u64,
     pub parked_count: u64,
+    /// The messages that wait in their objects for the end of a quarantine.
+    pub suspended_count: u64,
     /// Shard 0's copy of the split of each zone that was ever split.
     pub splits: BTreeMap<ShardId, Split>,
     /// The objects that another shard than that of their zone holds.
@@ -177,7 +179,7 @@ impl Recount {
             self.snapshot.unfinished_count += u64::from(is_chest);
         }
         ensure!(
-            matches!(key.tag, tag::LOCATION | tag::PARKED)
+            matches!(key.tag, tag::LEGACY | tag::PARKED)
                 || self.snapshot.objects.get(&object) == Some(&location),
             ObjectCount,
             "{location:?} has row {key:?} of object {object}, but not the object"
@@ -195,9 +197,13 @@ impl Recount {
                 self.count_item(ItemId(key.key))?;
                 self.snapshot.item_owners.insert(ItemId(key.key), object);
             }
-            tag::TIMER | tag::CALL => self.snapshot.unfinished_count += 1,
+            tag::TIMER | tag::CALL | tag::FIRST_MESSAGE => self.snapshot.unfinished_count += 1,
             tag::PARKED => {
                 self.snapshot.parked_count += 1;
+                self.count_message(value)?;
+            }
+            tag::SUSPENDED => {
+                self.snapshot.suspended_count += 1;
                 self.count_message(value)?;
             }
             RECEIPT_TAG => {

@@ -12,8 +12,9 @@ use worldcut_derive::{Component, Message};
 
 use super::work::{WorkClock, register_work, run_work};
 use super::{
-    Action, Behavior, CHEST_KIND, Canvas, CanvasDigest, Change, Effect, FINAL_STEP, Hop,
-    INITIAL_GOLD, LastStage, NewId, Operation, PLAYER_KIND, Receipt, Stage, Visit, hash_canvas,
+    Action, Behavior, CHEST_KIND, CONTINUATION_TAG, Canvas, CanvasDigest, Change, Effect,
+    FINAL_STEP, FIRST_MESSAGE_TAG, Hop, INITIAL_GOLD, LastStage, NewId, Operation, PLAYER_KIND,
+    Receipt, Stage, Visit, hash_canvas,
 };
 use crate::plan::Plan;
 
@@ -64,7 +65,7 @@ impl Parcel {
 
 /// The continuation of the step `stage`, which sent `parcel`.
 #[derive(Serialize, Deserialize, Message)]
-#[worldcut(crate = worldcut_core::api, tag = 7, reply = Effect)]
+#[worldcut(crate = worldcut_core::api, tag = CONTINUATION_TAG, reply = Effect)]
 struct Settle {
     stage: Stage,
     parcel: Parcel,
@@ -73,7 +74,7 @@ struct Settle {
 
 /// A chest's first message, and then its state.
 #[derive(Clone, Copy, Serialize, Deserialize, Component)]
-#[worldcut(crate = worldcut_core::api, tag = 8)]
+#[worldcut(crate = worldcut_core::api, tag = FIRST_MESSAGE_TAG)]
 struct Chest {
     owner: ObjectId,
     away: ShardId,
@@ -111,7 +112,10 @@ pub(crate) fn build_game(
     game.add_action("run", move |cx, action| start_action(cx, action, &clock));
     game.add_handler(PLAYER_KIND, visit_player);
     game.add_continuation(settle_call);
-    game.add_handler(CHEST_KIND, initialize_chest);
+    game.add_handler(CHEST_KIND, |cx, chest| {
+        initialize_chest(cx, chest)?;
+        cx.reply(())
+    });
     game.add_handler(CHEST_KIND, visit_chest);
     game.add_handler(CHEST_KIND, close_chest);
     game.add_tick_handler(CHEST_KIND, move_chest);
@@ -171,8 +175,11 @@ fn start_action(
             return pass_parcel(cx, stage, vec![Hop::new(to)], parcel, None);
         }
         Operation::OpenChest { amount, shard: away, lifetime_ticks } => {
-            let chest =
-                cx.create_object(CHEST_KIND, Chest { owner: player, away, lifetime_ticks })?;
+            let state = Chest { owner: player, away, lifetime_ticks };
+            let chest = match amount.is_multiple_of(2) {
+                true => cx.create_object(CHEST_KIND, state)?,
+                false => cx.create_object_with(CHEST_KIND, |cx| initialize_chest(cx, state))?,
+            };
             let (parcel, new_id) = (Parcel::from_gold(amount), Some(NewId::Object(chest)));
             return pass_parcel(cx, stage, vec![Hop::new(chest)], parcel, new_id);
         }
@@ -185,6 +192,7 @@ fn start_action(
             cx.mint_currency(Currency::GOLD, 5, REASON)?;
             cx.mint_item((), REASON)?;
             cx.create_object(CHEST_KIND, CloseChest)?;
+            cx.create_object_with(CHEST_KIND, |cx| cx.mint_currency(Currency::GOLD, 7, REASON))?;
             cx.migrate_to(shard)?;
             let step = pass_parcel(cx, stage, vec![Hop::new(to)], Parcel::from_gold(9), None);
             return end_handler(if is_panic { Behavior::Panic } else { Behavior::Fail }, step);
@@ -238,6 +246,11 @@ fn visit_player(cx: &mut Context, Visit { stage, task }: Visit) -> Outcome<Visit
             let hop = route.remove(0);
             cx.move_assets(Pocket::Attached, Pocket::Main, &parcel.list_assets())?;
             hop.next_shard.map(|shard| cx.migrate_to(shard)).transpose()?;
+            if hop.behavior == Behavior::Refund {
+                cx.move_assets(Pocket::Main, Pocket::Attached, &parcel.list_assets())?;
+                write_receipt(cx, stage, None)?;
+                return cx.reply_error(Error::new("refunded", "the action asked for this refund"));
+            }
             if !route.is_empty() {
                 return end_handler(hop.behavior, pass_parcel(cx, stage, route, parcel, None));
             }
@@ -308,18 +321,18 @@ fn write_receipt(cx: &mut Context, stage: Stage, effect: Option<Effect>) -> Resu
 
 fn end_handler(behavior: Behavior, step: Result<Step<Effect>>) -> Result<Step<Effect>> {
     match behavior {
-        Behavior::Serve => step,
+        Behavior::Serve | Behavior::Refund => step,
         Behavior::Fail => Err(Error::new("deliberate", "the action asked for this failure")),
         // Unlike `panic!`, this prints nothing.
         Behavior::Panic => std::panic::resume_unwind(Box::new(())),
     }
 }
 
-fn initialize_chest(cx: &mut Context, chest: Chest) -> Outcome<Chest> {
+fn initialize_chest(cx: &mut Context, chest: Chest) -> Result<()> {
     cx.set((), chest);
     cx.set_ticking(true);
     cx.start_timer(chest.lifetime_ticks, CloseChest);
-    cx.reply(())
+    Ok(())
 }
 
 fn move_chest(cx: &mut Context) -> Result<()> {

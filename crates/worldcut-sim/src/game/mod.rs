@@ -23,6 +23,10 @@ pub(crate) const PLAYER_KIND: &str = "player";
 pub(crate) const CHEST_KIND: &str = "chest";
 /// The step of the continuation that produces the result of an action that made a call.
 pub(crate) const FINAL_STEP: u8 = 31;
+/// The tag of the continuation of every payment.
+pub const CONTINUATION_TAG: u32 = 7;
+/// The tag of a chest's first message.
+pub const FIRST_MESSAGE_TAG: u32 = 8;
 
 /// What a player can do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,7 +44,8 @@ pub enum Operation {
     /// Migrates to each shard in turn, by calls to itself that must follow it.
     Wander { shards: Vec<ShardId> },
     /// Creates and funds a chest. It migrates between its home and `shard` on every tick, until it
-    /// pays its owner and destroys itself.
+    /// pays its owner and destroys itself. A first message initializes it if `amount` is even, and
+    /// otherwise its creator does.
     OpenChest { amount: u64, shard: ShardId, lifetime_ticks: u64 },
     /// Patches the player's large row.
     PatchRow { offset: usize, length: usize },
@@ -73,6 +78,8 @@ pub enum Behavior {
     Serve,
     Fail,
     Panic,
+    /// Commits, returns the payment, and replies with an error.
+    Refund,
 }
 
 #[derive(Serialize, Deserialize, Message)]

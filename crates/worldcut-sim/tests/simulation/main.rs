@@ -12,6 +12,7 @@ mod managers;
 mod origins;
 mod outages;
 mod partitions;
+mod quarantines;
 mod reads;
 mod regressions;
 mod reports;

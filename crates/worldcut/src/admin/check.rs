@@ -5,9 +5,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use tokio::task::spawn_blocking;
 use worldcut_core::api::Game;
-use worldcut_core::compatibility::{BUILD_KEY, Build, CompatibilityReport, TypeRecord};
+use worldcut_core::compatibility::{Build, CompatibilityReport, TypeRecord};
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::rows::RowKey;
 
 use super::SnapshotReader;
 
@@ -28,7 +29,7 @@ impl SnapshotReader {
                     let rows = image.rows.iter().map(|((id, key), row)| (*id, *key, &row[..]));
                     let report =
                         CompatibilityReport::check_shard(&game, rows, &image.tail.in_flight)?;
-                    let stored = image.rows.get(&(ObjectId::from_zone(shard), BUILD_KEY));
+                    let stored = image.rows.get(&(ObjectId::from_zone(shard), RowKey::BUILD));
                     let stored = stored.map(|row| codec::decode::<Build>(row)).transpose()?;
                     let builds = stored.zip(game.get_build());
                     Ok((report, builds.is_some_and(|(old, new)| old.type_hash == new.type_hash)))

@@ -207,12 +207,14 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
                 tag::META => kind = Some(codec::decode::<Meta>(value)?.kind.to_owned()),
                 tag::BALANCE => assets.add_amount(unpack_balance_key(key).1, codec::decode(value)?),
                 tag::ITEM => assets.items.push(ItemId(key)),
-                tag::PARKED => self.decode_message(value)?,
-                tag::FIRST_COMPONENT.. if self.has_payload => payload.push(ComponentRow {
-                    tag: tag - tag::FIRST_COMPONENT,
-                    key: key.to_string(),
-                    base64: base64::engine::general_purpose::STANDARD.encode(value),
-                }),
+                tag::PARKED | tag::SUSPENDED => self.decode_message(value)?,
+                tag::FIRST_COMPONENT..=tag::LAST_COMPONENT if self.has_payload => {
+                    payload.push(ComponentRow {
+                        tag: tag - tag::FIRST_COMPONENT,
+                        key: key.to_string(),
+                        base64: base64::engine::general_purpose::STANDARD.encode(value),
+                    })
+                }
                 _ => {}
             }
         }

@@ -11,8 +11,6 @@ use worldcut_protocol::rows::{RowKey, tag};
 use super::{ActionRow, Caller};
 use crate::api::{Context, Origin, Result};
 
-/// Its row is `Running`, with the newest epoch of any evicted result. Commands have the higher keys.
-const EVICTION_KEY: RowKey = RowKey::new(tag::ACTION, 1 << 63);
 /// A new command evicts the oldest results above either limit.
 const MAX_COMMAND_COUNT: usize = 256;
 const MAX_COMMAND_BYTES: usize = 1 << 20;
@@ -26,17 +24,18 @@ impl Context<'_> {
         id: u64,
         earlier_epoch: Epoch,
     ) -> Result<Option<Origin>> {
-        let key = RowKey::new(tag::ACTION, EVICTION_KEY.key | id.max(1));
+        let key = RowKey::new(tag::ACTION, RowKey::COMMAND_EVICTION.key | id.max(1));
         if self.read_row(key).is_some() {
             if let Some(result) = self.read_result(key)? {
                 self.answer_caller(caller, EventKind::Result { seq: 1, result });
             }
             return Ok(None);
         }
-        let evicted_epoch = match self.read_row(EVICTION_KEY).map(codec::decode).transpose()? {
-            Some(ActionRow::Running { start_epoch }) => start_epoch,
-            _ => 0,
-        };
+        let evicted_epoch =
+            match self.read_row(RowKey::COMMAND_EVICTION).map(codec::decode).transpose()? {
+                Some(ActionRow::Running { start_epoch }) => start_epoch,
+                _ => 0,
+            };
         if evicted_epoch > earlier_epoch {
             self.answer_caller(caller, EventKind::Refused(Refusal::SessionExpired));
             return Ok(None);
@@ -47,7 +46,7 @@ impl Context<'_> {
     }
 
     fn evict_commands(&mut self, evicted_epoch: Epoch) -> Result<()> {
-        let (mut results, mut last_key) = (Vec::new(), EVICTION_KEY.key);
+        let (mut results, mut last_key) = (Vec::new(), RowKey::COMMAND_EVICTION.key);
         while let Some((key, row)) = self.read_next_row(tag::ACTION, Some(last_key)) {
             if let ActionRow::Result { epoch, .. } = codec::decode(row)? {
                 results.push((epoch, key, row.len()));
@@ -64,7 +63,7 @@ impl Context<'_> {
             }
         }
         if start_epoch > evicted_epoch {
-            self.write_row(EVICTION_KEY, &ActionRow::Running { start_epoch });
+            self.write_row(RowKey::COMMAND_EVICTION, &ActionRow::Running { start_epoch });
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{NodeId, ObjectId, Tick};
-use worldcut_protocol::rows::{RowKey, tag};
+use worldcut_protocol::rows::RowKey;
 
 use crate::world::{Dispatcher, Value};
 
@@ -17,9 +17,6 @@ pub(super) const CHECK_PERIOD_TICKS: Tick = 100;
 const MAX_UNANSWERED_COUNT: u32 = 3;
 /// The last check of a migrating actor can be a period late.
 const MAX_MIGRATED_COUNT: u32 = MAX_UNANSWERED_COUNT - 1;
-
-/// The key of the [`CheckCount`] of an actor that has migrated with a check unanswered.
-pub(super) const CHECK_COUNT_KEY: RowKey = RowKey::new(tag::LOCATION, 8);
 
 /// It is part of the archive format.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -82,9 +79,9 @@ impl Dispatcher<'_> {
 
     /// Removes the count of `actor`, and returns it unless `gateway` has answered since.
     fn take_check_count(&mut self, actor: ObjectId, gateway: NodeId) -> Option<CheckCount> {
-        let row = self.shard.table.get_row(actor, CHECK_COUNT_KEY)?;
+        let row = self.shard.table.get_row(actor, RowKey::CHECK_COUNT)?;
         let count: CheckCount = codec::decode(row).expect("only the engine writes check counts");
-        self.shard.table.write_row(actor, CHECK_COUNT_KEY, None);
+        self.shard.table.write_row(actor, RowKey::CHECK_COUNT, None);
         let answer_tick = self.executor.unanswered_checks.last_answer_ticks.get(&gateway);
         answer_tick.is_none_or(|tick| *tick < count.period_start_tick).then_some(count)
     }
@@ -92,7 +89,7 @@ impl Dispatcher<'_> {
     fn store_check_count(&mut self, actor: ObjectId, count: Option<CheckCount>) {
         if let Some(count) = count {
             let row = Value::encode(&count, &mut self.executor.scratch);
-            self.shard.table.write_row(actor, CHECK_COUNT_KEY, Some(row));
+            self.shard.table.write_row(actor, RowKey::CHECK_COUNT, Some(row));
         }
     }
 }
@@ -103,7 +100,6 @@ mod tests {
 
     #[test]
     fn a_check_count_keeps_its_stored_form() {
-        assert_eq!(CHECK_COUNT_KEY, RowKey::new(tag::LOCATION, 8));
         let count = CheckCount { period_count: 3, period_start_tick: 300 };
         assert_eq!(codec::encode(&count), [3, 172, 2]);
     }

@@ -10,9 +10,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{ConnectionRow, SessionRow};
 use crate::api::{Context, Result};
 
-/// The row has the [`ConnectionId`] that the open connection continues, if that is a move.
-const MOVED_FROM_KEY: RowKey = RowKey::new(tag::LOCATION, 9);
-
 impl Context<'_> {
     /// Returns why `current` keeps the connection `id` from being served, if it does.
     pub(super) fn check_order(
@@ -25,7 +22,7 @@ impl Context<'_> {
             let row: Option<SessionRow> =
                 self.decode_row(RowKey::new(tag::SESSIONS, current.session_number))?;
             if row.is_some_and(|row| row.id_hash != xxh3_64(session.as_bytes())) {
-                let current_order = self.decode_row(MOVED_FROM_KEY)?.unwrap_or(current.id);
+                let current_order = self.decode_row(RowKey::MOVED_FROM)?.unwrap_or(current.id);
                 if current_order.min(current.id) > moved_from.unwrap_or(id).min(id) {
                     return Ok(Some(Refusal::Replaced));
                 }
@@ -37,8 +34,8 @@ impl Context<'_> {
 
     pub(super) fn record_move(&mut self, moved_from: Option<ConnectionId>) {
         match moved_from {
-            Some(id) => self.write_row(MOVED_FROM_KEY, &id),
-            None => self.remove_row(MOVED_FROM_KEY),
+            Some(id) => self.write_row(RowKey::MOVED_FROM, &id),
+            None => self.remove_row(RowKey::MOVED_FROM),
         }
     }
 }
@@ -49,7 +46,6 @@ mod tests {
 
     #[test]
     fn a_move_keeps_its_stored_form() {
-        assert_eq!(MOVED_FROM_KEY, RowKey::new(tag::LOCATION, 9));
         assert_eq!(
             worldcut_protocol::codec::encode(&ConnectionId { term: 3, counter: 300 }),
             [3, 172, 2]

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
 use worldcut_protocol::protocol::session::{ConnectionId, EventKind, Refusal};
-use worldcut_protocol::rows::tag;
+use worldcut_protocol::rows::{RowKey, tag};
 
-use super::gateway_checks::{CHECK_COUNT_KEY, CHECK_PERIOD_TICKS};
-use super::{CONNECTION_KEY, ConnectionRow};
+use super::ConnectionRow;
+use super::gateway_checks::CHECK_PERIOD_TICKS;
 use crate::api::{
     ClientConnected, ClientDisconnected, Context, Message, Origin, Sender, Stored, TimerRow,
 };
@@ -94,8 +94,8 @@ impl Dispatcher<'_> {
 impl Context<'_> {
     pub(super) fn close_connection(&mut self, connection: ConnectionRow) {
         if connection.is_open {
-            self.write_row(CONNECTION_KEY, &ConnectionRow { is_open: false, ..connection });
-            self.remove_row(CHECK_COUNT_KEY);
+            self.write_row(RowKey::CONNECTION, &ConnectionRow { is_open: false, ..connection });
+            self.remove_row(RowKey::CHECK_COUNT);
             self.record_move(None);
             self.report_presence(ClientDisconnected);
         }

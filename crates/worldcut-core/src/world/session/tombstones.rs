@@ -13,12 +13,9 @@ use worldcut_protocol::protocol::session::{
 use worldcut_protocol::rows::{RowKey, tag};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CONNECTION_KEY, Caller, ConnectionRow, SessionRow, get_action_key};
+use super::{Caller, ConnectionRow, SessionRow, get_action_key};
 use crate::api::{Context, Origin, Result, Sender};
 use crate::world::{Dispatcher, Invocation, Shard, Value};
-
-/// The row holds the tick at which it expires, and then a [`Tombstone`].
-pub(crate) const TOMBSTONE_KEY: RowKey = RowKey::new(tag::LOCATION, 3);
 
 /// An hour of world time.
 const TOMBSTONE_LIFETIME_TICKS: Tick = 72_000;
@@ -68,7 +65,7 @@ impl Tombstone {
 
 impl Context<'_> {
     fn build_tombstone(&self) -> Result<Option<Tombstone>> {
-        let connection: Option<ConnectionRow> = self.decode_row(CONNECTION_KEY)?;
+        let connection: Option<ConnectionRow> = self.decode_row(RowKey::CONNECTION)?;
         let Some(ConnectionRow { id, generation, session_number, .. }) = connection else {
             return Ok(None);
         };
@@ -93,7 +90,7 @@ impl Context<'_> {
 impl Dispatcher<'_> {
     /// Returns the tombstone of the destroyed object in `slot`, if a client has acted on it.
     pub(in crate::world) fn encode_tombstone(&mut self, slot: usize) -> Option<Vec<u8>> {
-        self.shard.table.get_slot(slot).1.get_row(CONNECTION_KEY)?;
+        self.shard.table.get_slot(slot).1.get_row(RowKey::CONNECTION)?;
         let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
         let tombstone = self.execute_engine_step(invocation, |context| context.build_tombstone());
         tombstone.as_ref().map(codec::encode)
@@ -105,7 +102,7 @@ impl Dispatcher<'_> {
         caller: Caller,
         request: &SessionRequest,
     ) -> bool {
-        let Some(row) = self.shard.table.get_row(request.actor, TOMBSTONE_KEY) else {
+        let Some(row) = self.shard.table.get_row(request.actor, RowKey::TOMBSTONE) else {
             return false;
         };
         let (expiry, mut tombstone): (Tick, Tombstone) =
@@ -128,7 +125,7 @@ impl Dispatcher<'_> {
             {
                 tombstone.attachment = attachment;
                 let row = Value::encode(&(expiry, &tombstone), &mut Vec::new());
-                self.shard.table.write_row(request.actor, TOMBSTONE_KEY, Some(row));
+                self.shard.table.write_row(request.actor, RowKey::TOMBSTONE, Some(row));
                 let history = Some(lineage.get_current().id);
                 let resume = Resume {
                     created,
@@ -161,14 +158,14 @@ impl Shard {
     pub(in crate::world) fn store_tombstone(&mut self, id: ObjectId, tombstone: &[u8]) {
         let mut row = codec::encode(&(self.summary.tick + TOMBSTONE_LIFETIME_TICKS));
         row.extend_from_slice(tombstone);
-        self.table.write_row(id, TOMBSTONE_KEY, Some(Value::from(&row[..])));
+        self.table.write_row(id, RowKey::TOMBSTONE, Some(Value::from(&row[..])));
     }
 
     pub(in crate::world) fn remove_expired_tombstones(&mut self) {
         while let Some(&(expiry, id)) = self.table.indexes.tombstones.first()
             && expiry <= self.summary.tick
         {
-            self.table.write_row(id, TOMBSTONE_KEY, None);
+            self.table.write_row(id, RowKey::TOMBSTONE, None);
         }
     }
 }

@@ -4,8 +4,9 @@
 //! no order among those, so they expire.
 
 use worldcut_protocol::protocol::session::{ConnectionId, Resume};
+use worldcut_protocol::rows::RowKey;
 
-use super::{CONNECTION_KEY, Caller, ConnectionRow, SessionRow};
+use super::{Caller, ConnectionRow, SessionRow};
 use crate::api::{Context, Result};
 
 /// No history reaches this epoch, and the wall clock's terms passed it in 2004.
@@ -26,7 +27,7 @@ impl Context<'_> {
     /// Returns the object's connection. If its term would lock `caller` out, this first evicts every
     /// session, and orders the connection just before those of the current history.
     pub(super) fn load_connection(&mut self, caller: Caller) -> Result<Option<ConnectionRow>> {
-        let mut current: Option<ConnectionRow> = self.decode_row(CONNECTION_KEY)?;
+        let mut current: Option<ConnectionRow> = self.decode_row(RowKey::CONNECTION)?;
         if let Some(row) = current.as_mut().filter(|row| has_wall_clock_term(row.id))
             && !has_wall_clock_term(caller.connection)
         {
@@ -35,7 +36,7 @@ impl Context<'_> {
             let term = self.executor.lineage.get_current().first_epoch - 1;
             row.id = ConnectionId { term, counter: u64::MAX };
             row.evicted = row.id;
-            self.write_row(CONNECTION_KEY, row);
+            self.write_row(RowKey::CONNECTION, row);
         }
         Ok(current)
     }

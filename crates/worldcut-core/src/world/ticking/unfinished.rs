@@ -7,25 +7,16 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, Tick};
-use worldcut_protocol::rows::{RowKey, tag};
+use worldcut_protocol::rows::RowKey;
 
 use super::system_names::find_system;
 use super::{Phase, TickProgress, TickTask};
 use crate::api::Game;
 use crate::world::{Shard, Value};
 
-/// The key of an [`UnfinishedTick`], in a zone object.
-const UNFINISHED_TICK_KEY: RowKey = RowKey::new(tag::LOCATION, 4);
-
-/// The key of [`Shard::skipped_tick_count`] in a zone object, if that is not 0.
-const SKIPPED_TICKS_KEY: RowKey = RowKey::new(tag::LOCATION, 20);
-
-/// The key of the tick and [`list_name_hashes`] in a zone object, if that tick has systems left to run.
-const SYSTEM_NAMES_KEY: RowKey = RowKey::new(tag::LOCATION, 21);
-
 /// The rows that a cut writes. They are no change of the world.
 pub(crate) const CUT_ROW_KEYS: [RowKey; 3] =
-    [UNFINISHED_TICK_KEY, SKIPPED_TICKS_KEY, SYSTEM_NAMES_KEY];
+    [RowKey::UNFINISHED_TICK, RowKey::SKIPPED_TICKS, RowKey::SYSTEM_NAMES];
 
 /// The tick handlers that a server has taken out of a shard's tick.
 #[derive(Default)]
@@ -72,18 +63,18 @@ impl Shard {
             progress.next_skipped_count + if has_ended { 0 } else { self.skipped_tick_count };
         if count != self.read_skipped_tick_count() {
             let row = (count > 0).then(|| Value::encode(&count, &mut Vec::new()));
-            self.table.write_row(id, SKIPPED_TICKS_KEY, row);
+            self.table.write_row(id, RowKey::SKIPPED_TICKS, row);
         }
         let has_systems = matches!(progress.tasks.first(), Some(TickTask::System(_)));
-        if has_systems || self.table.get_row(id, SYSTEM_NAMES_KEY).is_some() {
+        if has_systems || self.table.get_row(id, RowKey::SYSTEM_NAMES).is_some() {
             let names = has_systems.then(|| (self.summary.tick, list_name_hashes(game)));
             let row = names.map(|names| Value::encode(&names, &mut Vec::new()));
-            self.table.write_row(id, SYSTEM_NAMES_KEY, row);
+            self.table.write_row(id, RowKey::SYSTEM_NAMES, row);
         }
         let is_before_systems = matches!(progress.phase, Phase::Timers | Phase::TickHandlers);
         if !is_before_systems && progress.tasks.is_empty() && deferred_tasks.is_empty() {
-            if self.table.get_row(id, UNFINISHED_TICK_KEY).is_some() {
-                self.table.write_row(id, UNFINISHED_TICK_KEY, None);
+            if self.table.get_row(id, RowKey::UNFINISHED_TICK).is_some() {
+                self.table.write_row(id, RowKey::UNFINISHED_TICK, None);
             }
             return;
         }
@@ -97,18 +88,22 @@ impl Shard {
             deferred_tasks,
             handled_objects,
         };
-        self.table.write_row(id, UNFINISHED_TICK_KEY, Some(Value::encode(&row, &mut Vec::new())));
+        self.table.write_row(
+            id,
+            RowKey::UNFINISHED_TICK,
+            Some(Value::encode(&row, &mut Vec::new())),
+        );
     }
 
     fn read_skipped_tick_count(&self) -> u64 {
-        let row = self.table.get_row(ObjectId::from_zone(self.id), SKIPPED_TICKS_KEY);
+        let row = self.table.get_row(ObjectId::from_zone(self.id), RowKey::SKIPPED_TICKS);
         row.map_or(0, |row| codec::decode(row).expect("only the engine writes skipped ticks"))
     }
 
     /// Returns the progress at the cut of the snapshot that the shard is at.
     pub(crate) fn load_unfinished_tick(&mut self, game: &Game) -> TickProgress {
         self.skipped_tick_count = self.read_skipped_tick_count();
-        let row = self.table.get_row(ObjectId::from_zone(self.id), UNFINISHED_TICK_KEY);
+        let row = self.table.get_row(ObjectId::from_zone(self.id), RowKey::UNFINISHED_TICK);
         let row = row.map(|row| {
             codec::decode::<UnfinishedTick>(row).expect("only the engine writes unfinished ticks")
         });
@@ -126,7 +121,7 @@ impl Shard {
 
     /// Returns [`list_name_hashes`] of the build that saved the current tick, unless that stored none.
     fn read_name_hashes(&self) -> Option<Vec<u64>> {
-        let row = self.table.get_row(ObjectId::from_zone(self.id), SYSTEM_NAMES_KEY)?;
+        let row = self.table.get_row(ObjectId::from_zone(self.id), RowKey::SYSTEM_NAMES)?;
         let (tick, hashes): (Tick, _) =
             codec::decode(row).expect("only the engine writes system names");
         (tick == self.summary.tick).then_some(hashes)
@@ -189,7 +184,6 @@ mod tests {
 
     #[test]
     fn an_unfinished_tick_keeps_its_stored_form() {
-        assert_eq!(CUT_ROW_KEYS, [4, 20, 21].map(|key| RowKey::new(tag::LOCATION, key)));
         for (phase, index) in [(Phase::Timers, 1), (Phase::TickHandlers, 2), (Phase::Systems, 3)] {
             let row = UnfinishedTick {
                 tick: 30,

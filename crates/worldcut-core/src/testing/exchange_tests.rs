@@ -1,0 +1,149 @@
+//! An exchange of two steps whose continuation is quarantined, or fails after a refund.
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use worldcut_protocol::protocol::traffic::Pressure;
+
+use super::*;
+use crate::api::{Asset, Error, Outcome, Stored};
+
+const GOLD: Currency = Currency::GOLD;
+const ORE: Currency = Currency(1);
+const INITIAL_AMOUNT: u64 = 1_000;
+
+/// The player escrows a fee, takes ore from the guild, and turns both into an item.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 1, crate = crate::api)]
+struct Craft {
+    guild: ObjectId,
+    error_code: Option<String>,
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 2, crate = crate::api)]
+struct TakeOre;
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 3, crate = crate::api)]
+struct Forge(Craft, Pocket);
+
+fn forge(cx: &mut Context, Forge(craft, fee): Forge, reply: Result<()>) -> Outcome<Forge> {
+    reply?;
+    let ore = [Asset::Amount(ORE, 1)];
+    if let Some(code) = craft.error_code {
+        cx.move_assets(fee, Pocket::Main, &[Asset::All])?;
+        cx.credit_assets(craft.guild, Pocket::Main, &ore)?;
+        return cx.reply_error(Error::new(code, "x".repeat(5_000)));
+    }
+    cx.destroy_assets(fee, &[Asset::All], 0)?;
+    cx.destroy_assets(Pocket::Main, &ore, 0)?;
+    cx.mint_item((), 0)?;
+    cx.reply(())
+}
+
+/// Returns a world, its player and its guild.
+fn create_world() -> (TestWorld, ObjectId, ObjectId) {
+    let mut world = TestWorld::new(|game| {
+        game.add_action("craft", |cx, craft: Craft| {
+            let fee = cx.create_escrow();
+            cx.move_assets(Pocket::Main, fee, &[Asset::Amount(GOLD, 1)])?;
+            cx.call_then(craft.guild, TakeOre, &[], Forge(craft, fee))
+        });
+        game.add_handler("guild", |cx, TakeOre| {
+            cx.move_assets(Pocket::Main, Pocket::Attached, &[Asset::Amount(ORE, 1)])?;
+            cx.reply(())
+        });
+        game.add_continuation(forge);
+    });
+    let [player, guild] =
+        [(0, "player", GOLD), (1, "guild", ORE)].map(|(shard, kind, currency)| {
+            world.create_object(ShardId(shard), kind, |cx| {
+                cx.mint_currency(currency, INITIAL_AMOUNT, 0)
+            })
+        });
+    (world, player, guild)
+}
+
+#[test]
+fn a_quarantined_continuation_runs_once_after_a_migration_and_rollbacks() {
+    let (mut world, player, guild) = create_world();
+    world.set_quarantine::<Forge>(true);
+    let action = world.submit_action(player, json!({"kind": "craft", "guild": guild}));
+    world.run_ticks(3);
+    assert_eq!(world.get_action_state(action), ActionState::Pending);
+    assert_eq!(world.get_balance(player, ORE), 0, "another handler could spend the guild's ore");
+    world.run_handler(player, |cx| cx.migrate_to(ShardId(7))).unwrap();
+    world.take_snapshot();
+    world.set_quarantine::<Forge>(false);
+    for _ in 0..2 {
+        world.roll_back();
+        assert_eq!(world.get_action_state(action), ActionState::Pending);
+        world.run_ticks(3);
+        assert_eq!(world.get_action_state(action), ActionState::Provisional(Ok(Json::Null)));
+        assert_eq!((world.list_items(player).len(), world.get_balance(player, ORE)), (1, 0));
+    }
+    world.take_snapshot();
+}
+
+#[test]
+fn a_release_resumes_a_backlog_over_several_ticks_beside_one_that_stays_quarantined() {
+    let (mut world, player, guild) = create_world();
+    let other = world.create_object(ShardId(0), "player", |cx| cx.mint_currency(GOLD, 400, 0));
+    world.set_quarantine::<Forge>(true);
+    for actor in [player, other].repeat(400) {
+        world.submit_action(actor, json!({"kind": "craft", "guild": guild}));
+    }
+    world.run_ticks(2);
+    world.set_quarantine::<Forge>(false);
+    world.executor.quarantined.insert(HandlerId { object: player, tag: Forge::TAG });
+    let mut count_items_after_tick = |pressure| {
+        world.executor.pressure = pressure;
+        world.run_ticks(1);
+        [player, other].map(|actor| world.list_items(actor).len())
+    };
+    assert_eq!([Pressure::Elevated; 4].map(&mut count_items_after_tick), [[0, 0]; 4]);
+    let counts = [Pressure::Normal; 4].map(count_items_after_tick);
+    assert_eq!(counts, [[0, 0], [0, 112], [0, 368], [0, 400]]);
+    world.take_snapshot();
+}
+
+#[test]
+fn an_error_reply_commits_the_refund() {
+    // The second code would tell the client that the guild's step did not happen.
+    for (code, expected_code) in [("cracked", "cracked"), (Error::OVERLOADED, Error::INCOMPLETE)] {
+        let (mut world, player, guild) = create_world();
+        let action = json!({"kind": "craft", "guild": guild, "error_code": code});
+        let error = world.run_action(player, action).unwrap_err();
+        assert_eq!((&*error.code, error.message.len()), (expected_code, 1_024));
+        let balances = [(player, GOLD), (player, ORE), (guild, ORE)];
+        let balances = balances.map(|(object, currency)| world.get_balance(object, currency));
+        assert_eq!(balances, [INITIAL_AMOUNT, 0, INITIAL_AMOUNT]);
+    }
+}
+
+/// Its handler keeps `fee` of the attached gold, and replies with an error.
+#[derive(Clone, Copy, Serialize, Deserialize, Message)]
+#[worldcut(tag = 4, crate = crate::api)]
+struct Apply {
+    fee: u64,
+}
+
+#[test]
+fn a_caller_learns_whether_an_error_reply_has_committed_anything() {
+    let (mut world, player, guild) = create_world();
+    world.game.add_action("apply", move |cx, apply: Apply| {
+        cx.call_then(guild, apply, &[Asset::Amount(GOLD, 5 * apply.fee)], apply)
+    });
+    world.game.add_handler("guild", |cx, Apply { fee }| {
+        cx.move_assets(Pocket::Attached, Pocket::Main, &[Asset::Amount(GOLD, fee)])?;
+        cx.reply_error(Error::new("rejected", ""))
+    });
+    world.game.add_continuation(|_, _: Apply, reply: Result<()>| {
+        Err(Error::new(Error::UNREADABLE, reply.unwrap_err().code))
+    });
+    for (fee, expected_code) in [(0, Error::UNREADABLE), (1, Error::INCOMPLETE)] {
+        let error = world.run_action(player, json!({"kind": "apply", "fee": fee})).unwrap_err();
+        assert!(error.code == expected_code && error.message.ends_with("rejected"), "{error}");
+        assert_eq!(world.get_balance(player, GOLD), INITIAL_AMOUNT - fee);
+    }
+}

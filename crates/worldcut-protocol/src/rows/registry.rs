@@ -1,0 +1,157 @@
+//! Every kind of row that the engine stores. No other file assigns a tag or a fixed key.
+//!
+//! | Tags | Rows |
+//! |---|---|
+//! | 0 to 15 | The engine's. All are taken. |
+//! | [`tag::FIRST_COMPONENT`] to [`tag::LAST_COMPONENT`] | The game's components and blobs |
+//! | From [`tag::FIRST_EXTENDED`] | The engine's |
+//!
+//! A new kind of row takes the next extended tag. An engine refuses to run a shard that has a tag
+//! which it does not know, so it cannot ignore a later engine's state. No number is ever reused.
+
+use super::RowKey;
+
+/// Declares the engine's tags, and `ENGINE_TAGS`, which lists them.
+macro_rules! define_tags {
+    ($($(#[$doc:meta])* $name:ident = $tag:expr;)*) => {
+        $($(#[$doc])* pub const $name: u32 = $tag;)*
+        pub(super) const ENGINE_TAGS: &[u32] = &[$($name),*];
+    };
+}
+
+/// Declares the constants of [`RowKey`], and `FIXED_KEYS`, which lists them.
+macro_rules! define_keys {
+    ($($(#[$doc:meta])* $name:ident = ($tag:ident, $key:expr);)*) => {
+        impl RowKey {
+            $($(#[$doc])* pub const $name: Self = Self::new(tag::$tag, $key);)*
+        }
+        #[cfg(test)]
+        const FIXED_KEYS: &[RowKey] = &[$(RowKey::$name),*];
+    };
+}
+
+/// Row tags, with the key and the value of each. [`RowKey`] has the rows whose key is fixed.
+pub mod tag {
+    /// The row tag of the game's type 0.
+    pub const FIRST_COMPONENT: u32 = 16;
+    /// The row tag of the game's highest possible type.
+    pub const LAST_COMPONENT: u32 = FIRST_COMPONENT + (1 << 20) - 1;
+    /// The first of the engine's tags that follow the components.
+    pub const FIRST_EXTENDED: u32 = 0x11_0000;
+
+    define_tags! {
+        /// A fixed key.
+        META = 0;
+        /// Key: [`crate::rows::pack_balance_key`]. Value: a nonzero `u64` amount.
+        BALANCE = 1;
+        /// Key: the item's id. Value: [`crate::rows::ItemRow`].
+        ITEM = 2;
+        /// Fixed keys.
+        POSITION = 3;
+        /// A fixed key.
+        TICKING = 4;
+        /// Key: the timer's id. Value: its due tick and its message.
+        TIMER = 5;
+        /// Key: the id of an unanswered call. Value: its continuation, and who awaits the result.
+        CALL = 6;
+        /// Key: a session's number, from 1. Value: that session's state.
+        SESSIONS = 7;
+        /// Key: a session's number and a sequence number. Value: an action's state or result.
+        /// Operators' commands have the keys above 2^63.
+        ACTION = 8;
+        /// Fixed keys, of unrelated rows from before the extended tags. Add no further one.
+        LEGACY = 9;
+        /// In the home shard of an object that is in transit. Key: an internal id. Value: an
+        /// [`crate::rows::Envelope`] that waits for the object's arrival.
+        PARKED = 10;
+        /// In a zone object. Key: the event's id. Value: an event for the studio's back end.
+        EVENT = 11;
+        /// A fixed key.
+        ESCROW_COUNT = 12;
+        /// Fixed keys, in a zone object.
+        BUILD = 13;
+        /// In every zone object. Key: a zone that was ever split. Value: its [`crate::split::Split`].
+        SPLIT = 14;
+        /// In a zone object. Key: a unique id. Value: the record of an operator's component repair.
+        REPAIR = 15;
+        /// Key: a handler's tag in the high 32 bits, and a sequence number. Value: a
+        /// [`crate::rows::Envelope`] for this object, which waits until that handler can run.
+        SUSPENDED = FIRST_EXTENDED;
+        /// A fixed key.
+        FIRST_MESSAGE = FIRST_EXTENDED + 1;
+    }
+
+    /// Returns whether `tag` is that of a component, or of a row that this engine knows.
+    pub fn is_known(tag: u32) -> bool {
+        tag <= LAST_COMPONENT || ENGINE_TAGS.contains(&tag)
+    }
+}
+
+define_keys! {
+    /// [`super::Meta`]. An object exists in the shard that has this row.
+    META = (META, 0);
+    /// The balance of [`crate::ids::Currency::GOLD`] in the main pocket.
+    GOLD = (BALANCE, 0);
+    /// The object's position.
+    POSITION = (POSITION, 0);
+    /// The object's zone, if that is not the zone of its shard.
+    OFFLOADED_ZONE = (POSITION, 1);
+    /// Empty. The tick handler of the object's kind runs in every tick.
+    TICKING = (TICKING, 0);
+    /// An actor's newest connection.
+    CONNECTION = (SESSIONS, 0);
+    /// The newest epoch of any evicted result of an operator's command.
+    COMMAND_EVICTION = (ACTION, 1 << 63);
+    /// In the home shard of an object that is elsewhere: its last reported location.
+    LOCATION = (LEGACY, 0);
+    /// In an object that has just migrated: its source, and the last tick that it had there.
+    ARRIVAL = (LEGACY, 1);
+    /// The last tick of an object's tick handler, while that is behind its shard.
+    HANDLED_TICK = (LEGACY, 2);
+    /// In the home shard of a destroyed actor: an expiry tick, and its unacknowledged results.
+    TOMBSTONE = (LEGACY, 3);
+    /// In a zone object: the rest of the tick that the snapshot's cut interrupted.
+    UNFINISHED_TICK = (LEGACY, 4);
+    /// In an actor that has migrated: the number of connection checks that its gateway has not answered.
+    CHECK_COUNT = (LEGACY, 8);
+    /// The id of the connection that the open one continues, after a move between gateways.
+    MOVED_FROM = (LEGACY, 9);
+    /// In a zone object: the number of ticks that were skipped before the current one, unless it is 0.
+    SKIPPED_TICKS = (LEGACY, 20);
+    /// In a zone object whose unfinished tick has systems left: the tick, and a hash of each system's name.
+    SYSTEM_NAMES = (LEGACY, 21);
+    /// The number of escrow pockets that the object has created.
+    ESCROW_COUNT = (ESCROW_COUNT, 0);
+    /// The build that last ran the shard.
+    BUILD = (BUILD, 0);
+    /// The layout of every type and version that the shard has run.
+    LAYOUTS = (BUILD, 1);
+    /// The types of the handlers' replies, and of the components' keys.
+    SIGNATURES = (BUILD, 2);
+    /// The sample values from which layouts were traced, if any were needed.
+    SAMPLES = (BUILD, 3);
+    /// In a new object that has not handled its first message: its creator, and that message's tag.
+    FIRST_MESSAGE = (FIRST_MESSAGE, 0);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_kinds_of_rows_share_a_tag_or_a_key() {
+        assert!(tag::ENGINE_TAGS.is_sorted_by(|a, b| a < b));
+        assert!(FIXED_KEYS.is_sorted_by(|a, b| a < b));
+        let component_tags = tag::FIRST_COMPONENT..=tag::LAST_COMPONENT;
+        assert!(!tag::ENGINE_TAGS.iter().any(|tag| component_tags.contains(tag)));
+    }
+
+    #[test]
+    fn the_keys_of_released_formats_keep_their_numbers() {
+        let list_keys =
+            |tag| Vec::from_iter(FIXED_KEYS.iter().filter(|key| key.tag == tag).map(|key| key.key));
+        assert_eq!(tag::ENGINE_TAGS[..16], Vec::from_iter(0..16));
+        assert_eq!(list_keys(tag::LEGACY), [0, 1, 2, 3, 4, 8, 9, 20, 21]);
+        assert_eq!(list_keys(tag::BUILD), [0, 1, 2, 3]);
+    }
+}
