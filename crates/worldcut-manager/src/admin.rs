@@ -25,7 +25,7 @@ use super::Event;
 use super::branches::check_restore_record;
 use super::catalog::{
     Catalog, Change, KeptSnapshot, Operation, RequestKey, RequestStage, RetentionReason,
-    SnapshotRequest, edit_placement, get_restart_drain_key,
+    SnapshotRequest, edit_placement,
 };
 use super::leader::RecordSender;
 use super::observations::{LeaderContext, Observations};
@@ -265,7 +265,7 @@ impl<'a> Evaluator<'a> {
             AdminRequest::DrainServer { server } => self.drain_server(*server, false),
             AdminRequest::DrainForRestart { server } => self.drain_server(*server, true),
             &AdminRequest::UndrainAfterRestart { server } => {
-                match catalog.is_drained_for_restart(server) {
+                match catalog.restart_drains.contains(&server) {
                     true => self.undrain_server(server),
                     false => Ok(Step::Reply(AdminReply::Done)),
                 }
@@ -273,7 +273,7 @@ impl<'a> Evaluator<'a> {
             &AdminRequest::UndrainServer { server } => {
                 self.wait_for_restart(server).map_or_else(|| self.undrain_server(server), Ok)
             }
-            &AdminRequest::RestartLease { store, action } => self.change_lease(store, action),
+            &AdminRequest::RestartLease { machine, action } => self.change_lease(machine, action),
             AdminRequest::SplitZone { cell_count, .. }
                 if !(2..=MAX_CELL_COUNT).contains(cell_count) =>
             {
@@ -314,11 +314,7 @@ impl<'a> Evaluator<'a> {
             Operation::Done if matches!(waiting.request, AdminRequest::DeleteSnapshot { .. }) => {
                 Ok(self.report_deletion(waiting))
             }
-            Operation::Done
-            | Operation::RestartDrain
-            | Operation::FatalBuilds(_)
-            | Operation::ForkedBranch(_)
-            | Operation::IdleTick(_) => Ok(Step::Reply(AdminReply::Done)),
+            Operation::Done => Ok(Step::Reply(AdminReply::Done)),
             Operation::Failed(message) => Err(message.clone()),
             Operation::Removal(removed) => self.report_removal(removed),
             Operation::Pending(order) => {
@@ -481,14 +477,12 @@ impl<'a> Evaluator<'a> {
             return Err(format!("cannot drain {server}: no other server can take its shards"));
         }
         if !catalog.drained.contains(&server)
-            || (!is_for_restart && catalog.is_drained_for_restart(server))
+            || (!is_for_restart && catalog.restart_drains.contains(&server))
         {
-            let mut changes = vec![Change::SetDrained { server, is_drained: true }];
-            if is_for_restart {
-                let key = get_restart_drain_key(server);
-                changes.push(Change::SetOperation(key, Operation::RestartDrain));
-            }
-            return Ok(Step::Propose(changes));
+            return Ok(Step::Propose(vec![match is_for_restart {
+                true => Change::DrainForRestart(server),
+                false => Change::SetDrained { server, is_drained: true },
+            }]));
         }
         let shards = placement.shards.iter();
         let finished_steps = shards.filter(|shard| shard.server != server).count() as u64;

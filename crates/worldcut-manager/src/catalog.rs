@@ -2,18 +2,21 @@
 //!
 //! The leader has one proposal outstanding at a time, so each one applies to exactly the catalog
 //! from which it was computed. Changes are therefore plain assignments, with no conflict to detect.
+//!
+//! Every type in a [`Catalog`] or a [`Change`] is stored by its names. [`worldcut_protocol::codec::tagged`]
+//! lists the compatible changes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role, Tick};
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, Tick};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{RollbackInfo, SnapshotInfo};
-use worldcut_protocol::topology::{Hosts, Topology};
+use worldcut_protocol::topology::{Hosts, MachineIndex, Topology};
 
 use super::probation_record::Probation;
-use super::result_expiry::remove_expired_results;
+use super::result_expiry::{remove_expired_results, remove_unretained_result};
 
 /// About five seconds at the default interval, in which a tool can still name a snapshot.
 const MAX_RECENT_SNAPSHOTS: usize = 320;
@@ -24,15 +27,6 @@ pub(super) const SUPERSEDED_RESTORE: &str =
 
 /// The tool that sent an admin request, and the request's id.
 pub(super) type RequestKey = (NodeId, u64);
-
-/// The key of [`Operation::FatalBuilds`]. No node has this id.
-const FATAL_BUILDS_KEY: RequestKey = (NodeId::new(Role::Manager, u32::MAX), 0);
-/// The key of [`Operation::ForkedBranch`].
-const FORKED_BRANCH_KEY: RequestKey = (FATAL_BUILDS_KEY.0, 1);
-/// The key of [`Operation::IdleTick`].
-pub(super) const IDLE_TICK_KEY: RequestKey = (FATAL_BUILDS_KEY.0, 2);
-/// The key of the marker of [`super::result_expiry`], which is an [`Operation::Done`].
-pub(super) const EXPIRY_MARKER_KEY: RequestKey = (FATAL_BUILDS_KEY.0, 3);
 
 /// Why stores keep a snapshot that is not the newest, from the weakest reason to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,19 +80,16 @@ pub(super) enum Operation {
     Created(SnapshotInfo),
     Done,
     Failed(String),
-    /// A change of the topology that removes these machines and nodes. The catalog keeps it for
-    /// good, so that their names are never used again.
+    /// A change of the topology that removes these machines and nodes.
     Removal(Arc<Topology>),
-    /// The program hashes under which the automatically quarantined handlers were fatal. The leader
-    /// writes it without a request, and the catalog keeps it until the next one replaces it.
-    FatalBuilds(BTreeSet<u64>),
-    /// The placement of the store that proved the fork, while [`Catalog::is_forked`].
-    ForkedBranch(Arc<Placement>),
-    /// [`Catalog::newest`] lacks no change up to this tick. It ends with that snapshot.
-    IdleTick(Tick),
-    /// The server in the key is drained only for a restart. For a store, its machine has the lease
-    /// of a restart.
-    RestartDrain,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct OperationRecord {
+    pub key: RequestKey,
+    pub operation: Operation,
+    /// The value of [`Catalog::next_operation_sequence`] when `operation` was set.
+    pub sequence: u64,
 }
 
 /// An audit failure, or an inconsistency that a server reported.
@@ -139,13 +130,24 @@ pub(super) enum Change {
     /// Sets [`Catalog::backup_unix_time_ms`].
     RecordBackup(u64),
     SetProbation(NodeId, Probation),
-    /// Adds nodes to the placement of a catalog that `is_recovered`, which it remains.
+    /// Adds nodes to the placement, and leaves [`Catalog::needs_reconstruction`] set.
     ExtendTopology(Arc<Topology>),
-    /// Sets [`Catalog::is_recovered`] without an operator.
-    StartRecovery,
+    /// Sets [`Catalog::needs_reconstruction`] without an operator.
+    StartReconstruction,
+    SetFatalBuilds(BTreeSet<u64>),
+    SetForkedBranch(Arc<Placement>),
+    SetIdleTick(Tick),
+    /// Drains a server, and adds it to [`Catalog::restart_drains`].
+    DrainForRestart(NodeId),
+    SetRestartLease(Option<MachineIndex>),
+    /// See [`super::result_expiry`].
+    ExpireResults {
+        end_sequence: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(super) struct Catalog {
     /// `None` until the first generation starts.
     pub placement: Option<Arc<Placement>>,
@@ -161,15 +163,29 @@ pub(super) struct Catalog {
     /// Each shard's server, in the snapshots from the key up to the next key.
     pub(super) owners: BTreeMap<Epoch, Vec<NodeId>>,
     pub drained: BTreeSet<NodeId>,
+    /// Those of `drained` that are drained only for a restart.
+    pub restart_drains: BTreeSet<NodeId>,
+    /// The one machine that `machine restart` may restart.
+    pub restart_lease: Option<MachineIndex>,
     /// The topology that replaces the placement's once the nodes that it omits are empty.
     pub target_topology: Option<Arc<Topology>>,
-    pub(super) operations: VecDeque<(RequestKey, Operation)>,
+    /// The machines and nodes of every removal, so that their names are never used again.
+    pub removals: Vec<Arc<Topology>>,
+    /// In order of [`OperationRecord::sequence`].
+    pub(super) operations: VecDeque<OperationRecord>,
+    pub next_operation_sequence: u64,
     pub last_rewrite_id: u64,
     /// `manager recover` has forced this catalog, which may lack the lost managers' last entries.
     /// The next placement starts a generation that accounts for them.
-    pub is_recovered: bool,
-    /// The catalog `is_recovered` because of a fork, and waits for an operator to choose a branch.
+    pub needs_reconstruction: bool,
+    /// The catalog `needs_reconstruction` because of a fork, so an operator must choose a branch.
     pub is_forked: bool,
+    /// While `is_forked`, the placement of the store that proved the fork.
+    pub forked_branch: Option<Arc<Placement>>,
+    /// Snapshot `newest` lacks no change up to this tick. Each new `newest` resets it to 0.
+    pub idle_tick: Tick,
+    /// The program hashes under which the automatically quarantined handlers were fatal.
+    pub fatal_builds: BTreeSet<u64>,
     /// A bound on the id counter of every shard in every complete snapshot.
     pub id_count: u64,
     /// A backup has every action that was durable at this time.
@@ -204,8 +220,8 @@ impl Catalog {
             Change::SetBase(info) => self.set_newest(info),
             Change::SetPlacement(placement) => {
                 self.placement = Some(Arc::from(placement));
-                (self.is_recovered, self.is_forked) = (false, false);
-                self.operations.retain(|(key, _)| *key != FORKED_BRANCH_KEY);
+                (self.needs_reconstruction, self.is_forked) = (false, false);
+                self.forked_branch = None;
             }
             Change::RecordRollback(info) => push_bounded(&mut self.rollbacks, info, MAX_ROLLBACKS),
             Change::SetFault(fault) => self.fault = fault,
@@ -216,13 +232,22 @@ impl Catalog {
             Change::Release(id) => drop(self.kept.remove(&id)),
             Change::SetDrained { server, is_drained: true } => {
                 self.drained.insert(server);
-                self.remove_restart_drain(server);
+                self.restart_drains.remove(&server);
             }
             Change::SetDrained { server, is_drained: false } => {
                 self.drained.remove(&server);
-                self.remove_restart_drain(server);
+                self.restart_drains.remove(&server);
                 self.probations.entry(server).and_modify(Probation::cancel);
             }
+            Change::DrainForRestart(server) => {
+                self.drained.insert(server);
+                self.restart_drains.insert(server);
+            }
+            Change::SetRestartLease(machine) => self.restart_lease = machine,
+            Change::SetFatalBuilds(hashes) => self.fatal_builds = hashes,
+            Change::SetForkedBranch(placement) => self.forked_branch = Some(placement),
+            Change::SetIdleTick(tick) => self.idle_tick = tick,
+            Change::ExpireResults { end_sequence } => remove_expired_results(self, end_sequence),
             Change::SetProbation(server, probation) => {
                 _ = self.probations.insert(server, probation)
             }
@@ -236,13 +261,13 @@ impl Catalog {
             Change::RecordBackup(time_ms) => self.backup_unix_time_ms = Some(time_ms),
             Change::SetOperation(key, operation) => self.set_operation(key, operation),
             Change::SetIdCount(count) => self.id_count = self.id_count.max(count),
-            Change::StartRecovery => self.is_recovered = true,
-            Change::RecordFork => (self.is_recovered, self.is_forked) = (true, true),
+            Change::StartReconstruction => self.needs_reconstruction = true,
+            Change::RecordFork => (self.needs_reconstruction, self.is_forked) = (true, true),
         }
     }
 
     fn set_newest(&mut self, info: SnapshotInfo) {
-        self.operations.retain(|(key, _)| *key != IDLE_TICK_KEY);
+        self.idle_tick = 0;
         if let Some(placement) = self.placement.as_ref().filter(|_| info.id > self.highest_epoch) {
             let shards = placement.topology.map.list_shards();
             let owners: Vec<_> = shards.map(|shard| placement.get_owner(shard, info.id)).collect();
@@ -265,9 +290,14 @@ impl Catalog {
     }
 
     fn set_operation(&mut self, key: RequestKey, operation: Operation) {
-        remove_expired_results(&mut self.operations, key);
-        self.operations.retain(|(other, _)| *other != key);
-        self.operations.push_back((key, operation));
+        remove_unretained_result(&mut self.operations);
+        if let Operation::Removal(removed) = &operation {
+            self.removals.push(removed.clone());
+        }
+        self.operations.retain(|record| record.key != key);
+        let sequence = self.next_operation_sequence;
+        self.operations.push_back(OperationRecord { key, operation, sequence });
+        self.next_operation_sequence += 1;
         self.last_rewrite_id = self.get_rewrite_id().unwrap_or(self.last_rewrite_id);
     }
 
@@ -315,70 +345,22 @@ impl Catalog {
     }
 
     pub(super) fn find_operation(&self, key: RequestKey) -> Option<&Operation> {
-        self.operations.iter().find(|(other, _)| *other == key).map(|(_, operation)| operation)
-    }
-
-    /// See [`Operation::FatalBuilds`].
-    pub(super) fn get_fatal_builds(&self) -> BTreeSet<u64> {
-        match self.find_operation(FATAL_BUILDS_KEY) {
-            Some(Operation::FatalBuilds(hashes)) => hashes.clone(),
-            _ => BTreeSet::new(),
-        }
-    }
-
-    /// See [`Operation::IdleTick`]. Returns 0 without one.
-    pub(super) fn get_idle_tick(&self) -> Tick {
-        match self.find_operation(IDLE_TICK_KEY) {
-            Some(Operation::IdleTick(tick)) => *tick,
-            _ => 0,
-        }
-    }
-
-    /// See [`Operation::ForkedBranch`].
-    pub(super) fn get_forked_branch(&self) -> Option<&Placement> {
-        match self.find_operation(FORKED_BRANCH_KEY)? {
-            Operation::ForkedBranch(placement) => Some(placement),
-            _ => None,
-        }
-    }
-
-    /// See [`Operation::RestartDrain`].
-    pub(super) fn is_drained_for_restart(&self, server: NodeId) -> bool {
-        self.find_operation(get_restart_drain_key(server)).is_some()
-    }
-
-    /// See [`Operation::RestartDrain`].
-    pub(super) fn find_restarting_store(&self) -> Option<NodeId> {
-        self.operations.iter().find_map(|((node, _), operation)| {
-            matches!((node.role, operation), (Role::Store, Operation::RestartDrain))
-                .then_some(*node)
-        })
-    }
-
-    fn remove_restart_drain(&mut self, server: NodeId) {
-        self.operations.retain(|(key, _)| *key != get_restart_drain_key(server));
-    }
-
-    fn list_removals(&self) -> impl Iterator<Item = &Topology> {
-        self.operations.iter().filter_map(|(_, operation)| match operation {
-            Operation::Removal(removed) => Some(&**removed),
-            _ => None,
-        })
+        self.operations.iter().find(|record| record.key == key).map(|record| &record.operation)
     }
 
     /// Returns the machines and nodes that were removed before `current`, at their last addresses.
     pub(super) fn collect_removed(&self, current: &Topology) -> Topology {
         let empty =
             Topology { machines: BTreeMap::new(), nodes: BTreeMap::new(), map: current.map };
-        self.list_removals().fold(empty, Topology::union).difference(current)
+        self.removals.iter().fold(empty, |all, removed| all.union(removed)).difference(current)
     }
 
     /// Returns the pending orders, oldest first.
     pub(super) fn list_snapshot_requests(
         &self,
     ) -> impl Iterator<Item = (RequestKey, &SnapshotRequest)> {
-        self.operations.iter().filter_map(|(key, operation)| match operation {
-            Operation::Pending(order) => Some((*key, order)),
+        self.operations.iter().filter_map(|record| match &record.operation {
+            Operation::Pending(order) => Some((record.key, order)),
             _ => None,
         })
     }
@@ -421,21 +403,9 @@ pub(super) fn edit_placement(placement: &Placement, edit: impl FnOnce(&mut Place
     Change::SetPlacement(next)
 }
 
-/// Returns the change that replaces [`Catalog::get_fatal_builds`] by `hashes`.
-pub(super) fn set_fatal_builds(hashes: BTreeSet<u64>) -> Change {
-    Change::SetOperation(FATAL_BUILDS_KEY, Operation::FatalBuilds(hashes))
-}
-
 /// Returns the changes that record a fork, which a store with `placement` has proved.
 pub(super) fn record_fork(placement: Option<Arc<Placement>>) -> Vec<Change> {
-    let branch = placement.map(Operation::ForkedBranch);
-    let branch = branch.map(|operation| Change::SetOperation(FORKED_BRANCH_KEY, operation));
-    branch.into_iter().chain([Change::RecordFork]).collect()
-}
-
-/// Returns the key of [`Operation::RestartDrain`]. No request has this id.
-pub(super) fn get_restart_drain_key(server: NodeId) -> RequestKey {
-    (server, u64::MAX)
+    placement.map(Change::SetForkedBranch).into_iter().chain([Change::RecordFork]).collect()
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, max_length: usize) {

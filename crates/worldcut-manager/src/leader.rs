@@ -242,13 +242,13 @@ impl Leader {
         self.applied_index = raft_node.applied_index;
         self.admin.needs_evaluation = true;
         let catalog = &raft_node.catalog;
-        if catalog.is_recovered {
+        if catalog.needs_reconstruction {
             (self.observed.has_found_fork, self.observed.staleness) = (false, None);
             self.observed.needs_recovery = false;
         }
         self.requested_epoch = orders::get_requested_epoch(catalog);
         let Some(placement) = &catalog.placement else { return };
-        if catalog.is_recovered && placement.topology != *self.observed.get_topology() {
+        if catalog.needs_reconstruction && placement.topology != *self.observed.get_topology() {
             self.observed.inventory_request_time = self.observed.health.clock;
         }
         match &mut self.observed.rounds {
@@ -293,7 +293,7 @@ impl Leader {
             self.probations.measure_lateness(now, self.observed.config.id, context, effects);
         }
         self.serve_confirmed_requests(now, raft_node, effects);
-        if raft_node.catalog.is_recovered && self.has_recovery_contact() {
+        if raft_node.catalog.needs_reconstruction && self.has_recovery_contact() {
             raft_node.extend_recovery(now);
         }
         let mut deadline = Time::MAX;
@@ -394,7 +394,7 @@ fn build_directive(
         sealed: if_announced(rounds.sealed),
         complete: catalog.newest.id,
         tick: rounds.tick,
-        idle_tick: catalog.get_idle_tick(),
+        idle_tick: catalog.idle_tick,
         min_interval_ms: rounds.pacer.get_min_interval().as_millis() as u32,
         rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
         is_evacuating: (catalog.probations.keys())

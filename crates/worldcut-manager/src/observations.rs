@@ -92,6 +92,6 @@ impl Observations {
         self.staleness.is_none()
             && !self.has_found_fork
             && !self.needs_recovery
-            && !catalog.is_recovered
+            && !catalog.needs_reconstruction
     }
 }

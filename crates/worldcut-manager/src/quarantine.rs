@@ -6,7 +6,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::{Incarnation, Tick};
 use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerReport};
 
-use super::catalog::{Change, edit_placement, set_fatal_builds};
+use super::catalog::{Change, edit_placement};
 use super::health::Health;
 use super::observations::LeaderContext;
 
@@ -110,8 +110,8 @@ impl Quarantine {
         }
         self.last_quarantined.clone_from(&quarantined);
         let mut changes = Vec::new();
-        if has_automatic_quarantine(&quarantined) && fatal_builds != catalog.get_fatal_builds() {
-            changes.push(set_fatal_builds(fatal_builds));
+        if has_automatic_quarantine(&quarantined) && fatal_builds != catalog.fatal_builds {
+            changes.push(Change::SetFatalBuilds(fatal_builds));
         }
         if quarantined != placement.quarantined {
             changes.push(edit_placement(placement, |next| next.quarantined = quarantined));
@@ -124,7 +124,7 @@ impl Quarantine {
     fn collect_fatal_builds(&self, context: LeaderContext) -> BTreeSet<u64> {
         let LeaderContext { catalog, placement, health, .. } = context;
         let mut hashes = match has_automatic_quarantine(&placement.quarantined) {
-            true => catalog.get_fatal_builds(),
+            true => catalog.fatal_builds.clone(),
             false => BTreeSet::new(),
         };
         for handler in &self.fatal_handlers {

@@ -17,7 +17,7 @@ use worldcut_protocol::topology::Topology;
 
 use self::discovery::plan_topology_extension;
 use super::branches::{Branch, Branches};
-use super::catalog::{Catalog, Change, IDLE_TICK_KEY, KeptSnapshot, Operation, RetentionReason};
+use super::catalog::{Catalog, Change, KeptSnapshot, Operation, RetentionReason};
 use super::completions::list_completions;
 use super::failover::{Targets, assign_lost_shards};
 use super::generations::{
@@ -202,10 +202,9 @@ pub(super) fn plan_generation(
         named.map(|(key, _)| Change::SetOperation(key, Operation::Failed(UNKNOWN_ORDER.into()))),
     );
     // A base ends the idle tick, which still holds if the base is the same.
-    let catalog_tick = if id == catalog.newest.id { catalog.get_idle_tick() } else { 0 };
+    let catalog_tick = if id == catalog.newest.id { catalog.idle_tick } else { 0 };
     let idle_tick = Some(catalog_tick.max(branches.find_idle_tick(branch))).filter(|it| *it > 0);
-    changes
-        .extend(idle_tick.map(|it| Change::SetOperation(IDLE_TICK_KEY, Operation::IdleTick(it))));
+    changes.extend(idle_tick.map(Change::SetIdleTick));
     changes.extend(adoptions);
     Ok(changes)
 }
@@ -227,7 +226,7 @@ fn plan_drains(
         Some(record) if record.drained.contains(&server) => {
             next.topology.nodes.contains_key(&server)
         }
-        Some(_) if !catalog.is_drained_for_restart(server) => false,
+        Some(_) if !catalog.restart_drains.contains(&server) => false,
         _ => catalog.drained.contains(&server) && !has_gained_shard(server),
     };
     let servers = catalog.drained.iter().chain(record.iter().flat_map(|record| &record.drained));
@@ -261,7 +260,7 @@ fn build_placement(
     let mut last_placements = Vec::from_iter(branches.branches.iter().map(|it| &it.placement));
     if cause == Cause::Fork {
         last_placements.extend(list_absent_branches(health, branch));
-        last_placements.extend(catalog.get_forked_branch());
+        last_placements.extend(catalog.forked_branch.as_deref());
     }
     // An abandoned branch ran the same build, so its quarantines hold for the chosen one too.
     next.quarantined.extend(last_placements.iter().flat_map(|it| &it.quarantined));

@@ -92,9 +92,9 @@ impl Recovery {
     ) -> Option<Vec<Change>> {
         let health = &observed.health;
         self.is_gathering = false;
-        self.choice.take_if(|_| !catalog.is_recovered);
+        self.choice.take_if(|_| !catalog.needs_reconstruction);
         let plan = match observed.get_context(catalog) {
-            _ if catalog.is_recovered => {
+            _ if catalog.needs_reconstruction => {
                 reconstruction::plan_generation(observed, catalog, self.choice)
             }
             _ if catalog.highest_epoch == 0 && !options.may_create_world => Err(StartError::Blocked(

@@ -1,13 +1,12 @@
 //! Removes the results of admin requests from the catalog once no tool repeats them.
 //!
 //! A request without its result would be executed again. The catalog has no clock, so the leader
-//! appends a marker to the operations at most once in [`EXPIRY_PERIOD`], and each marker expires
-//! the results that precede the previous one.
+//! notes the next sequence number, and expires the earlier results [`EXPIRY_PERIOD`] later.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::catalog::{Change, EXPIRY_MARKER_KEY, Operation, RequestKey};
+use super::catalog::{Catalog, Change, Operation, OperationRecord};
 use super::observations::LeaderContext;
 
 /// Far above a reply's wait for the stores plus a tool's timeout for finding the leader.
@@ -18,31 +17,27 @@ const MIN_RESULT_COUNT: usize = 256;
 /// may request those at any rate, and a second execution equals a periodic snapshot.
 const MAX_LATER_OPERATION_COUNT: usize = 2048;
 
-type Operations = VecDeque<(RequestKey, Operation)>;
-
-fn is_result((key, operation): &(RequestKey, Operation)) -> bool {
-    *key != EXPIRY_MARKER_KEY
-        && matches!(operation, Operation::Created(_) | Operation::Done | Operation::Failed(_))
+fn is_result(record: &OperationRecord) -> bool {
+    matches!(record.operation, Operation::Created(_) | Operation::Done | Operation::Failed(_))
 }
 
-fn count_excess_results(operations: &Operations) -> usize {
-    operations.iter().filter(|it| is_result(it)).count().saturating_sub(MIN_RESULT_COUNT)
+/// Returns the sequence number of the newest result below `end_sequence` that may expire.
+fn find_last_expired(catalog: &Catalog, end_sequence: u64) -> Option<u64> {
+    let results = catalog.operations.iter().rev().filter(|record| is_result(record));
+    results.skip(MIN_RESULT_COUNT).map(|record| record.sequence).find(|it| *it < end_sequence)
 }
 
-/// Removes the results that expire when the operation of `next_key` is appended.
-pub(super) fn remove_expired_results(operations: &mut Operations, next_key: RequestKey) {
-    if next_key == EXPIRY_MARKER_KEY && operations.iter().any(|(key, _)| *key == next_key) {
-        let mut excess_count = count_excess_results(operations);
-        let mut is_before_marker = true;
-        operations.retain(|entry| {
-            is_before_marker &= entry.0 != EXPIRY_MARKER_KEY;
-            let is_expired = is_before_marker && excess_count > 0 && is_result(entry);
-            excess_count -= usize::from(is_expired);
-            !is_expired
-        });
+/// Applies [`Change::ExpireResults`].
+pub(super) fn remove_expired_results(catalog: &mut Catalog, end_sequence: u64) {
+    if let Some(last) = find_last_expired(catalog, end_sequence) {
+        catalog.operations.retain(|record| record.sequence > last || !is_result(record));
     }
+}
+
+/// Removes the result, if any, that expires when one more operation is appended.
+pub(super) fn remove_unretained_result(operations: &mut VecDeque<OperationRecord>) {
     if let Some(index) = operations.len().checked_sub(MAX_LATER_OPERATION_COUNT)
-        && matches!(&operations[index].1, Operation::Created(info) if !info.is_retained)
+        && matches!(&operations[index].operation, Operation::Created(info) if !info.is_retained)
     {
         operations.remove(index);
     }
@@ -50,19 +45,22 @@ pub(super) fn remove_expired_results(operations: &mut Operations, next_key: Requ
 
 #[derive(Default)]
 pub(super) struct ResultExpiry {
-    /// On the leader's clock, which starts at 0. So a new leader waits for a whole period.
-    marker_time: Duration,
+    /// The results below `end_sequence` expire at this value of the leader's clock.
+    expiry_time: Duration,
+    end_sequence: u64,
 }
 
 impl ResultExpiry {
-    pub(super) fn plan_marker(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+    pub(super) fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
         let LeaderContext { catalog, health, .. } = context;
-        let is_due = health.clock >= self.marker_time + EXPIRY_PERIOD
-            && count_excess_results(&catalog.operations) > 0;
-        is_due.then(|| {
-            self.marker_time = health.clock;
-            vec![Change::SetOperation(EXPIRY_MARKER_KEY, Operation::Done)]
-        })
+        if health.clock < self.expiry_time {
+            return None;
+        }
+        self.expiry_time = health.clock + EXPIRY_PERIOD;
+        let end_sequence =
+            std::mem::replace(&mut self.end_sequence, catalog.next_operation_sequence);
+        find_last_expired(catalog, end_sequence)
+            .map(|_| vec![Change::ExpireResults { end_sequence }])
     }
 }
 
@@ -72,23 +70,27 @@ mod tests {
     use worldcut_protocol::protocol::admin::SnapshotInfo;
 
     use super::*;
-    use crate::catalog::{Catalog, IDLE_TICK_KEY};
+    use crate::catalog::{RequestStage, SnapshotRequest};
 
     #[test]
-    fn only_results_expire_and_only_those_of_unretained_snapshots_without_markers() {
-        let mut catalog = Catalog::default();
-        let mut set_operation = |key, operation| {
-            catalog.apply_changes(vec![Change::SetOperation(key, operation)]);
+    fn only_results_expire_and_only_those_of_unretained_snapshots_by_their_count() {
+        let (mut catalog, tool) = (Catalog::default(), NodeId::new(Role::Tool, 0));
+        let mut apply_change = |change| {
+            catalog.apply_changes(vec![change]);
             catalog.operations.iter().filter(|it| is_result(it)).count()
         };
-        set_operation(IDLE_TICK_KEY, Operation::IdleTick(7));
+        let stage = RequestStage::Cutting { first_epoch: 1 };
+        let request = SnapshotRequest { stage, retention: None, name: None, is_full: false };
+        apply_change(Change::SetOperation((tool, 3000), Operation::Pending(request)));
         for id in 0..3000 {
             let info = SnapshotInfo { is_retained: id < 500, ..SnapshotInfo::default() };
-            set_operation((NodeId::new(Role::Tool, 0), id), Operation::Created(info));
+            apply_change(Change::SetOperation((tool, id), Operation::Created(info)));
         }
-        for expected_count in [500 + MAX_LATER_OPERATION_COUNT - 1, MIN_RESULT_COUNT] {
-            assert_eq!(set_operation(EXPIRY_MARKER_KEY, Operation::Done), expected_count);
+        for (end_sequence, expected_count) in
+            [(0, 500 + MAX_LATER_OPERATION_COUNT), (3001, MIN_RESULT_COUNT)]
+        {
+            assert_eq!(apply_change(Change::ExpireResults { end_sequence }), expected_count);
         }
-        assert_eq!(catalog.get_idle_tick(), 7);
+        assert_eq!(catalog.list_snapshot_requests().count(), 1);
     }
 }

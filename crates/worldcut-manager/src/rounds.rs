@@ -17,7 +17,7 @@ use worldcut_protocol::protocol::control::{
 };
 use worldcut_protocol::settings::TICK_PERIOD;
 
-use super::catalog::{Catalog, Change, IDLE_TICK_KEY, Operation};
+use super::catalog::{Catalog, Change};
 use super::open_snapshot::{OpenSnapshot, Ownership};
 use super::pacing::{Pacer, find_median};
 use super::trace::Tracer;
@@ -376,8 +376,8 @@ impl Rounds {
         let is_due = self.placement.handoff.is_none()
             && self.fault.is_none()
             && catalog.newest.id >= self.placement.first_epoch
-            && tick >= catalog.get_idle_tick().max(catalog.newest.tick) + IDLE_TICK_STEP;
-        is_due.then(|| vec![Change::SetOperation(IDLE_TICK_KEY, Operation::IdleTick(tick))])
+            && tick >= catalog.idle_tick.max(catalog.newest.tick) + IDLE_TICK_STEP;
+        is_due.then(|| vec![Change::SetIdleTick(tick)])
     }
 
     /// Returns when the next cut is due, or `None` while it depends on a status or a commit.

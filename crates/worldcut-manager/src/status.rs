@@ -75,7 +75,7 @@ pub(super) fn build_status(
         state,
         is_catalog_stale: observed.staleness.is_some()
             && find_blocked_reason(observed, recovery, catalog).is_some(),
-        is_recovery_pending: catalog.is_recovered,
+        is_recovery_pending: catalog.needs_reconstruction,
         leader: observed.config.id,
         voters,
         expected_voter_count: observed.get_voter_count(),
@@ -136,7 +136,7 @@ pub(super) fn get_state(
     match find_blocked_reason(observed, recovery, catalog) {
         Some(reason) => ClusterState::Blocked { reason },
         // Its generation and newest snapshot may be older than the world's.
-        None if catalog.is_recovered => {
+        None if catalog.needs_reconstruction => {
             ClusterState::Blocked { reason: RECOVERY_IN_PROGRESS.into() }
         }
         None if is_running && observed.is_authoritative(catalog) => ClusterState::Running,

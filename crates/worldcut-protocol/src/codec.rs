@@ -1,4 +1,6 @@
-//! The binary encoding of everything that is sent or stored: postcard.
+//! The positional encoding of rows and messages: postcard. Metadata uses [`tagged`].
+
+pub mod tagged;
 
 use std::marker::PhantomData;
 

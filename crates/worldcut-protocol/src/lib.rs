@@ -20,6 +20,7 @@ pub mod follower;
 pub mod ids;
 pub mod inventory;
 pub mod lineage;
+pub mod migration;
 pub mod names;
 pub mod node;
 pub mod origin;

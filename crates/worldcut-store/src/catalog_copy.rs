@@ -4,17 +4,17 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_protocol::disk::{Disk, RecordFile, decode_record};
+use worldcut_protocol::disk::{Disk, RecordFile};
 use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::inventory::CatalogCopy;
 use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::node::{Effects, JobClass, Time};
 use worldcut_protocol::placement::Placement;
 
+use super::migration::decode_pins;
 use super::{Event, StoreEvent};
 
-/// Format 1 has only the pins.
-const FILE: RecordFile = RecordFile { name: "pins", temporary_name: "pins.new", version: 2 };
+const FILE: RecordFile = RecordFile { name: "pins", temporary_name: "pins.new", version: 3 };
 
 pub(super) struct CatalogFile {
     disk: Arc<dyn Disk>,
@@ -56,11 +56,7 @@ enum Loss {
 
 pub(super) fn read_copy(disk: &dyn Disk) -> CatalogRead {
     let Some((version, records)) = FILE.read(disk)? else { return Ok(None) };
-    let records = &mut records.as_slice();
-    match version {
-        1 => Ok(decode_record(records)?.map(|pins| CatalogCopy { pins, placement: None })),
-        _ => decode_record(records),
-    }
+    decode_pins(version, &records)
 }
 
 /// Creates the empty files `markers`, replaces the file, and returns its size.
@@ -69,7 +65,7 @@ fn write_copy(disk: &dyn Disk, copy: &CatalogCopy, markers: &[String]) -> io::Re
         markers.iter().try_for_each(|name| disk.append(name, &[]))?;
         disk.sync_directory()?;
     }
-    let bytes = FILE.encode(copy);
+    let bytes = FILE.encode_tagged(copy);
     FILE.replace(disk, &bytes).map(|()| bytes.len() as u64)
 }
 
@@ -112,7 +108,7 @@ impl CatalogFile {
         match read {
             _ if self.copy.placement.is_some() => {}
             Ok(Some(copy)) => {
-                self.byte_count = FILE.encode(&copy).len() as u64;
+                self.byte_count = FILE.encode_tagged(&copy).len() as u64;
                 // A file that an earlier process renamed may not be durable yet.
                 (self.copy, self.loss, self.is_dirty) = (copy, None, true);
             }

@@ -24,6 +24,7 @@ mod inventory;
 mod log_cache;
 mod maintenance;
 mod merge;
+mod migration;
 mod policy;
 mod prefetch;
 mod read_retry;

@@ -9,16 +9,17 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::disk::{Disk, RecordFile, decode_record};
+use worldcut_protocol::disk::{Disk, RecordFile};
 use worldcut_protocol::inventory::{RecordVersion, RecoveryRecord};
 use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::node::{Effects, JobClass};
 use worldcut_protocol::protocol::control::{Directive, UNREAD_FILE_ERROR};
 
+use super::migration::decode_recovery;
 use super::{Event, Store, StoreEvent};
 
 const FILE: RecordFile =
-    RecordFile { name: "recovery", temporary_name: "recovery.new", version: 2 };
+    RecordFile { name: "recovery", temporary_name: "recovery.new", version: 3 };
 const MAX_COMPLETION_COUNT: usize = 1024;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -51,14 +52,7 @@ fn read_contents(disk: &dyn Disk) -> io::Result<Option<Contents>> {
         let is_listed = disk.list_files()?.iter().any(|(name, _)| name == FILE.name);
         return if is_listed { Err(io::Error::other("it fails its checksum")) } else { Ok(None) };
     };
-    let records = &mut records.as_slice();
-    match version {
-        1 => Ok(decode_record(records)?.map(|(fence, snapshots)| Contents {
-            fence,
-            record: Arc::new(RecoveryRecord { snapshots, ..RecoveryRecord::default() }),
-        })),
-        _ => decode_record(records),
-    }
+    decode_recovery(version, &records)
 }
 
 /// Returns `new` with the completions that only `old` has. A catalog lists only its last rollbacks.
@@ -151,7 +145,7 @@ impl RecoveryFile {
         {
             (self.is_dirty, self.is_writing) = (false, true);
             self.writing_version = self.contents.record.version;
-            let (disk, bytes) = (self.disk.clone(), FILE.encode(&self.contents));
+            let (disk, bytes) = (self.disk.clone(), FILE.encode_tagged(&self.contents));
             effects.spawn(JobClass::Urgent, move || {
                 StoreEvent(Event::RecoveryFileWritten(FILE.replace(&*disk, &bytes)))
             });

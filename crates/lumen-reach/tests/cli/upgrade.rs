@@ -1,6 +1,6 @@
-//! A cluster directory of format 1, which a released binary wrote and exported.
+//! Cluster directories that released binaries wrote and exported.
 //!
-//! Players paid and looted before each of the snapshots `restored`, `revoked` and `final`, and
+//! The world changed between the snapshots `restored`, `revoked` and `final`, and
 //! `restored` was restored after `revoked`. Never regenerate these files.
 
 use std::fs::{self, File};
@@ -10,7 +10,8 @@ use serde_json::Value;
 
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-1");
+const FORMAT_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-4");
+const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-1");
 const SNAPSHOTS: [(&str, u64); 3] = [("restored", 6), ("revoked", 9), ("final", 30)];
 
 fn parse_export(text: &str) -> Vec<Value> {
@@ -21,9 +22,9 @@ fn parse_export(text: &str) -> Vec<Value> {
 
 /// Compares every recorded field, except the shard's current owner.
 #[track_caller]
-fn assert_export_equals(cluster: &TestCluster, id: &Value, name: &str) {
+fn assert_export_equals(fixture: &str, cluster: &TestCluster, id: &Value, name: &str) {
     let records = parse_export(&cluster.run_command(&format!("snapshot export {id}")));
-    let expected = fs::read_to_string(format!("{FIXTURE}/exports/{name}.jsonl")).unwrap();
+    let expected = fs::read_to_string(format!("{fixture}/exports/{name}.jsonl")).unwrap();
     let expected = parse_export(&expected);
     assert_eq!(records.len(), expected.len(), "the record count of {name}");
     for (record, expected) in records.iter().zip(&expected) {
@@ -33,21 +34,28 @@ fn assert_export_equals(cluster: &TestCluster, id: &Value, name: &str) {
     }
 }
 
-#[test]
-fn a_cluster_directory_of_format_1_opens_whole_and_takes_actions() {
-    // The catalog fixes the nodes' addresses, so test runs on one host take turns.
-    let lock = File::create(std::env::temp_dir().join("worldcut-format-1.lock")).unwrap();
+/// Returns a lock and a stopped copy of `fixture`. The catalog fixes the nodes' addresses, so the
+/// tests on one host must hold that lock while the copy runs.
+fn copy_fixture(fixture: &str) -> (File, TestCluster) {
+    let name = Path::new(fixture).file_name().unwrap().display();
+    let lock = File::create(std::env::temp_dir().join(format!("worldcut-{name}.lock"))).unwrap();
     lock.lock().unwrap();
     let (cluster, other) = (TestCluster::new(), TestCluster::new());
     let mut init = other.build_command("init --hosts 127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1");
     expect_success(init.args(["--workload", WORKLOAD]).output().unwrap());
-    copy_directory(&Path::new(FIXTURE).join("cluster"), &cluster.get_directory());
+    copy_directory(&Path::new(fixture).join("cluster"), &cluster.get_directory());
     copy_directory(&other.get_directory().join("credentials"), &cluster.get_directory());
+    (lock, cluster)
+}
+
+#[test]
+fn a_cluster_directory_of_format_1_opens_whole_and_takes_actions() {
+    let (_lock, cluster) = copy_fixture(FORMAT_1);
 
     // The catalog has this restore, so it must not run again.
     cluster.run_command("up --detach --no-restart --restore 6");
     let create_snapshot = || cluster.run_json("snapshot create")["id"].take();
-    assert_export_equals(&cluster, &create_snapshot(), "final");
+    assert_export_equals(FORMAT_1, &cluster, &create_snapshot(), "final");
     let world = cluster.run_json("status")["world"].take();
     assert!(world.is_string());
     let [payer, payee] = cluster.find_characters();
@@ -61,10 +69,10 @@ fn a_cluster_directory_of_format_1_opens_whole_and_takes_actions() {
     for (name, id) in SNAPSHOTS {
         let snapshot = snapshots.as_array().unwrap().iter().find(|snapshot| snapshot["id"] == id);
         assert_eq!(snapshot.unwrap()["name"], name);
-        assert_export_equals(&cluster, &id.into(), name);
+        assert_export_equals(FORMAT_1, &cluster, &id.into(), name);
     }
     cluster.run_command("snapshot restore 9");
-    assert_export_equals(&cluster, &create_snapshot(), "revoked");
+    assert_export_equals(FORMAT_1, &cluster, &create_snapshot(), "revoked");
 }
 
 #[test]
@@ -74,7 +82,7 @@ fn data_of_format_1_takes_no_part_in_another_world_and_is_not_changed() {
     cluster.run_command("down");
     let nodes = ["store-0", "manager-0"];
     let get_directories = |node| {
-        let source = Path::new(FIXTURE).join("cluster/data").join(node);
+        let source = Path::new(FORMAT_1).join("cluster/data").join(node);
         (source, cluster.get_directory().join("data").join(node))
     };
     for (source, target) in nodes.map(get_directories) {
@@ -89,4 +97,43 @@ fn data_of_format_1_takes_no_part_in_another_world_and_is_not_changed() {
         let expected = format!("{node} belongs to world 0000000000000000");
         wait_until(|| cluster.run_json("status")["warnings"].to_string().contains(&expected));
     }
+}
+
+/// Checks what `scripts/write-golden-cluster` has left in the world and in the catalog.
+fn check_format_4(cluster: &TestCluster) {
+    assert_export_equals(FORMAT_4, cluster, &cluster.run_json("snapshot create")["id"], "final");
+    let expected = fs::read_to_string(format!("{FORMAT_4}/snapshots.json")).unwrap();
+    let snapshots = cluster.run_json("snapshot list");
+    for expected in expected.parse::<Value>().unwrap().as_array().unwrap() {
+        let Some(name) = expected["name"].as_str() else { continue };
+        let snapshot = snapshots.as_array().unwrap().iter().find(|it| it["id"] == expected["id"]);
+        for (key, value) in expected.as_object().unwrap() {
+            assert_eq!(snapshot.unwrap()[key], *value, "{key} of {name}");
+        }
+        let export_name = if name.starts_with("before-restore") { "revoked" } else { name };
+        assert_export_equals(FORMAT_4, cluster, &expected["id"], export_name);
+    }
+    assert_eq!(cluster.get_node("server-2")["drained"], true);
+    // The leader learns the names of the handlers from the servers.
+    wait_until(|| cluster.run_json("status")["quarantined_handlers"].to_string().contains("loot"));
+    let [payer, payee] = cluster.find_characters();
+    cluster.connect_player(&payer).pay_durably(&payee, 7);
+}
+
+#[test]
+fn a_cluster_directory_of_format_4_opens_whole_and_takes_actions() {
+    let (_lock, cluster) = copy_fixture(FORMAT_4);
+    cluster.run_command("up --detach --no-restart --restore 4");
+    check_format_4(&cluster);
+}
+
+#[test]
+fn the_stores_of_format_4_suffice_to_reconstruct_the_catalog() {
+    let (_lock, cluster) = copy_fixture(FORMAT_4);
+    for index in 0..3 {
+        fs::remove_dir_all(cluster.get_directory().join(format!("data/manager-{index}"))).unwrap();
+    }
+    cluster.run_command("up --detach --no-restart --no-wait");
+    cluster.run_command("manager recover");
+    check_format_4(&cluster);
 }

@@ -80,7 +80,7 @@ impl ForcedQuorum {
     /// others.
     pub(super) fn build_image(&self, log: &Image) -> Image {
         let mut catalog = apply_all_entries(log);
-        catalog.is_recovered = true;
+        catalog.needs_reconstruction = true;
         let term = log.hard_state.0.term.max(self.min_term) + POSITION_STEP.0;
         let index = log.get_position().1 + POSITION_STEP.1;
         let members = ConfState::from(([to_raft_id(self.id)], []));
@@ -100,7 +100,7 @@ impl RaftNode {
             return false;
         }
         self.extend_recovery(now);
-        self.catalog.is_recovered && is_recovery_unfinished(self.node.store())
+        self.catalog.needs_reconstruction && is_recovery_unfinished(self.node.store())
     }
 }
 
@@ -123,5 +123,5 @@ pub(super) fn is_recovery_unfinished(log: &Image) -> bool {
     }
     let catalog = apply_all_entries(log);
     let first_term = catalog.placement.map_or(0, |it| it.lineage.get_current().first_term);
-    catalog.is_recovered && term >= first_term + FORCED_TERM_STEP
+    catalog.needs_reconstruction && term >= first_term + FORCED_TERM_STEP
 }

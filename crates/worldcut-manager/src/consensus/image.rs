@@ -12,19 +12,19 @@ use raft::prelude::{
     ConfChange, ConfChangeType, ConfState, Entry, EntryType, HardState, RaftState, Snapshot,
 };
 use raft::{GetEntriesContext, StorageError};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use worldcut_protocol::codec;
+use worldcut_protocol::codec::{DecodeError, tagged};
 use worldcut_protocol::disk::{Disk, RecordFile, decode_record};
 use worldcut_protocol::ids::NodeId;
 
 use super::{to_node_id, to_raft_id};
 use crate::catalog::Catalog;
-use crate::format1;
+use crate::migration::{Format1Placement, convert_catalog, convert_changes};
 
-/// The version covers [`Catalog`], its changes, and every type that they contain.
-/// Versions 3 and 4 only append variants to version 2.
+/// From version 5 on, the [`Catalog`] and its changes have the [`tagged`] encoding.
 const FILE: RecordFile =
-    RecordFile { name: "catalog.log", temporary_name: "catalog.new", version: 4 };
+    RecordFile { name: "catalog.log", temporary_name: "catalog.new", version: 5 };
 
 /// The term and index of a log's last entry. The greater position is the more complete log.
 pub(super) type LogPosition = (u64, u64);
@@ -71,7 +71,7 @@ pub(super) fn build_checkpoint(
     members: ConfState,
 ) -> Snapshot {
     let mut checkpoint = Snapshot::default();
-    checkpoint.set_data(codec::encode(catalog).into());
+    checkpoint.set_data(tagged::encode(catalog).into());
     let metadata = checkpoint.mut_metadata();
     (metadata.term, metadata.index) = position;
     metadata.set_conf_state(members);
@@ -115,7 +115,7 @@ impl Image {
     }
 
     pub(crate) fn decode_catalog(&self) -> Catalog {
-        codec::decode(&self.checkpoint.0.data).expect("the format version and checksum match")
+        tagged::decode(&self.checkpoint.0.data).expect("the format version and checksum match")
     }
 
     /// Returns the voters at the checkpoint and after each later change. Any of these sets may be
@@ -182,17 +182,20 @@ impl Image {
         if !rest.is_empty() {
             tracing::warn!("ignoring {} torn or damaged bytes that end {}", rest.len(), FILE.name);
         }
-        if version == 1 {
-            image.convert_format_1().map_err(io::Error::other)?;
-        }
-        Ok(Some(image))
+        let result = match version {
+            1 => image.convert_positional::<Format1Placement>(),
+            2..=4 => image.convert_positional::<worldcut_protocol::migration::Placement>(),
+            _ => Ok(()),
+        };
+        result.map(|()| Some(image)).map_err(io::Error::other)
     }
 
-    fn convert_format_1(&mut self) -> Result<(), codec::DecodeError> {
-        self.checkpoint.0.data = format1::convert_catalog(&self.checkpoint.0.data)?.into();
+    /// `P` is the type of the format's placements.
+    fn convert_positional<P: Serialize + DeserializeOwned>(&mut self) -> Result<(), DecodeError> {
+        self.checkpoint.0.data = convert_catalog::<P>(&self.checkpoint.0.data)?.into();
         for Protobuf(entry) in &mut self.entries {
             if entry.get_entry_type() == EntryType::EntryNormal && !entry.data.is_empty() {
-                entry.data = format1::convert_changes(&entry.data)?.into();
+                entry.data = convert_changes::<P>(&entry.data)?.into();
             }
         }
         Ok(())

@@ -99,7 +99,7 @@ fn to_node_id(raft_id: u64) -> NodeId {
 fn apply_entry(catalog: &mut Catalog, entry: &Entry) -> bool {
     let has_changes = entry.get_entry_type() == EntryType::EntryNormal && !entry.data.is_empty();
     if has_changes {
-        catalog.apply_changes(codec::decode(&entry.data).expect("the leader encoded it"));
+        catalog.apply_changes(codec::tagged::decode(&entry.data).expect("the leader encoded it"));
     }
     has_changes
 }

@@ -229,7 +229,7 @@ impl RaftNode {
     }
 
     pub(crate) fn propose_changes(&mut self, changes: &[Change]) {
-        self.node.propose(Vec::new(), codec::encode(changes)).expect("`can_propose` holds");
+        self.node.propose(Vec::new(), codec::tagged::encode(changes)).expect("`can_propose` holds");
     }
 
     /// Asks a quorum to confirm that this manager still leads. Returns the confirmation's number.

@@ -109,7 +109,7 @@ impl Leader {
             return Some(record_fork(self.observed.forked_placement.clone()));
         }
         if self.observed.needs_recovery {
-            return Some(vec![Change::StartRecovery]);
+            return Some(vec![Change::StartReconstruction]);
         }
         if self.observed.staleness.is_some() {
             return None;
@@ -153,7 +153,7 @@ impl Leader {
                     .plan_changes(context, allocator, |peer| raft_node.is_in_contact(now, peer))
             })
             .or_else(|| self.retention.plan_changes(context))
-            .or_else(|| self.result_expiry.plan_marker(context))
+            .or_else(|| self.result_expiry.plan_changes(context))
     }
 
     fn plan_idle_tick(&self, catalog: &Catalog) -> Option<Vec<Change>> {

@@ -36,7 +36,7 @@ fn build_record(context: LeaderContext, version: RecordVersion) -> RecoveryRecor
     let LeaderContext { catalog, placement, .. } = context;
     let recorded =
         catalog.kept.values().filter(|kept| kept.retention != RetentionReason::Automatic);
-    let drained = catalog.drained.iter().filter(|it| !catalog.is_drained_for_restart(**it));
+    let drained = catalog.drained.iter().filter(|it| !catalog.restart_drains.contains(it));
     let removed = catalog.collect_removed(&placement.topology);
     let stores = placement.topology.list_nodes(Role::Store);
     let departing = stores.filter(|store| catalog.is_departing(*store));

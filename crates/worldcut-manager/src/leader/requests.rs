@@ -83,7 +83,7 @@ impl Leader {
             AdminRequest::ListSnapshots => {
                 Some(AdminReply::Snapshots(retention::list_snapshots(&raft_node.catalog)))
             }
-            AdminRequest::FinishRecovery(choice) if raft_node.catalog.is_recovered => {
+            AdminRequest::FinishRecovery(choice) if raft_node.catalog.needs_reconstruction => {
                 let result = reconstruction::check_choice(observed, &raft_node.catalog, choice);
                 let has_inventory_timed_out = observed.health.clock
                     > observed.inventory_request_time + observed.health.timeout;

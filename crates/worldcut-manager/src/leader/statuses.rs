@@ -64,7 +64,7 @@ impl Leader {
             self.request_recovery(store, catalog);
         } else if relation != Some(Relation::Diverged) {
             self.check_staleness(store, status.placement_version, status.newest_known, catalog);
-        } else if !catalog.is_recovered
+        } else if !catalog.needs_reconstruction
             && !self.observed.has_found_fork
             && !self.observed.config.defects.contains(Defect::IgnoreFork)
         {

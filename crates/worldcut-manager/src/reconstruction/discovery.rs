@@ -37,5 +37,5 @@ pub(super) fn plan_topology_extension(
     }
     let world = branches.branches[0].placement.world;
     let placement = Placement { world, ..build_empty_placement(&topology, &config.settings) };
-    Some(vec![Change::SetPlacement(Box::new(placement)), Change::StartRecovery])
+    Some(vec![Change::SetPlacement(Box::new(placement)), Change::StartReconstruction])
 }

@@ -1,21 +1,32 @@
 //! The stored form of the operations that version 4 of `catalog.log` adds.
 
-use worldcut_protocol::codec;
+use worldcut_protocol::codec::tagged;
+use worldcut_protocol::migration::Placement;
 
-use super::{Cluster, to_server};
-use crate::catalog::{Change, IDLE_TICK_KEY, Operation, get_restart_drain_key, record_fork};
+use super::to_server;
+use crate::catalog::Catalog;
+use crate::migration::convert_changes;
+
+/// Version 7 of generation 3, with one history and no nodes.
+const PLACEMENT: &[u8] =
+    b"\x07\x03\0\x01\0\x01\x05\0\0\0\x01\x01\0\0\0\0\x01\x01\x01\x01\0\0\0\0\0\0";
 
 #[test]
-fn operations_keep_their_stored_form() {
-    let idle_tick = Change::SetOperation(IDLE_TICK_KEY, Operation::IdleTick(300));
-    assert_eq!(codec::encode(&idle_tick), b"\x09\x00\xff\xff\xff\xff\x0f\x02\x07\xac\x02");
-
-    let drain = Change::SetOperation(get_restart_drain_key(to_server(2)), Operation::RestartDrain);
-    assert_eq!(codec::encode(&drain), b"\x09\x01\x02\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x08");
-
-    // The archives in `tests/fixture` cover the placement's own encoding.
-    let placement = Cluster::launch(3, 3).get_placement();
-    let prefix = b"\x02\x09\x00\xff\xff\xff\xff\x0f\x01\x06";
-    let expected = [&prefix[..], &codec::encode(&placement), b"\x0b"].concat();
-    assert_eq!(codec::encode(&record_fork(Some(placement))), expected);
+fn operations_of_format_4_become_fields_of_the_catalog() {
+    let mut catalog = Catalog::default();
+    for entry in [
+        &b"\x01\x09\x00\xff\xff\xff\xff\x0f\x00\x05\x01\x2a"[..],
+        &[&b"\x02\x09\x00\xff\xff\xff\xff\x0f\x01\x06"[..], PLACEMENT, b"\x0b"].concat(),
+        b"\x01\x09\x00\xff\xff\xff\xff\x0f\x02\x07\xac\x02",
+        b"\x01\x09\x00\xff\xff\xff\xff\x0f\x03\x02",
+        b"\x01\x09\x01\x02\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x08",
+        b"\x01\x09\x02\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x08",
+    ] {
+        catalog
+            .apply_changes(tagged::decode(&convert_changes::<Placement>(entry).unwrap()).unwrap());
+    }
+    assert_eq!((catalog.fatal_builds, catalog.idle_tick), ([42].into(), 300));
+    assert_eq!((catalog.is_forked, catalog.forked_branch.unwrap().version), (true, 7));
+    assert_eq!((catalog.restart_drains, catalog.restart_lease), ([to_server(2)].into(), Some(1)));
+    assert!(catalog.operations.is_empty());
 }

@@ -23,6 +23,11 @@ impl RecordFile<'_> {
         bytes
     }
 
+    /// Like [`Self::encode`], with a record that holds the [`codec::tagged`] encoding as a byte string.
+    pub fn encode_tagged(&self, value: &impl Serialize) -> Vec<u8> {
+        self.encode(&codec::Slice(&codec::tagged::encode(value)))
+    }
+
     /// Returns the file's format version and the records after it, or `None` if the file is missing
     /// or damaged. A version above this build's is an error, and so are invalid reads that differ.
     pub fn read(&self, disk: &dyn Disk) -> io::Result<Option<(u32, Vec<u8>)>> {

@@ -16,7 +16,7 @@ use crate::placement::Placement;
 use crate::quarantine::HandlerReport;
 use crate::settings::TransportMode;
 use crate::split::ZoneLoad;
-use crate::topology::Topology;
+use crate::topology::{MachineIndex, Topology};
 
 /// Starts the failure of a full snapshot that a rollback interrupted.
 pub const ABANDONED_BY_ROLLBACK: &str = "the full snapshot was abandoned by a rollback";
@@ -98,8 +98,8 @@ pub enum AdminRequest {
     DrainForRestart { server: NodeId },
     /// Like `UndrainServer` if that record exists. `DrainServer` and `UndrainServer` delete it.
     UndrainAfterRestart { server: NodeId },
-    /// Changes the lease under which the machine of `store` restarts. Answered by `Done`.
-    RestartLease { store: NodeId, action: LeaseAction },
+    /// Changes the lease under which `machine` restarts. Answered by `Done`.
+    RestartLease { machine: MachineIndex, action: LeaseAction },
     /// Like [`super::Message::Stop`], for any node. It first answers `Done`, once no supervisor can
     /// restart a node of its machine.
     StopMachine,
@@ -144,7 +144,7 @@ pub enum AdminReply {
     },
     Failed(String),
     Done,
-    Status(Box<ClusterStatus>),
+    Status(#[serde(with = "crate::codec::tagged::positional")] Box<ClusterStatus>),
     Topology(Arc<Topology>),
     /// A store's answer to any request. It has the inventory.
     Store(Box<StoreStatus>),

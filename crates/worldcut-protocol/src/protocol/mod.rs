@@ -19,6 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::tagged;
 use crate::inventory::RecoveryRecord;
 use crate::placement::Placement;
 
@@ -74,9 +75,17 @@ pub enum Message {
     /// Store to a server whose report asks for one.
     BulkGrant(bulk::BulkGrant),
     /// Tool to any manager.
-    AdminRequest { request_id: u64, request: admin::AdminRequest },
+    AdminRequest {
+        request_id: u64,
+        #[serde(with = "tagged")]
+        request: admin::AdminRequest,
+    },
     /// Manager to tool.
-    AdminReply { request_id: u64, reply: admin::AdminReply },
+    AdminReply {
+        request_id: u64,
+        #[serde(with = "tagged")]
+        reply: admin::AdminReply,
+    },
     /// Tool or manager to any node of a machine that is to stop. The node's driver returns; its state
     /// machine does not see this.
     Stop,

@@ -80,10 +80,9 @@ impl Cluster {
             self.check_supervisor(machine, &nodes)?;
             self.resume_nodes(&nodes, &mut stopped).await?;
         }
-        let store = nodes.iter().find(|node| node.role == Role::Store);
-        let store = *store.with_context(|| format!("{name} has no store"))?;
-        let lease =
-            RestartLease::acquire(admin, store, timeout).await.context("nothing was restarted")?;
+        let lease = RestartLease::acquire(admin, machine, timeout)
+            .await
+            .context("nothing was restarted")?;
         let result = self.restart_under_lease(admin, machine, &lease, stopped, timeout).await;
         lease.release().await;
         result

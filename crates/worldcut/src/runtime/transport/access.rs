@@ -86,7 +86,9 @@ pub(super) fn may_request(
         | AdminRequest::ReportHandler(HandlerReport { server, .. }) => {
             is_own_node(certificate, *server, topology)
         }
-        AdminRequest::RestartLease { store, .. } => is_own_node(certificate, *store, topology),
+        AdminRequest::RestartLease { machine, .. } => {
+            format_machine(*machine) == certificate.holder
+        }
         AdminRequest::StopMachine => is_own_node(certificate, receiver, topology),
         AdminRequest::FinishRecovery(_) | AdminRequest::RecordBackup { .. } => {
             certificate.role == CertificateRole::Manager
