@@ -12,6 +12,7 @@ mod lifecycle;
 mod machine_changes;
 mod membership;
 mod monitoring;
+mod object_history;
 mod repair;
 mod restarts;
 mod routing;

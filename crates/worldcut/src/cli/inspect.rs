@@ -1,18 +1,14 @@
-//! `snapshot check`, `diff`, `ledger` and `history`.
-
-use std::collections::BTreeMap;
+//! `snapshot check`, `diff` and `ledger`.
 
 use anyhow::{Result, bail, ensure};
-use serde_json::{Value as Json, json};
+use serde_json::json;
 use worldcut_core::api::{Game, REPAIR_REASON};
-use worldcut_core::compatibility::TypeRecord;
-use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
+use worldcut_protocol::ids::{Currency, Epoch, ItemId};
 
 use super::Options;
-use super::output::{format_table, format_time, print_result, start_progress};
+use super::output::{format_table, print_result, start_progress};
 use crate::admin::{
-    AdminClient, LedgerLine, ObjectChange, ObjectRecord, ObjectState, RepairedComponent,
-    SnapshotReader, WorldLedger,
+    AdminClient, LedgerLine, ObjectChange, RepairedComponent, SnapshotReader, WorldLedger,
 };
 
 /// The most item ids in one cell of a table.
@@ -67,6 +63,20 @@ pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Re
     Ok(())
 }
 
+/// Warns if neither snapshot results from the other by play alone.
+fn warn_of_restore(first: &SnapshotReader, second: &SnapshotReader) {
+    let lineage = &second.placement.lineage;
+    let mut ids = [first, second].map(|reader| reader.get_snapshot().id);
+    ids.sort_unstable();
+    let [earlier, later] = ids;
+    if !lineage.is_ancestor(lineage.locate(earlier), lineage.locate(later)) {
+        eprintln!(
+            "warning: a restore revoked actions of snapshot {earlier} before snapshot {later}, so \
+             the difference includes their reversal"
+        );
+    }
+}
+
 pub(super) async fn print_diff(
     admin: &AdminClient,
     options: &Options,
@@ -76,6 +86,7 @@ pub(super) async fn print_diff(
 ) -> Result<()> {
     let before = admin.open_snapshot(Some(from)).await?;
     let after = open_snapshot(admin, to).await?;
+    warn_of_restore(&before, &after);
     let to = after.get_snapshot().id;
     let (count, changes) = after.rank_changes(&before, currency, limit).await?;
     drop(after);
@@ -106,90 +117,24 @@ pub(super) async fn print_ledger(
     id: Option<Epoch>,
     since: Option<Epoch>,
 ) -> Result<()> {
-    let after = open_snapshot(admin, id).await?.read_ledger().await?;
+    let reader = open_snapshot(admin, id).await?;
+    let after = reader.read_ledger().await?;
     let before = match since {
-        Some(_) => open_snapshot(admin, since).await?.read_ledger().await?,
+        Some(_) => {
+            let earlier = open_snapshot(admin, since).await?;
+            warn_of_restore(&earlier, &reader);
+            earlier.read_ledger().await?
+        }
         None => WorldLedger::default(),
     };
+    drop(reader);
     let lines = after.list_lines_since(&before);
     let header = ["ASSET", "REASON", "MINTED", "DESTROYED", "NET"];
     print_result(options, &lines, format_table(header, lines.iter().map(format_ledger_line)))
 }
 
-/// Prints one row for the first snapshot, and for each later one in which `object` differs.
-pub(super) async fn print_history(
-    admin: &AdminClient,
-    options: &Options,
-    game: &Game,
-    object: ObjectId,
-    since: Epoch,
-) -> Result<()> {
-    let newest = admin.open_snapshot(None).await?;
-    let newest_id = newest.get_snapshot().id;
-    let snapshots = admin.list_snapshots().await?.into_iter().filter(|info| info.is_retained);
-    let ids = snapshots.map(|info| info.id).filter(|id| (since..newest_id).contains(id));
-    let ids: Vec<_> = ids.chain([newest_id]).collect();
-    ensure!(
-        object.get_home().to_index() < newest.placement.shards.len(),
-        "{object} is not an id of this world"
-    );
-    let mut types = newest.read_type_record(object.get_home()).await?;
-    types.add_game(game);
-    let progress = start_progress("reading snapshots");
-    progress.set_length(ids.len() as u64);
-    let (mut previous, mut entries, mut rows) = (None, Vec::new(), Vec::new());
-    for id in progress.wrap_iter(ids.into_iter()) {
-        let reader = admin.open_snapshot(Some(id)).await?;
-        let mut record = reader.find_object(object).await?;
-        let state = record.as_ref().map(ObjectState::from);
-        let change = ObjectChange::compare_states(object, previous.as_ref(), state.as_ref());
-        previous = state;
-        let Some(change) = change else { continue };
-        let unix_time_ms = reader.get_snapshot().unix_time_ms;
-        let [assets, gained, lost, tags] = format_change(&change);
-        let gold = record.as_ref().map_or("destroyed".into(), |r| r.assets.gold.to_string());
-        rows.push([id.to_string(), format_time(unix_time_ms), gold, assets, gained, lost, tags]);
-        let stored_types = reader.read_type_record(object.get_home()).await?;
-        let components = record.as_mut().map(|it| take_components(game, &types, &stored_types, it));
-        let components = components.transpose()?;
-        entries.push(json!({
-            "snapshot": id,
-            "unix_time_ms": unix_time_ms,
-            "change": change,
-            "object": record,
-            "components": components,
-        }));
-    }
-    drop(progress);
-    ensure!(!rows.is_empty(), "object {object} is in no retained snapshot");
-    let header = ["SNAPSHOT", "TIME", "GOLD", "CHANGE", "ITEMS GAINED", "ITEMS LOST", "COMPONENTS"];
-    print_result(options, entries, format_table(header, rows))
-}
-
-/// Decodes the payload, by type name and then by key. Rows that `game` cannot read stay in it,
-/// and so do those whose `stored_types` conflict with its `types`.
-fn take_components(
-    game: &Game,
-    types: &TypeRecord,
-    stored_types: &TypeRecord,
-    record: &mut ObjectRecord,
-) -> Result<BTreeMap<&'static str, BTreeMap<String, Json>>> {
-    let mut components = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for row in record.payload.take().unwrap_or_default() {
-        let bytes = row.decode_bytes();
-        let has_conflict = types.find_row_conflict(stored_types, row.tag, &bytes).is_some();
-        match (!has_conflict).then(|| game.decode_component(row.tag, &bytes)) {
-            Some(Ok((name, json))) => {
-                components.entry(name).or_default().insert(row.key, serde_json::from_slice(&json)?);
-            }
-            _ => record.payload.get_or_insert_default().push(row),
-        }
-    }
-    Ok(components)
-}
-
 /// Returns the change of the currencies, the items gained and lost, and the changed tags.
-fn format_change(change: &ObjectChange) -> [String; 4] {
+pub(super) fn format_change(change: &ObjectChange) -> [String; 4] {
     let mut currencies = format!("{:+}", change.gold_change);
     for (Currency(number), amount) in &change.currency_changes {
         currencies += &format!(", {amount:+} of currency {number}");

@@ -4,6 +4,7 @@ mod arguments;
 mod backup;
 mod credentials;
 mod handlers;
+mod history;
 mod inspect;
 mod nodes;
 mod output;

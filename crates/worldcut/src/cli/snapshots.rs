@@ -58,7 +58,14 @@ pub(super) async fn run_command(
             inspect::print_ledger(admin, options, id, since).await
         }
         SnapshotCommand::History { object, since } => {
-            inspect::print_history(admin, options, &build_game()?, object, since.unwrap_or(0)).await
+            super::history::print_history(
+                admin,
+                options,
+                &build_game()?,
+                object,
+                since.unwrap_or(0),
+            )
+            .await
         }
         SnapshotCommand::Export { id, no_payload } => {
             // A progress bar would garble records that go to the same terminal.
