@@ -159,7 +159,9 @@ async fn convert_error_body(response: Response) -> Response {
 async fn require_token(State(service): ServiceState, mut request: Request, next: Next) -> Response {
     let authorization = request.headers().get(header::AUTHORIZATION);
     let token = authorization
-        .and_then(|value| str::from_utf8(value.as_bytes()).ok()?.strip_prefix("Bearer "));
+        .and_then(|value| str::from_utf8(value.as_bytes()).ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
+        .map(|(_, token)| token.trim_start_matches(' '));
     if let Some(credentials) = token.and_then(|token| service.cluster.verify_admin_token(token)) {
         request.extensions_mut().insert(credentials);
         return next.run(request).await;
