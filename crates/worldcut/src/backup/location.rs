@@ -99,6 +99,8 @@ impl Location {
             .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
             .with_client_options(options)
             .with_retry(retry)
+            // Several S3-compatible servers lack DeleteObjects.
+            .with_disable_bulk_delete(true)
             .with_endpoint(endpoint)
             .with_region(region)
             .with_bucket_name(bucket)

@@ -54,7 +54,7 @@ impl Backup {
         path: &Path,
         decode: impl FnOnce(Bytes) -> Result<T>,
     ) -> Result<T> {
-        match self.retry_request(|| async { self.store.get(path).await?.bytes().await }).await {
+        match self.download_object(path).await {
             Ok(bytes) => decode(bytes).with_context(|| Damage(path.clone())),
             Err(error @ Error::NotFound { .. }) => Err(error).context(Damage(path.clone())),
             Err(error) if self.directory.is_some() => Err(error).context(ReadFailure(path.clone())),
@@ -113,8 +113,10 @@ impl Backup {
     }
 
     /// Returns false if the object exists, so two concurrent commands cannot both create it.
+    /// After a lost response, the existing object may be the caller's own.
     pub(super) async fn create_object(&self, path: &Path, bytes: Bytes) -> Result<bool> {
-        match self.store.put_opts(path, bytes.into(), PutMode::Create.into()).await {
+        let put = || self.store.put_opts(path, bytes.clone().into(), PutMode::Create.into());
+        match self.retry_request(put).await {
             Ok(_) => Ok(true),
             Err(Error::AlreadyExists { .. }) => Ok(false),
             Err(error) => Err(error).context(format!("cannot create {path} in the backup")),

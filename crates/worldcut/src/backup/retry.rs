@@ -1,14 +1,15 @@
-//! Repeats S3 requests that fail after the status line of their response.
-//!
-//! `object_store` repeats a request only until it has a successful status. A truncated body, or an
-//! error for one key of a deletion, would otherwise fail the whole command.
+//! Repeats the failed S3 requests that `object_store` does not repeat: those with a truncated
+//! response body, and conditional writes whose connection is reset.
 
 #[cfg(test)]
 mod tests;
 
 use std::time::{Duration, Instant};
 
-use object_store::Error;
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::path::Path;
+use object_store::{Error, ObjectStoreExt};
 
 use super::Backup;
 use super::location::READ_TIMEOUT;
@@ -32,8 +33,34 @@ impl Backup {
         }
     }
 
-    /// Returns whether to repeat a failed request that began at `start`. A silent server has used
-    /// up [`READ_TIMEOUT`], so it gets no further attempt.
+    /// Reads a whole object. A download of any duration is repeated if it was receiving bytes.
+    pub(super) async fn download_object(&self, path: &Path) -> Result<Bytes, Error> {
+        let mut attempt_count = 1;
+        loop {
+            let mut progress_time = Instant::now();
+            let download = async {
+                let response = self.store.get(path).await?;
+                if self.directory.is_some() {
+                    return response.bytes().await;
+                }
+                let (mut chunks, mut contents) = (response.into_stream(), Vec::new());
+                while let Some(chunk) = chunks.try_next().await? {
+                    contents.extend_from_slice(&chunk);
+                    progress_time = Instant::now();
+                }
+                Ok(contents.into())
+            };
+            match download.await {
+                Err(Error::Generic { .. })
+                    if self.wait_for_retry(attempt_count, progress_time).await => {}
+                result => return result,
+            }
+            attempt_count += 1;
+        }
+    }
+
+    /// Returns whether to repeat a failed request without progress since `start`. A silent server has
+    /// used up [`READ_TIMEOUT`], so it gets no further attempt.
     pub(super) async fn wait_for_retry(&self, attempt_count: u32, start: Instant) -> bool {
         let is_due = self.directory.is_none()
             && attempt_count < MAX_ATTEMPT_COUNT

@@ -19,6 +19,7 @@ enum Fault {
     #[default]
     TruncatedBody,
     ServerError,
+    ConnectionReset,
 }
 
 /// An S3 bucket with one multipart upload at a time.
@@ -55,10 +56,10 @@ impl MockBucket {
                 (kind, format!("<ListBucketResult>{entries}</ListBucketResult>"))
             }
             "GET" => return ("get", 200, self.objects[&key].clone()),
-            "POST" if query.contains_key("delete") => {
-                let body = String::from_utf8(body).unwrap();
-                self.objects.retain(|key, _| !body.contains(&format!("<Key>{key}</Key>")));
-                ("delete", "<DeleteResult><Deleted><Key>key</Key></Deleted></DeleteResult>".into())
+            "POST" if query.contains_key("delete") => return ("bulk delete", 501, Vec::new()),
+            "DELETE" if !query.contains_key("uploadId") => {
+                self.objects.remove(&key);
+                ("delete", String::new())
             }
             "POST" if query.contains_key("uploads") => {
                 self.parts = Some(BTreeMap::new());
@@ -96,6 +97,7 @@ impl MockBucket {
         match self.failed_kinds.insert(kind.into()).then_some(self.fault) {
             Some(Fault::TruncatedBody) => body.truncate(length / 2),
             Some(Fault::ServerError) => status = 500,
+            Some(Fault::ConnectionReset) => return Vec::new(),
             None => {}
         }
         // Without an ETag, `object_store` does not resume a download by itself.
@@ -115,6 +117,9 @@ async fn serve_request(stream: TcpStream, bucket: &Mutex<MockBucket>) -> Result<
     let mut body = vec![0; length.unwrap_or("0").parse()?];
     stream.read_exact(&mut body).await?;
     let response = bucket.lock().unwrap().build_response(&head, body);
+    if response.is_empty() {
+        stream.get_ref().set_zero_linger()?;
+    }
     Ok(stream.write_all(&response).await?)
 }
 
@@ -165,8 +170,10 @@ async fn a_multipart_upload_survives_a_failed_response_to_each_of_its_requests()
 
 #[tokio::test]
 async fn a_restore_accepts_its_own_claim_after_a_failed_response() -> Result<()> {
-    let (backup, _, _server) = start_mock(Fault::ServerError).await?;
-    let manifest = write_manifest(&backup, 4, &Lineage::default()).await?;
-    assert_eq!(backup.claim_origin(&manifest).await?.restore.snapshot, 4);
+    for fault in [Fault::ServerError, Fault::ConnectionReset] {
+        let (backup, _, _server) = start_mock(fault).await?;
+        let manifest = write_manifest(&backup, 4, &Lineage::default()).await?;
+        assert_eq!(backup.claim_origin(&manifest).await?.restore.snapshot, 4);
+    }
     Ok(())
 }
