@@ -10,6 +10,7 @@ mod leader_changes;
 mod omissions;
 mod outcomes;
 mod read_errors;
+mod staging;
 
 use std::collections::BTreeSet;
 use std::fmt;

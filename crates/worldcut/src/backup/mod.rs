@@ -23,6 +23,7 @@ mod lineages;
 mod location;
 mod manifest;
 mod objects;
+mod origins;
 mod pending;
 mod prune;
 mod push;

@@ -1,30 +1,15 @@
 //! Reads a copied snapshot, to verify it or to start a new cluster from it.
 
-use std::ops::Range;
-
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use object_store::path::Path;
 use worldcut_protocol::archive::{Block, LayerId, ShardImage};
 use worldcut_protocol::codec;
-use worldcut_protocol::ids::{Epoch, Generation, MAX_GENERATION, ShardId};
-use worldcut_protocol::lineage::Restore;
-use worldcut_protocol::origin::Origin;
+use worldcut_protocol::ids::ShardId;
 
-use super::lineages::collect_histories;
-use super::objects::{catch_damage, catch_unreadable, get_json_path};
-use super::{
-    Backup, DISPLACED_PREFIX, MAX_CONCURRENT_REQUESTS, Manifest, ORIGINS_PREFIX, SNAPSHOTS_PREFIX,
-};
+use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest};
 use crate::admin::{Recount, SnapshotReader, Verification};
-
-/// The lost cluster went on after its last push, so a restore skips numbers that it may have used.
-/// The skip is random, because another copy of the backup may be restored too. An id has 20 bits
-/// for its generation, which leaves room for about 340 restores.
-const SKIPPED_GENERATIONS: Range<Generation> = 1_024..5_120;
-/// At least nine years of snapshots at the default interval. The epoch also sets the id counters.
-const SKIPPED_EPOCHS: Range<Epoch> = 1 << 32..1 << 40;
 
 impl Backup {
     /// Passes the blocks of `shard` to `apply`, one layer at a time.
@@ -91,94 +76,6 @@ impl Backup {
         }
         Ok(total.build_verification(manifest.snapshot.id, shard_count))
     }
-
-    /// Reserves generations and epochs for a cluster that starts from `restored`. They are above
-    /// those of every copied snapshot, and of every cluster that was restored from this backup.
-    pub(crate) async fn claim_origin(&self, restored: &Manifest) -> Result<Origin> {
-        let ids = self.list_manifest_ids().await?;
-        let displaced_ids = self.list_numbers(DISPLACED_PREFIX).await?;
-        // A take-over that was interrupted may have displaced every manifest.
-        let newest =
-            self.find_last_intact_manifest(&ids).await?.unwrap_or_else(|| restored.clone());
-        // The name of a damaged object still gives a lower bound.
-        let mut generation = newest.get_max_generation().max(restored.get_max_generation());
-        let mut epoch =
-            ids.iter().chain(&displaced_ids).copied().fold(newest.snapshot.id, Epoch::max);
-        let mut unread_claim_count = 0;
-        for number in self.list_numbers(ORIGINS_PREFIX).await?.into_iter().rev() {
-            generation = generation.max(number.try_into()?);
-            if let Ok(claimed) = catch_unreadable(self.read_origin(number).await)? {
-                epoch = epoch.max(claimed.restore.first_epoch);
-                break;
-            }
-            unread_claim_count += 1;
-        }
-        epoch += unread_claim_count * SKIPPED_EPOCHS.end;
-        let generation = generation + rand::random_range(SKIPPED_GENERATIONS);
-        ensure!(
-            generation + SKIPPED_GENERATIONS.start <= MAX_GENERATION,
-            "the backup's restores have used up the {MAX_GENERATION} generations that an id can name"
-        );
-        let first_epoch = epoch + rand::random_range(SKIPPED_EPOCHS);
-        let restore = Restore { snapshot: restored.snapshot.id, generation, first_epoch };
-        let origin = Origin {
-            restore,
-            earlier_lineage: collect_histories(&newest, restored),
-            quarantined_tags: self.collect_quarantined_tags(&newest, restored).await?,
-            earlier_restores: newest.restores,
-        };
-        let path = get_json_path(ORIGINS_PREFIX, generation.into());
-        let is_created = self.create_object(&path, serde_json::to_vec(&origin)?.into()).await?;
-        // The repeat of a request whose response was lost finds its own claim.
-        let is_created =
-            is_created || self.find_origin(generation.into()).await?.as_ref() == Some(&origin);
-        ensure!(is_created, "a concurrent restore has claimed generation {generation}; try again");
-        Ok(origin)
-    }
-
-    /// Returns the claim of `generation`, unless it is missing or damaged.
-    pub(super) async fn find_origin(&self, generation: u64) -> Result<Option<Origin>> {
-        Ok(catch_damage(self.read_origin(generation).await)?.ok())
-    }
-
-    async fn read_origin(&self, generation: u64) -> Result<Origin> {
-        let path = get_json_path(ORIGINS_PREFIX, generation);
-        self.read_object(&path, |json| Ok(serde_json::from_slice(&json)?)).await
-    }
-
-    /// Returns the quarantines of `newest`, and those at the last push of the cluster that copied
-    /// `restored`. That is another cluster after a take-over.
-    async fn collect_quarantined_tags(
-        &self,
-        newest: &Manifest,
-        restored: &Manifest,
-    ) -> Result<Vec<u32>> {
-        let mut tags = newest.quarantined_tags.clone();
-        if newest.cluster_id != restored.cluster_id {
-            let last = self.find_last_copy_of_cluster(restored).await?;
-            tags.extend(
-                last.quarantined_tags.iter().filter(|it| !newest.quarantined_tags.contains(it)),
-            );
-        }
-        Ok(tags)
-    }
-
-    /// Returns the newest readable manifest of the cluster that wrote `copy`.
-    async fn find_last_copy_of_cluster(&self, copy: &Manifest) -> Result<Manifest> {
-        let mut later = Vec::new();
-        for prefix in [SNAPSHOTS_PREFIX, DISPLACED_PREFIX] {
-            let ids = self.list_numbers(prefix).await?.into_iter();
-            later.extend(ids.filter(|id| *id > copy.snapshot.id).map(|id| (id, prefix)));
-        }
-        later.sort_unstable();
-        for (id, prefix) in later.into_iter().rev() {
-            let result = catch_unreadable(self.read_manifest_from(prefix, id).await)?;
-            if let Some(manifest) = result.ok().filter(|it| it.cluster_id == copy.cluster_id) {
-                return Ok(manifest);
-            }
-        }
-        Ok(copy.clone())
-    }
 }
 
 /// Returns whether `blocks` are whole layers that lead from `expected.from` to `expected.to`. Each
@@ -190,90 +87,4 @@ pub(super) fn is_whole_path(blocks: &[Block], expected: LayerId) -> bool {
         is_next.then_some(if is_last { (layer.to, 0) } else { (epoch, index + 1) })
     });
     end == Some((expected.to, 0))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::fs;
-
-    use tempfile::TempDir;
-    use worldcut_protocol::lineage::{HistoryId, Lineage};
-
-    use super::*;
-    use crate::backup::Location;
-    use crate::backup::lineages::tests::write_manifest;
-
-    /// Returns a backup with one copy, of snapshot 4.
-    async fn create_backup() -> Result<(TempDir, Backup, Manifest)> {
-        let directory = tempfile::tempdir()?;
-        let backup = Location::Directory(directory.path().into()).open_backup()?;
-        let manifest = write_manifest(&backup, 4, &Lineage::default()).await?;
-        Ok((directory, backup, manifest))
-    }
-
-    #[tokio::test]
-    async fn a_restore_skips_the_numbers_of_an_unreadable_or_damaged_claim() -> Result<()> {
-        for is_unreadable in [true, false] {
-            let (directory, backup, manifest) = create_backup().await?;
-            let first = backup.claim_origin(&manifest).await?.restore;
-            let path = directory.path().join(format!("origins/{}.json", first.generation));
-            fs::remove_file(&path)?;
-            match is_unreadable {
-                true => std::os::unix::fs::symlink(&path, &path)?,
-                false => fs::write(&path, "{")?,
-            }
-            let second = backup.claim_origin(&manifest).await?.restore;
-            assert!(second.generation >= first.generation + SKIPPED_GENERATIONS.start);
-            assert!(second.first_epoch >= SKIPPED_EPOCHS.end + SKIPPED_EPOCHS.start, "{second:?}");
-        }
-        Ok(())
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "have used up")]
-    async fn known_issue_a_backup_allows_any_number_of_restores() {
-        let (_directory, backup, manifest) = create_backup().await.unwrap();
-        for _ in 0..=MAX_GENERATION / SKIPPED_GENERATIONS.start {
-            backup.claim_origin(&manifest).await.unwrap();
-        }
-    }
-
-    #[tokio::test]
-    async fn a_displaced_copy_is_restored_if_no_other_is_left() -> Result<()> {
-        let (_directory, backup, manifest) = create_backup().await?;
-        backup.displace_manifests(&[4]).await?;
-        assert_eq!(backup.claim_origin(&manifest).await?.restore.snapshot, 4);
-        Ok(())
-    }
-
-    #[tokio::test]
-    async fn a_restore_of_a_replaced_clusters_copy_keeps_the_quarantines_of_both() -> Result<()> {
-        let (_directory, backup, restored) = create_backup().await?;
-        let origin = backup.claim_origin(&restored).await?;
-        let new_id = origin.restore.first_epoch;
-        let mut old = write_manifest(&backup, new_id + 9, &Lineage::default()).await?;
-        old.quarantined_tags = vec![7];
-        backup.replace_manifest(&old).await?;
-        backup.displace_manifests(&[old.snapshot.id]).await?;
-        let mut new = write_manifest(&backup, new_id, &origin.build_lineage(HistoryId(1))).await?;
-        (new.cluster_id, new.quarantined_tags) = ("new".into(), vec![8]);
-        backup.replace_manifest(&new).await?;
-        assert_eq!(backup.claim_origin(&restored).await?.quarantined_tags, [8, 7]);
-        Ok(())
-    }
-
-    #[tokio::test]
-    async fn a_copy_of_format_1_keeps_its_restores_after_a_take_over() -> Result<()> {
-        let (_directory, backup, base) = create_backup().await?;
-        let origin = backup.claim_origin(&base).await?;
-        let lineage = origin.build_lineage(HistoryId(1));
-        write_manifest(&backup, origin.restore.first_epoch, &lineage).await?;
-        let restores = vec![Restore { snapshot: 2, generation: 2, first_epoch: 10 }];
-        let expected = Lineage::from_restores(&restores).locate(12);
-        let mut restored = Manifest { lineage: None, restores, ..base };
-        restored.snapshot.id = 12;
-        let lineage = backup.claim_origin(&restored).await?.build_lineage(HistoryId(2));
-        assert_eq!(lineage.get_current().base, expected);
-        Ok(())
-    }
 }

@@ -84,6 +84,9 @@ pub(super) struct RestoreArguments {
     /// [default: the newest]
     #[arg(long, value_name = "ID")]
     snapshot: Option<Epoch>,
+    /// Create a staging or drill cluster: this only reads the backup, and the cluster can never push to it
+    #[arg(long = "clone")]
+    is_clone: bool,
     /// The number of servers [default: as many as the world was created with]
     #[arg(long, value_name = "COUNT")]
     servers: Option<u32>,
@@ -175,7 +178,8 @@ pub(super) async fn run_command(
 }
 
 async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments { location, snapshot, servers, mut hosts, mut overrides } = arguments;
+    let RestoreArguments { location, snapshot, is_clone, servers, mut hosts, mut overrides } =
+        arguments;
     let directory = options.directory.display();
     ensure!(!Cluster::exists(&options.directory), "{directory} has a cluster; give a new --dir");
     let location = location.parse_location()?;
@@ -199,14 +203,21 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     hosts.resize(shape.machines as usize, LOOPBACK_HOST.into());
 
     let (id, time) = (manifest.snapshot.id, format_time(manifest.snapshot.unix_time_ms));
-    let origin = backup.claim_origin(&manifest).await?;
+    let (origin, push_advice) = match is_clone {
+        true => (backup.plan_origin(&manifest).await?, "This clone cannot push to that backup."),
+        false => (
+            backup.claim_origin(&manifest).await?,
+            "Then run `backup push --take-over` once to continue this backup. For staging or a \
+             drill, use --clone.",
+        ),
+    };
     let value = json!(origin.restore);
     let source = (location, manifest, origin);
     Cluster::create_from_backup(&options.directory, &config, &hosts, server_count, source)?;
     let text = format!(
         "Created {directory} for snapshot {id} of {time}, with {server_count} servers on {} \
          machines.\nRun `--dir {directory} {next_step}` to load it. The cluster has new credentials.\n\
-         Unless this is a drill, then run `backup push --take-over` once to continue this backup.",
+         {push_advice}",
         hosts.len()
     );
     print_result(options, value, text)
