@@ -140,6 +140,8 @@ pub(super) enum Change {
     /// Drains a server, and adds it to [`Catalog::restart_drains`].
     DrainForRestart(NodeId),
     SetRestartLease(Option<MachineIndex>),
+    /// Sets [`Catalog::fallback`].
+    SetFallback(SnapshotInfo),
     /// See [`super::result_expiry`].
     ExpireResults {
         end_sequence: u64,
@@ -155,6 +157,9 @@ pub(super) struct Catalog {
     pub newest: SnapshotInfo,
     /// The highest epoch that ever completed. It is above `newest.id` only during a restore.
     pub highest_epoch: Epoch,
+    /// Present while `newest` may never have completed: the last snapshot that is known to have.
+    /// See [`super::cold_start`].
+    pub fallback: Option<SnapshotInfo>,
     pub completed_count: u64,
     pub recent_snapshots: VecDeque<SnapshotInfo>,
     pub rollbacks: VecDeque<RollbackInfo>,
@@ -246,6 +251,7 @@ impl Catalog {
             Change::SetRestartLease(machine) => self.restart_lease = machine,
             Change::SetFatalBuilds(hashes) => self.fatal_builds = hashes,
             Change::SetForkedBranch(placement) => self.forked_branch = Some(placement),
+            Change::SetFallback(info) => self.fallback = Some(info),
             Change::SetIdleTick(tick) => self.idle_tick = tick,
             Change::ExpireResults { end_sequence } => remove_expired_results(self, end_sequence),
             Change::SetProbation(server, probation) => {
@@ -267,7 +273,7 @@ impl Catalog {
     }
 
     fn set_newest(&mut self, info: SnapshotInfo) {
-        self.idle_tick = 0;
+        (self.idle_tick, self.fallback) = (0, None);
         if let Some(placement) = self.placement.as_ref().filter(|_| info.id > self.highest_epoch) {
             let shards = placement.topology.map.list_shards();
             let owners: Vec<_> = shards.map(|shard| placement.get_owner(shard, info.id)).collect();
@@ -305,7 +311,8 @@ impl Catalog {
         let handoff = self.placement.as_ref().and_then(|placement| placement.handoff.as_ref());
         let restored = Some(self.newest.id).filter(|id| *id < self.highest_epoch);
         let preload = handoff.map(|handoff| handoff.preload);
-        self.kept.keys().copied().chain(preload).chain(restored).collect()
+        let fallback = self.fallback.as_ref().map(|info| info.id);
+        self.kept.keys().copied().chain(preload).chain(restored).chain(fallback).collect()
     }
 
     fn prune_owners(&mut self, pinned: &BTreeSet<Epoch>) {

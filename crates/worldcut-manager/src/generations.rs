@@ -25,6 +25,8 @@ use super::{builds, groups, join_names, lost_chains};
 /// A second fault within this time halts the world.
 const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
 
+pub(super) const COLD_START: &str = "cold start: no server has survived";
+
 /// Why a generation that is due cannot start.
 #[derive(Clone, Debug)]
 pub(super) enum StartError {
@@ -32,6 +34,13 @@ pub(super) enum StartError {
     Waiting(String),
     /// Something that may need an operator.
     Blocked(String),
+}
+
+impl StartError {
+    /// Returns a wait for nodes that blocks the cluster once this leader has led for a failure timeout.
+    pub(super) fn after_timeout(health: &Health, reason: String) -> Self {
+        if health.clock > health.timeout { Self::Blocked(reason) } else { Self::Waiting(reason) }
+    }
 }
 
 /// The servers of the next generation.
@@ -173,7 +182,7 @@ pub(super) fn plan_rollback(
     }
     let cause = match &fault {
         Some(fault) => fault.clone(),
-        None if is_cold_start => "cold start: no server has survived".to_string(),
+        None if is_cold_start => COLD_START.to_string(),
         None => join_names(repair.iter().chain(member_plan.lost.values())),
     };
     let mut changes =
@@ -241,10 +250,7 @@ pub(super) fn check_readiness(
     member_plan: &MemberPlan,
 ) -> Result<(), StartError> {
     let health = context.health;
-    let escalate = |reason| match health.clock > health.timeout {
-        true => StartError::Blocked(reason),
-        false => StartError::Waiting(reason),
-    };
+    let escalate = |reason| StartError::after_timeout(health, reason);
     let unheard: Vec<_> =
         member_plan.survivors.keys().filter(|server| !health.is_up(**server)).collect();
     if !unheard.is_empty() {

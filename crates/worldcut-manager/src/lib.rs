@@ -13,6 +13,7 @@
 //! | `builds` | Admits only servers whose binaries can run one world together. |
 //! | `lateness`, `self_test`, `probation` | Keep shards off servers that are slow or keep failing. |
 //! | `recovery`, `generations` | Start generations and maintain their membership. |
+//! | `cold_start` | Finds the snapshots that a catalog from old disks lacks. |
 //! | `histories` | Begins a history at a cold start, a restore or a recovery. |
 //! | `branches`, `reconstruction` | Continue from the stores when the catalog is lost or forked. |
 //! | `identity` | Gives the world its id, and lists the nodes of other worlds. |
@@ -38,6 +39,7 @@ mod branches;
 mod broadcast;
 mod builds;
 mod catalog;
+mod cold_start;
 mod completions;
 mod confirmations;
 mod consensus;

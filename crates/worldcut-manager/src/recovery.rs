@@ -25,7 +25,7 @@ use super::lost_chains::{LostChains, has_needed_spare};
 use super::observations::{LeaderContext, Observations};
 use super::quarantine::Quarantine;
 use super::store_links::StoreLinks;
-use super::{ManagerOptions, builds, reconstruction};
+use super::{ManagerOptions, builds, cold_start, reconstruction};
 
 /// How long a rollback waits for the failure of the other servers of a failed machine.
 pub(super) const GATHER_DELAY: Duration = Duration::from_millis(15);
@@ -92,7 +92,7 @@ impl Recovery {
     ) -> Option<Vec<Change>> {
         let health = &observed.health;
         self.is_gathering = false;
-        self.choice.take_if(|_| !catalog.needs_reconstruction);
+
         let plan = match observed.get_context(catalog) {
             _ if catalog.needs_reconstruction => {
                 reconstruction::plan_generation(observed, catalog, self.choice)
@@ -117,7 +117,8 @@ impl Recovery {
                 self.due_probes.extend(probes);
                 let fault = self.find_fault(context);
                 let repair = self.lost_chains.reconcile(context);
-                let has_other_cause = fault.is_some() || repair.is_some();
+                let has_other_cause = fault.is_some() || repair.is_some()
+                    || cold_start::find_due_fallback(context).is_some();
                 if !has_other_cause
                     && !member_plan.lost.keys().any(|lost| context.rounds.is_essential(*lost))
                 {
@@ -135,15 +136,38 @@ impl Recovery {
                     return None;
                 }
                 let member_plan = self.plan_members(context, true);
-                let (preloaded, links) = (&self.preloads.targets, mem::take(&mut self.store_links));
-                plan_rollback(context, &member_plan, preloaded, &links.avoided, fault, repair)
-                    .inspect_err(|_| self.store_links = links)
+                self.plan_next_generation(context, &member_plan, fault, repair)
             }
         };
         self.start_error = plan.as_ref().err().cloned();
         let check = self.exit_check.take().unwrap_or_else(|| ExitCheck::new(health.clock));
         self.exit_check = plan.is_err().then_some(check);
         plan.ok()
+    }
+
+    fn plan_next_generation(
+        &mut self,
+        context: LeaderContext,
+        member_plan: &MemberPlan,
+        fault: Option<String>,
+        repair: Option<String>,
+    ) -> Result<Vec<Change>, StartError> {
+        let accepts_data_loss = self.choice.is_some_and(|choice| choice.accepts_data_loss);
+        if let Some(changes) = cold_start::plan_base(context, member_plan, accepts_data_loss)? {
+            return Ok(changes);
+        }
+        let (preloaded, links) = (&self.preloads.targets, mem::take(&mut self.store_links));
+        plan_rollback(context, member_plan, preloaded, &links.avoided, fault, repair)
+            .inspect_err(|_| self.store_links = links)
+    }
+
+    /// Returns whether a [`RecoveryChoice`] may be needed to start the next generation.
+    pub(super) fn awaits_choice(&self, observed: &Observations, catalog: &Catalog) -> bool {
+        let context = observed
+            .get_context(catalog)
+            .filter(|_| self.start_error.is_some() && observed.staleness.is_none());
+        catalog.needs_reconstruction
+            || context.is_some_and(|it| !cold_start::list_required_stores(it).is_empty())
     }
 
     /// Returns whether the rollback that is due should wait for more losses to show.

@@ -75,7 +75,7 @@ pub(super) fn build_status(
         state,
         is_catalog_stale: observed.staleness.is_some()
             && find_blocked_reason(observed, recovery, catalog).is_some(),
-        is_recovery_pending: catalog.needs_reconstruction,
+        is_recovery_pending: recovery.awaits_choice(observed, catalog),
         leader: observed.config.id,
         voters,
         expected_voter_count: observed.get_voter_count(),

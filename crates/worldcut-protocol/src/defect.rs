@@ -49,6 +49,8 @@ pub enum Defect {
     RecoverWithoutProof,
     /// A recovery continues the newest snapshot that a store has recorded as complete.
     RecoverRecordedSnapshot,
+    /// A cold start ignores the epochs that its catalog does not know to be complete.
+    IgnoreOpenEpochs,
     /// Gateways report actions as durable that only a recovered snapshot has.
     ConfirmRecoveredSnapshot,
     /// A generation runs before stores have recorded it.
@@ -72,7 +74,7 @@ pub enum Defect {
 }
 
 impl Defect {
-    pub const ALL: [Self; 32] = [
+    pub const ALL: [Self; 33] = [
         Self::SkipColorCheck,
         Self::SkipInFlightLog,
         Self::SkipLateMessages,
@@ -95,6 +97,7 @@ impl Defect {
         Self::IgnoreFork,
         Self::RecoverWithoutProof,
         Self::RecoverRecordedSnapshot,
+        Self::IgnoreOpenEpochs,
         Self::ConfirmRecoveredSnapshot,
         Self::RunUnrecordedGeneration,
         Self::ReuseConnectionTerms,

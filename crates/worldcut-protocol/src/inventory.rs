@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use self::epoch_set::EpochSet;
 pub use self::fragments::{Fragment, REPAIR_ORIGIN_COUNT, can_join_fragments};
 pub use self::recovery_record::{Completion, RecordVersion, RecoveryRecord};
-use crate::ids::{Epoch, NodeId, ShardId, Tick};
+use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::lineage::{Cause, HistoryId, Lineage};
 use crate::placement::{Pins, Placement};
 use crate::protocol::control::StoreStatus;
@@ -29,6 +29,19 @@ pub struct Inventory {
     pub complete_epochs: EpochSet,
     pub record: Arc<RecoveryRecord>,
     pub idle_tick: IdleTick,
+}
+
+/// The part of every store's status that shows whether the catalog has lost its last entries.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoredHead {
+    /// The history, generation and version of the newest placement, even from before a restart.
+    pub placement: Option<(HistoryId, Generation, u64)>,
+    /// The highest snapshot that the `pins` and `recovery` files name. The watermark may be lower.
+    pub highest_snapshot: Epoch,
+    /// The epochs above the watermark to which each shard has a path. Empty once the leader has cut.
+    pub open_epochs: BTreeMap<ShardId, EpochSet>,
+    /// False while the store rewrites the blocks that its last process may not have synced.
+    pub is_synced: bool,
 }
 
 /// In `history`, `snapshot` lacks no change up to `tick`. A store has this only in memory, since it

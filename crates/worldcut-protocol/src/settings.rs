@@ -101,6 +101,11 @@ define_section!(ManagerSettings {
     balance: bool = true,
     /// The number of managers that vote. See [`ManagerSettings::get_voter_count`].
     voter_count: Option<usize> = None,
+    /// Makes a cold start wait for every store, or for `manager recover --accept-data-loss`. One
+    /// current disk then suffices to expose any number of old ones. It is off because one dead
+    /// machine would keep the world down until an operator acts. Turn it on if disks can be restored
+    /// from images (`journal/decisions/cold-start.md`).
+    cold_start_needs_all_stores: bool = false,
     /// The bytes of Raft entries above which a manager compacts its log, if they also exceed the
     /// size of its catalog.
     max_log_bytes: usize = 128 << 10,

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use worldcut_protocol::archive::LayerId;
 use worldcut_protocol::ids::Epoch;
-use worldcut_protocol::inventory::{EpochSet, Fragment, Inventory};
+use worldcut_protocol::inventory::{EpochSet, Fragment, Inventory, StoredHead};
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
 
 use super::Store;
@@ -67,6 +67,27 @@ fn collect_fragments(graph: &Graph) -> Vec<Fragment> {
 }
 
 impl Store {
+    pub(super) fn build_head(&self) -> StoredHead {
+        let copy = &self.catalog.copy;
+        let placement = copy.placement.as_deref();
+        let snapshots =
+            copy.pins.snapshots.last().copied().into_iter().chain(placement.map(|it| it.base));
+        let has_cut = self.get_directive().is_some_and(|it| it.cut > it.complete);
+        let graphs = self.index.graphs.iter().filter(|_| !has_cut);
+        let open_epochs = graphs.filter_map(|(shard, graph)| {
+            let epochs = graph.list_reachable(Epoch::MAX);
+            let epochs = EpochSet::from_iter(epochs.take_while(|it| *it > self.watermark.complete));
+            (epochs != EpochSet::default()).then_some((*shard, epochs))
+        });
+        StoredHead {
+            placement: placement.map(|it| (it.get_id().0, it.generation, it.version)),
+            highest_snapshot: snapshots
+                .fold(self.recovery_file.get_record().version.catalog.1, Epoch::max),
+            open_epochs: open_epochs.collect(),
+            is_synced: self.unconfirmed.is_empty(),
+        }
+    }
+
     pub(super) fn build_inventory(&self) -> Box<Inventory> {
         let (copy, watermark) = (&self.catalog.copy, self.watermark);
         let mut snapshots = copy.pins.snapshots.clone();

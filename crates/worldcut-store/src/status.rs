@@ -31,6 +31,7 @@ impl Store {
             synced_generation: self.catalog.get_synced_generation(),
             highest_synced_pin: self.catalog.highest_synced_pin,
             synced_record_version: self.recovery_file.synced_version,
+            head: self.build_head(),
             inventory: self.get_directive().is_none().then(|| self.build_inventory()),
             disk_bytes: self.get_disk_bytes(),
             group_usage: self.measure_group_usage(),

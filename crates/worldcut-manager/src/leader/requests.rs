@@ -93,6 +93,17 @@ impl Leader {
                 }
                 Some(AdminReply::Pending { finished_steps: 0, total_steps: 1 })
             }
+            AdminRequest::FinishRecovery(choice)
+                if recovery.awaits_choice(observed, &raft_node.catalog) =>
+            {
+                self.recovery.choice = Some(choice);
+                Some(match choice.accepts_data_loss {
+                    true => AdminReply::Pending { finished_steps: 0, total_steps: 1 },
+                    false => AdminReply::Failed(
+                        "a cold start without every store needs `--accept-data-loss`".into(),
+                    ),
+                })
+            }
             request => self.admin.add_request(key, request, observed.health.clock),
         }
     }

@@ -64,6 +64,16 @@ impl Leader {
             self.request_recovery(store, catalog);
         } else if relation != Some(Relation::Diverged) {
             self.check_staleness(store, status.placement_version, status.newest_known, catalog);
+            // The watermark reaches the disk later than the placement and the checkpoint do.
+            let history = catalog.placement.as_ref().map(|placement| placement.get_id().0);
+            let saved = status.head.placement.filter(|(saved, ..)| Some(*saved) == history);
+            let (_, generation, version) = saved.unwrap_or_default();
+            self.check_staleness(
+                store,
+                version,
+                (generation, status.head.highest_snapshot),
+                catalog,
+            );
         } else if !catalog.needs_reconstruction
             && !self.observed.has_found_fork
             && !self.observed.config.defects.contains(Defect::IgnoreFork)

@@ -20,7 +20,7 @@ use super::tick_gap::LongTickGap;
 use crate::audit::Audit;
 use crate::capacity::{GroupUsage, is_low_on_space};
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
-use crate::inventory::{Inventory, RecordVersion};
+use crate::inventory::{Inventory, RecordVersion, StoredHead};
 use crate::lineage::HistoryId;
 use crate::node::Time;
 use crate::quarantine::HandlerId;
@@ -270,6 +270,7 @@ pub struct StoreStatus {
     pub highest_synced_pin: Epoch,
     /// The version of the last recovery record that this process has synced.
     pub synced_record_version: RecordVersion,
+    pub head: StoredHead,
     /// Present unless the directive is of the store's history.
     pub inventory: Option<Box<Inventory>>,
     /// The indices of the groups for which the store holds every pinned snapshot and a recent

@@ -57,6 +57,9 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
             (Check::Catalog, Scenario(histories::recover_from_a_lagging_store))
         }
         Defect::RecoverRecordedSnapshot => (Check::Catalog, SeedsWith(Disaster::LostQuorum)),
+        Defect::IgnoreOpenEpochs => {
+            (Check::Catalog, Scenario(histories::cold_starts::start_one_snapshot_behind))
+        }
         Defect::ConfirmRecoveredSnapshot => (Check::DurableResult, SeedsWith(Disaster::LostQuorum)),
         Defect::RunUnrecordedGeneration => {
             (Check::LostAction, Scenario(histories::lose_the_catalog_after_an_unrecorded_rollback))

@@ -1,5 +1,6 @@
 //! Recoveries, forks, restores and backups.
 
+pub mod cold_starts;
 mod data_loss;
 mod idle_time;
 mod named_snapshots;

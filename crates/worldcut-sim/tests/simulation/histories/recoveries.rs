@@ -367,31 +367,6 @@ fn a_repeated_recovery_that_times_out_does_not_continue_the_interrupted_one() ->
     simulation.finish().map(drop)
 }
 
-#[test]
-#[should_panic(expected = "the world resumed from old disks")]
-fn known_issue_a_cold_start_from_old_disks_does_not_wait_for_the_current_store() {
-    let mut simulation = start_cluster(build_manual_plan()).unwrap();
-    let (images, history) = (simulation.copy_disks(), simulation.get_history());
-    pay_durably(&mut simulation, 0).unwrap();
-    simulation.start_from_stale_disks(&images, &STORES[..1]).unwrap();
-    simulation.run_for(milliseconds(10_000)).unwrap();
-    assert_eq!(simulation.get_history(), history, "the world resumed from old disks");
-}
-
-#[test]
-#[should_panic(expected = "no copy of the durable payment is left")]
-fn known_issue_a_durable_action_does_not_outlive_both_its_disks_and_its_server() {
-    let mut simulation = start_cluster(build_manual_plan()).unwrap();
-    simulation.power_off(&STORES[2..]);
-    pay_durably(&mut simulation, 0).unwrap();
-    simulation.inject_fault(Fault::Stop(SERVERS.into(), StopMode::Crash), milliseconds(100));
-    simulation.power_off(&STORES);
-    simulation.replace_disks(&STORES[..2], None);
-    simulation.power_on(&STORES, milliseconds(100));
-    let has_resumed = has_progress(&mut simulation, milliseconds(20_000)).unwrap();
-    assert!(has_resumed, "no copy of the durable payment is left");
-}
-
 /// Chooses the running branch while store 0, which has the other, is off and unknown to the leader.
 /// Returns whether the store's return then proves the fork again.
 fn is_fork_found_again(mut simulation: Simulation, running: HistoryId) -> Result<bool> {

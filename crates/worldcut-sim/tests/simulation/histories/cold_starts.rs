@@ -1,0 +1,178 @@
+//! Cold starts whose catalog lacks the last entries.
+
+use std::time::Duration;
+
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_sim::{DiskImages, Plan, Simulation};
+
+use super::pay_durably;
+use super::recoveries::DATA_LOSS;
+use crate::support::*;
+
+/// Returns a cluster that lost power before a store had saved the completion of a durable payment,
+/// and its disks from before that payment. The managers have those old disks.
+fn lose_last_completion(plan: Plan) -> Result<(Simulation, DiskImages)> {
+    let mut simulation = start_cluster(plan)?;
+    simulation.run_for(milliseconds(1_500))?;
+    let images = simulation.copy_disks();
+    pay_durably(&mut simulation, 0)?;
+    let mut nodes = simulation.list_nodes();
+    simulation.power_off(&nodes);
+    nodes.retain(|node| node.role == Role::Manager);
+    simulation.replace_disks(&nodes, Some(&images));
+    Ok((simulation, images))
+}
+
+fn start_without(simulation: &mut Simulation, late_stores: &[NodeId]) {
+    let mut nodes = simulation.list_nodes();
+    nodes.retain(|node| !late_stores.contains(node));
+    simulation.power_on(&nodes, milliseconds(10));
+}
+
+/// The checker fails a generation whose base is older than the newest complete snapshot.
+pub fn start_one_snapshot_behind(plan: Plan) -> Result {
+    let (mut simulation, _) = lose_last_completion(plan)?;
+    start_without(&mut simulation, &[]);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_catalog_that_is_one_snapshot_behind_adopts_it_from_the_stores() -> Result {
+    for machine_count in [3, 6] {
+        start_one_snapshot_behind(Plan {
+            machine_count,
+            server_count: machine_count,
+            ..build_manual_plan()
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_current_store_among_old_ones_supplies_the_last_snapshot() -> Result {
+    let (mut simulation, images) = lose_last_completion(build_manual_plan())?;
+    let expected = simulation.get_newest_snapshot().epoch;
+    simulation.replace_disks(&STORES[1..], Some(&images));
+    start_without(&mut simulation, &[]);
+    wait_for_completion(&mut simulation)?;
+    assert_eq!(simulation.get_placement().base, expected);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn an_old_store_alone_does_not_decide_the_base() -> Result {
+    let (mut simulation, images) = lose_last_completion(build_manual_plan())?;
+    simulation.replace_disks(&STORES[..1], Some(&images));
+    start_without(&mut simulation, &STORES[1..]);
+    simulation.run_for(milliseconds(10_000))?;
+    assert!(get_blocked_reason(&mut simulation)?.contains("too few stores"));
+    simulation.power_on(&STORES[1..], Duration::ZERO);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_catalog_that_lacks_a_saved_placement_blocks_until_it_is_reconstructed() -> Result {
+    for request in [
+        AdminRequest::CreateSnapshot { is_full: false, is_retained: true, name: None },
+        AdminRequest::SetQuarantine { tag: 9_999, is_quarantined: true },
+    ] {
+        let mut simulation = start_cluster(build_manual_plan())?;
+        simulation.run_for(milliseconds(1_500))?;
+        let images = simulation.copy_disks();
+        let request = simulation.send_admin_request(request);
+        simulation.wait_for_reply(request)?;
+        simulation.run_for(milliseconds(30))?;
+        let expected = simulation.get_placement().clone();
+        simulation.power_off(&simulation.list_nodes());
+        simulation.replace_disks(&MANAGERS, Some(&images));
+        start_without(&mut simulation, &[]);
+        assert!(!has_progress(&mut simulation, milliseconds(5_000))?);
+        assert!(get_blocked_reason(&mut simulation)?.contains("but the catalog ends at"));
+        assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+        wait_for_completion(&mut simulation)?;
+        assert!(simulation.get_placement().pinned.is_superset(&expected.pinned));
+        assert_eq!(simulation.get_placement().quarantined, expected.quarantined);
+    }
+    Ok(())
+}
+
+/// Returns a cluster whose cold start has adopted an epoch that only store 0 has, and the last
+/// complete snapshot. That store is off, and no node has read the epoch.
+fn lose_only_copy_of_base(plan: Plan) -> Result<(Simulation, Epoch)> {
+    let mut simulation = start_cluster(plan)?;
+    pay_durably(&mut simulation, 0)?;
+    let complete = simulation.get_newest_snapshot().epoch;
+    simulation.run_for(milliseconds(1_000))?;
+    simulation.hold_messages(|_, to, message| match message {
+        Message::Write(_) => to != STORES[0],
+        message => matches!(message, Message::Fetch(_)),
+    });
+    cut_servers(&mut simulation, &SERVERS)?;
+    simulation.run_for(milliseconds(200))?;
+    simulation.power_off(&simulation.list_nodes());
+    start_without(&mut simulation, &[]);
+    simulation.run_until("the open epoch is adopted", |it| it.get_placement().base > complete)?;
+    simulation.power_off(&STORES[..1]);
+    simulation.discard_messages();
+    Ok((simulation, complete))
+}
+
+#[test]
+fn the_loss_of_an_adopted_epoch_returns_to_the_last_complete_snapshot() -> Result {
+    for is_disk_lost in [false, true] {
+        let (mut simulation, complete) = lose_only_copy_of_base(build_manual_plan())?;
+        wait_for_completion(&mut simulation)?;
+        assert_eq!(simulation.get_placement().base, complete);
+        simulation.replace_disks(&STORES[..usize::from(is_disk_lost)], None);
+        simulation.power_on(&STORES[..1], Duration::ZERO);
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+fn build_strict_plan() -> Plan {
+    let mut plan = build_manual_plan();
+    plan.settings.manager.cold_start_needs_all_stores = true;
+    plan
+}
+
+#[test]
+fn a_cold_start_that_needs_all_stores_waits_for_the_only_current_one() -> Result {
+    let (mut simulation, images) = lose_last_completion(build_strict_plan())?;
+    simulation.replace_disks(&STORES[1..], Some(&images));
+    start_without(&mut simulation, &STORES[..1]);
+    assert!(!has_progress(&mut simulation, milliseconds(60_000))?);
+    assert!(get_blocked_reason(&mut simulation)?.contains("the cold start waits for store-0,"));
+    simulation.power_on(&STORES[..1], Duration::ZERO);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn only_an_operator_gives_up_a_store_that_the_cold_start_needs() -> Result {
+    let mut waiting = start_cluster(build_strict_plan())?;
+    waiting.power_off(&waiting.list_nodes());
+    start_without(&mut waiting, &STORES[..1]);
+    for mut simulation in [waiting, lose_only_copy_of_base(build_strict_plan())?.0] {
+        assert!(!has_progress(&mut simulation, milliseconds(20_000))?);
+        assert!(simulation.get_status()?.is_recovery_pending);
+        assert_eq!(simulation.finish_recovery(DATA_LOSS)?, Ok(()));
+        pay_durably(&mut simulation, 0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_loss_of_both_disks_of_a_durable_action_and_of_its_server_blocks_the_cluster() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    simulation.power_off(&STORES[2..]);
+    pay_durably(&mut simulation, 0)?;
+    let nodes = [SERVERS, STORES].concat();
+    simulation.power_off(&nodes);
+    simulation.replace_disks(&STORES[..2], None);
+    simulation.power_on(&nodes, milliseconds(100));
+    assert!(!has_progress(&mut simulation, milliseconds(20_000))?);
+    assert!(get_blocked_reason(&mut simulation)?.contains("no store can supply shards"));
+    Ok(())
+}
