@@ -26,7 +26,7 @@ pub(super) fn truncate_marker(disk: &MemoryDisk, index: usize, byte_count: u64) 
 }
 
 /// Returns the name of the archive file whose marker is at `index`, counted from the newest.
-fn find_marked_file(disk: &MemoryDisk, index: usize) -> Option<String> {
+pub(super) fn find_marked_file(disk: &MemoryDisk, index: usize) -> Option<String> {
     Some(find_marker(disk, index)?.0.trim_end_matches(EXTENSION).to_owned())
 }
 

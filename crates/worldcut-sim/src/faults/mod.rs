@@ -73,7 +73,7 @@ pub enum Fault {
     /// Reads from `offset` on return a flipped bit in the files whose names end with `suffix`.
     MisreadDisk {
         node: NodeId,
-        suffix: &'static str,
+        suffix: String,
         offset: u64,
     },
     /// Each write and sync fails with this probability.
@@ -180,7 +180,7 @@ impl Simulation {
                 self.schedule_storage_repair(node, FaultKind::FullDisk, end_time);
             }
             Fault::MisreadDisk { node, suffix, offset } => {
-                self.cluster.get_disk(node).set_misread_bytes(suffix, offset..u64::MAX);
+                self.cluster.get_disk(node).set_misread_bytes(&suffix, offset..u64::MAX);
                 self.schedule_storage_repair(node, FaultKind::Misreads, end_time);
             }
             Fault::FailDisk(node, probability) => {

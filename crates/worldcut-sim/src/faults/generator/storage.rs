@@ -66,9 +66,9 @@ impl FaultGenerator {
     /// Returns a long outage of every store, with any combination of the transient kinds.
     pub fn draw_storage_outage(&mut self, cluster: &Cluster) -> Vec<(Fault, Duration)> {
         let mut kinds = TRANSIENT_KINDS.to_vec();
-        // These two hide the others: a store that reads nothing draws no wrong conclusion.
-        let is_masking = |it: &_| matches!(it, FaultKind::HungDisk | FaultKind::ReadErrors);
-        kinds.retain(|kind| self.random.draw_bool(if is_masking(kind) { 0.25 } else { 0.6 }));
+        // The other kinds are rarer, because a read that fails or hangs masks these two.
+        let is_common = |it: &_| matches!(it, FaultKind::Misreads | FaultKind::FullDisk);
+        kinds.retain(|kind| self.random.draw_bool(if is_common(kind) { 0.7 } else { 0.25 }));
         let stores = Vec::from_iter(cluster.topology.list_nodes(Role::Store));
         let duration = self.draw_long_duration();
         self.draw_transient_faults(&kinds, &stores, duration, cluster)
@@ -127,6 +127,7 @@ impl FaultGenerator {
         let suffix = self.random.choose_one(&FILE_SUFFIXES);
         let offset = self.random.choose_one(&[0, 0, 100, 1_000, 10_000]);
         let (index, includes_writes) = (self.random.draw_index(4), self.random.draw_bool(0.5));
+        let is_single_file = self.random.draw_bool(0.6);
         let free_percent = self.random.choose_one(&[None, Some(0), Some(15), Some(40), Some(100)]);
         let build_fault = |&node: &NodeId| match kind {
             FaultKind::ReadErrors => {
@@ -141,7 +142,11 @@ impl FaultGenerator {
             }
             // A manager replaces a log that it misreads, so that is a disk loss.
             _ if node.role != Role::Store => None,
-            FaultKind::Misreads => Some(Fault::MisreadDisk { node, suffix, offset }),
+            FaultKind::Misreads => {
+                let name = files::find_marked_file(cluster.get_disk(node), index);
+                let suffix = name.filter(|_| is_single_file).unwrap_or(suffix.into());
+                Some(Fault::MisreadDisk { node, suffix, offset })
+            }
             _ => Some(Fault::HideArchiveFile { node, index }),
         };
         nodes.iter().filter_map(build_fault).collect()
