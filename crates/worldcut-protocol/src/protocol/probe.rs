@@ -4,11 +4,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Lane, Message};
 use crate::ids::NodeId;
 use crate::node::Effects;
+
+/// It fills the smallest TCP segment to which the transport falls back, so a link that drops such
+/// segments fails its probes.
+static PADDING: [u8; 1_024] = [0; _];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ProbePath {
@@ -31,6 +36,8 @@ pub struct Probe {
     pub lane: Lane,
     /// The hops after it, in reverse order.
     route: Vec<(NodeId, Lane)>,
+    /// [`PADDING`] on the two hops of the tested link, and otherwise empty.
+    padding: Bytes,
 }
 
 impl Probe {
@@ -52,7 +59,7 @@ impl Probe {
             ProbePath::Echo => vec![(server, lane), (leader, lane)],
         };
         route.reverse();
-        Self { server, peer, path, send_time, lane, route }
+        Self { server, peer, path, send_time, lane, route, padding: Bytes::new() }
     }
 
     pub fn has_returned(&self) -> bool {
@@ -62,7 +69,10 @@ impl Probe {
     /// Sends the probe to the next node on its route, if there is one.
     pub fn forward<E>(mut self, effects: &mut Effects<E>) {
         if let Some((node, lane)) = self.route.pop() {
-            effects.send(node, Message::Probe(Box::new(Self { lane, ..self })));
+            let is_tested =
+                matches!(self.path, ProbePath::Link(_)) && matches!(self.route.len(), 1 | 2);
+            let padding = Bytes::from_static(if is_tested { &PADDING } else { &[] });
+            effects.send(node, Message::Probe(Box::new(Self { lane, padding, ..self })));
         }
     }
 }

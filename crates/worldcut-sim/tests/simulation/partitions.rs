@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use worldcut_protocol::codec;
 use worldcut_protocol::ids::NodeId;
-use worldcut_protocol::protocol::Lane;
+use worldcut_protocol::protocol::{Lane, Message};
 use worldcut_sim::{Fault, Outage, Plan, Simulation, StopMode};
 
 use crate::support::*;
@@ -139,4 +140,27 @@ fn a_link_that_carries_only_probes_counts_as_broken_after_a_long_timeout() -> Re
 fn has_progress_after(simulation: &mut Simulation, delay: Duration) -> Result<bool> {
     simulation.run_for(delay)?;
     has_progress(simulation, Duration::from_secs(1))
+}
+
+#[test]
+fn a_link_that_drops_only_large_packets_costs_one_early_rollback() -> Result {
+    let mut simulation = start_cluster(Plan { credits_per_tick: 2, ..Plan::without_faults(4) })?;
+    simulation.hold_messages(|from, to, message| {
+        // The batches of this game stand for large ones.
+        let is_large =
+            matches!(message, Message::Traffic(_)) || codec::encode(message).len() > 1_000;
+        is_large && from == SERVERS[0] && SERVERS[1..].contains(&to)
+    });
+    // The checker accepts only an injected fault as the cause of a rollback.
+    let outage = build_one_way_outage(&SERVERS[..1], &SERVERS[1..]);
+    let outage = Fault::Outage(Outage { lane: Some(Lane::World), ..outage });
+    simulation.inject_fault(outage, Duration::from_secs(6));
+    simulation.run_for(Duration::from_secs(6))?;
+    assert!(has_progress(&mut simulation, milliseconds(500))?);
+    simulation.run_for(Duration::from_secs(15))?;
+    assert!(!simulation.get_placement().members.contains_key(&SERVERS[0]));
+    simulation.discard_messages();
+    wait_for_all_members(&mut simulation)?;
+    assert_eq!(simulation.get_statistics().rollback_count, 1);
+    Ok(())
 }

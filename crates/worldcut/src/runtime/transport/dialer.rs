@@ -2,17 +2,22 @@
 //!
 //! Only the first connection to a host waits for a lookup, and that wait is not part of the connect
 //! timeout. Later ones use the last known addresses, and refresh them in the background.
+//!
+//! A path may drop large packets without an ICMP error (an MTU black hole), and Linux does not probe
+//! for that by default. Connections then time out although new ones open. After that symptom, the
+//! connections to the host announce a small segment size, which limits both directions.
 
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::{LazyLock, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
-use tokio::net::{TcpStream, lookup_host};
+use socket2::SockRef;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -26,6 +31,12 @@ const SOCKET_POLL_DELAY: Duration = Duration::from_millis(2);
 
 /// The shortest time between two lookups of one host.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A segment of this size fits in 1,280 bytes, the smallest MTU of IPv6, with room for a tunnel.
+const SMALL_SEGMENT_BYTES: u32 = 1_024;
+
+/// After a connection has timed out, new ones to its host use small segments for this long.
+const SMALL_SEGMENT_DURATION: Duration = Duration::from_secs(60);
 
 /// The dialer that uses the system's resolver. For an IP address, that does no I/O.
 pub(super) static SYSTEM_DIALER: LazyLock<Dialer> = LazyLock::new(|| {
@@ -44,6 +55,8 @@ struct HostEntry {
     /// `None` until the first lookup ends. A failed lookup leaves known addresses unchanged.
     addresses: watch::Sender<Option<Vec<SocketAddr>>>,
     lookup_task: Option<JoinHandle<()>>,
+    /// When an open connection last timed out, unless a new one has failed to open since.
+    stall_time: Option<Instant>,
 }
 
 impl Dialer {
@@ -56,14 +69,27 @@ impl Dialer {
         (host, port): (String, u16),
         connect_timeout: Duration,
     ) -> io::Result<TcpStream> {
-        let mut addresses = self.find_addresses(host).await;
+        let mut addresses = self.find_addresses(host.clone()).await;
         addresses.iter_mut().for_each(|address| address.set_port(port));
-        let mut connect = pin!(TcpStream::connect(&addresses[..]));
-        match timeout(connect_timeout, &mut connect).await {
+        let stall_time = self.hosts.lock().unwrap()[&host].stall_time;
+        let has_stalled = stall_time.is_some_and(|time| time.elapsed() < SMALL_SEGMENT_DURATION);
+        let segment_bytes = has_stalled.then_some(SMALL_SEGMENT_BYTES);
+        let mut connect = pin!(connect_addresses(&addresses, segment_bytes));
+        let result = match timeout(connect_timeout, &mut connect).await {
             Ok(result) => result,
             // A thread that was descheduled for the timeout may not have polled the socket yet.
-            Err(_) => timeout(SOCKET_POLL_DELAY, connect).await?,
+            Err(_) => timeout(SOCKET_POLL_DELAY, connect).await.unwrap_or_else(|it| Err(it.into())),
+        };
+        if result.is_err() {
+            // Small packets fail too, so a partition or an exit explains the stall.
+            self.hosts.lock().unwrap().entry(host).or_default().stall_time = None;
         }
+        result
+    }
+
+    /// Records that the data of an open connection to `host` was not acknowledged in time.
+    pub(super) fn record_stall(&self, host: String) {
+        self.hosts.lock().unwrap().entry(host).or_default().stall_time = Some(Instant::now());
     }
 
     /// Returns no addresses if every lookup of `host` has failed.
@@ -89,6 +115,27 @@ impl Dialer {
         }
         entry.addresses.subscribe()
     }
+}
+
+/// Connects to the first of `addresses` that accepts, or returns the error of the last.
+async fn connect_addresses(
+    addresses: &[SocketAddr],
+    segment_bytes: Option<u32>,
+) -> io::Result<TcpStream> {
+    let connect_address = async |address: SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        segment_bytes
+            .map_or(Ok(()), |byte_count| SockRef::from(&socket).set_tcp_mss(byte_count))?;
+        socket.connect(address).await
+    };
+    let mut last_error = io::Error::new(io::ErrorKind::InvalidInput, "the host has no address");
+    for address in addresses {
+        match connect_address(*address).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
 }
 
 /// Waits for the first lookup of each manager's host, so that a request's timeout excludes it.
@@ -135,6 +182,26 @@ mod tests {
         let results =
             tokio::join!(can_connect(&dialer, &listener), can_connect(&dialer, &listener));
         assert_eq!(results, (true, true));
+    }
+
+    #[tokio::test]
+    async fn after_a_stall_both_ends_use_small_segments_unless_the_host_was_unreachable() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let dialer = build_dialer(vec![build_lookup([127, 0, 0, 1], Duration::ZERO)]);
+        let connect_port =
+            |port| dialer.connect_socket(("peer.test".into(), port), CONNECT_TIMEOUT);
+        let are_segments_small = async || {
+            let stream = connect_port(listener.local_addr().unwrap().port()).await.unwrap();
+            [stream, listener.accept().await.unwrap().0]
+                .map(|end| SockRef::from(&end).tcp_mss().unwrap() <= SMALL_SEGMENT_BYTES)
+        };
+        assert_eq!(are_segments_small().await, [false; 2]);
+        dialer.record_stall("peer.test".into());
+        assert_eq!(are_segments_small().await, [true; 2]);
+        let closed_socket = TcpSocket::new_v4().unwrap();
+        closed_socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        connect_port(closed_socket.local_addr().unwrap().port()).await.unwrap_err();
+        assert_eq!(are_segments_small().await, [false; 2]);
     }
 
     #[tokio::test]

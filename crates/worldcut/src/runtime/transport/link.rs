@@ -230,6 +230,7 @@ impl Worker {
                 never = self.dial(probe_count, &mut attempt) => match never {},
             };
             if let Err(error) = self.serve_streams(stream, &mut streams).await {
+                self.record_stall(&error);
                 tracing::debug!("{:?} link to {} closed: {error}", self.id.lane, self.id.peer);
             }
             probe_count = if self.needs_exit_report() { PROBE_COUNT } else { 0 };
@@ -354,7 +355,7 @@ impl Worker {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     return tracing::warn!("closing the {lane:?} link to {peer}: {error}");
                 }
-                Err(_) => return,
+                Err(error) => return self.record_stall(&error),
             };
             _ = self.inputs.send(input).await;
         }
@@ -449,9 +450,19 @@ impl Worker {
             connect_local_link(socket, &self.shared.credentials, self.endpoint, self.id).await?
         } else {
             let socket = SYSTEM_DIALER.connect_socket(address, limit).await?;
-            connect_link(socket, &self.shared.credentials, self.endpoint, self.id).await?
+            let handshake = connect_link(socket, &self.shared.credentials, self.endpoint, self.id);
+            handshake.await.inspect_err(|error| self.record_stall(error))?
         };
         stream.check_claim(self.id.peer, &self.shared.topology.borrow())
+    }
+
+    /// Tells the dialer if `error`, which has ended an open connection, is a timeout.
+    fn record_stall(&self, error: &io::Error) {
+        if error.kind() == io::ErrorKind::TimedOut
+            && let Some((host, _)) = self.shared.find_address(self.id.peer.get_node())
+        {
+            SYSTEM_DIALER.record_stall(host);
+        }
     }
 
     fn is_partitioned(&self) -> bool {
