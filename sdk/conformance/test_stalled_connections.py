@@ -150,19 +150,21 @@ def test_replaced_arrives_behind_output_that_was_unread_for_seconds(tmp_path: Pa
             assert next(it for it in frames if it["type"] == "error")["code"] == "replaced"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the newest handshake wins")
-def test_known_issue_a_client_that_missed_replaced_displaces_no_login(tmp_path: Path) -> None:
+def test_a_client_that_missed_replaced_displaces_no_login(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path)
     with cluster.run_nodes(), ExitStack() as cleanup:
-        token = cluster.issue_token(cluster.take_character())
-        old = start_client("rust", cluster.gateways[0], token, cleanup)
-        old.send_signal(signal.SIGSTOP)
+        tokens = {it: cluster.issue_token(cluster.take_character()) for it in DRIVER_COMMANDS}
+        drivers = [start_client(it, cluster.gateways[0], tokens[it], cleanup) for it in tokens]
+        for driver in drivers:
+            driver.send_signal(signal.SIGSTOP)
         cluster.kill_nodes("gateway-0")
         cluster.start_nodes()
-        start_client("rust", cluster.gateways[1], token, cleanup)
-        old.send_signal(signal.SIGCONT)
-        if wait_for_reconnect(old):
-            pytest.fail("the older client has displaced the newer login")
+        for driver, token in zip(drivers, tokens.values(), strict=True):
+            login = start_client("rust", cluster.gateways[1], token, cleanup)
+            driver.send_signal(signal.SIGCONT)
+            assert not wait_for_reconnect(driver)
+            assert driver.wait_for_event("closed")["code"] == "replaced"
+            assert login.inspect_gold() >= 1_000
 
 
 @pytest.mark.parametrize("language", DRIVER_COMMANDS)

@@ -153,7 +153,8 @@ impl Connection {
     }
 
     pub(super) fn send_durable(&mut self, durable: Durable, context: &mut Context) {
-        if let Some(Session { window: Some(window), .. }) = &mut self.session {
+        if let Some(Session { window: Some(window), durable_epoch, .. }) = &mut self.session {
+            durable_epoch.epoch = durable_epoch.epoch.max(durable.snapshot);
             durable.seqs.iter().for_each(|seq| window.set_durable(*seq));
             context.send_frame(GatewayFrame::Durable(durable));
         }

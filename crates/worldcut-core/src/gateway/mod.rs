@@ -17,7 +17,7 @@ mod affinity;
 mod cluster_state;
 mod connection;
 mod context;
-mod missing_actor;
+mod notices;
 mod outbox;
 mod resume;
 mod retry;

@@ -7,12 +7,13 @@ use worldcut_client::protocol::{
     Action, ActionError, ActionResult, Durable, ErrorCode, GatewayError, GatewayFrame, Hello, Json,
     ResultFrame, SyncFrame,
 };
-use worldcut_protocol::ids::{Epoch, ShardId};
+use worldcut_protocol::ids::ShardId;
 use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::session::{
-    ConnectionId, EventKind, MAX_SESSION_ID_BYTES, MAX_UNACKNOWLEDGED_ACTIONS, Refusal,
-    RequestKind, ResultKind, Resume, SavedResult, SessionEvent, SessionRequest,
+    ConnectionId, DurableEpoch, EventKind, MAX_SESSION_ID_BYTES, MAX_UNACKNOWLEDGED_ACTIONS,
+    Refusal, RequestKind, ResultKind, Resume, Revocation, SavedResult, SessionEvent,
+    SessionRequest,
 };
 
 use super::Identity;
@@ -60,7 +61,10 @@ pub(super) struct Session {
     name: String,
     /// The newest value that the client sent or was sent.
     pub resume: Option<Resume>,
-    /// Those of the history of `resume`.
+    /// See [`RequestKind::Attach`]. It is `None` if there is a `resume`.
+    pub expired_resume: Option<Box<Resume>>,
+    pub durable_epoch: DurableEpoch,
+    /// Those of the history of `resume` or `expired_resume`.
     pub ancestors: Vec<SnapshotRef>,
     /// See [`RequestKind::Attach`].
     moved_from: Option<ConnectionId>,
@@ -103,19 +107,27 @@ impl Session {
             let message = format!("`session` must have 1 to {MAX_SESSION_ID_BYTES} bytes");
             return Err(build_malformed_error(message));
         }
-        let resume = hello.resume.map(|text| {
+        let is_expired = hello.resume.is_none();
+        let field = if is_expired { "expired_resume" } else { "resume" };
+        let resume = hello.resume.or(hello.expired_resume).map(|text| {
             split_order(&text)
                 .and_then(|(text, order)| Some((decode_resume(text)?, order)))
-                .ok_or_else(|| build_malformed_error("`resume` is not from a `sync`"))
+                .ok_or_else(|| build_malformed_error(format!("`{field}` is not from a `sync`")))
         });
         let (resume, order) = resume.transpose()?.unzip();
-        let (resume, ancestors) = resume.unzip();
+        let (mut resume, ancestors) = resume.unzip();
+        let expired_resume = resume.take_if(|_| is_expired).map(Box::new);
         let order = order.flatten().or(resume.map(|resume| resume.connection));
         let hinted_shard = hello.location.map(ShardId).filter(|shard| cluster.has_shard(*shard));
         Ok(Self {
             identity,
             name: hello.session,
             resume,
+            expired_resume,
+            durable_epoch: DurableEpoch {
+                epoch: hello.durable_epoch.unwrap_or(0),
+                is_exact: hello.durable_epoch.is_some() || hello.ack_seq == 0,
+            },
             ancestors: ancestors.unwrap_or_default(),
             moved_from: hello.location.and(order),
             ack_seq: hello.ack_seq,
@@ -149,17 +161,13 @@ impl Session {
         Some(RequestKind::Attach {
             session: self.name.clone(),
             ack_seq: self.window.as_ref().map_or(self.ack_seq, Window::get_ack_seq),
-            durable_epoch: self.get_durable_epoch(),
+            durable_epoch: self.durable_epoch,
             resume: self.resume,
+            expired_resume: self.expired_resume.clone(),
             ancestors: self.ancestors.clone(),
             principal: self.identity.principal,
             moved_from: self.moved_from,
         })
-    }
-
-    /// Returns the newest epoch of `durable_results`.
-    pub(super) fn get_durable_epoch(&self) -> Epoch {
-        self.durable_results.iter().map(|it| it.1.epoch).max().unwrap_or(0)
     }
 
     /// Returns whether an idle connection has to attach again to learn that its server still has it.
@@ -258,8 +266,8 @@ impl Session {
             {
                 self.timer.redirect(context.now, false);
             }
-            EventKind::Refused(Refusal::UnknownActor) if self.window.is_none() => {
-                let refusal = self.report_missing_actor(event.connection, context);
+            EventKind::Refused(refusal) if self.window.is_none() => {
+                self.send_last_notice(refusal, event.connection, context)?;
                 return Err(build_refusal_error(refusal, self.identity));
             }
             EventKind::Refused(refusal) => return Err(build_refusal_error(refusal, self.identity)),
@@ -280,27 +288,9 @@ impl Session {
             EventKind::Attached { resume, .. }
                 if self.resume.is_some_and(|last| is_same_attachment(last, resume)) => {}
             EventKind::Attached { next_seq, ack_seq, resume, restored } => {
-                // After a restore, the client's acknowledgement is about a void session.
-                let client_ack_seq = if restored.is_some() { 0 } else { self.ack_seq };
-                let ack_seq = ack_seq.max(client_ack_seq).min(next_seq - 1);
-                self.window = Some(Window::new(ack_seq, next_seq));
-                self.repeated_seqs.clear();
-                (self.resume, self.is_attach_due) = (Some(resume), false);
-                self.ancestors = context.cluster.list_ancestors();
-                self.timer.record_progress(context.now, context.answer_delay);
-                self.timer = RetryTimer::default();
-                context.send_frame(GatewayFrame::Sync(SyncFrame {
-                    generation: context.cluster.get_generation(),
-                    next_seq,
-                    actor: self.identity.actor.to_string(),
-                    resume: append_order(encode_resume(resume, &self.ancestors), self.moved_from),
-                    restored: restored.map(|it| it.snapshot),
-                    revoked_seq: restored.and_then(|it| it.first_seq),
-                }));
-                let results = std::mem::take(&mut self.durable_results);
-                for (seq, result) in results.into_iter().filter(|_| restored.is_none()) {
-                    self.handle_result(seq, result, context);
-                }
+                let expired_resume = self.expired_resume.take().map(|it| *it);
+                let restored = restored.or(self.find_revocation(expired_resume, context.cluster)?);
+                self.send_sync(next_seq, ack_seq, resume, restored, context);
             }
             EventKind::Result { seq, result } => {
                 self.handle_result(seq, decode_result(&result), context)
@@ -323,6 +313,41 @@ impl Session {
             | EventKind::CheckConnection { .. } => {}
         }
         Ok(())
+    }
+
+    /// Takes the fields of [`EventKind::Attached`].
+    fn send_sync(
+        &mut self,
+        next_seq: u64,
+        ack_seq: u64,
+        resume: Resume,
+        restored: Option<Revocation>,
+        context: &mut Context,
+    ) {
+        if restored.is_some() {
+            self.durable_epoch = DurableEpoch { epoch: 0, is_exact: true };
+        }
+        // After a restore, the client's acknowledgement is about a void session.
+        let client_ack_seq = if restored.is_some() { 0 } else { self.ack_seq };
+        let ack_seq = ack_seq.max(client_ack_seq).min(next_seq - 1);
+        self.window = Some(Window::new(ack_seq, next_seq));
+        self.repeated_seqs.clear();
+        (self.resume, self.is_attach_due) = (Some(resume), false);
+        self.ancestors = context.cluster.list_ancestors();
+        self.timer.record_progress(context.now, context.answer_delay);
+        self.timer = RetryTimer::default();
+        context.send_frame(GatewayFrame::Sync(SyncFrame {
+            generation: context.cluster.get_generation(),
+            next_seq,
+            actor: self.identity.actor.to_string(),
+            resume: append_order(encode_resume(resume, &self.ancestors), self.moved_from),
+            restored: restored.map(|it| it.snapshot),
+            revoked_seq: restored.and_then(|it| it.first_seq),
+        }));
+        let results = std::mem::take(&mut self.durable_results);
+        for (seq, result) in results.into_iter().filter(|_| restored.is_none()) {
+            self.handle_result(seq, result, context);
+        }
     }
 
     /// Returns whether `event` changes the shard for later requests.
@@ -435,12 +460,17 @@ pub(super) fn build_malformed_error(message: impl std::fmt::Display) -> GatewayE
     GatewayError::new(ErrorCode::Malformed, message)
 }
 
-fn build_refusal_error(refusal: Refusal, Identity { actor, .. }: Identity) -> GatewayError {
+pub(super) fn build_refusal_error(
+    refusal: Refusal,
+    Identity { actor, .. }: Identity,
+) -> GatewayError {
     let (code, message) = match refusal {
         Refusal::UnknownActor | Refusal::Destroyed { .. } => {
             (ErrorCode::Unauthorized, format!("actor {actor} does not exist"))
         }
-        Refusal::Replaced => (ErrorCode::Replaced, format!("actor {actor} has a newer connection")),
+        Refusal::Replaced | Refusal::LaterLogin { .. } => {
+            (ErrorCode::Replaced, format!("actor {actor} has a newer connection"))
+        }
         Refusal::SessionExpired => (
             ErrorCode::SessionExpired,
             "the session was evicted; the outcomes of actions above `ack_seq` are unknown".into(),

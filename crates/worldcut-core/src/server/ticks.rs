@@ -545,8 +545,9 @@ mod tests {
         let kind = RequestKind::Attach {
             session: "s".into(),
             ack_seq: 0,
-            durable_epoch: 0,
+            durable_epoch: Default::default(),
             resume: None,
+            expired_resume: None,
             ancestors: Vec::new(),
             principal: Principal::Player,
             moved_from: None,

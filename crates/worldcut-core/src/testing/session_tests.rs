@@ -1,11 +1,14 @@
 //! What a server tells a client that returns to a world without some of its actions.
 
+mod evictions;
+mod logins;
+
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::lineage::{Cause, History, HistoryId, SnapshotRef};
 use worldcut_protocol::protocol::session::{
-    ConnectionId, EventKind, Refusal, RequestKind, Resume, Revocation, SessionRequest,
+    ConnectionId, DurableEpoch, EventKind, Refusal, RequestKind, Resume, Revocation, SessionRequest,
 };
 
 use super::*;
@@ -32,6 +35,8 @@ struct Fixture {
     connection: ConnectionId,
     moved_from: Option<ConnectionId>,
     ancestors: Vec<SnapshotRef>,
+    durable_epoch: Option<Epoch>,
+    expired_resume: Option<Resume>,
 }
 
 /// The `next_seq`, `resume` and `restored` of a `sync`.
@@ -47,7 +52,15 @@ impl Fixture {
         let actor = world.create_object(HOME, "player", |_| Ok(()));
         world.take_snapshot();
         let connection = ConnectionId { term: 1, counter: 1 };
-        Self { world, actor, connection, moved_from: None, ancestors: Vec::new() }
+        Self {
+            world,
+            actor,
+            connection,
+            moved_from: None,
+            ancestors: Vec::new(),
+            durable_epoch: None,
+            expired_resume: None,
+        }
     }
 
     fn send_request(&mut self, kind: RequestKind) -> Vec<EventKind> {
@@ -70,7 +83,11 @@ impl Fixture {
         let attach = RequestKind::Attach {
             session,
             ack_seq,
-            durable_epoch: 0,
+            durable_epoch: DurableEpoch {
+                epoch: self.durable_epoch.unwrap_or(0),
+                is_exact: self.durable_epoch.is_some() || ack_seq == 0,
+            },
+            expired_resume: self.expired_resume.map(Box::new),
             resume,
             ancestors: self.ancestors.clone(),
             principal,
@@ -93,6 +110,10 @@ impl Fixture {
     ) -> Result<Sync, Refusal> {
         self.connection.counter += 1;
         self.attach(name, ack_seq, resume)
+    }
+
+    fn evict_earlier_sessions(&mut self) {
+        (0..9).for_each(|index| _ = self.reconnect(&format!("other {index}"), 0, None).unwrap());
     }
 
     fn start_action(&mut self, seq: u64, action: Json) -> Vec<EventKind> {
@@ -153,8 +174,15 @@ fn a_restore_names_the_first_action_that_had_not_started() {
         let (next_seq, _, restored) = fixture.attach("b", 0, Some(later_resume)).unwrap();
         assert_eq!((next_seq, restored), (1, Some(Revocation { snapshot, first_seq: Some(1) })));
     }
+    let (login, expected) = (fixture.connection, Some(Revocation { snapshot, first_seq: Some(3) }));
+    assert_eq!(
+        fixture.reconnect("a", 1, Some(resume)),
+        Err(Refusal::LaterLogin { restored: expected })
+    );
+    fixture.connection = login;
+    fixture.send_request(RequestKind::Detach);
     let (next_seq, _, restored) = fixture.reconnect("a", 1, Some(resume)).unwrap();
-    assert_eq!((next_seq, restored), (1, Some(Revocation { snapshot, first_seq: Some(3) })));
+    assert_eq!((next_seq, restored), (1, expected));
 }
 
 #[test]
@@ -233,6 +261,7 @@ fn the_results_of_a_later_session_do_not_block_an_earlier_one() {
     let (_, first_resume, _) = fixture.attach("first", 0, None).unwrap();
     let (_, second_resume, _) = fixture.reconnect("second", 0, None).unwrap();
     (1..=34).for_each(|seq| _ = fixture.read_bytes(seq, 1_000_000));
+    fixture.send_request(RequestKind::Detach);
     fixture.reconnect("first", 0, Some(first_resume)).unwrap();
     assert!(matches!(fixture.read_bytes(1, 0)[..], [EventKind::Expected { next_seq: 1 }]));
     assert!(matches!(fixture.read_bytes(1, 0)[..], [EventKind::Result { seq: 1, .. }]));
@@ -328,6 +357,7 @@ fn the_players_of_a_gateway_that_never_answers_go_offline() {
 #[test]
 fn a_saved_connection_with_a_wall_clock_term_locks_no_actor_out() {
     let mut fixture = Fixture::new();
+    fixture.durable_epoch = Some(fixture.world.executor.epoch);
     let (_, earlier_resume, _) = fixture.attach("earlier", 0, None).unwrap();
     fixture.read_bytes(1, 1);
     fixture.connection.term = 7 << 50;

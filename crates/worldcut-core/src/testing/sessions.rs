@@ -161,8 +161,9 @@ impl TestWorld {
             RequestKind::Attach {
                 session,
                 ack_seq: 0,
-                durable_epoch: 0,
+                durable_epoch: Default::default(),
                 resume: None,
+                expired_resume: None,
                 ancestors: Vec::new(),
                 principal,
                 moved_from: None,

@@ -2,6 +2,7 @@
 //! and a snapshot itself says which actions had finished, had started, or are lost.
 
 mod action_rows;
+mod attachment;
 mod commands;
 mod continuity;
 mod gateway_checks;
@@ -13,18 +14,16 @@ mod wall_clock_terms;
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::codec::{self, Slice};
 use worldcut_protocol::defect::Defect;
-use worldcut_protocol::ids::{Epoch, Generation, NodeId, ShardId};
+use worldcut_protocol::ids::{Generation, NodeId, ShardId};
 use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::protocol::session::{
-    ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal, Refusal, RequestKind,
-    ResultKind, Resume, SavedResult, SessionEvent, SessionRequest,
+    ConnectionId, DurableEpoch, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal, Refusal,
+    RequestKind, ResultKind, Resume, SavedResult, SessionEvent, SessionRequest,
 };
 use worldcut_protocol::rows::{AttachedAssets, RowKey, Typed, tag};
-use xxhash_rust::xxh3::xxh3_64;
 
 use self::action_rows::ActionRow;
 pub(super) use self::action_rows::pack_results;
-use self::continuity::{Divergence, SessionRecords};
 pub(super) use self::gateway_checks::UnansweredChecks;
 pub(super) use self::presence::MissedDetaches;
 use super::dispatch::Dispatcher;
@@ -33,8 +32,6 @@ use crate::api::{
     Context, Error, MAX_RESULT_BYTES, Origin, Progress, Result, Sender, check_json, check_size,
 };
 
-/// A new session evicts the oldest of an object that has this many.
-const MAX_SESSION_COUNT: usize = 8;
 /// An object starts no action while the results of all its sessions cost more than this.
 const MAX_RESULT_COST: usize = 32 << 20;
 /// Actions that are under way at that limit still finish. Their results stop here, except for small
@@ -173,13 +170,23 @@ impl Context<'_> {
                     ack_seq,
                     durable_epoch,
                     resume,
+                    ref expired_resume,
                     ref ancestors,
                     principal,
                     moved_from,
                 },
                 _,
             ) => {
-                let hello = Hello { session, ack_seq, durable_epoch, resume, ancestors, principal };
+                let expired_resume = expired_resume.as_deref().copied();
+                let hello = Hello {
+                    session,
+                    ack_seq,
+                    durable_epoch,
+                    resume,
+                    expired_resume,
+                    ancestors,
+                    principal,
+                };
                 let answer = self.attach_connection(caller, current, hello)?;
                 if let EventKind::Attached { .. } = answer {
                     self.record_move(moved_from);
@@ -200,122 +207,6 @@ impl Context<'_> {
             (RequestKind::Keyframe | RequestKind::Command { .. }, _) | (_, None) => {}
         }
         Ok(None)
-    }
-
-    fn attach_connection(
-        &mut self,
-        caller: Caller,
-        previous: Option<ConnectionRow>,
-        mut hello: Hello,
-    ) -> Result<EventKind> {
-        let generation = self.executor.generation;
-        let lineage = &self.executor.lineage;
-        let history = Some(lineage.get_current().id);
-        let (id_hash, sessions) = (xxh3_64(hello.session.as_bytes()), self.list_sessions()?);
-        hello.resume = hello.resume.map(|it| wall_clock_terms::convert_resume(it, &sessions));
-        let evicted = previous.map(|row| row.evicted).unwrap_or_default();
-        let records = SessionRecords { sessions: &sessions, id_hash, evicted };
-        // A session that has lost results keeps its rows, so only `created` tells it from its successor.
-        let (restored, successor_of) = match self.find_divergence(&hello, &records)? {
-            Divergence::None => (None, None),
-            Divergence::Restored(revocation) => (Some(revocation), None),
-            Divergence::Lost(_)
-                if hello.resume.is_some_and(|it| it.connection == caller.connection) =>
-            {
-                return Ok(EventKind::Refused(Refusal::Reconnect));
-            }
-            Divergence::Lost(revocation) => (Some(revocation), hello.resume),
-            Divergence::Unknown => return Ok(EventKind::Refused(Refusal::HistoryLost)),
-        };
-        let first_generation = lineage.find_last_restore().map_or(0, |it| it.first_generation);
-        let is_from_other_branch = restored.is_some()
-            && hello.resume.is_some_and(|it| !lineage.descends_from(it.get_history(lineage)));
-        // What the client knew before a restore no longer applies.
-        let (resume, ack_seq) =
-            if restored.is_some() { (None, 0) } else { (hello.resume, hello.ack_seq) };
-        let mut connection = ConnectionRow {
-            id: caller.connection,
-            generation,
-            is_open: true,
-            gateway: caller.gateway,
-            principal: hello.principal,
-            session_number: 0,
-            session_count: previous.map_or(0, |row| row.session_count),
-            evicted,
-        };
-
-        let found = sessions.iter().rfind(|(_, session)| {
-            session.id_hash == id_hash
-                && session.generation >= first_generation
-                && resume.is_none_or(|it| session.created >= it.created)
-                && successor_of.is_none_or(|it| session.created > it.created)
-        });
-        let (number, mut session) = match found {
-            Some((_, session))
-                if session.confirmed != caller.connection
-                    && resume.is_some_and(|resume| resume.connection < session.confirmed) =>
-            {
-                return Ok(EventKind::Refused(Refusal::Replaced));
-            }
-            // Only a history whose end is not recorded can lack these results here.
-            Some((_, session))
-                if ack_seq >= session.next_seq
-                    && resume.is_some_and(|it| it.history != history) =>
-            {
-                return Ok(EventKind::Refused(Refusal::HistoryLost));
-            }
-            // The client has acted here and then in another branch, so the session cannot restart.
-            Some((_, session))
-                if is_from_other_branch
-                    && session.next_seq > 1
-                    && session.confirmed != caller.connection =>
-            {
-                return Ok(EventKind::Refused(Refusal::HistoryLost));
-            }
-            Some(found) => *found,
-            // An unknown session was either evicted, or undone with all its actions by a rollback.
-            None if ack_seq > 0 || resume.is_some_and(|r| r.created <= connection.evicted) => {
-                return Ok(EventKind::Refused(Refusal::SessionExpired));
-            }
-            None => {
-                // Results that no client returns for must not keep a new session from acting.
-                let is_large = self.object.get_result_cost() > MAX_RESULT_COST / 4 * 3;
-                let kept_count = if is_large { 0 } else { MAX_SESSION_COUNT - 1 };
-                let evicted_count = sessions.len().saturating_sub(kept_count);
-                self.evict_sessions(&mut connection, &sessions[..evicted_count]);
-                connection.session_count += 1;
-                let (created, confirmed) = (caller.connection, ConnectionId::default());
-                let session =
-                    SessionRow { id_hash, created, generation, confirmed, next_seq: 1, ack_seq: 0 };
-                (connection.session_count, session)
-            }
-        };
-
-        // A repeated request must not acknowledge actions that started after the first one.
-        if session.confirmed != caller.connection {
-            self.acknowledge_results(number, &mut session, ack_seq);
-        }
-        self.write_row(RowKey::new(tag::SESSIONS, number), &session);
-        self.write_row(RowKey::CONNECTION, &ConnectionRow { session_number: number, ..connection });
-        self.remove_row(RowKey::CHECK_COUNT);
-        if let Some(previous) = previous.filter(|row| row.is_open && row.id != caller.connection) {
-            self.notify_connection(&previous, EventKind::Refused(Refusal::Replaced));
-        }
-        if previous.is_none_or(|row| !row.is_open) {
-            self.report_presence(crate::api::ClientConnected);
-        }
-        Ok(EventKind::Attached {
-            next_seq: session.next_seq,
-            ack_seq: session.ack_seq,
-            resume: Resume {
-                created: session.created,
-                created_generation: Some(session.generation),
-                connection: caller.connection,
-                generation,
-                history,
-            },
-            restored,
-        })
     }
 
     fn evict_sessions(&mut self, connection: &mut ConnectionRow, sessions: &[(u64, SessionRow)]) {
@@ -488,8 +379,9 @@ impl Context<'_> {
 struct Hello<'a> {
     session: &'a str,
     ack_seq: u64,
-    durable_epoch: Epoch,
+    durable_epoch: DurableEpoch,
     resume: Option<Resume>,
+    expired_resume: Option<Resume>,
     ancestors: &'a [SnapshotRef],
     principal: Principal,
 }

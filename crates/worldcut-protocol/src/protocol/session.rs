@@ -73,6 +73,15 @@ impl Resume {
     }
 }
 
+/// The newest epoch of a result that a client was told is durable.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DurableEpoch {
+    pub epoch: Epoch,
+    /// False if the client's `hello` acknowledged results without naming their epoch. `epoch` is then
+    /// a lower bound.
+    pub is_exact: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SessionRequests {
     pub history: HistoryId,
@@ -100,9 +109,10 @@ pub enum RequestKind {
     Attach {
         session: String,
         ack_seq: u64,
-        /// The newest epoch of a result above `ack_seq` that the gateway has reported as durable.
-        durable_epoch: Epoch,
+        durable_epoch: DurableEpoch,
         resume: Option<Resume>,
+        /// Until the first `sync`, the last `resume` of the evicted session that this one succeeds.
+        expired_resume: Option<Box<Resume>>,
         /// The [ancestors](Lineage::list_ancestors) of the history of a `resume` from the client.
         ancestors: Vec<SnapshotRef>,
         principal: Principal,
@@ -206,6 +216,8 @@ pub enum Refusal {
     UnknownActor,
     /// The actor has a newer connection.
     Replaced,
+    /// A later login is connected. The client still gets the notice of `restored`.
+    LaterLogin { restored: Option<Revocation> },
     /// The session was evicted, so the outcomes of its actions are unknown.
     SessionExpired,
     /// The world has no record of the client's history, so any of its actions may be gone.

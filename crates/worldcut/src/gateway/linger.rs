@@ -1,6 +1,6 @@
 //! Keeps the socket of a replaced client open until that has read its error.
 //!
-//! A client that misses `replaced` reconnects, and displaces the newer login.
+//! A client that misses `replaced` reconnects, and plays again if the newer login has ended.
 
 use std::time::Duration;
 

@@ -1,15 +1,39 @@
-//! What a client learns of its durable actions if the world no longer has its actor.
+//! What a client learns of its durable actions if it cannot continue its session.
 
 use worldcut_protocol::lineage::{Cause, History, HistoryId, Lineage};
-use worldcut_protocol::protocol::session::Refusal;
+use worldcut_protocol::protocol::session::{Refusal, Revocation};
 
 use super::*;
 
 const NEW_HISTORY: HistoryId = HistoryId(7);
 
-/// Returns the answer to a client of history `history` with `ack_seq`, once the first history has
-/// ended in epoch 20, and `cause` has begun another one from snapshot `base`.
+fn build_resume(history: HistoryId) -> Resume {
+    let created = ConnectionId { counter: 1, ..CONNECTION };
+    Resume {
+        created,
+        created_generation: None,
+        connection: created,
+        generation: 1,
+        history: Some(history),
+    }
+}
+
+fn build_hello(history: HistoryId, ack_seq: u64) -> Hello {
+    Hello { resume: Some(encode_resume(build_resume(history), &[])), ack_seq, ..Hello::default() }
+}
+
 fn refuse_actor(cause: Cause, base: Epoch, history: HistoryId, ack_seq: u64) -> Vec<String> {
+    answer_hello(
+        cause,
+        base,
+        build_hello(history, ack_seq),
+        EventKind::Refused(Refusal::UnknownActor),
+    )
+}
+
+/// Returns the frames that the server's answer `kind` to `hello` causes, once the first history has
+/// ended in epoch 20, and `cause` has begun another one from snapshot `base`.
+fn answer_hello(cause: Cause, base: Epoch, hello: Hello, kind: EventKind) -> Vec<String> {
     let (mut fixture, mut lineage) = (Fixture::new(), Lineage::default());
     lineage.set_end(HistoryId::default(), Some((1, 20)));
     lineage.add_history(History {
@@ -28,16 +52,7 @@ fn refuse_actor(cause: Cause, base: Epoch, history: HistoryId, ack_seq: u64) -> 
     fixture.deliver_message(Message::Placement(Arc::new(placement)));
     fixture.deliver_message(Message::Directive(directive));
 
-    let created = ConnectionId { counter: 1, ..CONNECTION };
-    let resume = Resume {
-        created,
-        created_generation: None,
-        connection: created,
-        generation: 1,
-        history: Some(history),
-    };
-    let resume = Some(encode_resume(resume, &[]));
-    fixture.send_hello(SOCKET, Hello { resume, ack_seq, ..Hello::default() });
+    fixture.send_hello(SOCKET, hello);
     fixture.take_requests();
     let first = Ticket {
         term: 1,
@@ -49,7 +64,6 @@ fn refuse_actor(cause: Cause, base: Epoch, history: HistoryId, ack_seq: u64) -> 
     };
     fixture.deliver_message(Message::Tickets { request_id: fixture.ticket_request_id, first });
     assert_eq!(fixture.take_outputs(), ["accept"]);
-    let kind = EventKind::Refused(Refusal::UnknownActor);
     let events = vec![SessionEvent { connection: CONNECTION, shard: ShardId(0), kind }];
     let batch = SessionEvents { history: NEW_HISTORY, generation: 2, color: 100, events };
     fixture.deliver_message(Message::SessionEvents(batch));
@@ -77,8 +91,39 @@ fn a_missing_actor_may_have_been_lost_in_a_cold_start_from_old_disks() {
 }
 
 #[test]
-#[should_panic(expected = "a cold start without a loss is reported as a restore")]
-fn known_issue_a_missing_actor_gets_no_notice_after_a_cold_start_from_current_disks() {
-    let outputs = refuse_actor(Cause::ColdStart, 20, HistoryId::default(), 1);
-    assert_eq!(outputs, ["Unauthorized"], "a cold start without a loss is reported as a restore");
+fn a_missing_actor_gets_no_notice_after_a_cold_start_from_current_disks() {
+    let refuse_after = |epoch| {
+        let hello = Hello { durable_epoch: Some(epoch), ..build_hello(HistoryId::default(), 1) };
+        answer_hello(Cause::ColdStart, 20, hello, EventKind::Refused(Refusal::UnknownActor))
+    };
+    assert_eq!(refuse_after(20), ["Unauthorized"]);
+    assert_eq!(refuse_after(21), ["restored Some(20)", "Unauthorized"]);
+}
+
+#[test]
+fn the_successor_of_an_evicted_session_gets_the_notice_that_it_has_missed() {
+    for (cause, base, history, durable_epoch, expected) in [
+        (Cause::Restore, 8, HistoryId::default(), 9, "restored Some(8)"),
+        (Cause::ColdStart, 20, HistoryId::default(), 21, "restored Some(20)"),
+        (Cause::ColdStart, 20, HistoryId::default(), 20, "restored None"),
+        (Cause::ColdStart, 20, HistoryId(9), 20, "history lost"),
+    ] {
+        let expired_resume = build_hello(history, 0).resume;
+        let hello =
+            Hello { durable_epoch: Some(durable_epoch), expired_resume, ..Hello::default() };
+        let resume = build_resume(NEW_HISTORY);
+        let answer = EventKind::Attached { next_seq: 1, ack_seq: 0, resume, restored: None };
+        assert_eq!(answer_hello(cause, base, hello, answer), [expected]);
+    }
+}
+
+#[test]
+fn the_notice_of_a_restore_precedes_the_refusal_for_a_later_login() {
+    let refuse = |restored| {
+        let answer = EventKind::Refused(Refusal::LaterLogin { restored });
+        answer_hello(Cause::ColdStart, 20, build_hello(HistoryId::default(), 1), answer)
+    };
+    assert_eq!(refuse(None), ["Replaced"]);
+    let restored = Some(Revocation { snapshot: 20, first_seq: None });
+    assert_eq!(refuse(restored), ["restored Some(20)", "Replaced"]);
 }

@@ -15,6 +15,7 @@ pub(super) enum Divergence {
     Restored(Revocation),
     /// A cold start from old disks has lost actions of this session.
     Lost(Revocation),
+    /// The world may lack any of the client's durable actions.
     Unknown,
 }
 
@@ -25,6 +26,8 @@ pub(super) struct SessionRecords<'a> {
     pub id_hash: u64,
     /// See [`super::ConnectionRow::evicted`].
     pub evicted: ConnectionId,
+    /// That of the object's newest attachment. No session was evicted in a later one.
+    pub attached_generation: Generation,
 }
 
 impl SessionRecords<'_> {
@@ -34,6 +37,14 @@ impl SessionRecords<'_> {
         let is_resumed =
             |it: &SessionRow| it.created == resume.created && generations.contains(&it.generation);
         self.sessions.iter().rfind(|(_, session)| is_resumed(session))
+    }
+
+    /// Returns whether an eviction after `last_generation` may have removed the resumed session, whose
+    /// rows would show which of its actions the world has.
+    fn may_be_evicted_after(&self, resume: Resume, last_generation: Generation) -> bool {
+        self.find_resumed(resume).is_none()
+            && resume.created <= self.evicted
+            && self.attached_generation > last_generation
     }
 
     fn build_revocation(&self, resume: Resume, snapshot: Epoch) -> Revocation {
@@ -78,12 +89,18 @@ impl Context<'_> {
                 let acknowledged = hello.ack_seq;
                 let is_limited = acknowledged > 0
                     && records.find_resumed(resume).is_none_or(|it| it.1.next_seq <= acknowledged)
-                    || end.is_some_and(|(_, last_epoch)| hello.durable_epoch > last_epoch);
+                    || end.is_some_and(|(_, last_epoch)| hello.durable_epoch.epoch > last_epoch);
                 let limit = end.filter(|_| is_limited).map_or(snapshot, |(_, epoch)| epoch);
                 Divergence::Restored(revoke_after(snapshot.min(limit)))
             }
             (_, Some(end)) if self.has_lost_results(hello, resume, records, end)? => {
                 Divergence::Lost(revoke_after(end.1))
+            }
+            (_, Some((last_generation, _)))
+                if !hello.durable_epoch.is_exact
+                    && records.may_be_evicted_after(resume, last_generation) =>
+            {
+                Divergence::Unknown
             }
             (Continuity::Intact, _) => Divergence::None,
             (Continuity::Unknown, _) => Divergence::Unknown,
@@ -101,7 +118,7 @@ impl Context<'_> {
     ) -> Result<bool> {
         let has_restarted = (records.sessions.iter())
             .any(|(_, it)| it.id_hash == records.id_hash && it.created > resume.created);
-        if resume.generation > last_generation || hello.durable_epoch > last_epoch {
+        if resume.generation > last_generation || hello.durable_epoch.epoch > last_epoch {
             return Ok(true);
         }
         let Some((number, session)) = records.find_resumed(resume) else {

@@ -18,12 +18,16 @@ impl Context<'_> {
         id: ConnectionId,
         request: &RequestKind,
     ) -> Result<Option<Refusal>> {
-        if let RequestKind::Attach { session, moved_from, .. } = request {
+        if let RequestKind::Attach { session, moved_from, resume, .. } = request {
             let row: Option<SessionRow> =
                 self.decode_row(RowKey::new(tag::SESSIONS, current.session_number))?;
-            if row.is_some_and(|row| row.id_hash != xxh3_64(session.as_bytes())) {
+            if let Some(row) = row.filter(|row| row.id_hash != xxh3_64(session.as_bytes())) {
+                // An earlier session may have reconnected while this one was between two connections.
+                let is_later_session = resume.is_some_and(|it| it.created > row.created);
                 let current_order = self.decode_row(RowKey::MOVED_FROM)?.unwrap_or(current.id);
-                if current_order.min(current.id) > moved_from.unwrap_or(id).min(id) {
+                if !is_later_session
+                    && current_order.min(current.id) > moved_from.unwrap_or(id).min(id)
+                {
                     return Ok(Some(Refusal::Replaced));
                 }
                 return Ok((current.id > id).then_some(Refusal::Reconnect));

@@ -121,7 +121,7 @@ impl Dispatcher<'_> {
             } if (resume.connection, resume.generation) != attachment
                 && attachment >= tombstone.attachment
                 && xxh3_64(session.as_bytes()) == id_hash
-                && tombstone.is_continued_by(resume, ack_seq, durable_epoch, lineage) =>
+                && tombstone.is_continued_by(resume, ack_seq, durable_epoch.epoch, lineage) =>
             {
                 tombstone.attachment = attachment;
                 let row = Value::encode(&(expiry, &tombstone), &mut Vec::new());
