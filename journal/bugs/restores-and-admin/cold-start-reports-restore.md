@@ -1,4 +1,4 @@
-# Open: a cold start is reported as a restore to the client of a destroyed actor
+# A cold start was reported as a restore to the client of a destroyed actor
 
 **Found by** an independent model tester of the clients.
 
@@ -11,3 +11,5 @@ The gateway therefore has the same input as after a start from old disks that lo
 **Why it is open.** Omitting the notice would hide that loss. A fix needs a new field in `hello` and in all four SDKs, which was not tried for lack of time.
 
 **Test.** `known_issue_a_missing_actor_gets_no_notice_after_a_cold_start_from_current_disks`.
+
+**Later.** `durable_epoch` in `hello` [ended it](../gateway-and-sessions/eviction-hides-lost-actions.md).

@@ -21,3 +21,5 @@ whose `Status` is `Durable` would find none, and `Result` could become null betw
 `known_issue_a_notice_waits_for_a_thread_that_stalls_for_seconds` and `test_known_issue_a_stored_csharp_task_accounts_for_a_later_notice` show what remains.
 
 **Cost.** In Rust and C#, such a notice and the frames after it come at least 1 s later.
+
+**Later.** The [outcome stream](../../decisions/outcome-stream.md) replaced these waits and their tests.

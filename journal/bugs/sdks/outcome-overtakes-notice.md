@@ -17,3 +17,5 @@ A lower `start_epoch` would pass this notice, but hide the action from the next 
 **Tests.** `an_outcome_from_after_a_restore_waits_until_the_game_has_read_the_notice`, and its C# twin in `test_threads.py`. `known_issue_an_outcome_waits_for_a_notice_that_is_unread_for_many_seconds` shows what remains.
 
 **Cost.** After a notice, the first durable outcomes come 1 to 6 s later in Rust, and a frame later in C#.
+
+**Later.** The [outcome stream](../../decisions/outcome-stream.md) replaced these waits and their tests.

@@ -15,3 +15,5 @@
 **Still open.** A client whose connection ends before it reads the error reconnects, and its handshake is then the newest. That takes a longer suspension, a failed gateway or proxy, or a silent link.
 `test_known_issue_a_client_that_missed_replaced_displaces_no_login` shows it. The server could refuse a reconnect while a later session is connected. That was not tried:
 the protocol promises the order of the handshakes, and a client may rely on it to read an older session's results. It would need an option in `hello`, and a new field between nodes.
+
+**Later.** The server [refuses such a reconnect](../../decisions/login-order.md).

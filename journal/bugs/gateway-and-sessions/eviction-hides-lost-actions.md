@@ -1,0 +1,16 @@
+# An eviction hid the actions that old disks had lost
+
+**Found by** an independent model tester, on a real cluster.
+
+**How it showed.** After a cold start from old disks, nine other sessions of an actor logged in. The first client then got a plain `session_expired`, by which its five payments were still durable.
+
+**Cause.** The server inferred what a client had seen from the session's rows, and the eviction had removed them. The client of a destroyed actor had the same gap with the opposite
+guess, and got a needless `restored`.
+
+**Fix.** `hello` carries `durable_epoch`, which is compared with the recorded end of the client's history. An evicted client without it gets `history_lost`, unless the eviction provably preceded the cold start.
+
+**Rejected.** Keeping a summary of each evicted session has no bound.
+
+**Tests.** `an_eviction_does_not_hide_the_actions_that_old_disks_lack`, and `a_missing_actor_gets_no_notice_after_a_cold_start_from_current_disks`.
+
+**Cost.** A client without `durable_epoch` that is away during a cold start and an eviction gets `history_lost` even if nothing was lost.
