@@ -26,6 +26,7 @@ use worldcut_core::gateway::{Input, SocketId};
 use super::Shared;
 use super::mailbox::Mailbox;
 use super::stream::Stream;
+use crate::runtime::ConnectionPermit;
 
 /// Longer than an election, and shorter than the timeout of the whole handshake.
 const TICKET_TIMEOUT: Duration = Duration::from_secs(8);
@@ -39,6 +40,7 @@ pub(super) type WebSocket<'a> = WebSocketStream<&'a Mailbox>;
 pub(super) async fn accept_websocket<'a>(
     socket: SocketId,
     tcp: TcpStream,
+    permit: &ConnectionPermit,
     mailbox: &'a Mailbox,
     shared: &Shared,
 ) -> Result<Option<WebSocket<'a>>> {
@@ -50,7 +52,7 @@ pub(super) async fn accept_websocket<'a>(
         Some(acceptor) => Stream::Right(Box::new(acceptor.accept(tcp).await?)),
         None => Stream::Left(tcp),
     };
-    let handshake = &Handshake { socket, mailbox, shared, is_peer_allowed };
+    let handshake = &Handshake { socket, permit, mailbox, shared, is_peer_allowed };
     let is_upgraded = &Cell::new(false);
     let service = service_fn(|request| {
         Box::pin(async move {
@@ -88,6 +90,7 @@ pub(super) async fn close_stream(mut stream: impl AsyncRead + AsyncWrite + Unpin
 
 struct Handshake<'a> {
     socket: SocketId,
+    permit: &'a ConnectionPermit,
     mailbox: &'a Mailbox,
     shared: &'a Shared,
     /// Whether the peer may send a token on this connection.
@@ -107,6 +110,7 @@ impl Handshake<'_> {
                 StatusCode::SERVICE_UNAVAILABLE,
                 "the world is not running, or this gateway cannot reach the archive manager",
             ),
+            (Err(_), "/readyz") if !self.permit.can_be_admitted() => build_capacity_response(),
             (Err(_), "/healthz" | "/readyz") => build_response(StatusCode::OK, "ok"),
             (Err(error), _) => {
                 let text = format!("a worldcut gateway expects a WebSocket handshake. {error}");
@@ -119,6 +123,9 @@ impl Handshake<'_> {
 
     /// Returns `upgrade` once the leader has ordered this connection among all others.
     async fn wait_for_ticket(&self, upgrade: Response<String>) -> Response<String> {
+        if !self.permit.request_admission().await {
+            return build_capacity_response();
+        }
         _ = self.shared.inputs.send((self.socket, Input::Opened)).await;
         let ticket = poll_fn(|context| self.mailbox.poll_accepted(context));
         match timeout(TICKET_TIMEOUT, ticket).await {
@@ -129,6 +136,11 @@ impl Handshake<'_> {
             ),
         }
     }
+}
+
+fn build_capacity_response() -> Response<String> {
+    let text = "this gateway has reached gateway.max_connections, or its limit on open files";
+    build_response(StatusCode::SERVICE_UNAVAILABLE, text)
 }
 
 fn build_response(status: StatusCode, text: &str) -> Response<String> {

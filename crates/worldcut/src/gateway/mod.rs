@@ -93,7 +93,7 @@ pub(crate) fn run_gateway(
 
 async fn accept_sockets(listener: PublicListener, shared: Rc<Shared>) {
     for socket in (0..).map(SocketId) {
-        let (stream, permit) = listener.accept_connection().await;
+        let (stream, permit) = listener.accept_connection_or_overflow().await;
         let shared = Rc::clone(&shared);
         spawn_local(async move { socket::serve_socket(socket, stream, &permit, &shared).await });
     }

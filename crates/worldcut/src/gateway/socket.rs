@@ -68,7 +68,7 @@ pub(super) async fn serve_socket(
 ) {
     let mailbox = shared.mailboxes.add_mailbox(socket);
     // The boxes keep the large futures of the short steps out of every idle task.
-    let handshake = accept_websocket(socket, stream, &mailbox, shared);
+    let handshake = accept_websocket(socket, stream, permit, &mailbox, shared);
     let handshake = Box::pin(permit.run_while_idle(HANDSHAKE_TIMEOUT, handshake));
     let mut ending = None;
     if let Some(Ok(Some(websocket))) = handshake.await {

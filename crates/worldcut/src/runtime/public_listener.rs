@@ -1,7 +1,7 @@
 //! Bounds the connections on a port that anyone can reach, so that they never take the descriptors
 //! that the node needs for its links and files, and idle ones never keep a new client out.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
@@ -11,6 +11,8 @@ use tokio::time::{sleep, timeout};
 
 /// Half of a process's descriptors, up to this many, are reserved for its links and files.
 const MAX_RESERVED_DESCRIPTOR_COUNT: usize = 8_192;
+/// The most connections beyond a listener's limit. They take at most an eighth of the reserve.
+const MAX_OVERFLOW_COUNT: usize = 256;
 /// A connection has this long to leave the idle state before a new one can displace it.
 const EVICTION_DELAY: Duration = Duration::from_millis(500);
 /// The pause after `accept` failed.
@@ -18,34 +20,105 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct PublicListener {
     listener: TcpListener,
-    permits: Arc<Semaphore>,
-    /// Has a permit while a new connection waits. The semaphore is fair, so the connection that
-    /// has been idle the longest gets it, and closes.
-    evictions: Arc<Semaphore>,
+    pool: Arc<Pool>,
+    overflow_pool: Arc<Pool>,
 }
 
-/// Counts one connection against its listener's limit, until it is dropped.
-pub(crate) struct ConnectionPermit {
-    _permit: OwnedSemaphorePermit,
+/// A limit on connections, within which a new one displaces an idle one.
+struct Pool {
+    permits: Arc<Semaphore>,
+    /// Has a permit while a new connection waits. The semaphore is fair, so the connection that
+    /// has been idle the longest gets it, and closes. Each idle connection holds a clone.
     evictions: Arc<Semaphore>,
+    /// Held by the new connection for which `evictions` has a permit.
+    eviction_lock: tokio::sync::Mutex<()>,
+}
+
+/// Withdraws the permit of [`Pool::evictions`] when it is dropped.
+struct EvictionRequest<'a>(&'a Semaphore);
+
+impl Drop for EvictionRequest<'_> {
+    fn drop(&mut self) {
+        self.0.forget_permits(1);
+    }
+}
+
+impl Pool {
+    fn new(max_connection_count: usize) -> Arc<Self> {
+        let [permits, evictions] = [max_connection_count, 0].map(Semaphore::new).map(Arc::new);
+        Arc::new(Self { permits, evictions, eviction_lock: Default::default() })
+    }
+
+    /// Returns whether it has neither a free permit nor an idle connection.
+    fn is_full(&self) -> bool {
+        self.permits.available_permits() == 0 && Arc::strong_count(&self.evictions) == 1
+    }
+
+    /// At the limit, this closes an idle connection, or else waits until any one closes.
+    async fn acquire_permit(self: &Arc<Self>) -> (Arc<Self>, OwnedSemaphorePermit) {
+        let _guard = self.eviction_lock.lock().await;
+        let _request = EvictionRequest(&self.evictions);
+        if self.permits.available_permits() == 0 {
+            self.evictions.add_permits(1);
+        }
+        let permit = Arc::clone(&self.permits).acquire_owned().await;
+        (Arc::clone(self), permit.expect("the semaphore is never closed"))
+    }
+}
+
+/// Counts one connection against its listener's limit or overflow, until it is dropped.
+pub(crate) struct ConnectionPermit {
+    /// The permit, and the pool that issued it.
+    current: Mutex<(Arc<Pool>, OwnedSemaphorePermit)>,
+    /// [`PublicListener::pool`].
+    main_pool: Arc<Pool>,
 }
 
 impl PublicListener {
     pub(crate) fn new(listener: TcpListener, max_connection_count: usize) -> Self {
         let limit = get_descriptor_limit();
-        let available_count = limit - (limit / 2).min(MAX_RESERVED_DESCRIPTOR_COUNT);
+        let reserved_count = (limit / 2).min(MAX_RESERVED_DESCRIPTOR_COUNT);
+        let available_count = limit - reserved_count;
         if available_count < max_connection_count {
             tracing::warn!(
                 "RLIMIT_NOFILE is {limit}, which allows {available_count} client connections \
                  instead of {max_connection_count}"
             );
         }
-        let permits = Arc::new(Semaphore::new(max_connection_count.min(available_count)));
-        Self { listener, permits, evictions: Arc::new(Semaphore::new(0)) }
+        let pool = Pool::new(max_connection_count.min(available_count));
+        Self {
+            listener,
+            pool,
+            overflow_pool: Pool::new((reserved_count / 8).clamp(1, MAX_OVERFLOW_COUNT)),
+        }
     }
 
     /// At the limit, this closes an idle connection, or else waits until any one closes.
     pub(crate) async fn accept_connection(&self) -> (TcpStream, ConnectionPermit) {
+        let stream = self.accept_stream().await;
+        (stream, self.issue_permit(&self.pool).await)
+    }
+
+    /// At the limit, this accepts a few more connections, so that their requests get a response. A
+    /// connection that stays open needs [`ConnectionPermit::request_admission`].
+    pub(crate) async fn accept_connection_or_overflow(&self) -> (TcpStream, ConnectionPermit) {
+        let stream = self.accept_stream().await;
+        let is_at_limit = self.pool.permits.available_permits() == 0
+            || self.pool.eviction_lock.try_lock().is_err();
+        (
+            stream,
+            self.issue_permit(if is_at_limit { &self.overflow_pool } else { &self.pool }).await,
+        )
+    }
+
+    async fn issue_permit(&self, pool: &Arc<Pool>) -> ConnectionPermit {
+        ConnectionPermit {
+            current: Mutex::new(pool.acquire_permit().await),
+            main_pool: Arc::clone(&self.pool),
+        }
+    }
+
+    async fn accept_stream(&self) -> TcpStream {
         let stream = loop {
             match self.listener.accept().await {
                 Ok((stream, _)) => break stream,
@@ -54,17 +127,35 @@ impl PublicListener {
             sleep(ACCEPT_RETRY_DELAY).await;
         };
         _ = stream.set_nodelay(true);
-        if self.permits.available_permits() == 0 {
-            self.evictions.add_permits(1);
-        }
-        let permit = Arc::clone(&self.permits).acquire_owned().await;
-        self.evictions.forget_permits(1);
-        let _permit = permit.expect("the semaphore is never closed");
-        (stream, ConnectionPermit { _permit, evictions: Arc::clone(&self.evictions) })
+        stream
     }
 }
 
 impl ConnectionPermit {
+    fn get_pool(&self) -> Arc<Pool> {
+        Arc::clone(&self.current.lock().unwrap().0)
+    }
+
+    fn is_admitted(&self) -> bool {
+        Arc::ptr_eq(&self.get_pool(), &self.main_pool)
+    }
+
+    /// Returns whether the connection is within the listener's limit, or could displace an idle one.
+    pub(crate) fn can_be_admitted(&self) -> bool {
+        self.is_admitted() || !self.main_pool.is_full()
+    }
+
+    /// Counts the connection against the listener's limit. Returns false if that has no space.
+    pub(crate) async fn request_admission(&self) -> bool {
+        if !self.is_admitted()
+            && !self.main_pool.is_full()
+            && let Ok(permit) = timeout(2 * EVICTION_DELAY, self.main_pool.acquire_permit()).await
+        {
+            *self.current.lock().unwrap() = permit;
+        }
+        self.is_admitted()
+    }
+
     /// Runs `future`, during which the connection counts as idle. Returns `None` if the connection
     /// must close: after `idle_timeout`, or because a new one needs its permit.
     pub(crate) async fn run_while_idle<T>(
@@ -73,8 +164,15 @@ impl ConnectionPermit {
         future: impl Future<Output = T>,
     ) -> Option<T> {
         let wait_for_eviction = async {
-            sleep(EVICTION_DELAY).await;
-            self.evictions.acquire().await.expect("the semaphore is never closed").forget();
+            loop {
+                let evictions = Arc::clone(&self.get_pool().evictions);
+                sleep(EVICTION_DELAY).await;
+                let eviction = evictions.acquire().await.expect("the semaphore is never closed");
+                // After an admission, closing would free no permit of the earlier pool.
+                if Arc::ptr_eq(&evictions, &self.get_pool().evictions) {
+                    return eviction.forget();
+                }
+            }
         };
         tokio::select! {
             biased;
@@ -114,5 +212,29 @@ mod tests {
         let _third_busy = open_connection().await;
         assert_eq!(count_evicted(), 2);
         assert!(timeout(EVICTION_DELAY * 2, open_connection()).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn an_overflow_connection_is_admitted_only_in_place_of_an_idle_or_closed_one() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let listener = PublicListener::new(listener, 1);
+        let open_connection = async || {
+            let _client = TcpStream::connect(address).await.unwrap();
+            listener.accept_connection_or_overflow().await.1
+        };
+        let mut idle_tasks = Vec::new();
+        for _ in 0..=MAX_OVERFLOW_COUNT {
+            let permit = open_connection().await;
+            idle_tasks.push(tokio::spawn(async move {
+                permit.run_while_idle(Duration::MAX, pending::<()>()).await
+            }));
+        }
+        let (first, second) = (open_connection().await, open_connection().await);
+        assert!(!idle_tasks[0].is_finished());
+        assert!(first.request_admission().await && idle_tasks[0].is_finished());
+        assert!(!second.can_be_admitted() && !second.request_admission().await);
+        drop(first);
+        assert!(second.request_admission().await);
     }
 }
