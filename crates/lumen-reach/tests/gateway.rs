@@ -48,8 +48,16 @@ impl World {
     }
 
     async fn start_executable(executable: &Path) -> Self {
+        Self::start_workload(executable, WORKLOAD).await
+    }
+
+    async fn start_with_setting(setting: &str) -> Self {
+        Self::start_workload(Path::new(EXECUTABLE), &format!("{setting}\n{WORKLOAD}")).await
+    }
+
+    async fn start_workload(executable: &Path, workload: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let cluster = Cluster::create(directory.path(), &Config::parse(WORKLOAD).unwrap()).unwrap();
+        let cluster = Cluster::create(directory.path(), &Config::parse(workload).unwrap()).unwrap();
         let cluster = cluster.with_executable(executable);
         cluster.tie_nodes_to_process().unwrap();
         cluster.start_all().unwrap();
@@ -431,4 +439,38 @@ async fn a_client_that_answers_no_websocket_ping_stays_connected_only_while_it_s
         while slow_reader.stream.next().await.unwrap().expect("the socket is open") != expected {}
     };
     tokio::time::timeout(TIMEOUT, read_backlog).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_full_gateway_answers_health_checks_and_refuses_handshakes() {
+    let world = World::start_with_setting("gateway.max_connections = 2").await;
+    let (mut first, second) =
+        (world.log_in(get_character(0)).await, world.log_in(get_character(1)).await);
+    assert_eq!(world.get_status_code(Role::Gateway, "GET /healthz HTTP/1.1").await, "200");
+    assert_eq!(world.get_status_code(Role::Gateway, "GET /readyz HTTP/1.1").await, "503");
+    let refusal = tokio_tungstenite::connect_async(&world.cluster.list_gateway_urls()[0]).await;
+    assert!(refusal.unwrap_err().to_string().contains("503"));
+    assert!(first.inspect_gold().await >= 1_000);
+
+    drop(second);
+    let wait_until_ready = async {
+        while world.get_status_code(Role::Gateway, "GET /readyz HTTP/1.1").await != "200" {}
+    };
+    tokio::time::timeout(TIMEOUT, wait_until_ready).await.unwrap();
+    assert!(world.log_in(get_character(2)).await.inspect_gold().await >= 1_000);
+}
+
+#[tokio::test]
+async fn a_reconnect_does_not_reset_the_rate_limit() {
+    let world = World::start_with_setting("gateway.max_frames_per_s = 100").await;
+    let start_time = std::time::Instant::now();
+    for _ in 0..4 {
+        let mut socket = world.log_in(get_character(0)).await;
+        for _ in 0..200 {
+            socket.submit_action(build_payment()).await;
+        }
+        while socket.receive_frame("result").await["seq"] != socket.next_seq - 1 {}
+    }
+    // 344 of the 800 actions exceed the burst of 256 actions and 2 s.
+    assert!(start_time.elapsed() > Duration::from_secs(3), "{:?}", start_time.elapsed());
 }

@@ -94,6 +94,8 @@ define_section!(ServerSettings {
     /// The bytes of unsaved changes above which new actions and requests fail with `overloaded`.
     /// A quarter of it forces a snapshot before the interval has passed.
     max_journal_bytes: usize = 1 << 30,
+    /// The share of a server's time that the action handlers of one player may take. Further actions wait.
+    max_player_time_percent: NonZeroU32 = NonZeroU32::new(25).unwrap(),
 });
 
 define_section!(ManagerSettings {
@@ -160,9 +162,10 @@ define_section!(StoreSettings {
 define_section!(GatewaySettings {
     /// The largest client frame.
     max_frame_bytes: usize = 64 << 10,
-    /// The rate at which a gateway reads one connection. A frame counts once per started KiB.
+    /// The rate at which a gateway reads one connection, and a server starts one actor's actions.
+    /// A frame counts once per started KiB.
     max_frames_per_s: NonZeroU32 = NonZeroU32::new(20_000).unwrap(),
-    /// The most client sockets of one gateway. Further ones wait in the listen backlog.
+    /// The most client sockets of one gateway. Further WebSocket handshakes get 503.
     max_connections: u32 = 16_384,
     /// The longest that a busy gateway lets input accumulate before it handles it in one pass.
     max_linger_us: u64 = 10_000,

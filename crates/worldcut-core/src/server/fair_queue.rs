@@ -19,12 +19,13 @@ struct FlowState<T> {
     items: VecDeque<T>,
     /// The virtual time up to which the flow has been served.
     finish_ns: u64,
-    /// The flow's round, and its order within that round, while it has items.
+    /// The flow's round, and its order within that round, while it has items and is not suspended.
     rank: Option<(u64, u64)>,
     /// A decaying maximum of the costs of its handlers.
     estimate: Duration,
     /// A decaying sum of those costs.
     load: Duration,
+    is_suspended: bool,
 }
 
 pub(super) struct FairQueue<K, T> {
@@ -92,6 +93,11 @@ impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
         self.update_flow(key, |flow| update(&mut flow.items))
     }
 
+    /// A suspended flow keeps its items, and gets no turn.
+    pub(super) fn set_suspended(&mut self, key: K, is_suspended: bool) {
+        self.update_flow(key, |flow| flow.is_suspended = is_suspended);
+    }
+
     /// Records that a handler of flow `key` took `cost`.
     pub(super) fn charge_flow(&mut self, key: K, cost: Duration) {
         let is_expensive = self.update_flow(key, |flow| {
@@ -114,7 +120,7 @@ impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
             flow.load -= flow.load / 16;
             flow.estimate -= flow.estimate / 256;
             let is_costly = flow.load.max(flow.estimate) > STEP_TIME / 4;
-            !flow.items.is_empty() || is_costly || flow.finish_ns > start_ns
+            !flow.items.is_empty() || flow.is_suspended || is_costly || flow.finish_ns > start_ns
         });
         self.expensive.retain(|key| self.flows.get(key).is_some_and(|flow| flow.load > STEP_TIME));
     }
@@ -132,15 +138,17 @@ impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
             rank: None,
             estimate: Duration::ZERO,
             load: Duration::ZERO,
+            is_suspended: false,
         });
         flow.finish_ns = flow.finish_ns.max(start_ns);
         let old_round = flow.finish_ns / QUANTUM_NS;
         let result = update(flow);
         let round = flow.finish_ns / QUANTUM_NS;
-        if let Some(rank) = flow.rank.take_if(|_| round != old_round || flow.items.is_empty()) {
+        let is_ready = !flow.items.is_empty() && !flow.is_suspended;
+        if let Some(rank) = flow.rank.take_if(|_| round != old_round || !is_ready) {
             self.ready.remove(&(rank, key));
         }
-        if flow.rank.is_none() && !flow.items.is_empty() {
+        if flow.rank.is_none() && is_ready {
             self.last_order += 1;
             self.ready.insert((*flow.rank.insert((round, self.last_order)), key));
         }

@@ -3,6 +3,7 @@
 //! It keeps nothing on disk. One thread runs the state machine in short steps; everything whose
 //! cost grows with the world (encoding, loading, freeing) is a job.
 
+mod actor_limits;
 mod admission;
 mod batch_list;
 mod channel;

@@ -1,14 +1,18 @@
-//! Gateways' requests. Connections share time, and each one's requests keep their order.
+//! Gateways' requests. Actors share time, and each one's requests keep their order.
 //!
-//! Every connection therefore makes progress however long the backlog is, so that its gateway's
+//! Every actor therefore makes progress however long the backlog is, so that its gateway's
 //! timer repeats nothing, and one with many or slow actions delays no other.
 
-use worldcut_protocol::ids::NodeId;
+use std::time::Duration;
+
+use worldcut_protocol::ids::{NodeId, ObjectId};
+use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::session::{
-    ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, RequestKind, SessionEvent, SessionRequest,
-    SessionRequests,
+    ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal, RequestKind, SessionEvent,
+    SessionRequest, SessionRequests,
 };
 
+use super::actor_limits::ActorLimits;
 use super::fair_queue::FairQueue;
 use super::step::Step;
 use super::{Effects, Server};
@@ -20,22 +24,54 @@ const REQUEST_COST: usize = 256;
 /// request only after a timeout, so they must hold the work for that long.
 const MIN_QUEUE_COST: usize = 8 << 20;
 
+/// The requests that share one queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum RequestFlow {
+    /// Those of all connections of an actor, so that a reconnect gains no time.
+    Actor(ObjectId),
+    /// Those that must not wait for an actor's backlog or limits.
+    Connection(ConnectionId),
+}
+
+impl RequestFlow {
+    fn new(request: &SessionRequest) -> Self {
+        match request.kind {
+            RequestKind::Action { .. } | RequestKind::Query { .. } | RequestKind::Detach => {
+                Self::Actor(request.actor)
+            }
+            RequestKind::Attach { .. } | RequestKind::Keyframe | RequestKind::Command { .. } => {
+                Self::Connection(request.connection)
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct RequestQueue {
     /// Each request and its gateway.
-    pub queues: FairQueue<ConnectionId, (NodeId, SessionRequest)>,
+    pub queues: FairQueue<RequestFlow, (NodeId, SessionRequest)>,
     cost: usize,
+    limits: ActorLimits,
 }
 
 impl RequestQueue {
+    pub(super) fn start_tick(&mut self, now: Time) {
+        self.limits.resume_actors(now, |actor| {
+            self.queues.set_suspended(RequestFlow::Actor(actor), false)
+        });
+        self.queues.decay_costs();
+    }
+
     /// Drops `request`, for its gateway to repeat, if the queues are above `max_cost`. As much again
-    /// is reserved for connections that have nothing queued.
+    /// is reserved for flows that have nothing queued.
     fn push_request(&mut self, gateway: NodeId, request: SessionRequest, max_cost: usize) {
-        self.queues.update_items(request.connection, |queue| {
+        self.queues.update_items(RequestFlow::new(&request), |queue| {
             if self.cost / 2 > max_cost || self.cost > max_cost && !queue.is_empty() {
                 return;
             }
             // A gateway repeats every action from the oldest unanswered one on.
+            let get_seq =
+                |it: &SessionRequest| get_seq(it).filter(|_| it.connection == request.connection);
             let last_seq = queue.iter().rev().find_map(|(_, queued)| get_seq(queued));
             if let seq @ Some(_) = get_seq(&request)
                 && seq <= last_seq
@@ -50,13 +86,13 @@ impl RequestQueue {
     }
 
     /// Returns a query one result at a time, since each can have megabytes.
-    fn pop_request(&mut self, connection: ConnectionId) -> Option<(NodeId, SessionRequest)> {
-        let (gateway, mut request) = self.queues.pop_item(connection)?;
+    fn pop_request(&mut self, flow: RequestFlow) -> Option<(NodeId, SessionRequest)> {
+        let (gateway, mut request) = self.queues.pop_item(flow)?;
         if let RequestKind::Query { first_seq, count: count @ 2.. } = request.kind {
             let count = count.min(MAX_UNACKNOWLEDGED_ACTIONS as u32) - 1;
             let kind = RequestKind::Query { first_seq: first_seq.saturating_add(1), count };
             let rest = (gateway, SessionRequest { kind, ..request });
-            self.queues.update_items(connection, |queue| queue.push_front(rest));
+            self.queues.update_items(flow, |queue| queue.push_front(rest));
             request.kind = RequestKind::Query { first_seq, count: 1 };
         } else {
             self.cost -= get_cost(&request);
@@ -102,20 +138,35 @@ impl Server {
         }
     }
 
-    /// Serves the oldest request of `connection`.
-    pub(super) fn serve_request(&mut self, connection: ConnectionId, step: &mut Step) {
-        let Some((gateway, request)) = self.run.requests.pop_request(connection) else { return };
-        let shard = request.shard;
+    /// Serves the oldest request of `flow`.
+    pub(super) fn serve_request(&mut self, flow: RequestFlow, step: &mut Step) {
+        let Some((gateway, request)) = self.run.requests.pop_request(flow) else { return };
+        let SessionRequest { shard, actor, connection, .. } = request;
+        let (start_time, mut started_by) = (step.now, None);
         let cost = if self.runs_shard(shard) {
             self.run_metered(shard, step, |dispatcher| {
-                dispatcher.serve_session_request(gateway, &request)
+                started_by = dispatcher.serve_session_request(gateway, &request);
             })
         } else {
             let event = SessionEvent { connection, shard, kind: EventKind::Moved };
             self.executor.events.push((gateway, event));
             step.measure_cost()
         };
-        self.run.requests.queues.charge_flow(connection, cost);
+        let RequestQueue { queues, limits, .. } = &mut self.run.requests;
+        queues.charge_flow(flow, cost);
+        if let (Some(principal), RequestKind::Action { json, .. }) = (started_by, &request.kind) {
+            // The studio's own services and operators may use all idle time.
+            let handler_time = if principal == Principal::Player { cost } else { Duration::ZERO };
+            if limits.charge_action(
+                actor,
+                start_time,
+                json.len(),
+                handler_time,
+                &self.config.settings,
+            ) {
+                queues.set_suspended(flow, true);
+            }
+        }
     }
 }
 
@@ -123,15 +174,20 @@ impl Server {
 mod tests {
     use std::ops::Range;
 
-    use worldcut_protocol::ids::{ObjectId, Role, ShardId};
+    use worldcut_protocol::ids::{Role, ShardId};
 
     use super::*;
 
+    /// The connection's `term` is also the id of its actor.
     fn push_actions(queue: &mut RequestQueue, connection: ConnectionId, seqs: Range<u64>) {
         for seq in seqs {
             let kind = RequestKind::Action { seq, ack_seq: 0, json: Default::default() };
-            let request =
-                SessionRequest { shard: ShardId(0), actor: ObjectId(1), connection, kind };
+            let request = SessionRequest {
+                shard: ShardId(0),
+                actor: ObjectId(connection.term),
+                connection,
+                kind,
+            };
             queue.push_request(NodeId::new(Role::Gateway, 0), request, 499 * REQUEST_COST);
         }
     }
@@ -139,16 +195,28 @@ mod tests {
     #[test]
     fn repeats_take_no_space_and_a_full_queue_still_admits_an_idle_connection() {
         let mut queue = RequestQueue::default();
-        let [busy, idle] = [1, 2].map(|counter| ConnectionId { term: 1, counter });
+        let [busy, idle] = [1, 2].map(|term| ConnectionId { term, counter: 1 });
         for seqs in [0..400, 200..400, 300..1_000] {
             push_actions(&mut queue, busy, seqs);
         }
         push_actions(&mut queue, idle, 0..5);
         for (connection, expected) in [(busy, 0..500), (idle, 0..1)] {
-            let served = std::iter::from_fn(|| queue.pop_request(connection));
+            let served = std::iter::from_fn(|| {
+                queue.pop_request(RequestFlow::Actor(ObjectId(connection.term)))
+            });
             assert!(served.filter_map(|(_, request)| get_seq(&request)).eq(expected));
         }
         assert!(queue.queues.is_empty() && queue.cost == 0);
+    }
+
+    #[test]
+    fn a_late_action_of_an_earlier_connection_is_no_repeat_of_a_later_one() {
+        let mut queue = RequestQueue::default();
+        for counter in [2, 1] {
+            push_actions(&mut queue, ConnectionId { term: 1, counter }, 1..3);
+        }
+        let served = std::iter::from_fn(|| queue.pop_request(RequestFlow::Actor(ObjectId(1))));
+        assert!(served.map(|(_, request)| request.connection.counter).eq([2, 2, 1, 1]));
     }
 
     #[test]
@@ -158,7 +226,7 @@ mod tests {
         let request = SessionRequest { shard: ShardId(0), actor: ObjectId(1), connection, kind };
         queue.push_request(NodeId::new(Role::Gateway, 0), request, REQUEST_COST);
         for seq in 5..8 {
-            let kind = queue.pop_request(connection).unwrap().1.kind;
+            let kind = queue.pop_request(RequestFlow::Actor(ObjectId(1))).unwrap().1.kind;
             assert!(matches!(kind, RequestKind::Query { first_seq, count: 1 } if first_seq == seq));
         }
         assert!(queue.queues.is_empty() && queue.cost == 0);

@@ -7,11 +7,11 @@
 use std::time::Duration;
 
 use worldcut_protocol::node::Time;
-use worldcut_protocol::protocol::session::ConnectionId;
 use worldcut_protocol::protocol::traffic::Flow;
 use worldcut_protocol::settings::TICK_PERIOD;
 
 use super::Server;
+use super::requests::RequestFlow;
 use super::step::{STEP_TIME, Step};
 
 /// A handler with an estimate up to this starts at any time. Brief preemptions cause such estimates.
@@ -42,7 +42,7 @@ const CLASSES: [Class; 4] =
 
 /// What a class would run next.
 enum Turn {
-    Request(ConnectionId),
+    Request(RequestFlow),
     Inbox,
     DeferredMessage(Flow),
     DeferredTask(Flow),
@@ -136,8 +136,8 @@ impl Server {
         let run = &self.run;
         let turns = CLASSES.into_iter().filter_map(|class| match class {
             Class::Requests => {
-                let (connection, estimate) = run.requests.queues.find_next(max_cost)?;
-                Some((class, Turn::Request(connection), estimate))
+                let (flow, estimate) = run.requests.queues.find_next(max_cost)?;
+                Some((class, Turn::Request(flow), estimate))
             }
             Class::Inbox => {
                 run.inbox.has_arrivals().then_some((class, Turn::Inbox, Duration::ZERO))
@@ -166,7 +166,7 @@ impl Server {
     fn run_turn(&mut self, class: Class, turn: Turn, estimate: Duration, step: &mut Step) {
         let start = step.now;
         match turn {
-            Turn::Request(connection) => self.serve_request(connection, step),
+            Turn::Request(flow) => self.serve_request(flow, step),
             Turn::Inbox => self.apply_arrivals(step),
             Turn::DeferredMessage(flow) => {
                 self.executor.large_reply_tick = None;

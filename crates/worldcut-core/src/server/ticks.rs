@@ -1,6 +1,8 @@
 //! The tick loop. A tick is a sequence of short steps, and the queued work runs between them.
 
 #[cfg(test)]
+mod actor_limit_tests;
+#[cfg(test)]
 mod migration_tests;
 #[cfg(test)]
 mod resume_tests;
@@ -268,7 +270,7 @@ impl Server {
         ticker.progress.retain(|shard, _| self.shards.contains_key(shard));
         ticker.previous_work_time = std::mem::take(&mut ticker.work_time);
         (ticker.handler_time, ticker.queued_work_time) = Default::default();
-        run.requests.queues.decay_costs();
+        run.requests.start_tick(now);
         run.inbox.deferred.decay_costs();
         run.tick_queue.start_tick();
         self.run.ticker.journal_bytes = self.sum_journal_bytes() + self.sum_in_flight_bytes();

@@ -133,7 +133,7 @@ fn send_detach(world: &mut TestWorld, actor: ObjectId, shard: ShardId) {
     let connection = ConnectionId { term: 1, counter: actor.0 };
     let request = SessionRequest { shard, actor, connection, kind: RequestKind::Detach };
     let gateway = NodeId::new(Role::Gateway, 0);
-    capture_checks(world, shard, |it| it.serve_session_request(gateway, &request));
+    capture_checks(world, shard, |it| _ = it.serve_session_request(gateway, &request));
 }
 
 #[test]

@@ -96,54 +96,63 @@ struct Caller {
 }
 
 impl Dispatcher<'_> {
-    /// Serves a gateway's request for an object that is expected to be in this shard.
-    pub(crate) fn serve_session_request(&mut self, gateway: NodeId, request: &SessionRequest) {
+    /// Serves a gateway's request for an object that is expected to be in this shard. If it starts
+    /// an action, this returns that action's principal.
+    pub(crate) fn serve_session_request(
+        &mut self,
+        gateway: NodeId,
+        request: &SessionRequest,
+    ) -> Option<Principal> {
         if let RequestKind::Keyframe = request.kind {
-            return self.shard.views.reset_stream(request.actor);
+            self.shard.views.reset_stream(request.actor);
+            return None;
         }
         let caller = Caller { gateway, connection: request.connection };
         let Some(slot) = self.shard.table.find_object(request.actor) else {
             if let RequestKind::Detach = request.kind {
-                return self.record_missed_detach(request.connection);
+                self.record_missed_detach(request.connection);
+                return None;
             }
             if self.serve_from_tombstone(caller, request) {
-                return;
+                return None;
             }
             let (shard, kind) = match self.suggest_shard(request.actor) {
                 Some(shard) => (shard, EventKind::Moved),
                 None => (self.shard.id, EventKind::Refused(Refusal::UnknownActor)),
             };
             let event = SessionEvent { connection: caller.connection, shard, kind };
-            return self.executor.events.push((gateway, event));
+            self.executor.events.push((gateway, event));
+            return None;
         };
         let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
-        let started = self.execute_engine_step(invocation, |context| {
+        let (principal, origin) = self.execute_engine_step(invocation, |context| {
             context.serve_session_request(caller, &request.kind)
-        });
-        if let Some((sender, origin)) = started
-            && let RequestKind::Action { json, .. } | RequestKind::Command { json, .. } =
-                &request.kind
+        })?;
+        if let RequestKind::Action { json, .. } | RequestKind::Command { json, .. } = &request.kind
         {
-            let (game, invocation) =
-                (self.game, Invocation { slot, sender, origin, is_new_work: true });
+            let (game, invocation) = (
+                self.game,
+                Invocation { slot, sender: principal.into(), origin, is_new_work: true },
+            );
             self.answer_request(invocation, &AttachedAssets::default(), |context| {
                 context.check_capacity(context.shard.id)?;
                 game.run_action(context, json)
             });
         }
+        Some(principal)
     }
 }
 
 impl Context<'_> {
-    /// Returns the sender and origin of the action's handler, if the request starts an action.
+    /// Returns the principal and origin of the action's handler, if the request starts an action.
     fn serve_session_request(
         &mut self,
         caller: Caller,
         request: &RequestKind,
-    ) -> Result<Option<(Sender, Origin)>> {
+    ) -> Result<Option<(Principal, Origin)>> {
         if let RequestKind::Command { id, earlier_epoch, .. } = *request {
             let origin = self.start_command(caller, id, earlier_epoch)?;
-            return Ok(origin.map(|origin| (Principal::Operator.into(), origin)));
+            return Ok(origin.map(|origin| (Principal::Operator, origin)));
         }
         let current = self.load_connection(caller)?;
         // The connections of two sibling histories have no order.
@@ -195,7 +204,7 @@ impl Context<'_> {
             }
             (RequestKind::Action { seq, ack_seq, .. }, Some(connection)) => {
                 let origin = self.start_action(caller, connection, *seq, *ack_seq)?;
-                return Ok(origin.map(|origin| (connection.principal.into(), origin)));
+                return Ok(origin.map(|origin| (connection.principal, origin)));
             }
             (RequestKind::Query { first_seq, count }, Some(connection)) => {
                 let count = u64::from(*count).min(MAX_UNACKNOWLEDGED_ACTIONS);

@@ -15,6 +15,14 @@ pub const MAX_UNACKNOWLEDGED_ACTIONS: u64 = 16_384;
 /// The most bytes in a session id.
 pub const MAX_SESSION_ID_BYTES: usize = 128;
 
+/// The frames that a client may send before `gateway.max_frames_per_s` delays it.
+pub const BURST_FRAME_COUNT: u32 = 256;
+
+/// Returns how often a frame of `byte_count` bytes counts towards `gateway.max_frames_per_s`.
+pub fn count_frame_units(byte_count: usize) -> u32 {
+    byte_count.div_ceil(1 << 10).max(1) as u32
+}
+
 /// Identifies a client connection, and orders it among all others. The leader issues it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

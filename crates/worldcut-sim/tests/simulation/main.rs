@@ -1,5 +1,6 @@
 //! Random seeds and directed scenarios on the simulated cluster.
 
+mod actor_limits;
 mod backlogs;
 mod budgets;
 mod bulk;

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::{self, Message};
 use worldcut_client::protocol::{ClientFrame, ErrorCode, GatewayError, GatewayFrame};
 use worldcut_core::gateway::{Input, SocketId};
+use worldcut_protocol::protocol::session::{BURST_FRAME_COUNT, count_frame_units};
 use worldcut_protocol::protocol::trust::CertificateInfo;
 
 use super::Shared;
@@ -28,8 +29,6 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_PERIOD: Duration = Duration::from_secs(20);
 const MAX_UNANSWERED_PINGS: u32 = 2;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The frames that a socket may send before it waits for the rate limit.
-const BURST_FRAME_COUNT: usize = 256;
 
 /// Why a connection ends.
 enum Closure {
@@ -139,12 +138,12 @@ impl Connection<'_> {
                 let next = poll_fn(|context| self.websocket.borrow_mut().poll_next_unpin(context));
                 let message = next.await.ok_or(Closure::Disconnected)??;
                 self.silent_period_count.set(0);
-                frame_count += message.len().div_ceil(1 << 10).max(1);
+                frame_count += count_frame_units(message.len());
                 if let Some(input) = self.decode_message(message)? {
                     _ = self.shared.inputs.send((self.socket, input)).await;
                 }
             }
-            sleep_until(burst_start + frame_period * frame_count as u32).await;
+            sleep_until(burst_start + frame_period * frame_count).await;
         }
     }
 

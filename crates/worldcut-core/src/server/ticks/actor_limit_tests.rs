@@ -1,0 +1,145 @@
+//! What one actor's pipelined actions get of a server, with and without reconnects.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use worldcut_protocol::ids::{NodeId, ObjectId, Role, ShardId};
+use worldcut_protocol::protocol::session::{
+    ConnectionId, EventKind, Principal, RequestKind, SessionRequest, SessionRequests,
+};
+
+use super::tests::start_server;
+use crate::api::{Game, Message};
+use crate::server::Server;
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 1, reply = String, crate = crate::api)]
+struct Compute;
+
+/// A server on a fake clock, with the test as the gateways of one actor.
+struct Fixture {
+    server: Server,
+    time_us: Arc<AtomicU64>,
+    connection: ConnectionId,
+}
+
+impl Fixture {
+    fn new(action_cost_us: u64) -> Self {
+        let (mut game, time_us) = (Game::new(Default::default()), Arc::new(AtomicU64::new(0)));
+        let [handler_time_us, clock_time_us] = [time_us.clone(), time_us.clone()];
+        game.add_action("compute", move |cx, Compute| {
+            handler_time_us.fetch_add(action_cost_us, Relaxed);
+            cx.reply(String::new())
+        });
+        let mut server = start_server(game);
+        server.run.is_member = true;
+        server.set_clock(Arc::new(move || Duration::from_micros(clock_time_us.load(Relaxed))));
+        Self { server, time_us, connection: ConnectionId { term: 1, counter: 0 } }
+    }
+
+    /// Starts a new session through the next of three gateways.
+    fn connect_and_submit(&mut self, principal: Principal, action_count: u64) {
+        self.connection.counter += 1;
+        let (shard, connection) = (ShardId(0), self.connection);
+        let attach = RequestKind::Attach {
+            session: connection.counter.to_string(),
+            ack_seq: 0,
+            durable_epoch: Default::default(),
+            resume: None,
+            expired_resume: None,
+            ancestors: Vec::new(),
+            principal,
+            moved_from: None,
+        };
+        let json = r#"{"kind":"compute"}"#;
+        let actions = (1..=action_count).map(|seq| RequestKind::Action {
+            seq,
+            ack_seq: 0,
+            json: json.into(),
+        });
+        let actor = ObjectId::from_zone(shard);
+        let kinds = std::iter::once(attach).chain(actions);
+        let executor = &self.server.executor;
+        let batch = SessionRequests {
+            history: executor.lineage.get_current().id,
+            generation: executor.generation,
+            color: executor.epoch,
+            is_budget_low: false,
+            requests: kinds.map(|kind| SessionRequest { shard, actor, connection, kind }).collect(),
+        };
+        let gateway = NodeId::new(Role::Gateway, (connection.counter % 3) as _);
+        self.server.handle_requests(gateway, batch, &mut Default::default());
+    }
+
+    fn run_for(&mut self, duration_ms: u64) -> Vec<EventKind> {
+        let end_us = self.time_us.load(Relaxed) + duration_ms * 1_000;
+        let mut events = Vec::new();
+        while self.time_us.fetch_add(100, Relaxed) < end_us {
+            self.server.run_world((self.server.clock)());
+            let executor = &mut self.server.executor;
+            for (gateway, event) in executor.events.drain(..) {
+                executor.unanswered_checks.record_answer(gateway, executor.tick);
+                events.push(event.kind);
+            }
+        }
+        events
+    }
+
+    fn count_results(&mut self, duration_ms: u64) -> usize {
+        self.run_for(duration_ms).iter().filter(|it| matches!(it, EventKind::Result { .. })).count()
+    }
+
+    /// Returns the number of results in 20 s, which `connection_count` connections share.
+    fn run_connections(&mut self, principal: Principal, connection_count: u64) -> usize {
+        let counts = (0..connection_count).map(|_| {
+            self.connect_and_submit(principal, 1_000);
+            self.count_results(20_000 / connection_count)
+        });
+        counts.sum()
+    }
+}
+
+#[test]
+fn reconnects_do_not_raise_the_rate_of_actions() {
+    for principal in [Principal::Player, Principal::Service(1)] {
+        for connection_count in [1, 100] {
+            let mut fixture = Fixture::new(1);
+            fixture.server.config.settings.gateway.max_frames_per_s = 20.try_into().unwrap();
+            let count = fixture.run_connections(principal, connection_count);
+            // 20 s at the limit, and a burst of 256 actions and 2 s.
+            assert!(
+                (690..=700).contains(&count),
+                "{count} results on {connection_count} connections"
+            );
+        }
+    }
+}
+
+#[test]
+fn slow_actions_of_a_player_get_a_quarter_of_the_time_despite_reconnects() {
+    for connection_count in [1, 100] {
+        let count = Fixture::new(20_000).run_connections(Principal::Player, connection_count);
+        // A quarter of 20 s, and of a burst of 2 s.
+        assert!((270..=285).contains(&count), "{count} results on {connection_count} connections");
+    }
+}
+
+#[test]
+fn slow_actions_of_a_service_get_all_idle_time() {
+    let count = Fixture::new(20_000).run_connections(Principal::Service(1), 1);
+    assert!(count > 750, "{count} results");
+}
+
+#[test]
+fn a_player_that_is_over_its_limit_attaches_at_once() {
+    let mut fixture = Fixture::new(400_000);
+    fixture.connect_and_submit(Principal::Player, 100);
+    while fixture.count_results(300) > 0 {}
+    fixture.connect_and_submit(Principal::Player, 100);
+    let events = fixture.run_for(5);
+    assert!(events.iter().any(|it| matches!(it, EventKind::Attached { .. })), "{events:?}");
+    assert!(!events.iter().any(|it| matches!(it, EventKind::Result { .. })), "{events:?}");
+}
