@@ -3,11 +3,16 @@
 //! Most of a load is decompression and the first touch of fresh memory. One thread cannot do that
 //! for a large shard within the failure timeout (`journal/decisions/restore.md`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use worldcut_protocol::archive::{BlockError, FetchEvent};
+use worldcut_protocol::archive::{Block, BlockError, FetchEvent};
+use worldcut_protocol::ids::Epoch;
 
 use crate::world::DecodedBlock;
+
+/// A job ends with the block that takes it past this size after decompression. A fetch limits only the
+/// compressed size, which can be 255 times smaller.
+const TARGET_JOB_BYTES: usize = 8 << 20;
 
 /// A [`FetchEvent`] whose blocks are decoded.
 pub(super) enum LoadStep {
@@ -16,43 +21,69 @@ pub(super) enum LoadStep {
     Done,
 }
 
-/// The result of a job of [`DecodeQueue::push_event`].
+/// The result of a job of [`DecodeQueue::start_jobs`].
 pub(super) struct DecodedStep {
     sequence: u64,
     step: LoadStep,
 }
 
-#[derive(Default)]
 pub(super) struct DecodeQueue {
+    /// The snapshot to which the fetch leads. Only its tail is decoded.
+    goal: Epoch,
+    /// The blocks of the last event that no job has taken yet.
+    pending_blocks: VecDeque<Block>,
     /// By sequence number. A step is `None` while a job has it.
     steps: BTreeMap<u64, Option<LoadStep>>,
     last_sequence: u64,
 }
 
 impl DecodeQueue {
-    pub(super) fn get_step_count(&self) -> usize {
-        self.steps.len()
+    pub(super) fn new(goal: Epoch) -> Self {
+        Self { goal, pending_blocks: VecDeque::new(), steps: BTreeMap::new(), last_sequence: 0 }
     }
 
-    /// Appends `event`, and returns the job that it needs, if any.
-    pub(super) fn push_event(
+    /// Appends the events of `take_event` until there are `max_step_count` steps, and returns the jobs
+    /// that those need.
+    pub(super) fn start_jobs(
         &mut self,
-        event: FetchEvent,
-    ) -> Option<impl FnOnce() -> DecodedStep + use<>> {
-        self.last_sequence += 1;
-        let sequence = self.last_sequence;
-        let (step, blocks) = match event {
-            FetchEvent::Blocks(blocks) => (None, Some(blocks)),
-            FetchEvent::Restart => (Some(LoadStep::Restart), None),
-            FetchEvent::Done => (Some(LoadStep::Done), None),
-        };
-        self.steps.insert(sequence, step);
-        blocks.map(|blocks| {
-            move || {
-                let step = LoadStep::Blocks(blocks.iter().map(DecodedBlock::decode).collect());
-                DecodedStep { sequence, step }
+        max_step_count: usize,
+        take_event: &mut dyn FnMut() -> Option<FetchEvent>,
+    ) -> Vec<impl FnOnce() -> DecodedStep + use<>> {
+        let mut jobs = Vec::new();
+        while self.steps.len() < max_step_count {
+            if !self.pending_blocks.is_empty() {
+                jobs.push(self.start_job());
+                continue;
             }
-        })
+            match take_event() {
+                Some(FetchEvent::Blocks(blocks)) => self.pending_blocks = blocks.into(),
+                Some(FetchEvent::Restart) => self.push_step(Some(LoadStep::Restart)),
+                Some(FetchEvent::Done) => self.push_step(Some(LoadStep::Done)),
+                None => break,
+            }
+        }
+        jobs
+    }
+
+    fn push_step(&mut self, step: Option<LoadStep>) {
+        self.last_sequence += 1;
+        self.steps.insert(self.last_sequence, step);
+    }
+
+    fn start_job(&mut self) -> impl FnOnce() -> DecodedStep + use<> {
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        while byte_count < TARGET_JOB_BYTES
+            && let Some(block) = self.pending_blocks.pop_front()
+        {
+            byte_count += block.get_decoded_size();
+            blocks.push(block);
+        }
+        self.push_step(None);
+        let (sequence, goal) = (self.last_sequence, self.goal);
+        move || {
+            let decode = |block: &Block| DecodedBlock::decode(block, block.layer.to == goal);
+            DecodedStep { sequence, step: LoadStep::Blocks(blocks.iter().map(decode).collect()) }
+        }
     }
 
     pub(super) fn handle_decoded(&mut self, DecodedStep { sequence, step }: DecodedStep) {
@@ -71,15 +102,19 @@ mod tests {
     use worldcut_protocol::ids::ShardId;
 
     use super::*;
+    use crate::world::Shard;
 
     #[test]
     fn steps_keep_their_order_when_jobs_finish_in_another() {
-        let mut queue = DecodeQueue::default();
-        let [base_job, delta_job] = [0, 1].map(|from| {
+        let [base, delta] = [0, 1].map(|from| {
             let mut writer = LayerWriter::new(LayerId { shard: ShardId(0), from, to: from + 1 });
-            queue.push_event(FetchEvent::Blocks(vec![writer.finish(&Tail::default())])).unwrap()
+            FetchEvent::Blocks(vec![writer.finish(&Tail::default())])
         });
-        assert!(queue.push_event(FetchEvent::Done).is_none());
+        let (mut queue, mut events) =
+            (DecodeQueue::new(2), [base, delta, FetchEvent::Done].into_iter());
+        let mut jobs = queue.start_jobs(3, &mut || events.next());
+        let [delta_job, base_job] = [(); 2].map(|()| jobs.pop().unwrap());
+        assert!(jobs.is_empty());
         queue.handle_decoded(delta_job());
         assert!(queue.pop_step().is_none());
         queue.handle_decoded(base_job());
@@ -88,5 +123,27 @@ mod tests {
             assert_eq!(blocks[0].starts_base, expected);
         }
         assert!(matches!(queue.pop_step(), Some(LoadStep::Done)));
+    }
+
+    #[test]
+    fn a_chunk_of_compressible_backlogs_takes_several_jobs_and_yields_only_the_last_tail() {
+        const GOAL: Epoch = 40;
+        let tail =
+            Tail { in_flight: std::iter::repeat_n([7; 1_000], 1_000).collect(), ..Tail::default() };
+        let blocks = (0..GOAL).map(|from| {
+            LayerWriter::new(LayerId { shard: ShardId(0), from, to: from + 1 }).finish(&tail)
+        });
+        let (mut queue, mut event) =
+            (DecodeQueue::new(GOAL), Some(FetchEvent::Blocks(blocks.collect())));
+        let (mut shard, mut block_counts, mut tails) =
+            (Shard::new(ShardId(0)), Vec::new(), Vec::new());
+        while let Some(job) = queue.start_jobs(1, &mut || event.take()).pop() {
+            queue.handle_decoded(job());
+            let Some(LoadStep::Blocks(Ok(blocks))) = queue.pop_step() else { panic!("no blocks") };
+            block_counts.push(blocks.len());
+            tails.extend(blocks.into_iter().filter_map(|block| shard.apply_block(block)));
+        }
+        assert_eq!(block_counts, [9, 9, 9, 9, 4]);
+        assert!(tails == [tail], "{} tails were decoded", tails.len());
     }
 }

@@ -189,13 +189,8 @@ impl Loader {
     ) -> Time {
         let Some(Download { fetch, goal, queue }) = &mut self.download else { return Time::MAX };
         let (loader_id, step) = (self.id, self.image.as_ref().and_then(|_| queue.pop_step()));
-        while queue.get_step_count() < batch_count
-            && let Some(event) = fetch.take_event()
-        {
-            if let Some(decode) = queue.push_event(event) {
-                effects
-                    .spawn(class, move || Event(JobResult::Decoded { loader_id, step: decode() }));
-            }
+        for decode in queue.start_jobs(batch_count, &mut || fetch.take_event()) {
+            effects.spawn(class, move || Event(JobResult::Decoded { loader_id, step: decode() }));
         }
         // A new step that needs no decoding causes no further poll.
         let step = step.or_else(|| self.image.as_ref().and_then(|_| queue.pop_step()));
@@ -367,7 +362,7 @@ impl Server {
                 placement.lineage.locate(goal),
                 stores,
             );
-            loader.download = Some(Download { fetch, goal, queue: DecodeQueue::default() });
+            loader.download = Some(Download { fetch, goal, queue: DecodeQueue::new(goal) });
             return;
         }
         let (game, owners) = (self.game.clone(), self.executor.owners.clone());
@@ -381,7 +376,8 @@ impl Server {
         if let Some(read_origin) = self.origin_reader.clone() {
             return loader.spawn_job(JobClass::Background, effects, move |image| {
                 let read = read_origin(shard, &mut |blocks| {
-                    image.apply_blocks(blocks.iter().map(DecodedBlock::decode).collect())
+                    let mut blocks = blocks.iter().map(|block| DecodedBlock::decode(block, true));
+                    blocks.try_for_each(|block| image.apply_blocks(block.map(|it| vec![it])))
                 });
                 read.and_then(|()| image.verify(0)).map_err(LoadError::Origin)?;
                 image.check_compatibility(&game)

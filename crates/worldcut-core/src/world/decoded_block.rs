@@ -25,8 +25,14 @@ pub(super) enum OwnedOperation {
 }
 
 impl DecodedBlock {
-    pub(crate) fn decode(block: &Block) -> Result<Self, BlockError> {
-        let (contents, mut changes) = (block.open()?, Vec::new());
+    /// Leaves out the block's tail unless `needs_tail`. Each layer's tail replaces the one before, and
+    /// can have megabytes of messages.
+    pub(crate) fn decode(block: &Block, needs_tail: bool) -> Result<Self, BlockError> {
+        let contents = match needs_tail {
+            true => block.open()?,
+            false => block.verify().and_then(|()| block.open_changes())?,
+        };
+        let mut changes = Vec::new();
         for change in contents.list_changes() {
             let Change { object, key, operation } = change?;
             let operation = match operation {

@@ -216,7 +216,7 @@ mod tests {
             assert_eq!(writer.push_word(Column::Gold, ObjectId(1), balance), None);
         }
         let mut shard = Shard::new(ShardId(0));
-        shard.apply_block(DecodedBlock::decode(&writer.finish(&Tail::default())).unwrap());
+        shard.apply_block(DecodedBlock::decode(&writer.finish(&Tail::default()), true).unwrap());
         assert_eq!(shard.count_holdings().unwrap().get_amount(Currency::GOLD), 7);
     }
 
@@ -239,7 +239,7 @@ mod tests {
             assert_eq!(writer.push_change(&Change { object, key, operation }), None);
         }
         let mut shard = Shard::new(ShardId(0));
-        shard.apply_block(DecodedBlock::decode(&writer.finish(&Tail::default())).unwrap());
+        shard.apply_block(DecodedBlock::decode(&writer.finish(&Tail::default()), true).unwrap());
         let rows = shard.table.list_rows().map(|(object, key, row)| (object.0, key.key, &row[..]));
         assert_eq!(Vec::from_iter(rows), [(1, 5, &b"kept"[..]), (1, 9, b"nXw")]);
         assert_eq!(shard.table.get_slot_count(), 1);

@@ -164,6 +164,16 @@ impl Block {
         Self { layer, bytes: bytes.into(), ..self }
     }
 
+    /// Returns the size of a verified block after decompression, without decompressing it.
+    pub fn get_decoded_size(&self) -> usize {
+        let compressed_body = self.split_columns().ok().filter(|_| self.bytes[5] != 0);
+        let sizes =
+            compressed_body.and_then(|(_, body)| lz4_flex::block::uncompressed_size(body).ok());
+        sizes.map_or(self.bytes.len(), |(size, compressed)| {
+            self.bytes.len() - compressed.len() + size
+        })
+    }
+
     /// Verifies and decompresses the block.
     pub fn open(&self) -> Result<BlockContents, BlockError> {
         self.verify()?;
@@ -181,8 +191,8 @@ impl Block {
         Ok(BlockContents { changes: contents.changes.slice_ref(rest), ..contents })
     }
 
-    /// Returns contents whose `changes` are the whole body.
-    fn decompress(&self) -> Result<BlockContents, DecodeError> {
+    /// Returns the columns of a verified block, and its stored body.
+    fn split_columns(&self) -> Result<(Columns<Bytes>, &[u8]), DecodeError> {
         let (mut rest, mut columns) = (&self.bytes[HEADER_BYTES..], Columns::<Bytes>::default());
         if self.bytes[4] > 1 {
             for column in &mut columns {
@@ -191,6 +201,12 @@ impl Block {
                 *column = self.bytes.slice_ref(bytes);
             }
         }
+        Ok((columns, rest))
+    }
+
+    /// Returns contents whose `changes` are the whole body.
+    fn decompress(&self) -> Result<BlockContents, DecodeError> {
+        let (columns, rest) = self.split_columns()?;
         let changes = match self.bytes[5] {
             0 => self.bytes.slice_ref(rest),
             _ => decompress_body(rest)?.into(),
