@@ -32,6 +32,11 @@ pub const SERIAL_COUNT: u64 = 1 << (u64::BITS - SHARD_BITS);
 /// How many serials each generation skips.
 pub const GENERATION_STRIDE: u64 = 1 << 30;
 
+/// What is added to the serial of an item or a [`UniqueId`]. Objects have a counter of their own, so
+/// without it most items would have the id of an object. They still can once a shard has created this
+/// many more objects than other ids, or the reverse.
+pub const ITEM_SERIAL_OFFSET: u64 = GENERATION_STRIDE / 2;
+
 /// The most ids that a shard generates in one epoch. A rollback loses the open snapshots and the
 /// current epoch, and so fewer ids than [`GENERATION_STRIDE`].
 pub const MAX_IDS_PER_EPOCH: u64 = GENERATION_STRIDE / (MAX_OPEN_SNAPSHOTS + 2);

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use worldcut_protocol::codec;
 use worldcut_protocol::columns::{Column, Word};
 use worldcut_protocol::ids::{
-    MAX_IDS_PER_EPOCH, ObjectId, Tick, UniqueId, get_serial_offset, pack_unique_id,
+    ITEM_SERIAL_OFFSET, MAX_IDS_PER_EPOCH, ObjectId, Tick, UniqueId, get_serial_offset,
+    pack_unique_id,
 };
 use worldcut_protocol::protocol::session::Principal;
 use worldcut_protocol::quarantine::HandlerId;
@@ -106,7 +107,7 @@ impl<'a> Context<'a> {
 
     /// Returns an id that is never generated again, even if a rollback undoes this handler.
     pub fn generate_id(&mut self) -> Result<UniqueId> {
-        let id = self.pack_id(self.executor.staging.counters.others)?;
+        let id = self.pack_id(self.executor.staging.counters.others + ITEM_SERIAL_OFFSET)?;
         self.executor.staging.counters.others += 1;
         Ok(UniqueId(id))
     }

@@ -1,6 +1,8 @@
 //! Ids are never reused, and a busy zone does not run out of them.
 
-use worldcut_protocol::ids::{GENERATION_STRIDE, MAX_GENERATION, MAX_IDS_PER_EPOCH};
+use worldcut_protocol::ids::{
+    GENERATION_STRIDE, ITEM_SERIAL_OFFSET, MAX_GENERATION, MAX_IDS_PER_EPOCH,
+};
 use worldcut_protocol::lineage::{Cause, History, HistoryId};
 
 use super::*;
@@ -58,7 +60,7 @@ fn sibling_histories_with_one_generation_differ_by_their_first_epochs() {
 fn ids_do_not_wrap_at_the_end_of_their_range() {
     let mut world = TestWorld::new(|_| {});
     world.executor.generation = MAX_GENERATION;
-    skip_ids(&mut world, GENERATION_STRIDE - 1);
+    skip_ids(&mut world, GENERATION_STRIDE - ITEM_SERIAL_OFFSET - 1);
     assert_eq!(generate_id(&mut world), Ok(UniqueId(u64::MAX << 14)));
     assert_eq!(generate_id(&mut world).unwrap_err().code, Error::LIMIT_EXCEEDED);
 }
@@ -70,4 +72,21 @@ fn the_id_of_a_failed_handler_is_not_generated_again() {
         Err::<(), _>(Error::new("refused", cx.generate_id()?.0.to_string()))
     });
     assert_ne!(failure.unwrap_err().message, generate_id(&mut world).unwrap().0.to_string());
+}
+
+#[test]
+fn no_item_has_the_id_of_an_object() {
+    let mint_item = |cx: &mut Context| cx.mint_item((), 0).map(drop);
+    let mut world = TestWorld::new(|game| {
+        game.set_genesis(move |zone| _ = zone.create_object("chest", mint_item).unwrap());
+    });
+    let mut objects = vec![ObjectId::from_zone(ZONE), ObjectId::from_genesis(ZONE, 0)];
+    for _ in 0..3 {
+        objects.extend([(); 5].map(|()| world.create_object(ZONE, "chest", mint_item)));
+        world.take_snapshot();
+        world.roll_back();
+    }
+    let items = Vec::from_iter(objects.iter().flat_map(|id| world.list_items(*id)));
+    assert_eq!(items.len(), 16);
+    assert!(!items.iter().any(|item| objects.contains(&ObjectId(item.0))));
 }
