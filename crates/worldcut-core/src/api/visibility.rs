@@ -58,8 +58,9 @@ impl Game {
     /// Sets the function that returns an object's priority in a player's view, or `None` to hide it
     /// from that player. A full view keeps the highest priorities, and among equal ones the nearest.
     ///
-    /// It runs in each refresh for every player and every other object within the view radius. It
-    /// does not limit what handlers read.
+    /// It runs in each refresh for every player and every other object within the view radius. If
+    /// a zone has over about 120,000 such pairs, its players take turns, and in between it runs only
+    /// for the objects that they already see. It does not limit what handlers read.
     pub fn set_view_policy(
         &mut self,
         policy: impl Fn(&Observer, &Candidate) -> Option<u8> + Send + Sync + 'static,

@@ -7,6 +7,8 @@ mod command_tests;
 #[cfg(test)]
 mod creation_tests;
 #[cfg(test)]
+mod crowd_tests;
+#[cfg(test)]
 mod exchange_tests;
 #[cfg(test)]
 mod large_objects;

@@ -252,6 +252,10 @@ impl Circle {
         x * x + y * y
     }
 
+    pub(crate) fn contains_point(&self, position: Position) -> bool {
+        self.measure_squared_distance(position) <= self.squared_radius
+    }
+
     /// Returns the lanes whose [`Self::measure_squared_distance`] is within the radius.
     #[inline]
     fn test_group(&self, group: &Group) -> Mask {

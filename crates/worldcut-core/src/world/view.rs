@@ -15,11 +15,12 @@ use indexmap::IndexMap;
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::protocol::session::EventKind;
+use worldcut_protocol::topology::Position;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::records::Records;
 use self::search::{Limits, Search};
-use self::stream::Stream;
+use self::stream::{Attachment, Stream};
 use super::dispatch::Dispatcher;
 use super::grid::BucketChanges;
 use crate::api::MAX_VIEW_RADIUS;
@@ -31,6 +32,8 @@ pub(crate) struct Views {
     limits: Limits,
     /// See [`Search::first_radius`].
     search_radius: f32,
+    /// The last round used up its budget for searches.
+    is_backlogged: bool,
     records: Records,
     /// Each stream, and the last round in which its player was an observer.
     streams: IndexMap<ObjectId, (Stream, u64), FixedState>,
@@ -62,6 +65,9 @@ impl Dispatcher<'_> {
     }
 
     /// Chooses and refreshes the objects of each observer near whom something has changed.
+    ///
+    /// Searches take quadratic time in a crowd, so a round has a budget for them. An observer whose
+    /// search is deferred keeps the objects that it has and may still see, and goes first in a later round.
     fn update_streams(&self, views: &mut Views, limits: Limits, changes: &BucketChanges) {
         let (game, shard, executor) = (self.game, &*self.shard, &*self.executor);
         let has_new_limits = std::mem::replace(&mut views.limits, limits) != limits;
@@ -69,38 +75,63 @@ impl Dispatcher<'_> {
         let round_id = (shard.id, executor.epoch, executor.tick, views.round_count);
         let mut search = Search::new(game, shard, executor.map, limits, views.search_radius);
         views.records.prefetch_records();
-        for (&player, connection) in &shard.table.indexes.connections {
-            let Some(center) = shard.table.get_position(player) else { continue };
-            // An outdated split can send a player to a shard whose frames would have a gap.
-            if connection.generation != executor.generation
-                || !shard.covers_object(executor.map, player, center)
-            {
-                continue;
-            }
+        for (player, center, attachment) in self.list_observers(views) {
             let (stream, last_round) = views.streams.entry(player).or_default();
-            let attachment = (connection.id, connection.generation);
             if *last_round == 0 || stream.attachment != attachment {
+                if !search.has_budget() {
+                    continue;
+                }
                 *stream = Stream::new(attachment, xxh3_64(&codec::encode(&round_id)) as u32);
             }
             *last_round = views.round_count;
             let is_current = stream.area.is_some_and(|area| !changes.changed.overlaps(area));
             let is_current = is_current && !has_new_limits;
+            let old_own_handle = stream.own_handle;
             // A write to an owner-only component changes no bucket.
             if !is_current || !game.owner_only_tags.is_empty() {
                 stream.own_handle = views.records.refresh_own_object(game, shard, player, center);
             }
-            if !is_current {
-                stream.area = search.choose_objects(player, center);
-                stream.handles.clear();
-                stream.handles.extend((limits.max_object_count > 0).then_some(stream.own_handle));
-                stream.handles.extend(search.list_chosen().map(|(id, position)| {
-                    views.records.refresh_visible_object(game, shard, id, position, &changes.edited)
-                }));
-                stream.handles.sort_unstable();
+            if is_current {
+                continue;
             }
+            if search.has_budget() {
+                stream.area = search.choose_objects(player, center);
+                stream.search_round = views.round_count;
+            } else {
+                let others = stream.handles.iter().filter(|handle| **handle != old_own_handle);
+                search.choose_among(player, center, others.map(|it| views.records.get_id(*it)));
+                stream.area = None;
+            }
+            stream.handles.clear();
+            stream.handles.extend((limits.max_object_count > 0).then_some(stream.own_handle));
+            stream.handles.extend(search.list_chosen().map(|(id, position)| {
+                views.records.refresh_visible_object(game, shard, id, position, &changes.edited)
+            }));
+            stream.handles.sort_unstable();
         }
-        views.search_radius = search.first_radius;
+        (views.search_radius, views.is_backlogged) = (search.first_radius, !search.has_budget());
         views.streams.retain(|_, (_, last_round)| *last_round == views.round_count);
+    }
+
+    /// Returns each player that gets frames, with its position and its connection. After a round that
+    /// used up its budget, those without a stream come first, and then those with the oldest search.
+    fn list_observers(&self, views: &Views) -> Vec<(ObjectId, Position, Attachment)> {
+        let (shard, executor) = (&*self.shard, &*self.executor);
+        let connections = shard.table.indexes.connections.iter();
+        let mut observers = Vec::from_iter(connections.filter_map(|(&player, connection)| {
+            let center = shard.table.get_position(player)?;
+            // An outdated split can send a player to a shard whose frames would have a gap.
+            let is_observer = connection.generation == executor.generation
+                && shard.covers_object(executor.map, player, center);
+            is_observer.then_some((player, center, (connection.id, connection.generation)))
+        }));
+        if views.is_backlogged {
+            observers.sort_by_cached_key(|(player, _, attachment)| {
+                let (stream, _) = views.streams.get(player)?;
+                (stream.attachment == *attachment).then_some(stream.search_round)
+            });
+        }
+        observers
     }
 
     fn send_frames(&mut self, Views { records, streams, .. }: &mut Views) {

@@ -192,6 +192,10 @@ impl Records {
         (record.flags, &buffer[record.body.clone()])
     }
 
+    pub(super) fn get_id(&self, handle: Handle) -> ObjectId {
+        self.objects[handle as usize].key.id
+    }
+
     pub(super) fn mark_watched(&mut self, handle: Handle) {
         self.objects[handle as usize].is_watched = true;
     }

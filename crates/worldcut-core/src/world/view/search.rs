@@ -11,6 +11,15 @@ use crate::world::{Circle, Shard};
 const SEARCH_RADIUS_RATIO: f32 = 1.3;
 const MIN_SEARCH_RADIUS: f32 = 1.0;
 
+/// What the searches of one round may cost, in candidates whose distance is ranked
+/// (`journal/decisions/view-budget.md`).
+const ROUND_BUDGET: usize = 1 << 21;
+/// The cost of one call of the view policy, in the same unit.
+const POLICY_COST: usize = 16;
+/// Each search ranks this many candidates for each object of a frame at no cost, so that an even crowd
+/// of any size stays within the budget.
+const FREE_CANDIDATE_RATIO: usize = 4;
+
 /// A rank has these fields, from the highest: the inverted priority, the bits of the squared
 /// distance, which is not negative and so sorts as they do, and an index in [`Search::found`].
 const INDEX_BITS: u32 = 25;
@@ -34,6 +43,8 @@ pub(super) struct Search<'a> {
     pub first_radius: f32,
     found: Vec<(ObjectId, Position)>,
     ranks: Vec<u64>,
+    /// The part of [`ROUND_BUDGET`] that is used.
+    cost: usize,
 }
 
 impl<'a> Search<'a> {
@@ -47,7 +58,7 @@ impl<'a> Search<'a> {
         let (radius, max_other_count) = (limits.radius, limits.max_object_count.saturating_sub(1));
         let (found, ranks) = (Vec::new(), Vec::new());
         let first_radius = first_radius.max(MIN_SEARCH_RADIUS).min(radius);
-        Self { game, shard, map, radius, max_other_count, first_radius, found, ranks }
+        Self { game, shard, map, radius, max_other_count, first_radius, found, ranks, cost: 0 }
     }
 
     /// Chooses the other objects that `player` sees from `center`. Returns the area outside which
@@ -57,9 +68,33 @@ impl<'a> Search<'a> {
             return Some(Circle::new(self.map, center, self.choose_nearest(player, center)));
         };
         self.rank_by_distance(player, center, self.radius);
+        self.cost += POLICY_COST * self.found.len().saturating_sub(self.max_other_count);
         self.apply_policy(policy, player, center);
         self.truncate_ranks();
         None
+    }
+
+    /// Like [`Self::choose_objects`], among `candidates` only. It uses no budget.
+    pub(super) fn choose_among(
+        &mut self,
+        player: ObjectId,
+        center: Position,
+        candidates: impl Iterator<Item = ObjectId>,
+    ) {
+        let circle = Circle::new(self.map, center, self.radius);
+        let candidates =
+            candidates.filter_map(|id| Some((id, self.shard.get_visible_position(id)?)));
+        self.found.clear();
+        self.found.extend(candidates.filter(|(_, position)| circle.contains_point(*position)));
+        self.rank_found(circle);
+        if let Some(policy) = &self.game.view_policy {
+            self.apply_policy(policy, player, center);
+        }
+        self.truncate_ranks();
+    }
+
+    pub(super) fn has_budget(&self) -> bool {
+        self.cost < ROUND_BUDGET
     }
 
     /// Lists the result of [`Search::choose_objects`], in no particular order.
@@ -87,6 +122,12 @@ impl<'a> Search<'a> {
         self.found.clear();
         self.shard.collect_nearby(circle, &mut self.found);
         self.found.retain(|(id, _)| *id != player);
+        let free_count = self.max_other_count.saturating_mul(FREE_CANDIDATE_RATIO);
+        self.cost += self.found.len().saturating_sub(free_count);
+        self.rank_found(circle);
+    }
+
+    fn rank_found(&mut self, circle: Circle) {
         self.ranks.clear();
         self.ranks.extend(self.found.iter().zip(0..1 << INDEX_BITS).map(
             |((_, position), index)| {

@@ -9,9 +9,12 @@ use super::records::{Handle, Records};
 use crate::api::Game;
 use crate::world::{Circle, Executor};
 
+/// A connection, and the generation in which it has attached to its player.
+pub(super) type Attachment = (ConnectionId, Generation);
+
 #[derive(Default)]
 pub(super) struct Stream {
-    pub attachment: (ConnectionId, Generation),
+    pub attachment: Attachment,
     /// That of the last frame. Each stream starts at another value, so that no difference is
     /// mistaken for the successor of another stream's frame.
     pub sequence: u32,
@@ -20,12 +23,14 @@ pub(super) struct Stream {
     pub handles: Vec<Handle>,
     /// `handles` stays valid until something changes in this area. `None` if it is not valid.
     pub area: Option<Circle>,
+    /// The last round in which `handles` was chosen from all objects in range.
+    pub search_round: u64,
     /// The `handles` of the last frame. `None` before the keyframe.
     sent_handles: Option<Vec<Handle>>,
 }
 
 impl Stream {
-    pub(super) fn new(attachment: (ConnectionId, Generation), sequence: u32) -> Self {
+    pub(super) fn new(attachment: Attachment, sequence: u32) -> Self {
         Self { attachment, sequence, ..Self::default() }
     }
 
