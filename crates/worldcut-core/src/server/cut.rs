@@ -178,8 +178,8 @@ impl Server {
             self.run.inbox.retain_shards(|shard| self.executor.owns_shard(shard));
             for ShardCut { shard, .. } in &part.shards {
                 if !self.executor.owns_shard(*shard) {
-                    let removals = self.shards[shard].shard.list_last_removals(epoch);
-                    self.executor.border_sets.extend(removals);
+                    let sets = &mut self.executor.border_sets;
+                    self.shards[shard].shard.send_last_changes(&self.game, epoch, sets);
                 }
             }
         }

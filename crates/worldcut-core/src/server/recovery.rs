@@ -173,7 +173,7 @@ impl Server {
         owned.shard.mirrors.expected_immigrants =
             tail.in_flight.iter().filter_map(peek_migration).collect();
         if self.placement.as_ref().is_some_and(|placement| epoch > placement.base) {
-            owned.shard.mark_moved();
+            owned.shard.mark_moved(&self.game);
         }
         self.resume_unfinished_tick(&mut owned.shard);
         self.shards.insert_sorted(owned.shard.id, owned);

@@ -1,5 +1,7 @@
 //! Searches and mirrors, through failed handlers, rollbacks, shard moves and an unreliable network.
 
+use std::collections::BTreeMap;
+
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -266,7 +268,7 @@ fn an_immigrant_of_a_dense_shard_that_has_moved_stays_in_sight_of_its_other_neig
     run_reliable_rounds(&mut world, 12);
     world.take_snapshot();
     world.shards[1].mirrors = Mirrors::default();
-    world.shards[1].mark_moved();
+    world.shards[1].mark_moved(&world.game);
     world.run_handler(walker, |cx| cx.set_position(Position { x: 105.0, y: 95.0 })).unwrap();
     for round in 0..15 {
         run_reliable_rounds(&mut world, 1);
@@ -277,13 +279,14 @@ fn an_immigrant_of_a_dense_shard_that_has_moved_stays_in_sight_of_its_other_neig
     assert_eq!(observers.map(|id| list_seen(&mut world, id).len()), [1, 1]);
 }
 
-/// Does to the mirrors of shard 1 what its move to another server does.
-fn move_dense_shard(world: &mut TestWorld) {
-    let removals = Vec::from_iter(world.shards[1].list_last_removals(world.executor.epoch));
+/// Does to the mirrors of the shard with `index` what its move to another server does.
+fn move_shard(world: &mut TestWorld, index: usize) {
+    let mut sets = Vec::new();
+    world.shards[index].send_last_changes(&world.game, world.executor.epoch, &mut sets);
     world.take_snapshot();
-    deliver_sets(world, removals);
-    world.shards[1].mirrors = Mirrors::default();
-    world.shards[1].mark_moved();
+    deliver_sets(world, sets);
+    world.shards[index].mirrors = Mirrors::default();
+    world.shards[index].mark_moved(&world.game);
 }
 
 #[test]
@@ -299,7 +302,7 @@ fn an_object_that_is_gone_disappears_within_a_round_while_its_dense_shard_moves(
                 false => move_monster(&mut world, monster, 150.0),
             }
             if round == 0 {
-                move_dense_shard(&mut world);
+                move_shard(&mut world, 1);
             }
             run_reliable_rounds(&mut world, 1);
             let counts = observers.map(|id| list_seen(&mut world, id).len());
@@ -309,17 +312,76 @@ fn an_object_that_is_gone_disappears_within_a_round_while_its_dense_shard_moves(
 }
 
 #[test]
-#[should_panic(expected = "the mirror is over a round old")]
-fn known_issue_a_mirror_follows_its_object_while_a_dense_shard_moves() {
+fn a_mirror_follows_its_object_while_a_dense_shard_moves() {
     let (mut world, [observer, _]) = create_dense_world();
     let [old, new] = [105.0, 110.0].map(|x| Position { x, y: 95.0 });
     let walker = create_monster(&mut world, old);
     run_reliable_rounds(&mut world, 12);
-    move_dense_shard(&mut world);
+    move_shard(&mut world, 1);
     world.run_handler(walker, |context| context.set_position(new)).unwrap();
     run_reliable_rounds(&mut world, 1);
     let seen = list_seen(&mut world, observer);
     assert!(seen.contains(&(walker, new, 0)), "the mirror is over a round old");
+}
+
+#[test]
+fn mirrors_are_exact_after_every_round_while_a_dense_shard_moves() {
+    let (mut world, _) = create_dense_world();
+    let start = Position { x: 105.0, y: 95.0 };
+    let mut monsters = vec![create_monster(&mut world, start)];
+    run_reliable_rounds(&mut world, 12);
+    for round in 0..20 {
+        let position = Position { x: start.x + round as f32 / 2.0, ..start };
+        monsters.push(create_monster(&mut world, position));
+        world.run_handler(monsters[0], |context| context.set_position(position)).unwrap();
+        if round == 0 {
+            move_shard(&mut world, 1);
+        }
+        let result = world.run_handler(monsters[0], |context| {
+            context.set((), Health(round + 1));
+            Ok(())
+        });
+        result.unwrap();
+        run_reliable_rounds(&mut world, 1);
+        for shard in [0, 4, 5].map(ShardId) {
+            let shown = world.run_handler(ObjectId::from_zone(shard), |cx| {
+                let has_all = monsters.iter().all(|id| cx.get_position(*id).is_some());
+                Ok((has_all, cx.get_position(monsters[0]), cx.get_visible(monsters[0], ())))
+            });
+            let expected = (true, Some(position), Some(Health(round + 1)));
+            assert_eq!(shown, Ok(expected), "shard {shard}, round {round}");
+        }
+    }
+}
+
+#[test]
+fn an_object_that_leaves_a_moving_shard_and_is_then_gone_disappears_within_a_round() {
+    // It is destroyed, or leaves the sight of all neighbors, or that of all but its old shard.
+    let ends = [None, Some(Position { x: 50.0, y: 50.0 }), Some(Position { x: 95.0, y: 50.0 })];
+    for (move_index, end) in ends.into_iter().flat_map(|end| (0..4).map(move |index| (index, end)))
+    {
+        let (mut world, observers) = create_dense_world();
+        let walker = create_monster(&mut world, Position { x: 101.0, y: 95.0 });
+        run_reliable_rounds(&mut world, 12);
+        for step in 0..4 {
+            if step == move_index {
+                move_shard(&mut world, 1);
+            }
+            let crossing = Position { x: 95.0, y: 95.0 };
+            match (step, end) {
+                (0, _) => world.run_handler(walker, |cx| cx.set_position(crossing)).unwrap(),
+                (1, _) => world.deliver_all_messages(),
+                (2, Some(end)) => world.run_handler(walker, |cx| cx.set_position(end)).unwrap(),
+                (2, None) => world.run_handler(walker, |cx| cx.destroy_object()).unwrap(),
+                _ => {}
+            }
+        }
+        for round in 0..15 {
+            run_reliable_rounds(&mut world, 1);
+            let counts = observers.map(|id| list_seen(&mut world, id).len());
+            assert_eq!(counts, [1, 1], "move before step {move_index}, {end:?}, round {round}");
+        }
+    }
 }
 
 /// Runs rounds in which shard 1 postpones sets, because all but shard 0 and `receivers` request one.
@@ -408,7 +470,7 @@ fn an_emigrant_stays_in_sight_while_its_old_shard_moves() {
     world.run_handler(walker, |cx| cx.set_position(Position { x: 105.0, y: 95.0 })).unwrap();
     let moved = &mut world.shards[0];
     moved.mirrors = Mirrors::default();
-    moved.mark_moved();
+    moved.mark_moved(&world.game);
     world.take_snapshot();
     // The moved shard reports before the walker's new one does.
     let (game, shard, executor) = (&world.game, &mut world.shards[0], &mut world.executor);
@@ -504,6 +566,61 @@ fn no_zone_shows_a_teleporting_object_at_a_position_that_is_two_rounds_old() {
                 let shown = shard.get_visible_position(walker);
                 let is_recent = shown.is_none_or(|shown| recent.contains(&shown));
                 assert!(is_recent, "seed {seed}, round {round}, shard {}: {shown:?}", shard.id);
+            }
+        }
+    }
+}
+
+#[test]
+fn walkers_at_a_corner_are_neither_outdated_nor_missing_while_its_dense_shards_move() {
+    const SHARD_INDEXES: [usize; 4] = [0, 1, 4, 5];
+    for seed in 0..12 {
+        let (mut world, mut random) = (create_world(16, seed), Pcg64Mcg::seed_from_u64(seed));
+        let draw_position = |random: &mut Pcg64Mcg| {
+            let [x, y] = [(); 2].map(|()| random.random_range(75.0..125.0));
+            Position { x, y }
+        };
+        (0..4_400).for_each(|_| _ = create_monster(&mut world, draw_position(&mut random)));
+        if seed % 2 == 1 {
+            world.split_zone(ShardId(1), ShardId(10));
+            world.finish_splits();
+        }
+        // The position of each walker in each round. It is `None` before and after its life.
+        let mut histories = BTreeMap::<ObjectId, Vec<Option<Position>>>::new();
+        run_reliable_rounds(&mut world, 15);
+        for round in 0..60 {
+            let position = draw_position(&mut random);
+            histories.insert(create_monster(&mut world, position), vec![None, None]);
+            for (id, history) in &mut histories {
+                let position = (history.len() < 9).then(|| draw_position(&mut random));
+                history.push(position);
+                match position {
+                    Some(position) => {
+                        world.run_handler(*id, |cx| cx.set_position(position)).unwrap()
+                    }
+                    None if history.len() > 10 => {}
+                    None => {
+                        let position = draw_position(&mut random);
+                        world.run_handler(*id, |cx| cx.set_position(position)).unwrap();
+                        if random.random_bool(0.15) {
+                            move_shard(&mut world, SHARD_INDEXES[random.random_range(0..4)]);
+                        }
+                        world.run_handler(*id, |cx| cx.destroy_object()).unwrap();
+                    }
+                }
+            }
+            run_reliable_rounds(&mut world, 1);
+            let shards = SHARD_INDEXES.map(|index| &world.shards[index]);
+            for shard in shards.into_iter().filter(|shard| shard.mirrors.is_complete) {
+                for (id, history) in &histories {
+                    let (shown, recent) =
+                        (shard.get_visible_position(*id), &history[history.len() - 2..]);
+                    assert!(
+                        recent.contains(&shown),
+                        "seed {seed}, round {round}, shard {}: {shown:?}, not {recent:?}",
+                        shard.id
+                    );
+                }
             }
         }
     }

@@ -7,7 +7,7 @@
 //!
 //! An object that emigrates stays in the sets of the shard that it left until the next shard's copy
 //! appears, so that observers see neither a gap nor a duplicate. If that copy will not come, because
-//! the object is destroyed or out of sight, the next shard says so.
+//! the object is destroyed or out of sight, the next shard says so to every shard that could show it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +23,7 @@ use super::mirrors::{Mirror, MirrorStore, build_key_range};
 use super::positions::PositionChange;
 use super::prefetch::PREFETCH_COUNT;
 use super::table::Table;
-use crate::api::{BORDER_HYSTERESIS, MAX_VIEW_RADIUS};
+use crate::api::{BORDER_HYSTERESIS, Game, MAX_VIEW_RADIUS};
 
 /// How long a zone shows an emigrant of which no newer copy arrives.
 const DEPARTURE_TICKS: Tick = 20;
@@ -67,15 +67,16 @@ enum Content {
         keeps_copies: bool,
         delta: Delta,
     },
-    /// No newer copy will come of the receiver's emigrant that arrived with `migration_count`.
+    /// `id` has arrived in the sender with `migration_count`, and the receiver will get no copy of it from
+    /// there. Every copy with a lower count is outdated.
     EndDeparture { id: ObjectId, migration_count: u64 },
     /// Asks for the full set. `missed` is the version of an update that did not apply.
     Request { missed: Option<Version> },
     /// The sender's round has reached [`ROUND_COPY_COUNT`], so some of its neighbors lack its current set.
     Backlog,
-    /// `ids` have left every version of the set up to `version`. The next update is a full set,
-    /// which may be postponed or keep the old copies.
-    Removal { version: Version, ids: Vec<ObjectId> },
+    /// The changes of the round `version`, for a receiver that is due a full set. That set may be postponed,
+    /// or keep the old copies, so the receiver applies them to whatever copies it has.
+    Interim { version: Version, delta: Delta },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -121,6 +122,8 @@ pub(crate) struct Mirrors {
     /// The tick and migration count of each recent arrival, by its object and its source, which may
     /// still show that object.
     immigrants: BTreeMap<(ObjectId, ShardId), (Tick, u64)>,
+    /// The id, migration count and position of each arrival since the last round.
+    unreported_arrivals: Vec<(ObjectId, u64, Position)>,
     /// The tick in which `departures` were last checked for expiry.
     departure_check_tick: Tick,
     /// The emigrants that the last round reported.
@@ -130,6 +133,8 @@ pub(crate) struct Mirrors {
 /// The set that a neighbor has sent.
 struct Source {
     version: Version,
+    /// The newest round whose changes were applied without advancing `version`.
+    interim_version: Version,
     /// `None` for an empty set, which gets no heartbeats.
     expiry_round: Option<u64>,
 }
@@ -141,6 +146,7 @@ struct Subscriber {
     /// `None` while the full set is due.
     version: Option<Version>,
     full_version: Version,
+    /// The size of the set. It is valid only with a `version`.
     object_count: usize,
     /// That of the last delta, which the next one is likely to have too.
     operation_count: usize,
@@ -182,25 +188,6 @@ fn is_in_regions(regions: &[Region], position: Position) -> bool {
 }
 
 impl Subscriber {
-    /// Returns the [`Content::Removal`] of the objects of `changes` that have left this subscriber's regions.
-    fn build_removal(
-        &self,
-        version: Version,
-        changes: &[PositionChange],
-        table: &Table,
-        departures: &BTreeMap<ObjectId, Departure>,
-    ) -> Option<Content> {
-        let is_near = |position: Option<Position>| {
-            position.is_some_and(|at| is_in_regions(&self.regions, at))
-        };
-        let find_position =
-            |id| table.get_position(id).or(departures.get(&id).map(|it| it.position));
-        let exits =
-            changes.iter().filter(|change| is_near(change.before) && !is_near(change.after));
-        let ids = Vec::from_iter(exits.map(|it| it.id).filter(|id| !is_near(find_position(*id))));
-        (!ids.is_empty()).then_some(Content::Removal { version, ids })
-    }
-
     /// Returns the part of `changes` that concerns this subscriber's regions, without its mirrors.
     fn build_delta(&mut self, changes: impl Iterator<Item = PositionChange>) -> Delta {
         let is_near = |at: &Position| is_in_regions(&self.regions, *at);
@@ -210,7 +197,7 @@ impl Subscriber {
             let operation = match (before.filter(is_near), after.filter(is_near)) {
                 (None, None) => continue,
                 (Some(_), None) => {
-                    self.object_count -= 1;
+                    self.object_count = self.object_count.saturating_sub(1);
                     Operation::Remove
                 }
                 (Some(before), Some(after)) if !has_new_rows && before == after => continue,
@@ -253,20 +240,25 @@ impl Mirrors {
     pub(crate) fn accept_set(&mut self, BorderSet { to, from, content }: BorderSet) {
         match content {
             Content::Update { base, version, is_empty, keeps_copies, delta } => {
-                let known = self.sources.get(&from).map(|source| source.version);
-                if known > Some(version) {
+                let source = self.sources.get(&from);
+                let known = source.map(|source| source.version);
+                // A delta must not overwrite the later changes that were applied ahead of it.
+                let is_overtaken =
+                    source.is_some_and(|source| source.interim_version > source.version);
+                if known > Some(version) || known == Some(version) && is_overtaken {
                     return;
                 } else if known < Some(version) {
-                    if base.is_some() && base != known {
+                    if base.is_some() && (base != known || is_overtaken) {
                         self.missed.insert(from, Some(version));
-                        return;
+                        return self.apply_interim_delta(from, version, delta);
                     } else if base != known && !keeps_copies {
                         self.store.remove_source(from);
                     }
                     self.apply_delta(from, delta);
                 }
                 let expiry_round = (!is_empty).then_some(self.round_count + EXPIRY_ROUNDS);
-                self.sources.insert(from, Source { version, expiry_round });
+                self.sources
+                    .insert(from, Source { version, interim_version: version, expiry_round });
             }
             Content::EndDeparture { id, migration_count } => {
                 if let Some(departure) = self.departures.get(&id)
@@ -275,6 +267,7 @@ impl Mirrors {
                     self.departures.remove(&id);
                     self.store.remove_copy(to, id);
                 }
+                self.store.hide_older_copies(id, migration_count);
             }
             Content::Backlog => {
                 self.backlogs.insert(from, self.round_count);
@@ -283,11 +276,7 @@ impl Mirrors {
                     *round = self.round_count + EXPIRY_ROUNDS;
                 }
             }
-            Content::Removal { version, ids } => {
-                if self.sources.get(&from).is_some_and(|source| source.version <= version) {
-                    ids.into_iter().for_each(|id| self.store.remove_copy(from, id));
-                }
-            }
+            Content::Interim { version, delta } => self.apply_interim_delta(from, version, delta),
             Content::Request { missed } => {
                 // A full set after `missed` may still be on its way.
                 if let Some(subscriber) = self.subscribers.get_mut(&from)
@@ -305,9 +294,23 @@ impl Mirrors {
         from: ShardId,
         id: ObjectId,
     ) -> impl Iterator<Item = BorderSet> {
-        self.store.supersede_copies(id);
+        if self.store.get_source(id).is_some()
+            || self.immigrants.range(build_key_range(id)).next().is_some()
+        {
+            self.store.hide_older_copies(id, u64::MAX);
+        }
         let keys = build_key_range(id);
         self.immigrants.extract_if(keys, |_, _| true).map(move |it| build_departure_end(from, it))
+    }
+
+    /// Keeps the copies from `from` current until its next full set, which alone makes them exact again.
+    fn apply_interim_delta(&mut self, from: ShardId, version: Version, delta: Delta) {
+        if let Some(source) = self.sources.get_mut(&from).filter(|it| it.interim_version < version)
+        {
+            source.interim_version = version;
+            source.expiry_round.get_or_insert(self.round_count + EXPIRY_ROUNDS);
+            self.apply_delta(from, delta);
+        }
     }
 
     fn apply_delta(&mut self, source: ShardId, Delta { operations, mirrors }: Delta) {
@@ -378,6 +381,10 @@ impl Mirrors {
     }
 }
 
+fn list_visible_row_tags(game: &Game) -> impl Iterator<Item = u32> {
+    game.visible_tags.iter().map(|type_tag| tag::FIRST_COMPONENT + type_tag)
+}
+
 fn get_wait_factor(backlogs: &BTreeMap<ShardId, u64>, neighbor: ShardId) -> u64 {
     if backlogs.contains_key(&neighbor) { BACKLOG_FACTOR } else { 1 }
 }
@@ -402,23 +409,84 @@ fn list_surrounding_zones(map: WorldMap, zone: ShardId) -> impl Iterator<Item = 
 }
 
 impl Shard {
-    /// Sets [`Mirrors::has_moved`], and logs the changes for the removals of the first round.
-    pub(crate) fn mark_moved(&mut self) {
+    /// Sets [`Mirrors::has_moved`], and logs the changes for the [`Content::Interim`] of the first round.
+    pub(crate) fn mark_moved(&mut self, game: &Game) {
         self.mirrors.has_moved = true;
         if self.mirrors.round_count == 0 {
-            self.table.indexes.positions.set_logging(true);
+            self.table.indexes.positions.take_changes(list_visible_row_tags(game));
         }
     }
 
-    /// Returns the removals since the last round, for a shard that leaves this server after `epoch`.
-    pub(crate) fn list_last_removals(&self, epoch: Epoch) -> impl Iterator<Item = BorderSet> {
-        let Mirrors { subscribers, departures, round_count, .. } = &self.mirrors;
-        let (version, changes) =
-            ((epoch, *round_count), self.table.indexes.positions.get_changes());
-        subscribers.iter().filter_map(move |(&to, subscriber)| {
-            let content = subscriber.build_removal(version, changes, &self.table, departures)?;
-            Some(BorderSet { to, from: self.id, content })
-        })
+    /// Appends the changes since the last round to `sets`, for a shard that leaves this server after `epoch`.
+    pub(crate) fn send_last_changes(
+        &mut self,
+        game: &Game,
+        epoch: Epoch,
+        sets: &mut Vec<BorderSet>,
+    ) {
+        if self.mirrors.round_count > 0 {
+            self.drop_outdated_departures();
+            self.mirrors.round_count += 1;
+            self.send_round(game, epoch, 0, sets);
+        }
+    }
+
+    /// Appends the packets of the current round to `sets`. It starts no full set after it has copied
+    /// `max_copy_count` objects into others.
+    fn send_round(
+        &mut self,
+        game: &Game,
+        epoch: Epoch,
+        max_copy_count: usize,
+        sets: &mut Vec<BorderSet>,
+    ) {
+        self.report_unseen_immigrants(sets);
+        let (from, table, mirrors) = (self.id, &mut self.table, &mut self.mirrors);
+        let mut send = |to, content| sets.push(BorderSet { to, from, content });
+        for (to, missed) in std::mem::take(&mut mirrors.missed) {
+            send(to, Content::Request { missed });
+        }
+        let own_changes = table.indexes.positions.take_changes(list_visible_row_tags(game));
+        if own_changes.is_none() {
+            mirrors.subscribers.values_mut().for_each(|subscriber| subscriber.version = None);
+        }
+        let changes = mirrors.add_departures(own_changes.unwrap_or_default());
+        let copy_object = |id| match mirrors.departures.get(&id) {
+            Some(departure) => departure.mirror.clone(),
+            None => Mirror::new(game, table.get_object(id).expect("it has a position")),
+        };
+        let (new_version, mut copy_count) = ((epoch, mirrors.round_count), 0);
+        let is_heartbeat_due = mirrors.round_count.is_multiple_of(HEARTBEAT_ROUNDS);
+        for (&to, subscriber) in &mut mirrors.subscribers {
+            let base = subscriber.version;
+            let mut delta = subscriber.build_delta(changes.iter().copied());
+            delta.add_mirrors(table, copy_object);
+            if base.is_none() {
+                if !delta.operations.is_empty() {
+                    send(to, Content::Interim { version: new_version, delta });
+                }
+                if copy_count >= max_copy_count {
+                    continue;
+                }
+                (subscriber.object_count, subscriber.full_version) = (0, new_version);
+                let departed = mirrors.reported_departures.iter().copied();
+                let objects = table.indexes.positions.list_positions().chain(departed);
+                delta = subscriber.build_delta(objects.map(describe_addition));
+                delta.add_mirrors(table, copy_object);
+                copy_count += delta.mirrors.len();
+            }
+            let version = base.filter(|_| delta.operations.is_empty()).unwrap_or(new_version);
+            subscriber.version = Some(version);
+            let keeps_copies = mirrors.has_moved;
+            let is_empty = subscriber.object_count == 0 && !keeps_copies;
+            if version == new_version || is_heartbeat_due && !is_empty {
+                send(to, Content::Update { base, version, is_empty, keeps_copies, delta });
+            }
+        }
+        if mirrors.subscribers.values().any(|subscriber| subscriber.version.is_none()) {
+            mirrors.backlog_end_round = mirrors.round_count + BACKLOG_ROUNDS;
+            mirrors.subscribers.keys().for_each(|&to| send(to, Content::Backlog));
+        }
     }
 
     /// Returns whether players wait for their first views, and a round of the next ticks may send them.
@@ -452,16 +520,30 @@ impl Shard {
         neighbors
     }
 
-    /// Appends a packet to `sets` for each recent immigrant that its source can no longer see.
+    /// Appends a [`Content::EndDeparture`] to `sets` for each shard that may show an old copy of a recent
+    /// arrival, and cannot see where that is now.
     fn report_unseen_immigrants(&mut self, sets: &mut Vec<BorderSet>) {
-        let Mirrors { store, immigrants, subscribers, .. } = &mut self.mirrors;
-        let unseen = immigrants.extract_if(.., |&(id, source), &mut (_, migration_count)| {
+        let Mirrors { store, immigrants, unreported_arrivals, subscribers, .. } = &mut self.mirrors;
+        let is_in_sight = |subscriber: &Subscriber, id, migration_count| {
             let position = self.table.get_position(id).or_else(|| {
                 let (position, copy) = store.get_mirror(id)?;
                 (copy.get_meta().migration_count >= migration_count).then_some(position)
             });
-            let mut regions = subscribers.get(&source).into_iter().flat_map(|it| &it.regions);
-            !position.is_some_and(|position| regions.any(|region| region.contains(position)))
+            position.is_some_and(|position| is_in_regions(&subscriber.regions, position))
+        };
+        // The source would remove its copy from these shards, but forgets it in a move to another server.
+        for (id, migration_count, position) in unreported_arrivals.drain(..) {
+            for (&to, subscriber) in &*subscribers {
+                if is_in_regions(&subscriber.regions, position)
+                    && !is_in_sight(subscriber, id, migration_count)
+                {
+                    let content = Content::EndDeparture { id, migration_count };
+                    sets.push(BorderSet { to, from: self.id, content });
+                }
+            }
+        }
+        let unseen = immigrants.extract_if(.., |&(id, source), &mut (_, migration_count)| {
+            !subscribers.get(&source).is_some_and(|it| is_in_sight(it, id, migration_count))
         });
         sets.extend(unseen.map(|immigrant| build_departure_end(self.id, immigrant)));
     }
@@ -513,7 +595,7 @@ impl Dispatcher<'_> {
         let was_starting = self.is_first_round_expected();
         self.shard.mirrors.tick_count += u64::from(!self.shard.is_catching_up);
         if was_starting && !self.is_first_round_expected() {
-            self.shard.table.indexes.positions.set_logging(false);
+            self.shard.table.indexes.positions.stop_logging();
             let Mirrors { store, departures, .. } = &mut self.shard.mirrors;
             std::mem::take(departures)
                 .into_keys()
@@ -538,60 +620,10 @@ impl Dispatcher<'_> {
     }
 
     fn run_mirror_round(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
-        let (game, from, sets) = (self.game, self.shard.id, &mut self.executor.border_sets);
         self.shard.drop_outdated_departures();
         self.shard.mirrors.update_neighbors(neighbors);
-        self.shard.report_unseen_immigrants(sets);
-        let (table, mirrors) = (&mut self.shard.table, &mut self.shard.mirrors);
-        for (to, missed) in std::mem::take(&mut mirrors.missed) {
-            sets.push(BorderSet { to, from, content: Content::Request { missed } });
-        }
-
-        let visible_tags = game.visible_tags.iter().map(|type_tag| tag::FIRST_COMPONENT + type_tag);
-        let own_changes = table.indexes.positions.take_changes(visible_tags).unwrap_or_else(|| {
-            mirrors.subscribers.values_mut().for_each(|subscriber| subscriber.version = None);
-            Vec::new()
-        });
-        let changes = mirrors.add_departures(own_changes);
-        let copy_object = |id| match mirrors.departures.get(&id) {
-            Some(departure) => departure.mirror.clone(),
-            None => Mirror::new(game, table.get_object(id).expect("it has a position")),
-        };
-        let (new_version, mut copy_count) = ((self.executor.epoch, mirrors.round_count), 0);
-        let is_heartbeat_due = mirrors.round_count.is_multiple_of(HEARTBEAT_ROUNDS);
-        for (&to, subscriber) in &mut mirrors.subscribers {
-            let base = subscriber.version;
-            if base.is_none() {
-                let removal =
-                    subscriber.build_removal(new_version, &changes, table, &mirrors.departures);
-                sets.extend(removal.map(|content| BorderSet { to, from, content }));
-            }
-            let mut delta = if base.is_some() {
-                subscriber.build_delta(changes.iter().copied())
-            } else if copy_count < ROUND_COPY_COUNT {
-                (subscriber.object_count, subscriber.full_version) = (0, new_version);
-                let departed = mirrors.reported_departures.iter().copied();
-                let objects = table.indexes.positions.list_positions().chain(departed);
-                subscriber.build_delta(objects.map(describe_addition))
-            } else {
-                continue;
-            };
-            delta.add_mirrors(table, copy_object);
-            copy_count += if base.is_none() { delta.mirrors.len() } else { 0 };
-            let version = base.filter(|_| delta.operations.is_empty()).unwrap_or(new_version);
-            subscriber.version = Some(version);
-            let keeps_copies = mirrors.has_moved;
-            let is_empty = subscriber.object_count == 0 && !keeps_copies;
-            if version == new_version || is_heartbeat_due && !is_empty {
-                let content = Content::Update { base, version, is_empty, keeps_copies, delta };
-                sets.push(BorderSet { to, from, content });
-            }
-        }
-        if mirrors.subscribers.values().any(|subscriber| subscriber.version.is_none()) {
-            mirrors.backlog_end_round = mirrors.round_count + BACKLOG_ROUNDS;
-            let neighbors = mirrors.subscribers.keys();
-            sets.extend(neighbors.map(|&to| BorderSet { to, from, content: Content::Backlog }));
-        }
+        let (epoch, sets) = (self.executor.epoch, &mut self.executor.border_sets);
+        self.shard.send_round(self.game, epoch, ROUND_COPY_COUNT, sets);
     }
 
     /// Returns whether the shard has just been loaded, and may yet run its first round.
@@ -607,14 +639,17 @@ impl Dispatcher<'_> {
         let Mirrors { tick_count, departure_check_tick, .. } = self.shard.mirrors;
         if tick_count >= departure_check_tick + DEPARTURE_TICKS {
             self.shard.drop_outdated_departures();
+            self.shard.mirrors.unreported_arrivals.clear();
         }
     }
 
     pub(super) fn record_immigrant(&mut self, id: ObjectId, source: ShardId) {
         self.limit_migration_records();
         self.shard.mirrors.expected_immigrants.remove(&id);
-        let object = self.shard.table.get_object(id).filter(|it| it.get_position().is_some());
-        if let Some(meta) = object.and_then(|object| object.get_meta()) {
+        if let Some(object) = self.shard.table.get_object(id)
+            && let Some((meta, position)) = object.get_meta().zip(object.get_position())
+        {
+            self.shard.mirrors.unreported_arrivals.push((id, meta.migration_count, position));
             let arrival = (self.shard.mirrors.tick_count, meta.migration_count);
             self.shard.mirrors.immigrants.insert((id, source), arrival);
         }

@@ -14,6 +14,9 @@ use super::id_map::IdMap;
 use super::{Object, Value};
 use crate::api::Game;
 
+/// A copy that is already outdated may still arrive for this many rounds.
+const LATE_COPY_ROUNDS: u8 = 3;
+
 /// What other objects and players can see of an object, beside its position.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Mirror {
@@ -94,8 +97,9 @@ pub(crate) struct MirrorStore {
     newest: IdMap<NewestCopy>,
     pub(super) grid: Grid,
     superseded: BTreeMap<(ObjectId, ShardId), (Position, Mirror)>,
-    /// The migration count of each removed copy that had superseded others. Those stay superseded.
-    min_migration_counts: BTreeMap<ObjectId, u64>,
+    /// For an object whose newest copy is gone: the migration count below which its copies stay
+    /// superseded, and the number of rounds for which the entry lasts even without such a copy.
+    min_migration_counts: BTreeMap<ObjectId, (u64, u8)>,
 }
 
 /// Returns the keys of `id` in a map by object and shard.
@@ -166,32 +170,37 @@ impl MirrorStore {
         let next = others.max_by_key(|(_, (_, copy))| copy.get_meta().migration_count);
         let Some((&key, (_, next))) = next else { return };
         if removed.is_newer_than(next) {
-            self.min_migration_counts.insert(id, removed.get_meta().migration_count);
+            self.min_migration_counts.insert(id, (removed.get_meta().migration_count, 0));
         } else {
             let (position, copy) = self.superseded.remove(&key).expect("it was just found");
             self.insert_newest(key.1, id, position, copy);
         }
     }
 
-    /// Hides the copies of an object that this shard has destroyed, until their sources remove them.
-    pub(super) fn supersede_copies(&mut self, id: ObjectId) {
-        if let Some(index) = self.newest.find_index(id) {
+    /// Hides the copies of `id` with a count below `migration_count`, until their sources remove them.
+    pub(super) fn hide_older_copies(&mut self, id: ObjectId, migration_count: u64) {
+        let entry = self.min_migration_counts.entry(id).or_default();
+        *entry = (entry.0.max(migration_count), LATE_COPY_ROUNDS);
+        if let Some(index) = self.newest.find_index(id)
+            && self.is_outdated(id, &self.newest[index].mirror)
+        {
             let source = self.newest[index].source;
             let copy = self.remove_newest(index);
             self.superseded.insert((id, source), copy);
-            self.min_migration_counts.insert(id, u64::MAX);
         }
     }
 
     /// Call this between deltas, since one delta removes an emigrant's copy and adds it again.
     pub(super) fn prune_migration_counts(&mut self) {
-        self.min_migration_counts
-            .retain(|id, _| self.superseded.range(build_key_range(*id)).next().is_some());
+        self.min_migration_counts.retain(|id, (_, round_count)| {
+            *round_count = round_count.saturating_sub(1);
+            *round_count > 0 || self.superseded.range(build_key_range(*id)).next().is_some()
+        });
     }
 
     fn is_outdated(&self, id: ObjectId, copy: &Mirror) -> bool {
         let min_count = self.min_migration_counts.get(&id);
-        min_count.is_some_and(|min_count| copy.get_meta().migration_count < *min_count)
+        min_count.is_some_and(|(min_count, _)| copy.get_meta().migration_count < *min_count)
     }
 
     /// Removes every copy from `source`, in time proportional to the number of all copies.

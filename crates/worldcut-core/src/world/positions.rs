@@ -66,13 +66,8 @@ impl Positions {
         }
     }
 
-    /// Starts an empty log, or drops the log.
-    pub(super) fn set_logging(&mut self, is_enabled: bool) {
-        self.changes = is_enabled.then(Vec::new);
-    }
-
-    pub(super) fn get_changes(&self) -> &[PositionChange] {
-        self.changes.as_deref().unwrap_or_default()
+    pub(super) fn stop_logging(&mut self) {
+        self.changes = None;
     }
 
     /// Starts a new log. Returns the changes since the previous call, unless they were dropped.
