@@ -29,13 +29,19 @@ pub struct HandlerId {
 impl HandlerId {
     /// In format 1, every kind's tick handler had this tag.
     pub const TICK_TAG: u32 = 1 << 30;
-    /// System `n` has this tag plus `n`, and the zone's object.
+    /// System `n` has this tag plus `n`, unless the game has named it. Its object is the zone's.
     pub const FIRST_SYSTEM_TAG: u32 = Self::TICK_TAG + 1;
+    const FIRST_NAMED_SYSTEM_TAG: u32 = 3 << 29;
     const FIRST_KIND_TAG: u32 = 1 << 31;
     /// Stands for all objects, after the handler has been fatal on several.
     pub const ALL_OBJECTS: ObjectId = ObjectId(u64::MAX - 1);
     /// Stands for all objects, until an operator releases the handler.
     pub const ALL_OBJECTS_BY_OPERATOR: ObjectId = ObjectId(u64::MAX);
+
+    /// Returns the tag of the system with `name`.
+    pub fn compute_system_tag(name: &str) -> u32 {
+        Self::FIRST_NAMED_SYSTEM_TAG | xxh3_64(name.as_bytes()) as u32 >> 3
+    }
 
     /// Returns the tag of the tick handler of `kind`.
     pub fn compute_tick_tag(kind: &str) -> u32 {
@@ -58,6 +64,7 @@ impl fmt::Display for HandlerId {
         match self.tag {
             Self::TICK_TAG => write!(formatter, "the tick handler"),
             tag @ Self::FIRST_KIND_TAG.. => write!(formatter, "the tick handler with tag {tag}"),
+            tag @ Self::FIRST_NAMED_SYSTEM_TAG.. => write!(formatter, "the system with tag {tag}"),
             tag @ Self::FIRST_SYSTEM_TAG.. => {
                 write!(formatter, "system {}", tag - Self::FIRST_SYSTEM_TAG)
             }

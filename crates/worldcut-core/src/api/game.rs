@@ -11,9 +11,10 @@ use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::Typed;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::systems::System;
 use super::{
-    Blob, Component, Context, Error, Key, MAX_TAG, MAX_VIEW_RADIUS, Message, Outcome, Result,
-    Sender, Stored, TypedExt, Zone,
+    Blob, Component, Context, Error, Key, MAX_TAG, Message, Outcome, Result, Sender, Stored,
+    TypedExt, Zone,
 };
 use crate::compatibility::{Build, Layouts, Sampler, Signatures, TypeTracer};
 
@@ -25,23 +26,7 @@ type MessageHandler = Box<dyn Fn(&mut Context, Typed) -> Result<()> + Send + Syn
 type Continuation = Box<dyn Fn(&mut Context, Typed, Result<Typed>) -> Result<()> + Send + Sync>;
 type ActionHandler = Box<dyn Fn(&mut Context, Json) -> Result<()> + Send + Sync>;
 type TickHandler = Box<dyn Fn(&mut Context) -> Result<()> + Send + Sync>;
-type ZoneFunction = Box<dyn Fn(&mut Zone) + Send + Sync>;
-
-/// A function that runs once per tick in every zone.
-pub(crate) struct System {
-    pub run: ZoneFunction,
-    /// The game registered it, so it may expect to see exactly the objects of its zone.
-    is_from_game: bool,
-    /// The hash of the function's Rust name, by which another build resumes an interrupted tick.
-    pub name_hash: u64,
-}
-
-impl System {
-    fn new<F: Fn(&mut Zone) + Send + Sync + 'static>(run: F, is_from_game: bool) -> Self {
-        let name_hash = xxh3_64_with_seed(type_name::<F>().as_bytes(), 0);
-        Self { run: Box::new(run), is_from_game, name_hash }
-    }
-}
+pub(super) type ZoneFunction = Box<dyn Fn(&mut Zone) + Send + Sync>;
 
 /// What the engine knows about one of the game's stored types.
 pub(crate) struct TypeEntry {
@@ -89,7 +74,7 @@ pub struct Game {
     pub(crate) systems: Vec<System>,
     /// What operators call each handler, by its [`HandlerId::tag`].
     pub(crate) handler_names: BTreeMap<u32, String>,
-    has_allowed_splits: bool,
+    pub(super) has_allowed_splits: bool,
     pub(crate) genesis: Option<ZoneFunction>,
     /// `None` turns the check of stored values off, as in a simulation.
     build: Option<Build>,
@@ -272,45 +257,6 @@ impl Game {
         self.tick_handlers.insert(tag, Box::new(handler));
     }
 
-    /// Registers a function that runs once per tick in every zone. The server serves the network
-    /// only between two such calls, so each should take about a millisecond at most.
-    ///
-    /// No zone of a game with a system is split, unless it calls [`Game::allow_zone_splits`].
-    /// If an earlier build split one, the system skips the shards with its cells until it is merged.
-    pub fn add_system(&mut self, system: impl Fn(&mut Zone) + Send + Sync + 'static) {
-        self.push_system(System::new(system, true));
-    }
-
-    /// Lets the engine split crowded zones although this game has systems.
-    ///
-    /// A system still runs once per tick for each zone, with the zone's object, and each object is
-    /// still seen by one such run. But that run can be another zone's: a [`Zone`] has the objects
-    /// that its shard holds. Use [`Context::get_shard`] for the zone that an object is in.
-    pub fn allow_zone_splits(&mut self) {
-        self.has_allowed_splits = true;
-    }
-
-    pub(crate) fn allows_splits(&self) -> bool {
-        !self.systems.iter().any(|system| self.needs_whole_zones(system))
-    }
-
-    pub(crate) fn needs_whole_zones(&self, system: &System) -> bool {
-        system.is_from_game && !self.has_allowed_splits
-    }
-
-    /// Lets objects and players see up to `radius` around them, across zone borders: calls
-    /// [`Zone::refresh_views`] 10 times a second, for up to 64 objects in a frame.
-    pub fn enable_views(&mut self, radius: f32) {
-        assert!(radius <= MAX_VIEW_RADIUS, "the view radius {radius} is above {MAX_VIEW_RADIUS}");
-        let refresh_views = move |zone: &mut Zone| {
-            // The shard's number spreads the zones of a server over both ticks.
-            if zone.dispatcher.shard.is_period_due(2, zone.get_shard().0.into()) {
-                zone.refresh_views(radius, 64);
-            }
-        };
-        self.push_system(System::new(refresh_views, false));
-    }
-
     /// Sets the function that populates each zone of a new world. It may take as long as it needs.
     pub fn set_genesis(&mut self, genesis: impl Fn(&mut Zone) + Send + Sync + 'static) {
         self.genesis = Some(Box::new(genesis));
@@ -404,13 +350,6 @@ impl Game {
 
     fn name_handler<M: Message>(&mut self) {
         self.handler_names.insert(M::TAG, super::shorten_type_name(type_name::<M>()).into());
-    }
-
-    fn push_system(&mut self, system: System) {
-        let index = self.systems.len() as u32;
-        let name = if system.is_from_game { format!("system:{index}") } else { "views".into() };
-        self.handler_names.insert(HandlerId::FIRST_SYSTEM_TAG + index, name);
-        self.systems.push(system);
     }
 
     fn claim_tag<T: 'static>(

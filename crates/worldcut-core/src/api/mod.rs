@@ -17,6 +17,7 @@ mod refunds;
 pub(crate) mod repair;
 mod space;
 mod stored;
+mod systems;
 mod view_names;
 mod visibility;
 mod zone;

@@ -35,7 +35,11 @@ pub(crate) use self::round_trip::assert_round_trip;
 pub(crate) use self::sampling::{Sampler, TypeTracer};
 pub(crate) use self::signatures::Signatures;
 use crate::api::{CallRow, Game, Result, TimerRow, TypedExt};
+use crate::world::can_resume_systems;
 
+const AMBIGUOUS_SYSTEMS: &str = "this build has renamed systems, or changed the number of closures in a \
+    function, so it cannot tell which have run; keep their names and their number, if need be with \
+    empty bodies, or rename one system in each patch";
 const UNKNOWN_ROW: &str = "a later version of the engine wrote this kind of row";
 
 /// Identifies the program that runs a game.
@@ -63,6 +67,8 @@ pub enum Usage {
     Reply,
     /// A row of the engine itself. Its tag is a row tag, and not that of a type.
     EngineRow,
+    /// The remaining systems of an interrupted tick. It has no tag.
+    Systems,
 }
 
 /// The unreadable values of one type, version and usage.
@@ -83,6 +89,9 @@ impl fmt::Display for Incompatibility {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { tag, version, usage, count, object, cause, .. } = self;
         let name = self.type_name.unwrap_or("an unknown type");
+        if *usage == Usage::Systems {
+            return write!(formatter, "an interrupted tick in zone {}: {cause}", object.get_home());
+        }
         if *usage == Usage::EngineRow {
             return write!(formatter, "an engine row with tag {tag} on object {object}: {cause}");
         }
@@ -167,6 +176,7 @@ impl Checker<'_> {
     ) -> Result<()> {
         // An object's first row sets it.
         let mut kind = "";
+        let mut unfinished_tick = None;
         for (object, key, row) in rows {
             let (usage, value) = match key.tag {
                 tag::META => {
@@ -183,6 +193,22 @@ impl Checker<'_> {
                 }
                 tag::BUILD if key == RowKey::SAMPLES => {
                     self.stored.samples = codec::decode(row)?;
+                    continue;
+                }
+                tag::LEGACY if key == RowKey::UNFINISHED_TICK => {
+                    unfinished_tick = Some(row);
+                    continue;
+                }
+                tag::LEGACY if key == RowKey::SYSTEM_NAMES => {
+                    if let Some(tick_row) = unfinished_tick
+                        && !can_resume_systems(self.game, tick_row, row)?
+                    {
+                        self.add_failure(
+                            (u32::MAX, 0, Usage::Systems),
+                            (object, 1),
+                            AMBIGUOUS_SYSTEMS.into(),
+                        );
+                    }
                     continue;
                 }
                 tag::PARKED | tag::SUSPENDED => {

@@ -119,14 +119,16 @@ impl Server {
 
     /// Runs the remaining systems of a shard that has started them, just before a cut.
     ///
-    /// A system has no identity across builds, so a patch could not resume them. After
-    /// [`MAX_PLANNED_GAP`] the server must serve the network again, and the snapshot gets the rest.
+    /// After [`MAX_PLANNED_GAP`] the server should serve the network again, and the snapshot names the
+    /// rest. A patch cannot tell systems with one name apart, so those get a quarter of the failure timeout.
     pub(super) fn finish_systems(&mut self) {
         let shard = self.run.ticker.pending_shards.last().copied();
         let Some(shard) = shard.filter(|shard| self.runs_shard(*shard)) else { return };
         let mut step = Step::new(self.clock.clone(), Time::ZERO);
-        while step.now < MAX_PLANNED_GAP
-            && let Some(progress) = self.run.ticker.progress.get_mut(&shard)
+        let max_time = Duration::from_millis(self.config.settings.failure.timeout_ms) / 4;
+        while let Some(progress) = self.run.ticker.progress.get_mut(&shard)
+            && (step.now < MAX_PLANNED_GAP
+                || step.now < max_time && progress.is_between_namesakes(&self.game))
             && let Some(task) = progress.take_remaining_system()
         {
             self.run_tick_work(shard, &mut step, |dispatcher| dispatcher.run_tick_task(task));

@@ -198,9 +198,34 @@ fn an_object_that_migrates_to_an_earlier_shard_misses_no_tick() {
 }
 
 #[test]
-#[should_panic(expected = "a system has missed the object")]
-fn known_issue_systems_see_an_object_that_migrates_to_an_earlier_shard_in_each_tick() {
-    assert_eq!(migrate_to_earlier_shard()[1], [1, 2, 3], "a system has missed the object");
+fn a_system_sees_a_migrating_object_only_in_the_ticks_that_its_zones_run_with_it() {
+    assert_eq!(migrate_to_earlier_shard()[1], [1, 3]);
+}
+
+#[test]
+fn the_quarantine_of_a_named_system_follows_it_when_a_patch_reorders_the_systems() {
+    for names in [["wages", "taxes"], ["taxes", "wages"]] {
+        let mut world = TestWorld::new(|game| {
+            for name in names {
+                game.add_named_system(name, move |zone| {
+                    let amount = if name == "wages" { 1 } else { 10 };
+                    let mint = |cx: &mut Context| cx.mint_currency(Currency::GOLD, amount, 0);
+                    zone.run_handler(zone.get_zone_object(), mint).unwrap();
+                });
+            }
+        });
+        let tag = HandlerId::compute_system_tag("taxes");
+        assert_eq!(world.game.handler_names[&tag], "system:taxes");
+        world.executor.quarantined.insert(HandlerId { object: HandlerId::ALL_OBJECTS, tag });
+        world.run_tick();
+        assert_eq!(world.get_balance(ObjectId::from_zone(ShardId(0)), Currency::GOLD), 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "system:wages is registered twice")]
+fn two_systems_cannot_share_a_name() {
+    TestWorld::new(|game| (0..2).for_each(|_| game.add_named_system("wages", |_| {})));
 }
 
 #[test]

@@ -50,7 +50,9 @@ pub(crate) use scan::RowImage;
 pub(crate) use shard::Shard;
 #[cfg(test)]
 pub(crate) use sorted_list::{MAX_LEAF_LENGTH, STEP_COUNT};
-pub(crate) use ticking::{CUT_ROW_KEYS, DeferredHandlers, TickProgress, TickTask};
+pub(crate) use ticking::{
+    CUT_ROW_KEYS, DeferredHandlers, TickProgress, TickTask, can_resume_systems,
+};
 pub(crate) use view::Views;
 
 /// The bytes of a row, which the table, the journal and a background writer can all hold.

@@ -14,7 +14,7 @@ use worldcut_protocol::protocol::traffic::Pressure;
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::{RowKey, tag};
 
-pub(crate) use self::unfinished::{CUT_ROW_KEYS, DeferredHandlers};
+pub(crate) use self::unfinished::{CUT_ROW_KEYS, DeferredHandlers, can_resume_systems};
 use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Invocation, PREFETCH_COUNT};
@@ -161,7 +161,7 @@ impl Dispatcher<'_> {
             TickTask::TickHandler(object) | TickTask::MissedTick(object, _) => {
                 Some(u32::MAX - table.get_slot(table.find_object(object)?).1.kind_index)
             }
-            TickTask::System(index) => Some(HandlerId::FIRST_SYSTEM_TAG + index as u32),
+            TickTask::System(index) => Some(self.game.systems[index].tag),
         }
     }
 
@@ -173,9 +173,9 @@ impl Dispatcher<'_> {
             TickTask::TickHandler(object) => self.run_tick_handler(object, self.shard.summary.tick),
             TickTask::MissedTick(object, tick) => self.run_tick_handler(object, tick),
             TickTask::System(index) => {
-                let (system, tag) =
-                    (&game.systems[index], HandlerId::FIRST_SYSTEM_TAG + index as u32);
-                let handler = HandlerId { object: ObjectId::from_zone(self.shard.id), tag };
+                let system = &game.systems[index];
+                let handler =
+                    HandlerId { object: ObjectId::from_zone(self.shard.id), tag: system.tag };
                 if (!game.needs_whole_zones(system) || self.shard.is_whole_zone())
                     && self.executor.enter_handler(handler).is_ok()
                 {

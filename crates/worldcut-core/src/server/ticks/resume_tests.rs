@@ -10,7 +10,8 @@ use worldcut_protocol::envelope::peek_shard;
 
 use super::tests::{start_server, start_server_with_map};
 use super::*;
-use crate::api::{Context, Game, Message, Position, WorldMap};
+use crate::api::{Context, Game, Message, Position, WorldMap, Zone};
+use crate::compatibility::CompatibilityReport;
 use crate::server::cut::OwnedShard;
 use crate::server::{Effects, Run};
 
@@ -177,8 +178,7 @@ fn a_patch_that_adds_a_system_makes_no_other_miss_or_repeat_a_tick() {
 }
 
 #[test]
-#[should_panic(expected = "system 2 has the wrong ticks")]
-fn known_issue_a_patch_omits_no_system_that_was_too_slow_for_the_cut() {
+fn a_patch_omits_no_system_that_was_too_slow_for_the_cut() {
     check_patched_systems(80_000);
 }
 
@@ -191,8 +191,58 @@ fn a_patch_repeats_no_system_that_was_too_slow_for_the_cut() {
     }
 }
 
+/// Cuts after `step_count` steps of a game with the systems 0 to 3, and resumes with the systems
+/// `new_indexes`. Returns false if the compatibility check refuses that patch.
+fn check_patch(
+    add_system: fn(&mut Game, usize, Arc<Recorder>),
+    new_indexes: &[usize],
+    step_count: usize,
+) -> bool {
+    let recorder = Arc::new(Recorder::default());
+    let [old_game, new_game] = [&[0, 1, 2, 3], new_indexes].map(|indexes| {
+        let mut game = Game::new(Default::default());
+        indexes.iter().for_each(|index| add_system(&mut game, *index, recorder.clone()));
+        game
+    });
+    let mut server = recorder.start_server(old_game);
+    (0..step_count).for_each(|_| recorder.run_step(&mut server));
+    let (epoch, cut_tick) = (server.executor.epoch, server.executor.tick);
+    server.advance_epoch(epoch + 1, &mut Effects::default());
+    let rows = server.shards[0].shard.table.list_rows().map(|(id, key, row)| (id, key, &row[..]));
+    let report = CompatibilityReport::check_shard(&new_game, rows, &Default::default()).unwrap();
+    if let Some(failure) = report.describe_failure() {
+        assert!(failure.starts_with("an interrupted tick in zone 0"), "{failure}");
+        return false;
+    }
+    server.game = Arc::new(new_game);
+    activate_last_cut(&mut server, epoch);
+    resume_from_cut(&mut server);
+    (0..50).for_each(|_| recorder.run_step(&mut server));
+    for index in new_indexes.iter().filter(|index| **index < 4) {
+        let ticks = &recorder.ticks.lock().unwrap()[&format!("system {index}")];
+        // The overloaded server may skip a later tick.
+        let expected = Vec::from_iter(1..=cut_tick + 1);
+        assert_eq!(
+            ticks[..expected.len()],
+            expected,
+            "system {index} of {new_indexes:?} after {step_count} steps"
+        );
+    }
+    true
+}
+
+fn check_all_patches(add_system: fn(&mut Game, usize, Arc<Recorder>)) {
+    for new_indexes in [&[4, 0, 1, 2, 3][..], &[3, 2, 1, 0], &[1, 2, 3], &[0, 1, 3]] {
+        assert!((0..20).all(|step_count| check_patch(add_system, new_indexes, step_count)));
+    }
+}
+
+fn create_system(index: usize, cost_us: u64, recorder: Arc<Recorder>) -> impl Fn(&mut Zone) {
+    move |zone| recorder.record_run(format!("system {index}"), zone.get_tick(), cost_us)
+}
+
 /// Adds a system of 80 ms, whose Rust name contains `INDEX`.
-fn add_named_system<const INDEX: usize>(game: &mut Game, recorder: Arc<Recorder>) {
+fn add_function<const INDEX: usize>(game: &mut Game, recorder: Arc<Recorder>) {
     game.add_system(move |zone| {
         recorder.record_run(format!("system {INDEX}"), zone.get_tick(), 80_000)
     });
@@ -200,41 +250,40 @@ fn add_named_system<const INDEX: usize>(game: &mut Game, recorder: Arc<Recorder>
 
 #[test]
 fn a_patch_resumes_the_systems_that_were_too_slow_for_the_cut_by_their_names() {
-    let registrations = [
-        add_named_system::<0>,
-        add_named_system::<1>,
-        add_named_system::<2>,
-        add_named_system::<3>,
-        add_named_system::<4>,
-    ];
-    for new_indexes in [&[4, 0, 1, 2, 3][..], &[3, 2, 1, 0], &[1, 2, 3], &[0, 1, 3]] {
-        for step_count in 0..20 {
-            let recorder = Arc::new(Recorder::default());
-            let [old_game, new_game] = [&[0, 1, 2, 3], new_indexes].map(|indexes| {
-                let mut game = Game::new(Default::default());
-                indexes.iter().for_each(|index| registrations[*index](&mut game, recorder.clone()));
-                game
-            });
-            let mut server = recorder.start_server(old_game);
-            (0..step_count).for_each(|_| recorder.run_step(&mut server));
-            let (epoch, cut_tick) = (server.executor.epoch, server.executor.tick);
-            server.advance_epoch(epoch + 1, &mut Effects::default());
-            server.game = Arc::new(new_game);
-            activate_last_cut(&mut server, epoch);
-            resume_from_cut(&mut server);
-            (0..50).for_each(|_| recorder.run_step(&mut server));
-            for index in new_indexes.iter().filter(|index| **index < 4) {
-                let ticks = &recorder.ticks.lock().unwrap()[&format!("system {index}")];
-                // The overloaded server may skip a later tick.
-                let expected = Vec::from_iter(1..=cut_tick + 1);
-                assert_eq!(
-                    ticks[..expected.len()],
-                    expected,
-                    "system {index} of {new_indexes:?} after {step_count} steps"
-                );
-            }
-        }
-    }
+    check_all_patches(|game, index, recorder| {
+        let registrations = [
+            add_function::<0>,
+            add_function::<1>,
+            add_function::<2>,
+            add_function::<3>,
+            add_function::<4>,
+        ];
+        registrations[index](game, recorder);
+    });
+}
+
+#[test]
+fn a_patch_may_add_remove_and_reorder_the_slow_closures_of_one_function() {
+    check_all_patches(|game, index, recorder| {
+        game.add_system(create_system(index, 80_000, recorder))
+    });
+}
+
+#[test]
+fn a_patch_resumes_named_systems_of_any_duration() {
+    check_all_patches(|game, index, recorder| {
+        game.add_named_system(&format!("step {index}"), create_system(index, 300_000, recorder));
+    });
+}
+
+#[test]
+fn a_patch_is_refused_only_if_the_cut_had_to_separate_the_closures_that_it_changes() {
+    let add_closure =
+        |game: &mut Game, index, recorder| game.add_system(create_system(index, 300_000, recorder));
+    let count_refusals =
+        |indexes| (0..20).filter(|count| !check_patch(add_closure, indexes, *count)).count();
+    assert_eq!(count_refusals(&[0, 1, 2, 3]), 0);
+    assert!((1..10).contains(&count_refusals(&[4, 0, 1, 2, 3])));
 }
 
 #[test]

@@ -1,21 +1,66 @@
-//! Finds a system of an interrupted tick in the build that resumes it.
+//! Decides which systems of a patched build still have to run in an interrupted tick.
 //!
-//! A build's systems are listed by the hashes of their Rust names. The closures of one function share a name.
+//! A build's systems are listed by the hashes of their names. *Namesakes*, such as the closures of one
+//! function, share a name. A cut runs all namesakes or none if it can, so their order rarely matters.
 
-/// Returns the index in `new_hashes` of the system that has `index` in `old_hashes`.
-pub(super) fn find_system(old_hashes: &[u64], new_hashes: &[u64], index: usize) -> Option<usize> {
-    let [old_indexes, new_indexes] = [old_hashes, new_hashes].map(|hashes| {
-        Vec::from_iter((0..hashes.len()).filter(|other| hashes[*other] == old_hashes[index]))
-    });
-    if old_indexes.len() == new_indexes.len() {
-        return Some(new_indexes[old_indexes.partition_point(|other| *other < index)]);
+use std::collections::BTreeMap;
+
+/// The systems with one name.
+#[derive(Default)]
+struct Namesakes {
+    /// For each one in the old build, whether it has yet to run.
+    old_remaining: Vec<bool>,
+    new_indexes: Vec<usize>,
+}
+
+fn group_by_name(hashes: &[u64], remaining: &[usize]) -> BTreeMap<u64, Namesakes> {
+    let mut groups = BTreeMap::<_, Namesakes>::new();
+    for (index, hash) in hashes.iter().enumerate() {
+        groups.entry(*hash).or_default().old_remaining.push(remaining.contains(&index));
     }
-    // A renamed system keeps its index, unless that is the result for another system.
-    let count_namesakes =
-        |hashes: &[u64]| hashes.iter().filter(|hash| **hash == new_hashes[index]).count();
-    let is_renamed = old_hashes.len() == new_hashes.len()
-        && count_namesakes(old_hashes) != count_namesakes(new_hashes);
-    is_renamed.then_some(index)
+    groups
+}
+
+/// Returns whether a system in `remaining`, a list of indexes, has a namesake that is not.
+pub(super) fn separates_namesakes(hashes: &[u64], remaining: &[usize]) -> bool {
+    let mut groups = group_by_name(hashes, remaining).into_values();
+    groups.any(|group| group.old_remaining.contains(&true) && group.old_remaining.contains(&false))
+}
+
+/// Returns the indexes in `new_hashes` of the systems that have the indexes `remaining` in
+/// `old_hashes`, in ascending order. The result may also have a system that is new. Returns `None` if
+/// any choice could omit or repeat a system.
+pub(super) fn find_remaining_systems(
+    old_hashes: &[u64],
+    remaining: &[usize],
+    new_hashes: &[u64],
+) -> Option<Vec<usize>> {
+    let mut groups = group_by_name(old_hashes, remaining);
+    for (index, hash) in new_hashes.iter().enumerate() {
+        groups.entry(*hash).or_default().new_indexes.push(index);
+    }
+    // A system that a name has lost may have been renamed to any name that has gained one.
+    let shrunk =
+        groups.values().filter(|group| group.new_indexes.len() < group.old_remaining.len());
+    let renamed_states = Vec::from_iter(shrunk.flat_map(|group| &group.old_remaining));
+    let mut indexes = Vec::new();
+    for Namesakes { old_remaining, new_indexes } in groups.values() {
+        if new_indexes.len() == old_remaining.len() {
+            let pairs = new_indexes.iter().zip(old_remaining);
+            indexes
+                .extend(pairs.filter_map(|(index, is_remaining)| is_remaining.then_some(*index)));
+        } else if !new_indexes.is_empty() {
+            let gained = renamed_states.iter().filter(|_| new_indexes.len() > old_remaining.len());
+            let states = Vec::from_iter(old_remaining.iter().chain(gained.copied()).copied());
+            match (states.contains(&true), states.contains(&false)) {
+                (true, true) => return None,
+                (true, false) => indexes.extend(new_indexes),
+                (false, _) => {}
+            }
+        }
+    }
+    indexes.sort_unstable();
+    Some(indexes)
 }
 
 #[cfg(test)]
@@ -23,17 +68,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_system_is_found_by_its_name_and_then_by_its_index() {
-        for (new_hashes, expected) in [
-            (&[1, 2, 2, 3][..], [Some(0), Some(1), Some(2), Some(3)]),
-            (&[3, 2, 4, 1, 2], [Some(3), Some(1), Some(4), Some(0)]),
-            (&[2, 2, 3], [None, Some(0), Some(1), Some(2)]),
-            (&[1, 2, 2, 2, 3], [Some(0), None, None, Some(4)]),
-            (&[5, 6, 2, 3], [Some(0), Some(1), Some(2), Some(3)]),
-            (&[3, 2, 2, 4], [None, Some(1), Some(2), Some(0)]),
+    fn the_remaining_systems_are_found_unless_a_patch_is_ambiguous() {
+        for (remaining, new_hashes, expected) in [
+            (&[2, 3][..], &[1, 2, 2, 3][..], Some(&[2, 3][..])),
+            (&[2, 3], &[3, 2, 4, 1, 2], Some(&[0, 4])),
+            (&[2, 3], &[3, 1], Some(&[0])),
+            (&[2, 3], &[1, 2, 2, 2, 3], None),
+            (&[1, 2, 3], &[1, 2, 2, 2, 3], Some(&[1, 2, 3, 4])),
+            (&[3], &[1, 2, 2, 2, 3], Some(&[4])),
+            // Renamed systems.
+            (&[3], &[4, 1, 2, 2], Some(&[0])),
+            (&[3], &[3, 2, 2, 4], Some(&[0])),
+            (&[1, 2, 3], &[5, 1, 2, 3], Some(&[0, 2, 3])),
+            (&[3], &[4, 2, 2, 5], None),
+            (&[1, 2, 3], &[2, 2, 2, 3], None),
         ] {
-            let indexes = [0, 1, 2, 3].map(|index| find_system(&[1, 2, 2, 3], new_hashes, index));
-            assert_eq!(indexes, expected, "with {new_hashes:?}");
+            let indexes = find_remaining_systems(&[1, 2, 2, 3], remaining, new_hashes);
+            assert_eq!(indexes.as_deref(), expected, "{remaining:?} in {new_hashes:?}");
         }
     }
 }

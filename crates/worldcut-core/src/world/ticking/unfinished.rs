@@ -9,7 +9,7 @@ use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, Tick};
 use worldcut_protocol::rows::RowKey;
 
-use super::system_names::find_system;
+use super::system_names::{find_remaining_systems, separates_namesakes};
 use super::{Phase, TickProgress, TickTask};
 use crate::api::Game;
 use crate::world::{Shard, Value};
@@ -41,6 +41,11 @@ struct UnfinishedTick {
 impl TickProgress {
     pub(crate) fn is_in_tick(&self) -> bool {
         self.phase != Phase::Finished
+    }
+
+    /// Returns whether the tick has run some of the systems that share a name, and not all.
+    pub(crate) fn is_between_namesakes(&self, game: &Game) -> bool {
+        separates_namesakes(&list_name_hashes(game), &list_systems(&self.tasks))
     }
 
     /// Returns the next system, if the tick has run some of them and not all.
@@ -135,16 +140,14 @@ impl Shard {
         let next_skipped_count =
             if has_run_systems { std::mem::take(&mut self.skipped_tick_count) } else { 0 };
         if let Some(&TickTask::System(last_index)) = tasks.first() {
-            let (old_hashes, new_hashes) = (self.read_name_hashes(), list_name_hashes(game));
-            let find_index = |index| match &old_hashes {
-                Some(old_hashes) => find_system(old_hashes, &new_hashes, index),
-                // The indexes name other systems if a patch has changed their number.
-                None => (last_index + 1 == new_hashes.len()).then_some(index),
+            let (remaining, new_hashes) = (list_systems(&tasks), list_name_hashes(game));
+            let indexes = match self.read_name_hashes() {
+                Some(old_hashes) => find_remaining_systems(&old_hashes, &remaining, &new_hashes),
+                // An early format has no names. Its indexes are void if their number has changed.
+                None => (last_index + 1 == new_hashes.len()).then_some(remaining),
             };
-            tasks = Vec::from_iter(tasks.into_iter().filter_map(|task| match task {
-                TickTask::System(index) => find_index(index).map(TickTask::System),
-                task => Some(task),
-            }));
+            tasks.retain(|task| !matches!(task, TickTask::System(_)));
+            tasks.splice(..0, indexes.into_iter().flatten().rev().map(TickTask::System));
         }
         let deferred_objects = deferred_tasks.iter().filter_map(TickTask::get_ticking_object);
         let mut excluded_objects = BTreeSet::from_iter(deferred_objects.chain(row.handled_objects));
@@ -166,6 +169,27 @@ impl Shard {
             next_skipped_count,
         }
     }
+}
+
+/// Returns whether `game` can tell which of its systems have yet to run, given a shard's rows
+/// [`RowKey::UNFINISHED_TICK`] and [`RowKey::SYSTEM_NAMES`].
+pub(crate) fn can_resume_systems(
+    game: &Game,
+    tick_row: &[u8],
+    names_row: &[u8],
+) -> Result<bool, codec::DecodeError> {
+    let UnfinishedTick { tick, tasks, .. } = codec::decode(tick_row)?;
+    let (names_tick, old_hashes): (Tick, Vec<u64>) = codec::decode(names_row)?;
+    let indexes =
+        find_remaining_systems(&old_hashes, &list_systems(&tasks), &list_name_hashes(game));
+    Ok(tick != names_tick || indexes.is_some())
+}
+
+fn list_systems(tasks: &[TickTask]) -> Vec<usize> {
+    Vec::from_iter(tasks.iter().filter_map(|task| match task {
+        TickTask::System(index) => Some(*index),
+        _ => None,
+    }))
 }
 
 fn list_name_hashes(game: &Game) -> Vec<u64> {

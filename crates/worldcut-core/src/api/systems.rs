@@ -1,0 +1,97 @@
+//! The registration of systems: functions that run once per tick in every zone.
+
+use std::any::type_name_of_val;
+
+use worldcut_protocol::quarantine::HandlerId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::game::ZoneFunction;
+use super::{Game, MAX_VIEW_RADIUS, Zone};
+
+pub(crate) struct System {
+    pub run: ZoneFunction,
+    /// Its [`HandlerId::tag`].
+    pub tag: u32,
+    /// The hash of its name, by which another build resumes an interrupted tick.
+    pub name_hash: u64,
+    /// The game registered it, so it may expect to see exactly the objects of its zone.
+    is_from_game: bool,
+}
+
+impl System {
+    fn new(name: &str, tag: u32, run: impl Fn(&mut Zone) + Send + Sync + 'static) -> Self {
+        Self { run: Box::new(run), tag, name_hash: xxh3_64(name.as_bytes()), is_from_game: true }
+    }
+}
+
+impl Game {
+    /// Registers a function that runs once per tick in every zone. The server serves the network
+    /// only between two such calls, so each should take about a millisecond at most.
+    ///
+    /// No zone of a game with a system is split, unless it calls [`Game::allow_zone_splits`].
+    /// If an earlier build split one, the system skips the shards with its cells until it is merged.
+    ///
+    /// Across patches, the system is identified by its Rust name, which all closures of one function
+    /// share. [`Game::add_named_system`] gives it a name of its own.
+    pub fn add_system(&mut self, system: impl Fn(&mut Zone) + Send + Sync + 'static) {
+        let (name, tag) = (type_name_of_val(&system), self.get_next_index_tag());
+        self.push_system(format!("system:{}", self.systems.len()), System::new(name, tag, system));
+    }
+
+    /// Like [`Game::add_system`], with a `name` that identifies the system in every build. Operators
+    /// see it as `system:NAME`.
+    ///
+    /// # Panics
+    /// If another system has `name`.
+    pub fn add_named_system(
+        &mut self,
+        name: &str,
+        system: impl Fn(&mut Zone) + Send + Sync + 'static,
+    ) {
+        let system = System::new(name, HandlerId::compute_system_tag(name), system);
+        self.push_system(format!("system:{name}"), system);
+    }
+
+    /// Lets the engine split crowded zones although this game has systems.
+    ///
+    /// A system still runs once per tick for each zone, with the zone's object, and each object is
+    /// still seen by one such run. But that run can be another zone's: a [`Zone`] has the objects
+    /// that its shard holds. Use [`Context::get_shard`] for the zone that an object is in.
+    pub fn allow_zone_splits(&mut self) {
+        self.has_allowed_splits = true;
+    }
+
+    pub(crate) fn allows_splits(&self) -> bool {
+        !self.systems.iter().any(|system| self.needs_whole_zones(system))
+    }
+
+    pub(crate) fn needs_whole_zones(&self, system: &System) -> bool {
+        system.is_from_game && !self.has_allowed_splits
+    }
+
+    /// Lets objects and players see up to `radius` around them, across zone borders: calls
+    /// [`Zone::refresh_views`] 10 times a second, for up to 64 objects in a frame.
+    pub fn enable_views(&mut self, radius: f32) {
+        assert!(radius <= MAX_VIEW_RADIUS, "the view radius {radius} is above {MAX_VIEW_RADIUS}");
+        let refresh_views = move |zone: &mut Zone| {
+            // The shard's number spreads the zones of a server over both ticks.
+            if zone.dispatcher.shard.is_period_due(2, zone.get_shard().0.into()) {
+                zone.refresh_views(radius, 64);
+            }
+        };
+        let system = System::new("worldcut::views", self.get_next_index_tag(), refresh_views);
+        self.push_system("views".into(), System { is_from_game: false, ..system });
+    }
+
+    /// Returns the tag of the next system, if that has no name of its own.
+    fn get_next_index_tag(&self) -> u32 {
+        HandlerId::FIRST_SYSTEM_TAG + self.systems.len() as u32
+    }
+
+    fn push_system(&mut self, handler_name: String, system: System) {
+        if let Some(other) = self.handler_names.insert(system.tag, handler_name.clone()) {
+            panic!("{handler_name} is registered twice: {other} has its tag {}", system.tag);
+        }
+        self.systems.push(system);
+    }
+}
