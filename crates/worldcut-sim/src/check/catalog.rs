@@ -43,6 +43,13 @@ impl Catalog {
         self.other_snapshots.extend(old.snapshots);
     }
 
+    /// Forgets the current generation's changes after `version`, which a scenario has erased from
+    /// every manager's disk. If no store had saved them either, their versions are used again.
+    pub fn forget_placements_after(&mut self, version: u64) {
+        let first_version = self.generations.values().next_back().map_or(0, |it| it.version);
+        self.placements.split_off(&(version.max(first_version) + 1));
+    }
+
     pub fn get_recovery_count(&self) -> u64 {
         self.recovery_count
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 
 use super::DiskImages;
 use crate::check::{Violation, ensure};
@@ -18,7 +19,10 @@ impl Simulation {
         self.run_random_interval()?;
         self.wait_for_repairs()?;
         self.complete_snapshot()?;
-        let images = self.copy_disks();
+        let (images, version) = (self.copy_disks(), self.get_placement().version);
+        let request =
+            AdminRequest::CreateSnapshot { is_full: false, is_retained: true, name: None };
+        let request = self.random.draw_bool(0.3).then(|| self.send_admin_request(request));
         for _ in 0..self.random.choose_one(&[1, 1, 1, 2, 5]) {
             self.complete_snapshot()?;
         }
@@ -39,9 +43,21 @@ impl Simulation {
         }
         // A manager whose log is longer than the new leader's starts a catalog reconstruction by itself.
         self.checker.causes.record_recovery();
+        self.checker.catalog.forget_placements_after(version);
+        self.resume_world(&nodes, &managers)?;
+        if let Some(AdminReply::Snapshot(info)) =
+            request.and_then(|it| self.operator.replies.get(&it))
+        {
+            let is_pinned = self.get_placement().pinned.contains(&info.id);
+            ensure!(is_pinned, Catalog, "the cold start dropped retained snapshot {}", info.id);
+        }
+        Ok(())
+    }
+
+    fn resume_world(&mut self, nodes: &[NodeId], managers: &[NodeId]) -> Result<(), Violation> {
         let generation = self.get_placement().generation;
         let timeout = self.plan.get_failure_timeout();
-        for node in nodes {
+        for &node in nodes {
             let delay = self.random.draw_duration(timeout / 10);
             self.power_on(&[node], delay);
         }
@@ -51,7 +67,7 @@ impl Simulation {
                 return Ok(());
             }
         }
-        self.recover_without_loss(&managers)
+        self.recover_without_loss(managers)
     }
 
     /// Runs until the instant at which the next snapshot is announced as complete.
