@@ -13,6 +13,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { pipeline } from "node:stream";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createServer } from "node:tls";
 
 import { WORLDCUT_BINARY, createCertificate, launchBrowser, openPage, pageErrors, pressElement, runCommand, runWithPausedNodes, waitForMatch } from "./support.mjs";
@@ -140,9 +141,23 @@ async function moveCharacter(owner, position) {
   await waitForPosition(await readActor(owner), position);
 }
 
+/** Takes a short step while the selected bot is out of sight, which selects the nearest one. */
+async function waitForTarget() {
+  for (let attempt = 0; await page.$("#pay:disabled"); attempt++) {
+    assert.ok(attempt < 600, "no character is in sight");
+    await submitAction(page, { kind: "move", x: 0, y: 0.2 * (-1) ** attempt, is_relative: true });
+    await sleep(100);
+  }
+}
+
 async function runAction(button, amount) {
   await page.$eval("#amount", (input, amount) => void (input.value = amount), amount);
-  await pressElement(page, button);
+  const countRows = () => page.$eval("#log", (list) => list.childElementCount);
+  const rowCount = await countRows();
+  do {
+    await waitForTarget();
+    await pressElement(page, button);
+  } while ((await page.$("#pay:disabled")) && (await countRows()) === rowCount);
 }
 
 test("a payment, a theft and a trade with a bot go from provisional to saved", async () => {
@@ -164,6 +179,7 @@ test("a bot that had no connection when it got an offer accepts it later", async
   // The bots run in `demo`. Another session takes the target's connection, as a move to another gateway does.
   demo.kill("SIGSTOP");
   try {
+    await waitForTarget();
     const [, actor] = await waitForMatch(page, "#target", /Character (\d+)/);
     const { token } = await runWorldcut("token", "--actor", actor);
     const { gateways } = await runWorldcut("status");
@@ -263,6 +279,8 @@ test("a click selects the nearest character, and a closed tab's character leaves
   for (const { id } of neighbors) {
     await page.waitForFunction((id) => !gameScene.characters.has(id), {}, id);
   }
+  await waitForMatch(page, "#target", `^${neighbors.at(-1).id} has left$`);
+  assert.ok(await page.$("#pay:disabled"));
   // A new tab of the same browser resumes the character where it was.
   const [{ context, id, position }] = neighbors;
   await openTab(context);
@@ -330,6 +348,61 @@ test("a restore revokes the saved actions after its snapshot, and no earlier one
   await createSnapshot();
   await waitForAction(page, "an item for 33 gold", "revoked");
   await waitForAction(page, "Pay 31 gold", "saved");
+  await buyer.close();
+});
+
+/** Returns a new tab whose character is the first page's target. */
+async function openBuyer(position) {
+  const buyer = await openTab(page.browserContext());
+  for (const owner of [buyer, page]) await submitAction(owner, { kind: "move", ...position });
+  await waitForMatch(page, "#target", `^Character ${await readActor(buyer)}$`);
+  return buyer;
+}
+
+/** Offers the newest item, and returns the offer's id. */
+async function makeOffer(buyer, price) {
+  await waitForMatch(page, "#items", `^${(await submitAction(page, { kind: "inspect" })).items.length}$`);
+  await runAction("#trade", price);
+  await waitForAction(page, `an item for ${price} gold`, "open");
+  await waitForMatch(buyer, "#offers button:last-child", `for ${price} gold`);
+  return buyer.$eval("#offers button:last-child", (button) => button.value);
+}
+
+test("a double click accepts one offer, and a reload keeps the player's own", async () => {
+  const buyer = await openBuyer({ x: 60.3, y: 60.3 });
+  const offers = [];
+  for (const price of [41, 42]) {
+    await submitAction(page, { kind: "loot" });
+    offers.push(await makeOffer(buyer, price));
+  }
+  await buyer.$$eval("#offers button", (buttons) => buttons.forEach((button) => button.click()));
+  assert.equal(await buyer.$$eval("#log li", (rows) => rows.filter((row) => row.innerText.includes("Take")).length), 1);
+  await submitAction(page, { kind: "trade_cancel", offer: offers[1] });
+
+  await waitForMatch(buyer, "#target", `^Character ${await readActor(page)}$`);
+  await waitForMatch(buyer, "#items", /^[1-9]/);
+  await pressElement(buyer, "#trade");
+  await waitForAction(buyer, "an item for 25 gold", "open");
+  await buyer.reload();
+  await waitForAction(buyer, "an item for 25 gold", "open");
+  await buyer.close();
+});
+
+test("an expired offer is not shown as accepted after a restore is undone", async () => {
+  const buyer = await openBuyer({ x: 30.3, y: 130.3 });
+  await submitAction(page, { kind: "loot" });
+  const offer = await makeOffer(buyer, 51);
+  const whileOpen = await createSnapshot();
+  await submitAction(page, { kind: "trade_cancel", offer });
+  await waitForMatch(page, "#log li", /for 51 gold\s*not accepted/);
+  // The same item is then sold in another offer.
+  await submitAction(buyer, { kind: "trade_accept", from: await readActor(page), offer: await makeOffer(buyer, 52) });
+  const afterSale = await createSnapshot();
+  await waitForAction(page, "for 51 gold", "expired");
+  await runWorldcut("snapshot", "restore", `${whileOpen.id}`);
+  await waitForAction(page, "for 51 gold", "open");
+  await runWorldcut("snapshot", "restore", `${afterSale.id}`);
+  await waitForMatch(page, "#log li", /for 51 gold\s*it has ended/);
   await buyer.close();
 });
 

@@ -20,13 +20,14 @@ use crate::workload::{Layout, Workload};
 
 /// The path, media type and contents of the page's files. `page/sdk` is the compiled TypeScript
 /// SDK: `npm run embed` in `sdk/typescript` writes it, so that cargo needs no Node.js.
-const PAGE_FILES: [(&str, &str, &str); 13] = [
+const PAGE_FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/play.css", "text/css", include_str!("page/play.css")),
     ("/play.js", "text/javascript", include_str!("page/play.js")),
     ("/history.js", "text/javascript", include_str!("page/history.js")),
     ("/login.js", "text/javascript", include_str!("page/login.js")),
     ("/offers.js", "text/javascript", include_str!("page/offers.js")),
+    ("/own-offers.js", "text/javascript", include_str!("page/own-offers.js")),
     ("/scene.js", "text/javascript", include_str!("page/scene.js")),
     ("/sdk/client.js", "text/javascript", include_str!("page/sdk/client.js")),
     ("/sdk/outcomes.js", "text/javascript", include_str!("page/sdk/outcomes.js")),
@@ -73,7 +74,7 @@ pub async fn serve_page(cluster: &Cluster, options: &Options) -> Result<()> {
         .route("/api/login/{actor}", post(log_in))
         .route("/api/world", get(get_world))
         .route("/api/servers/{index}/kill", post(kill_server));
-    for (path, media_type, contents) in PAGE_FILES {
+    for &(path, media_type, contents) in PAGE_FILES {
         let headers = [
             (header::CONTENT_TYPE, media_type),
             (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),

@@ -13,12 +13,17 @@ const MAX_AGE_MS = 2500;
 const REQUEST_TIMEOUT_MS = 10_000;
 /** How long the kill button stays disabled, so that a double click kills one server. */
 const KILL_DELAY_MS = 3000;
+/** How long the page shows a rollback, or the result of a kill. */
+const NOTICE_DURATION_MS = 10_000;
 
 /** The leader's last answer, with its rates and the time of its arrival. */
 let view = null;
 /** The state's name, severity and cause, unless the last request brought an answer of the leader. */
 let failure = ["connecting", "warning"];
 let shownProblems = "";
+let killResultTimer;
+/** When the generation last changed. A rollback usually ends between two polls. */
+let rollbackTime = -Infinity;
 
 async function sendRequest(path, method = "GET") {
   const token = sessionStorage.token ?? "";
@@ -36,14 +41,17 @@ function renderHeader() {
   const [state, severity, cause] = staleness ?? classifyState(view);
   const age = view && staleness ? `${Math.round(ageMs / 1000)} s old` : "";
   const badge = getElement("state");
-  if (badge.textContent !== state) Object.assign(badge, { textContent: state, className: severity });
+  const hasRolledBack = severity === "good" && performance.now() - rollbackTime < NOTICE_DURATION_MS;
+  if (badge.textContent !== state) badge.textContent = state;
+  badge.className = hasRolledBack ? "warning" : severity;
   getElement("summary").textContent = !view ? "" : age ? `The values below are ${age}.`
     : `generation ${view.status.generation} · snapshot ${view.status.newest_complete_snapshot} · ${formatCount(view.completed_snapshot_count)} completed`;
   Object.assign(document.querySelector("main"), { hidden: !view, className: age ? "stale" : "" });
   for (const element of document.querySelectorAll(".age")) element.textContent = age;
 
   // Replacing an unchanged list would clear the user's text selection.
-  const problems = [cause, ...(staleness ? [] : view.status.warnings)].filter(Boolean);
+  const rollback = hasRolledBack && `The world has just rolled back, and runs generation ${view.status.generation}.`;
+  const problems = [cause, rollback, ...(staleness ? [] : view.status.warnings)].filter(Boolean);
   if (problems.join() === shownProblems) return;
   shownProblems = problems.join();
   getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", {}, problem)));
@@ -63,6 +71,7 @@ function showOverview(overview) {
   failure = overview.has_leader ? null : ["no leader", "bad", overview.status.reason];
   if (failure) return;
   const time = performance.now();
+  if (view && view.status.generation !== overview.status.generation) rollbackTime = time;
   view = { ...addRates(overview, view), time, lastIdleTime: overview.is_idle ? time : view?.lastIdleTime };
   // The map needs its size, so this shows the page first.
   renderHeader();
@@ -91,6 +100,8 @@ async function killServer({ target: button }) {
   const request = name ? sendRequest(`api/servers/${name}/kill`, "POST") : Promise.reject(new Error("none is running"));
   getElement("kill-result").textContent = await request.then(() => `Killed ${name}.`, (error) => `Cannot kill a server: ${error.message}`);
   setTimeout(() => (button.disabled = false), KILL_DELAY_MS);
+  clearTimeout(killResultTimer);
+  killResultTimer = setTimeout(() => (getElement("kill-result").textContent = ""), NOTICE_DURATION_MS);
 }
 
 /** A link can carry the token in its fragment, which is never sent to a server. */

@@ -7,6 +7,10 @@ import { createElement, recordAction } from "./history.js";
 
 const STORAGE_KEY = "senders";
 const MAX_SENDER_COUNT = 32;
+/** A button can move under the pointer between the two presses of a double click. */
+const MIN_ACCEPT_INTERVAL_MS = 500;
+
+let lastAcceptMs = -Infinity;
 
 const listSenders = () => JSON.parse(sessionStorage.getItem(STORAGE_KEY)) ?? [];
 
@@ -34,7 +38,9 @@ function createButton(client, { from, offer, give, take }) {
     [items.length && `${items.length} item`, gold && `${gold} gold`].filter(Boolean).join(" + ");
   const terms = `${formatGoods(give)} from ${from} for ${formatGoods(take)}`;
   const button = createElement("button", { textContent: `Accept ${terms}`, value: offer });
-  button.onclick = () => {
+  button.onclick = ({ timeStamp }) => {
+    if (timeStamp - lastAcceptMs < MIN_ACCEPT_INTERVAL_MS) return;
+    lastAcceptMs = timeStamp;
     button.disabled = true;
     const handle = client.submit({ kind: "trade_accept", from, offer });
     // If the offer is still open, the next refresh adds a new button.

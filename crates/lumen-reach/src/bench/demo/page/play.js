@@ -1,8 +1,9 @@
 /** Logs in, and turns input into the reference game's actions. */
 
-import { recordAction, recordInventory, recordOffer, recordRestore, recordStep } from "./history.js";
+import { invalidateEndedSessions, recordAction, recordOutcome, recordSessionEnd, recordStep } from "./history.js";
 import { callApi, logIn } from "./login.js";
 import { addSender, refreshOffers } from "./offers.js";
+import { inspectWithOffers, invalidateOpenOffers, loadOffers, recordOffer } from "./own-offers.js";
 import { Scene } from "./scene.js";
 import { Client } from "./sdk/client.js";
 
@@ -16,7 +17,6 @@ const NOTICE_DURATION_MS = 6_000;
 /** Without a result of `inspect` for this long, the page says that its values are old. */
 const STALENESS_DELAY_MS = 2_000;
 const RETRY_DELAY_MS = 1_000;
-const REMINDER_PERIOD_MS = 1_000;
 const DIRECTIONS = {
   ArrowLeft: [-1, 0],
   ArrowRight: [1, 0],
@@ -31,7 +31,7 @@ const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs)
 const pressedKeys = new Set();
 /** The key presses that have not caused a step yet. A tap can end between two steps. */
 const tappedKeys = [];
-let client, scene, generation, noticeTimer, stalenessTimer, playerLocation, selectedId, targetId;
+let client, scene, generation, noticeTimer, stalenessTimer, playerLocation, selectedId, targetId, viewPosition;
 /** What remains of the walk to the last click. */
 let remainingOffset = { x: 0, y: 0 };
 let pendingStepCount = 0;
@@ -79,13 +79,12 @@ async function pollWorld() {
 
 /** Other players pay and steal without notice, so the inventory is polled. */
 async function refreshInventory() {
-  const inspection = client.submit({ kind: "inspect" });
+  const inspection = inspectWithOffers(client);
   stalenessTimer ??= setTimeout(() => (getElement("staleness").hidden = false), STALENESS_DELAY_MS);
   const result = await inspection.result;
   if (!result?.ok) return;
   clearTimeout(stalenessTimer);
   [stalenessTimer, getElement("staleness").hidden] = [undefined, true];
-  recordInventory(result.value, inspection);
   items = result.value.items;
   setText("gold", result.value.gold.toLocaleString());
   setText("items", items.length);
@@ -118,11 +117,11 @@ function enterWorld() {
 function handleSync(sync) {
   // A new session does not learn of the restores since the previous one.
   const mayHaveMissedRestore = !hasSession && generation !== undefined && sync.generation !== generation;
-  if (sync.history_lost || mayHaveMissedRestore) {
-    recordRestore(undefined);
-  } else if (sync.restored !== undefined) {
-    recordRestore(sync.restored);
-    showNotice(`The world was restored to snapshot ${sync.restored}.`);
+  if (sync.history_lost || mayHaveMissedRestore || sync.restored !== undefined) {
+    invalidateEndedSessions();
+    invalidateOpenOffers();
+    // `restored` is the last snapshot that both worlds share, which need not be the restored one.
+    if (sync.restored !== undefined) showNotice(`The world was restored. Your actions after snapshot ${sync.restored} are undone.`);
   } else if (sync.generation > generation && !isDemoStopped) {
     showNotice("The world rolled back to its last snapshot.");
   }
@@ -139,9 +138,14 @@ function handleUpdate({ objects, event }) {
   scene.setView(objects);
   refreshZone(objects[0]).then(showLocation);
 
-  // The target is the selected character while it is in sight, and otherwise the nearest one.
-  targetId = scene.characters.has(selectedId) ? selectedId : objects[1]?.id;
-  setText("target", targetId ? `Character ${targetId}` : "Nobody in sight");
+  // Without a selection the target is the nearest character. A selection ends only when the player
+  // walks on, so that a press never goes to whoever remains after the selected character has left.
+  const position = `${objects[0].x},${objects[0].y}`;
+  const isSelectedVisible = scene.characters.has(selectedId);
+  if (!isSelectedVisible && position !== viewPosition) selectedId = undefined;
+  viewPosition = position;
+  targetId = selectedId === undefined ? objects[1]?.id : isSelectedVisible ? selectedId : undefined;
+  setText("target", targetId ? `Character ${targetId}` : selectedId ? `${selectedId} has left` : "Nobody in sight");
   getElement("actions").disabled = !targetId;
 }
 
@@ -164,16 +168,6 @@ function takeStep() {
   recordStep(handle);
 }
 
-/** A bot learns of an offer only from an event, which is lost while it changes its gateway. */
-async function sendReminders(offerHandle) {
-  const offer = (await offerHandle.result)?.value?.offer;
-  while (offer) {
-    await sleep(REMINDER_PERIOD_MS);
-    const result = hasSession && (await client.submit({ kind: "trade_remind", offer }).result);
-    if (result?.error?.code === "offer_not_found") return;
-  }
-}
-
 /** `build(amount)` returns the action and its summary. */
 function bindAction(id, build) {
   getElement(id).onclick = () => {
@@ -183,7 +177,6 @@ function bindAction(id, build) {
     const handle = client.submit(action);
     if (action.kind !== "trade_offer") return recordAction(handle, summary);
     recordOffer(handle, summary, action.give.items[0]);
-    sendReminders(handle);
   };
 }
 
@@ -236,7 +229,7 @@ async function connectClient(actor) {
       await refreshWorld();
       const { token, gateways } = await (await callApi("POST", `login/${actor}`)).json();
       getElement("notice").hidden = true;
-      return await Client.connect({ gateways, token, onSync: handleSync, onUpdate: handleUpdate });
+      return await Client.connect({ gateways, token, onOutcome: recordOutcome, onSync: handleSync, onUpdate: handleUpdate });
     } catch (error) {
       showNotice(`Waiting for the world: ${error.message}`, true);
     }
@@ -255,6 +248,7 @@ async function runSession(actor) {
   const reason = await client.closed;
   clearInterval(stepTimer);
   hasSession = false;
+  recordSessionEnd();
   [getElement("actions").disabled, getElement("staleness").hidden] = [true, false];
   // Each button uses the session that listed its offer.
   getElement("offers").replaceChildren();
@@ -264,7 +258,9 @@ async function runSession(actor) {
 async function play() {
   const { actor } = await logIn();
   scene = new Scene(getElement("scene"), getElement("minimap"), undefined, actor);
+  loadOffers(actor);
   client = await connectClient(actor);
+  if (!playerLocation) setText("location", "Waiting for views, which need load.view_updates_per_s above 0");
   bindControls();
   drawFrames(performance.now());
   for (;;) {
