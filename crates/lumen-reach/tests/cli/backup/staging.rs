@@ -25,6 +25,7 @@ fn a_staging_clone_runs_and_never_changes_the_backup() {
     assert_eq!(list_files(), expected);
 
     let own_backup = TestBackup::new();
+    clone.run_command("snapshot create");
     own_backup.push_from(&clone);
     own_backup.assert_newest_copy_equals(&clone);
 }
