@@ -129,19 +129,26 @@ impl Event {
     pub(super) fn validate(&self, cluster: &Shape, server_count: u32) -> Result<()> {
         check_non_negative("at_s", self.at_s)?;
         check_non_negative("duration_s", self.duration_s.unwrap_or(0.0))?;
-        let (index, count) = match self.target {
-            Target::Machine(index) | Target::Store(index) | Target::Gateway(index) => {
-                (index, cluster.machines)
-            }
-            Target::Rack(index) => {
-                (index, cluster.machines.div_ceil(cluster.machines_per_rack.unwrap_or(1)))
-            }
-            Target::Server(index) => (index, server_count),
-            // The most that any `manager.voter_count` gives; that setting is not a key of the game.
-            Target::Manager(index) => (index, cluster.machines.clamp(5, 6)),
-            Target::Leader | Target::All => (0, 1),
+        let check_target = |key, target| {
+            let (index, count) = match target {
+                Target::Machine(index) | Target::Store(index) | Target::Gateway(index) => {
+                    (index, cluster.machines)
+                }
+                Target::Rack(index) => {
+                    (index, cluster.machines.div_ceil(cluster.machines_per_rack.unwrap_or(1)))
+                }
+                Target::Server(index) => (index, server_count),
+                // The most that any `manager.voter_count` gives; that setting is not a key of the game.
+                Target::Manager(index) => (index, cluster.machines.clamp(5, 6)),
+                Target::Leader | Target::All => (0, 1),
+            };
+            ensure!(index < count, "`{key}` is {target}, but its index must be below {count}");
+            Ok(())
         };
-        ensure!(index < count, "`target` is {}, but its index must be below {count}", self.target);
+        check_target("target", self.target)?;
+        if let EventKind::Partition { peer: Some(peer) } = self.kind {
+            check_target("peer", peer)?;
+        }
         if let EventKind::SlowNet { to_machine: Some(index), .. } = self.kind {
             let count = cluster.machines;
             ensure!(index < count, "`to_machine` is {index}, but must be below {count}");
