@@ -143,3 +143,20 @@ fn concurrent_repairs_are_applied_once_between_periodic_snapshots_and_disturb_no
     assert_eq!(cluster.get_gold_gain(chest), 12);
     assert!(service.has_result(&json!({"kind": "inspect"})));
 }
+
+#[test]
+fn a_component_above_the_size_of_a_client_frame_is_repaired() {
+    let sizes = "--set world.payload_mean_bytes=100000 --set world.payload_max_bytes=200000";
+    let cluster =
+        TestCluster::start(&format!("{sizes} --set world.payload_sigma=0 --set world.objects=40"));
+    let [character, _] = cluster.find_characters();
+    let (id, before) = (get_id(&character), cluster.run_json("snapshot create")["id"].take());
+    // The game cannot decode its payload blob, so the history lists it as stored.
+    let history = cluster.run_json(&format!("snapshot history {id} --since {before}"));
+    let row = &history[0]["object"]["payload"][0];
+    assert!(row["base64"].as_str().unwrap().len() > 100_000);
+    cluster.run_command(&format!(
+        "repair component {id} --tag {} --from-snapshot {before}",
+        row["tag"]
+    ));
+}

@@ -3,16 +3,14 @@
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use worldcut_core::api::{Repair, RepairObject};
+use worldcut_core::api::{MAX_MESSAGE_BYTES, Repair, RepairObject};
+use worldcut_protocol::codec;
 use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
 
 use super::Options;
 use super::output::print_result;
 use crate::admin::AdminClient;
 use crate::cluster::Cluster;
-
-/// Room for the fields that a client's frame has beside its action.
-const FRAME_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Subcommand)]
 pub(super) enum RepairCommand {
@@ -81,14 +79,14 @@ pub(super) async fn run_command(
 ) -> Result<()> {
     cluster.refresh_topology(admin).await?;
     let (object, repair) = build_repair(admin, command).await?;
-    let mut action = serde_json::to_value(RepairObject { object, repair })?;
-    action["kind"] = "repair_object".into();
-    let byte_count = action.to_string().len() + FRAME_OVERHEAD_BYTES;
-    let limit = cluster.get_config().get_settings().gateway.max_frame_bytes;
+    let request = RepairObject { object, repair };
+    let byte_count = codec::encode(&request).len();
     ensure!(
-        byte_count <= limit,
-        "the repair needs {byte_count} bytes, above gateway.max_frame_bytes"
+        byte_count <= MAX_MESSAGE_BYTES,
+        "the repair needs {byte_count} bytes, but a message holds at most {MAX_MESSAGE_BYTES}"
     );
+    let mut action = serde_json::to_value(request)?;
+    action["kind"] = "repair_object".into();
     let snapshot = cluster.run_operator_action(action).await;
     let snapshot = snapshot.with_context(|| format!("cannot repair object {object}"))?;
     let text = format!("Repaired object {object}; snapshot {snapshot} holds the change.");
