@@ -485,9 +485,14 @@ impl<'a> Evaluator<'a> {
             }]));
         }
         let shards = placement.shards.iter();
-        let finished_steps = shards.filter(|shard| shard.server != server).count() as u64;
-        Ok(match self.context.is_in_use(server) {
-            true => Step::Wait { finished_steps, total_steps: placement.shards.len() as u64 },
+        let moved_count = shards.filter(|shard| shard.server != server).count();
+        let machine = placement.topology.get_machine(server);
+        let mut stores = super::drains::list_needed_stores(self.context);
+        stores.retain(|store| !is_for_restart && placement.topology.get_machine(*store) == machine);
+        let finished_steps = (moved_count + placement.groups.len() - stores.len()) as u64;
+        let total_steps = (placement.shards.len() + placement.groups.len()) as u64;
+        Ok(match self.context.is_in_use(server) || !stores.is_empty() {
+            true => Step::Wait { finished_steps, total_steps },
             false => Step::Reply(AdminReply::Done),
         })
     }

@@ -13,7 +13,7 @@ use worldcut_protocol::lineage::{
 };
 use worldcut_protocol::placement::{Pins, Placement};
 use worldcut_protocol::protocol::admin::{RecoveryChoice, SnapshotInfo};
-use worldcut_protocol::protocol::control::StoreStatus;
+use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::topology::Topology;
 
 use super::join_names;

@@ -215,8 +215,9 @@ impl Evictions {
     fn reconcile_stalls(&mut self, context: LeaderContext, statuses: &Statuses) {
         let LeaderContext { placement, health, .. } = context;
         // A server is not evicted for waiting on a group that no server could use.
-        let has_quorum: Vec<_> =
-            (0..placement.groups.len()).map(|index| health.has_quorum(placement, index)).collect();
+        let has_quorum: Vec<_> = (0..placement.groups.len())
+            .map(|index| context.get_replicas().has_write_quorum(index as u32))
+            .collect();
         let mut exempt_servers = BTreeSet::new();
         for shard in placement.topology.map.list_shards() {
             if !has_quorum[placement.shards[shard.to_index()].group as usize] {

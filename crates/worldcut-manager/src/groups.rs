@@ -10,14 +10,16 @@ use std::time::Duration;
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::placement::{ReplicaGroup, ShardPlacement};
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
+use worldcut_protocol::replicas::Requirement;
 use worldcut_protocol::topology::{Topology, order_by_rack};
 
 use super::catalog::{Change, edit_placement};
+use super::drains::DrainedStores;
 use super::handoff_links::HandoffLinks;
-use super::last_copies::list_awaited_snapshots;
 use super::lost_chains::is_chain_lost;
 use super::observations::LeaderContext;
 use super::probation::is_on_slow_machine;
+use super::retirement::{Retirement, is_abandoned};
 use super::slow_disks::SlowDisks;
 
 pub(super) const REPLICA_COUNT: usize = 3;
@@ -130,6 +132,7 @@ impl GroupMaintenance {
         for (index, group) in groups.iter_mut().enumerate() {
             planner.replace_failed_stores(group, index);
             planner.fill_group(group);
+            planner.restore_undrained_quorum(group);
             planner.restore_fast_quorum(group);
             if is_settled && !has_open_snapshot(context) && is_chain_lost(context, index) {
                 self.awaited_epoch = context.rounds.cut + 1;
@@ -156,17 +159,17 @@ fn has_open_snapshot(LeaderContext { placement, catalog, rounds, .. }: LeaderCon
 
 /// Returns whether a store that is up may have the data of `group`, which is at `index`.
 fn has_holder(context: LeaderContext, group: &ReplicaGroup, index: usize) -> bool {
-    group.stores.iter().any(|store| context.health.is_whole(*store, index))
+    context.get_replicas().count_replicas(index as u32, Requirement::Recent) > 0
         || group.retiring.iter().any(|store| context.health.is_up(*store))
 }
 
 /// Returns whether a quorum of every group is known to have all its snapshots.
-fn is_replicated(LeaderContext { health, placement, .. }: LeaderContext) -> bool {
-    placement.groups.iter().enumerate().all(|(index, group)| {
-        let has_all = |store: &&NodeId| {
-            health.is_whole(**store, index) && health.get_unavailable_pins(**store, index).is_none()
-        };
-        group.stores.iter().filter(has_all).count() >= group.get_quorum()
+fn is_replicated(context: LeaderContext) -> bool {
+    let replicas = context.get_replicas();
+    (0..).zip(&context.placement.groups).all(|(index, group)| {
+        let stores = replicas.list_replicas(index, Requirement::Recent);
+        let states = stores.filter_map(|store| replicas.get_state(store, index));
+        states.filter(|state| state.missing_pins.is_empty()).count() >= group.get_quorum()
     })
 }
 
@@ -178,6 +181,7 @@ struct Planner<'a> {
     recently_full_stores: BTreeSet<NodeId>,
     recently_failing_stores: BTreeSet<NodeId>,
     slow_disk_stores: BTreeSet<NodeId>,
+    drained_stores: DrainedStores,
 }
 
 impl<'a> Planner<'a> {
@@ -199,6 +203,7 @@ impl<'a> Planner<'a> {
             recently_full_stores: maintenance.full_times.keys().copied().collect(),
             recently_failing_stores: maintenance.error_times.keys().copied().collect(),
             slow_disk_stores: maintenance.slow_disks.list_stores(),
+            drained_stores: DrainedStores::new(context),
         }
     }
 
@@ -207,7 +212,9 @@ impl<'a> Planner<'a> {
         let health = self.context.health;
         let shares = stores.iter().filter_map(|store| {
             let status = &health.stores.get(store)?.status;
-            status.disk_bytes.checked_div(status.whole_groups.len() as u64)
+            status
+                .disk_bytes
+                .checked_div(status.list_in_sync_groups(self.context.placement).len() as u64)
         });
         shares.min().unwrap_or(0)
     }
@@ -217,6 +224,7 @@ impl<'a> Planner<'a> {
     fn has_space(&self, store: NodeId, byte_count: u64) -> bool {
         !self.recently_full_stores.contains(&store)
             && !self.slow_disk_stores.contains(&store)
+            && !self.drained_stores.contains(store)
             && self.context.health.stores[&store].status.has_space_for(byte_count)
     }
 
@@ -246,6 +254,7 @@ impl<'a> Planner<'a> {
             (
                 !self.has_space(**store, group_bytes),
                 self.recently_failing_stores.contains(store),
+                self.drained_stores.contains(**store),
                 self.shares_rack(**store, stores),
                 self.is_slow(**store) || self.reports_slow_disk(**store),
                 !retiring.contains(store),
@@ -258,11 +267,16 @@ impl<'a> Planner<'a> {
 
     /// Chooses the store that leaves a group that has too many.
     fn choose_surplus(&self, stores: &[NodeId]) -> NodeId {
+        let group = ReplicaGroup { stores: stores.to_vec(), retiring: Vec::new() };
         let surplus = stores.iter().max_by_key(|store| {
+            let others = stores.iter().copied().filter(|other| other != *store);
+            let is_dispensable = self.drained_stores.contains(**store)
+                || !self.drained_stores.lacks_quorum(&group, others);
             let load = self.loads.get(store);
             let has_slow_disk = self.slow_disk_stores.contains(store);
             (
                 load.is_none(),
+                is_dispensable,
                 self.shares_rack(**store, stores),
                 has_slow_disk,
                 self.is_slow(**store),
@@ -335,7 +349,7 @@ impl<'a> Planner<'a> {
     fn choose_stopped_store(&self, group: &ReplicaGroup) -> Option<NodeId> {
         let LeaderContext { catalog, placement, .. } = self.context;
         let is_needed = group.stores.len() <= self.group_size
-            && group.stores.iter().any(|store| self.is_abandoned(*store));
+            && group.stores.iter().any(|store| is_abandoned(self.context, *store));
         let get_machine = |store: &NodeId| placement.topology.get_machine(*store);
         placement.topology.list_nodes(Role::Store).find(|store| {
             is_needed
@@ -344,20 +358,16 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn is_dead(&self, store: NodeId) -> bool {
-        self.context.health.get_silence(store) > self.context.health.timeout * REPLACEMENT_TIMEOUTS
-    }
-
-    /// Returns whether `store` is dead, or its disk has been failing for as long.
-    fn has_failed(&self, store: NodeId) -> bool {
-        let health = self.context.health;
-        self.is_dead(store)
-            || health.get_store_outage(store) > health.timeout * REPLACEMENT_TIMEOUTS
-    }
-
-    /// Returns whether `store` has failed, and an operator has removed it.
-    fn is_abandoned(&self, store: NodeId) -> bool {
-        self.context.catalog.is_departing(store) && self.has_failed(store)
+    /// Adds a store if too few of the members that stay are on undrained machines.
+    fn restore_undrained_quorum(&mut self, group: &mut ReplicaGroup) {
+        let staying =
+            group.stores.iter().filter(|store| !self.context.catalog.is_departing(**store));
+        if self.drained_stores.lacks_quorum(group, staying.copied())
+            && let Some(store) = self.choose_store(&group.stores, &group.retiring)
+            && self.has_space(store, self.estimate_group_bytes(&group.stores))
+        {
+            self.add_store(group, store);
+        }
     }
 
     /// A quorum hides one slow store. Of two, one gets a successor.
@@ -373,7 +383,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Once the remaining stores are whole, retires a surplus store or forgets the retiring ones.
+    /// Once the remaining stores are in sync, retires a surplus store or forgets the retiring ones.
     fn shrink_group(
         &mut self,
         group: &mut ReplicaGroup,
@@ -381,52 +391,16 @@ impl<'a> Planner<'a> {
         last_affected_epoch: Epoch,
         links: &mut HandoffLinks,
     ) {
-        let LeaderContext { health, placement, catalog, .. } = self.context;
-        let supersedes_retiring = |store: &NodeId| {
-            let (generation, epoch) = health.stores[store].status.newest_known;
-            generation == placement.generation
-                && (epoch >= last_affected_epoch
-                    || epoch == catalog.newest.id && !has_open_snapshot(self.context))
-        };
-        let is_whole = |store: &NodeId| {
-            health.is_whole(*store, index)
-                && health.stores[store].status.placement_version == placement.version
-        };
-        let is_current = |store: &NodeId| is_whole(store) && supersedes_retiring(store);
-        // A store with a slower disk is never whole in a busy world, and the quorum hides it.
-        let is_trailing = |store: &NodeId| {
-            health.is_writable(*store)
-                && health.stores[store].status.placement_version == placement.version
-                && health.stores[store].status.trailing_groups.contains(&(index as u32))
-        };
-        let quorum = group.get_quorum();
-        let are_all_ready = |stores: &[NodeId], min_count, is_ready: &dyn Fn(&NodeId) -> bool| {
-            let others = Vec::from_iter(stores.iter().filter(|store| !is_ready(store)));
-            others.is_empty()
-                || stores.len() - others.len() >= min_count && others.into_iter().all(is_trailing)
-        };
-        let is_awaited = |store| !list_awaited_snapshots(self.context, index, store).is_empty();
-        if group.stores.len() > self.group_size {
-            let surplus = self.choose_surplus(&group.stores);
-            let staying = group.stores.iter().copied().filter(|store| *store != surplus);
-            // While a departing store completes the quorum, no slower one becomes whole. It keeps its
-            // data as a retiring store until one has.
-            let min_whole_count = if catalog.is_departing(surplus) { 1 } else { quorum };
-            if are_all_ready(&Vec::from_iter(staying), min_whole_count, &is_whole)
-                && links.verify_retirement(self.context, index as u32, surplus)
-            {
-                self.retire_store(group, surplus);
-            }
-        } else if are_all_ready(&group.stores, quorum, &is_current) {
-            // A store that may have the last copy of a snapshot stays, until it is dead and removed.
-            // One that lacks it may be running on a substitute for a disk that will return.
-            let lacks_pins =
-                group.stores.iter().any(|it| health.get_unavailable_pins(*it, index).is_some());
-            group.retiring.retain(|it| lacks_pins && !catalog.is_departing(*it) || is_awaited(*it));
-        } else if group.stores.iter().all(|store| is_current(store) || self.has_failed(*store))
-            && group.stores.iter().filter(|store| is_current(store)).count() >= group.get_quorum()
+        let retirement =
+            Retirement { context: self.context, index: index as u32, last_affected_epoch };
+        if group.stores.len() <= self.group_size {
+            return group.retiring.retain(|store| !retirement.may_release(*store));
+        }
+        let surplus = self.choose_surplus(&group.stores);
+        if retirement.may_retire(surplus)
+            && links.verify_retirement(self.context, index as u32, surplus)
         {
-            group.retiring.retain(|store| !self.is_abandoned(*store) || is_awaited(*store));
+            self.retire_store(group, surplus);
         }
     }
 
@@ -480,7 +454,11 @@ impl<'a> Planner<'a> {
             let lagging = self.list_lagging_stores(group);
             let is_intact = |store: &NodeId| {
                 self.loads.contains_key(store)
-                    && (health.is_whole(*store, index) || lagging.contains(store))
+                    && (self.context.get_replicas().has_replica(
+                        *store,
+                        index as u32,
+                        Requirement::InSync,
+                    ) || lagging.contains(store))
             };
             group.retiring.is_empty()
                 && group.stores.len() == self.group_size

@@ -150,7 +150,7 @@ impl Handoffs {
         if health.clock > self.start_time + health.timeout * PRELOAD_TIMEOUTS
             || !handoff.targets.values().all(|target| context.catalog.is_assignable(*target))
             || context.catalog.newest.id > handoff.preload
-                && health.list_unavailable_snapshots().contains(&handoff.preload)
+                && context.get_replicas().list_unavailable_snapshots().contains(&handoff.preload)
         {
             tracing::warn!(
                 "cancelling a handoff whose targets have not preloaded, or are being emptied"
@@ -164,7 +164,8 @@ impl Handoffs {
             && check_targets(context, handoff, |status| {
                 status.is_preloaded && status.placement_version == placement.version
             })
-            && (0..placement.groups.len()).all(|index| health.has_quorum(placement, index))
+            && (0..placement.groups.len())
+                .all(|index| context.get_replicas().has_write_quorum(index as u32))
             && placement.members.keys().all(|server| {
                 health.is_responsive(*server) || context.catalog.is_on_probation(*server)
             });

@@ -7,9 +7,9 @@ use worldcut_protocol::ids::{Epoch, Incarnation, NodeId, Role};
 use worldcut_protocol::inventory;
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::{Member, Placement};
-use worldcut_protocol::protocol::control::{
-    GatewayStatus, ServerLoad, ServerStatus, StoreStatus, UnavailablePins,
-};
+use worldcut_protocol::protocol::control::{GatewayStatus, ServerLoad, ServerStatus};
+use worldcut_protocol::protocol::store_status::StoreStatus;
+use worldcut_protocol::replicas::StoreStatuses;
 use worldcut_protocol::router::Port;
 use worldcut_protocol::settings::{FailureSettings, HEARTBEAT_PERIOD};
 use worldcut_protocol::timeouts::{MAX_CONTROL_SILENCE, MIN_TAKEOVER_TIMEOUT};
@@ -83,6 +83,12 @@ pub(super) struct Health {
     pub servers: BTreeMap<NodeId, ServerRecord>,
     pub stores: BTreeMap<NodeId, StoreRecord>,
     pub gateways: BTreeMap<NodeId, GatewayStatus>,
+}
+
+impl StoreStatuses for Health {
+    fn get_store_status(&self, store: NodeId) -> Option<&StoreStatus> {
+        self.stores.get(&store).filter(|_| self.is_up(store)).map(|record| &record.status)
+    }
 }
 
 impl Health {
@@ -348,36 +354,6 @@ impl Health {
 
     pub(super) fn is_writable(&self, store: NodeId) -> bool {
         self.is_up(store) && self.stores[&store].status.disk_error.is_none()
-    }
-
-    /// Returns whether `store` is up and holds all the data of the group at `group_index`, except
-    /// for pinned snapshots that no store can supply.
-    pub(super) fn is_whole(&self, store: NodeId, group_index: usize) -> bool {
-        self.is_up(store) && self.stores[&store].status.whole_groups.contains(&(group_index as u32))
-            || self.get_unavailable_pins(store, group_index).is_some()
-    }
-
-    pub(super) fn get_unavailable_pins(
-        &self,
-        store: NodeId,
-        group_index: usize,
-    ) -> Option<&UnavailablePins> {
-        let record = self.stores.get(&store).filter(|_| self.is_up(store))?;
-        record.status.unavailable_pins.get(&(group_index as u32))
-    }
-
-    /// Returns the pinned snapshots of which a store that is up can get no complete copy.
-    pub(super) fn list_unavailable_snapshots(&self) -> BTreeSet<Epoch> {
-        let records = self.stores.iter().filter(|(store, _)| self.is_up(**store));
-        inventory::list_unavailable_snapshots(&records.map(|(id, it)| (*id, &it.status)).collect())
-    }
-
-    /// Returns whether enough stores of a group work for its parts to become durable.
-    pub(super) fn has_quorum(&self, placement: &Placement, group_index: usize) -> bool {
-        let group = &placement.groups[group_index];
-        let counts =
-            |store: &&NodeId| self.is_writable(**store) && self.is_whole(**store, group_index);
-        group.stores.iter().filter(counts).count() >= group.get_quorum()
     }
 
     /// Returns whether most of the nodes that have reported to this leader are now silent. The

@@ -21,6 +21,7 @@ use super::broadcast::Broadcaster;
 use super::catalog::{Catalog, RequestKey};
 use super::confirmations::ConfirmationQueue;
 use super::consensus::RaftNode;
+use super::deletion_proofs::DeletionProofs;
 use super::groups::GroupMaintenance;
 use super::handoff::Handoffs;
 use super::health::Health;
@@ -66,6 +67,7 @@ pub(super) struct Leader {
     superseded_stores: BTreeMap<NodeId, Duration>,
     recovery: Recovery,
     groups: GroupMaintenance,
+    deletion_proofs: DeletionProofs,
     handoffs: Handoffs,
     probations: Probations,
     splitter: Splitter,
@@ -136,6 +138,7 @@ impl Leader {
             superseded_stores: BTreeMap::new(),
             recovery: Recovery::default(),
             groups: GroupMaintenance::default(),
+            deletion_proofs: DeletionProofs::default(),
             handoffs: Handoffs::default(),
             probations: Probations::default(),
             splitter: Splitter::default(),
@@ -177,6 +180,12 @@ impl Leader {
                 self.check_store(from, &status, catalog);
                 self.observed.health.record_store(from, *status);
                 self.check_generation_record(catalog);
+                if let Some(context) = self.observed.get_context(catalog)
+                    && self.observed.is_authoritative(catalog)
+                    && let Some(proof) = self.deletion_proofs.handle_status(now, from, context)
+                {
+                    effects.send(from, Message::DeletionProof(Box::new(proof)));
+                }
                 version
             }
             (Role::Store, Message::Superseded { term }) if is_known && term > self.term => {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::SHARDS_NEED_REWRITE;
+use worldcut_protocol::replicas::Requirement;
 
 use super::join_names;
 use super::observations::LeaderContext;
@@ -40,10 +41,9 @@ impl LostChains {
     }
 }
 
-/// Returns whether no store of the group at `index` has the group's newest complete snapshot.
+/// Returns whether no holder of the group at `index` has the group's newest complete snapshot.
 pub(super) fn is_chain_lost(context: LeaderContext, index: usize) -> bool {
-    let stores = &context.placement.groups[index].stores;
-    !stores.iter().any(|store| context.health.is_whole(*store, index))
+    context.get_replicas().count_replicas(index as u32, Requirement::Recent) == 0
 }
 
 /// Lists the shards whose chains are lost.

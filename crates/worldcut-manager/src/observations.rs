@@ -6,6 +6,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::node::NodeConfig;
 use worldcut_protocol::placement::Placement;
+use worldcut_protocol::replicas::Replicas;
 use worldcut_protocol::settings::Settings;
 use worldcut_protocol::topology::Topology;
 
@@ -29,7 +30,11 @@ pub(super) struct LeaderContext<'a> {
     pub leader_id: LeaderId,
 }
 
-impl LeaderContext<'_> {
+impl<'a> LeaderContext<'a> {
+    pub(super) fn get_replicas(&self) -> Replicas<'a> {
+        Replicas { placement: self.placement, statuses: self.health }
+    }
+
     /// Returns whether `server` owns a shard or is about to.
     pub(super) fn is_in_use(&self, server: NodeId) -> bool {
         let mut targets =

@@ -11,7 +11,7 @@ use worldcut_protocol::inventory::{RecoveryRecord, Relation};
 use worldcut_protocol::lineage::{Cause, Lineage};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{RecoveryChoice, SnapshotInfo};
-use worldcut_protocol::protocol::control::StoreStatus;
+use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::settings::Settings;
 use worldcut_protocol::topology::Topology;
 

@@ -9,7 +9,8 @@ use std::time::Duration;
 use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::placement::ReplicaGroup;
 use worldcut_protocol::protocol::admin::SnapshotInfo;
-use worldcut_protocol::protocol::control::StoreStatus;
+use worldcut_protocol::protocol::store_status::StoreStatus;
+use worldcut_protocol::replicas::Requirement;
 use worldcut_protocol::settings::RetentionSettings;
 
 use super::catalog::{Catalog, Change, KeptSnapshot, RetentionReason};
@@ -124,9 +125,12 @@ pub(super) fn describe_excess(
 /// member that is still copying is not needed either.
 fn is_in_service(context: LeaderContext, store: NodeId) -> bool {
     let is_needed = |(index, group): (usize, &ReplicaGroup)| {
-        let is_whole = |store: &&NodeId| context.health.is_whole(**store, index);
+        let is_in_sync = |store: &&NodeId| {
+            context.get_replicas().has_replica(**store, index as u32, Requirement::InSync)
+        };
         group.stores.contains(&store)
-            && (is_whole(&&store) || group.stores.iter().filter(is_whole).count() < REPLICA_COUNT)
+            && (is_in_sync(&&store)
+                || group.stores.iter().filter(is_in_sync).count() < REPLICA_COUNT)
     };
     context.health.is_up(store) && context.placement.groups.iter().enumerate().any(is_needed)
 }

@@ -9,6 +9,7 @@ use worldcut_protocol::placement::ReplicaGroup;
 use worldcut_protocol::protocol::admin::{
     ClusterState, ClusterStatus, NodeStatus, RECOVERY_IN_PROGRESS,
 };
+use worldcut_protocol::replicas::Requirement;
 
 use super::catalog::Catalog;
 use super::consensus::RaftNode;
@@ -247,7 +248,7 @@ fn list_node_warnings(
 }
 
 fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
-    let LeaderContext { catalog, placement, health, .. } = context;
+    let LeaderContext { catalog, placement, .. } = context;
     let mut warnings = Vec::new();
     if let Some(fault) = &catalog.fault
         && context.unix_time_ms.abs_diff(fault.unix_time_ms) < FAULT_WARNING_MS
@@ -270,10 +271,15 @@ fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
         return warnings;
     }
     let (mut degraded, mut unwritable) = (Vec::new(), Vec::new());
-    for (index, group) in placement.groups.iter().enumerate() {
-        if !health.has_quorum(placement, index) {
+    let replicas = context.get_replicas();
+    for (index, group) in (0..).zip(&placement.groups) {
+        if !replicas.has_write_quorum(index) {
             unwritable.push(index);
-        } else if !group.stores.iter().all(|store| health.is_whole(*store, index)) {
+        } else if !group
+            .stores
+            .iter()
+            .all(|it| replicas.has_replica(*it, index, Requirement::InSync))
+        {
             degraded.push(index);
         }
     }
@@ -283,7 +289,7 @@ fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
             join_names(unwritable)
         ));
     }
-    let mut unavailable = health.list_unavailable_snapshots();
+    let mut unavailable = replicas.list_unavailable_snapshots();
     unavailable.retain(|id| catalog.find_snapshot(*id).is_some_and(|info| info.is_retained));
     if !unavailable.is_empty() {
         warnings.push(format!(
@@ -292,8 +298,9 @@ fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
             join_names(unavailable)
         ));
     }
-    warnings.extend(super::last_copies::describe_waiting_removal(context));
+    warnings.extend(super::retirement::describe_waiting_removal(context));
     warnings.extend(topology_change::describe_waiting_removal(context));
+    warnings.extend(super::drains::describe_unfinished_drain(context));
     if !degraded.is_empty() {
         warnings.push(format!("a replica is missing in groups {}", join_names(degraded)));
     }

@@ -4,7 +4,7 @@ mod epoch_set;
 mod fragments;
 mod recovery_record;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,10 +12,9 @@ use serde::{Deserialize, Serialize};
 pub use self::epoch_set::EpochSet;
 pub use self::fragments::{Fragment, REPAIR_ORIGIN_COUNT, can_join_fragments};
 pub use self::recovery_record::{Completion, RecordVersion, RecoveryRecord};
-use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
+use crate::ids::{Epoch, Generation, ShardId, Tick};
 use crate::lineage::{Cause, HistoryId, Lineage};
 use crate::placement::{Pins, Placement};
-use crate::protocol::control::StoreStatus;
 
 /// The part of a store's status that a leader of another history, or of none, needs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -70,42 +69,6 @@ impl CatalogCopy {
     pub fn compare(&self, complete: Epoch, other: &Lineage) -> Relation {
         Relation::between(self.get_lineage().unwrap_or(other), complete, other)
     }
-}
-
-/// Returns the pinned snapshots of which none of the running stores, whose `statuses` these are, can
-/// supply a complete copy. A store's own report may be from an outage of its sources that has ended.
-pub fn list_unavailable_snapshots(statuses: &BTreeMap<NodeId, &StoreStatus>) -> BTreeSet<Epoch> {
-    let can_answer = |store: &NodeId| {
-        statuses.get(store).is_some_and(|it| it.disk_error.is_none() && it.read_error.is_none())
-    };
-    let reports = statuses.values().flat_map(|status| &status.unavailable_pins);
-    let reports = reports.filter(|(_, pins)| !pins.possible_sources.iter().any(can_answer));
-    let missing =
-        reports.flat_map(|(group, pins)| pins.snapshots.iter().map(move |id| (group, id)));
-    let missing = BTreeSet::from_iter(missing).into_iter();
-    let lost =
-        missing.filter(|(group, id)| !statuses.values().any(|it| has_snapshot(it, **group, **id)));
-    lost.map(|(_, id)| *id).collect()
-}
-
-/// Returns whether `status` confirms that its store has `group`'s part of snapshot `id`, which is
-/// pinned or the newest. The store may still lag behind a recent one; see [`is_up_to_date`].
-pub fn has_snapshot(status: &StoreStatus, group: u32, id: Epoch) -> bool {
-    match status.unavailable_pins.get(&group) {
-        Some(pins) => !pins.snapshots.contains(&id),
-        None => status.whole_groups.contains(&group) || status.other_pins.contains(&(group, id)),
-    }
-}
-
-/// Returns whether [`has_snapshot`] is exact for `group`, every pin of `placement` and snapshot `newest`.
-pub fn is_up_to_date(
-    status: &StoreStatus,
-    group: u32,
-    placement: &Placement,
-    newest: Epoch,
-) -> bool {
-    (status.placement_version, status.newest_known.1) == (placement.version, newest)
-        && !status.lagging_groups.contains(&group)
 }
 
 /// How one node's knowledge relates to another lineage.

@@ -27,6 +27,7 @@ pub mod origin;
 pub mod placement;
 pub mod protocol;
 pub mod quarantine;
+pub mod replicas;
 pub mod router;
 pub mod rows;
 pub mod settings;

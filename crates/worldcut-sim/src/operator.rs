@@ -7,7 +7,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_protocol::protocol::control::StoreStatus;
+use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::topology::Topology;
 
 use crate::cluster::Cluster;

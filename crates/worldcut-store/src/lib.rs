@@ -61,8 +61,9 @@ use worldcut_protocol::node::{Effects, Node, NodeConfig, Time};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminReply;
-use worldcut_protocol::protocol::control::{Directive, StoreStatus};
+use worldcut_protocol::protocol::control::Directive;
 use worldcut_protocol::protocol::storage::FetchRequest;
+use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::topology::Topology;
 
 use self::appender::{Appender, Commit};

@@ -13,7 +13,8 @@ use worldcut_protocol::disk::{Disk, RecordFile};
 use worldcut_protocol::inventory::{RecordVersion, RecoveryRecord};
 use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::node::{Effects, JobClass};
-use worldcut_protocol::protocol::control::{Directive, UNREAD_FILE_ERROR};
+use worldcut_protocol::protocol::control::Directive;
+use worldcut_protocol::protocol::store_status::UNREAD_FILE_ERROR;
 
 use super::migration::decode_recovery;
 use super::{Event, Store, StoreEvent};

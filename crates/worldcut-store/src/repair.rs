@@ -12,7 +12,6 @@ use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::inventory::REPAIR_ORIGIN_COUNT;
 use worldcut_protocol::node::{NodeConfig, Time};
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::control::UnavailablePins;
 use worldcut_protocol::protocol::storage::FetchReply;
 use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
 
@@ -212,19 +211,9 @@ impl Repairer {
         }
     }
 
-    /// Adds the pins that `shard` lacks to `pins`. Returns false if a repair may still supply one.
-    pub(super) fn collect_unavailable_pins(
-        &self,
-        shard: ShardId,
-        mut missing_pins: impl Iterator<Item = Epoch>,
-        pins: &mut UnavailablePins,
-    ) -> bool {
-        missing_pins.all(|pin| {
-            let Some(sources) = self.unavailable_pins.get(&(pin, shard)) else { return false };
-            pins.snapshots.insert(pin);
-            pins.possible_sources.extend(sources);
-            true
-        })
+    /// Returns the holders that did not answer, if the last repair of `pin` for `shard` found no source.
+    pub(super) fn get_silent_sources(&self, shard: ShardId, pin: Epoch) -> Option<&[NodeId]> {
+        self.unavailable_pins.get(&(pin, shard)).map(Vec::as_slice)
     }
 
     /// Forgets the answers of the holders, which have changed.

@@ -39,7 +39,7 @@ pub(super) struct Requirements {
     /// Each `complete` received in this generation, oldest first.
     history: VecDeque<(Time, Epoch)>,
     /// The oldest `complete` received within [`MAX_REPLICA_LAG`], and since the groups changed.
-    recent: Epoch,
+    pub recent: Epoch,
     /// Layers of this generation up to this epoch are old enough to merge.
     horizon: Epoch,
     /// The last epoch of the newest handoff that has one, and a placement that shows it.

@@ -12,7 +12,8 @@ use worldcut_protocol::ids::{Generation, Incarnation, NodeId};
 use worldcut_protocol::protocol::admin::{
     ClusterState, ClusterStatus, OPERATOR_RESTORED, RollbackInfo,
 };
-use worldcut_protocol::protocol::control::{ServerLoad, StoreStatus};
+use worldcut_protocol::protocol::control::ServerLoad;
+use worldcut_protocol::protocol::store_status::StoreStatus;
 
 use super::clock::RunClock;
 use super::recording::{Interval, Observations, ServerSample, Usage};

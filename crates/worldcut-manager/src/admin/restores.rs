@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use worldcut_protocol::ids::Epoch;
-use worldcut_protocol::inventory::{has_snapshot, is_up_to_date};
 use worldcut_protocol::protocol::admin::AdminReply;
-use worldcut_protocol::protocol::control::StoreStatus;
+use worldcut_protocol::replicas::Requirement;
 use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
 
 use super::{Evaluator, NOT_STARTED, Step, StepResult, WaitingRequest};
@@ -45,7 +44,7 @@ impl Evaluator<'_> {
     ) -> StepResult {
         let LeaderContext { catalog, health, .. } = self.context;
         let base = self.find_snapshot(id)?;
-        if health.list_unavailable_snapshots().contains(&id) {
+        if self.context.get_replicas().list_unavailable_snapshots().contains(&id) {
             return Err(format!("cannot restore: no running store has all of snapshot {id}"));
         }
         let is_repeated = health.clock < waiting.repeat_time + START_TIMEOUT;
@@ -130,15 +129,14 @@ impl Evaluator<'_> {
         id: Epoch,
         is_repeated: bool,
     ) -> Result<Option<Step>, String> {
-        let LeaderContext { placement, catalog, health, .. } = self.context;
-        let is_exact = |status: &StoreStatus, group, id| {
-            status.other_pins.contains(&(group, id))
-                || has_snapshot(status, group, id)
-                    && is_up_to_date(status, group, placement, catalog.newest.id)
+        let LeaderContext { placement, health, .. } = self.context;
+        let require_recent = |id| match placement.pinned.contains(&id) {
+            true => Requirement::Snapshot(id),
+            false => Requirement::Recent,
         };
         let pause_deadline = progress.pause_deadline.take();
-        let result = self.check_stored_copies(id, has_snapshot).and_then(|()| {
-            let result = self.check_stored_copies(id, is_exact);
+        let result = self.check_stored_copies(id, require_recent).and_then(|()| {
+            let result = self.check_stored_copies(id, Requirement::Snapshot);
             let deadline = health.clock + MAX_REPLICA_LAG + health.timeout;
             progress.pause_deadline =
                 (result.is_err() && is_repeated).then(|| pause_deadline.unwrap_or(deadline));
@@ -159,15 +157,13 @@ impl Evaluator<'_> {
     fn check_stored_copies(
         &self,
         id: Epoch,
-        is_confirmed: impl Fn(&StoreStatus, u32, Epoch) -> bool,
+        get_requirement: impl Fn(Epoch) -> Requirement,
     ) -> Result<(), String> {
-        let context @ LeaderContext { placement, catalog, health, .. } = self.context;
+        let context @ LeaderContext { placement, catalog, .. } = self.context;
         let list_unconfirmed = |id: Epoch| {
             Vec::from_iter(placement.topology.map.list_shards().filter(|shard| {
                 let group = placement.shards[shard.to_index()].group;
-                let stores = placement.get_group(*shard).list_holders();
-                let mut running = stores.filter(|store| health.is_up(*store));
-                !running.any(|store| is_confirmed(&health.stores[&store].status, group, id))
+                context.get_replicas().count_replicas(group, get_requirement(id)) == 0
             }))
         };
         let unsaved = list_unconfirmed(catalog.newest.id);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use worldcut_protocol::inventory::RecordVersion;
 use worldcut_protocol::placement::ReplicaGroup;
 use worldcut_protocol::protocol::admin::{AdminReply, SnapshotInfo};
-use worldcut_protocol::protocol::control::StoreStatus;
+use worldcut_protocol::protocol::store_status::StoreStatus;
 
 use super::{Evaluator, Step, StepResult, WaitingRequest};
 use crate::observations::LeaderContext;

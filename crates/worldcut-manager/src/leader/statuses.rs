@@ -6,7 +6,8 @@ use worldcut_protocol::defect::Defect;
 use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, Role};
 use worldcut_protocol::inventory::Relation;
 use worldcut_protocol::node::Time;
-use worldcut_protocol::protocol::control::{MAX_OPEN_SNAPSHOTS, ServerStatus, StoreStatus};
+use worldcut_protocol::protocol::control::{MAX_OPEN_SNAPSHOTS, ServerStatus};
+use worldcut_protocol::protocol::store_status::StoreStatus;
 
 use super::Leader;
 use crate::catalog::Catalog;

@@ -306,7 +306,7 @@ fn a_live_or_dead_machine_is_replaced_and_only_a_dead_server_costs_a_rollback() 
 fn fill_disk(cluster: &mut Cluster, store: NodeId) {
     cluster.edit_store_status(store, |status| {
         status.disk_error = Some("no space".into());
-        status.whole_groups.clear();
+        status.replicas.clear();
     });
 }
 
@@ -334,7 +334,10 @@ fn replace_store(cluster: &mut Cluster, removed: NodeId) {
 fn a_store_is_replaced_while_another_trails_the_newest_snapshot() {
     let mut cluster = Cluster::launch(3, 3);
     cluster.edit_store_status(to_store(1), |status| {
-        status.trailing_groups = std::mem::take(&mut status.whole_groups);
+        status
+            .replicas
+            .values_mut()
+            .for_each(|it| it.newest_epoch = status.recent_epoch.checked_sub(1));
     });
     replace_store(&mut cluster, to_store(2));
 }

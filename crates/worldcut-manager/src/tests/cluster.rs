@@ -14,7 +14,8 @@ use worldcut_protocol::node::{Effects, Job, Node, NodeConfig, Time};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState, ClusterStatus};
-use worldcut_protocol::protocol::control::{Directive, ServerStatus, StoreStatus};
+use worldcut_protocol::protocol::control::{Directive, ServerStatus};
+use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::settings::Settings;
 use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 

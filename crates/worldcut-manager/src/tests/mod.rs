@@ -6,6 +6,8 @@ mod admin;
 mod builds;
 mod cluster;
 mod consensus;
+mod deletion_proofs;
+mod drains;
 mod format;
 mod health;
 mod monitoring;

@@ -10,8 +10,9 @@ use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::control::{
     BatchCounts, BatchTotal, Directive, GatewayStatus, PartReport, ServerLoad, ServerStatus,
-    ShardLoad, StoreStatus,
+    ShardLoad,
 };
+use worldcut_protocol::protocol::store_status::{DeletionProof, ReplicaState, StoreStatus};
 use worldcut_protocol::split::SplitOrder;
 
 pub(super) struct FakeNode {
@@ -26,6 +27,7 @@ pub(super) struct FakeNode {
     /// The newest total of each epoch of the current generation.
     pub totals: BTreeMap<Epoch, BatchTotal>,
     pub split_orders: Vec<SplitOrder>,
+    pub deletion_proofs: Vec<DeletionProof>,
     record_version: RecordVersion,
     /// A store keeps this across restarts.
     pub newest_known: (Generation, Epoch),
@@ -40,6 +42,7 @@ impl FakeNode {
         let directive = Directive::default();
         Self {
             split_orders: Vec::new(),
+            deletion_proofs: Vec::new(),
             record_version: RecordVersion::default(),
             id,
             incarnation,
@@ -81,6 +84,7 @@ impl FakeNode {
                     };
                 }
             }
+            Message::DeletionProof(proof) => self.deletion_proofs.push(*proof),
             Message::SplitOrder(fenced) => self.split_orders.push(fenced.order),
             Message::RecoveryRecord(record)
                 if self.placement.as_ref().is_some_and(|it| it.get_id().0 == record.history) =>
@@ -104,6 +108,8 @@ impl FakeNode {
                     self.placement.iter().flat_map(|placement| (0..).zip(&placement.groups));
                 let held =
                     groups.filter(|(_, group)| group.list_holders().any(|store| store == self.id));
+                let replica =
+                    ReplicaState { newest_epoch: Some(self.newest_known.1), ..Default::default() };
                 Message::StoreStatus(Box::new(StoreStatus {
                     incarnation,
                     placement_version,
@@ -125,7 +131,9 @@ impl FakeNode {
                         },
                         ..Inventory::default()
                     })),
-                    whole_groups: held.map(|(index, _)| index).collect(),
+                    replicas: held.map(|(index, _)| (index, replica.clone())).collect(),
+                    recent_epoch: self.newest_known.1,
+                    directive_echo: (self.directive.term, self.directive.send_time),
                     ..StoreStatus::default()
                 }))
             }

@@ -60,7 +60,9 @@ fn a_dead_store_retires_until_its_successors_are_whole_and_is_used_again_when_it
     for store in (1..6).map(to_store) {
         let groups = (0..).zip(&before.groups).filter(|(_, group)| group.stores.contains(&store));
         let held: Vec<u32> = groups.map(|(index, _)| index).collect();
-        cluster.edit_store_status(store, move |status| status.whole_groups = held.clone());
+        cluster.edit_store_status(store, move |status| {
+            status.replicas.retain(|index, _| held.contains(index))
+        });
     }
     cluster.kill_node(to_store(0));
     cluster.run_for(8 * SECOND);
@@ -258,9 +260,7 @@ fn a_retiring_store_stays_while_it_may_have_the_last_copy_of_a_snapshot() {
     let mut cluster = Cluster::launch(6, 6);
     for store in (1..6).map(to_store) {
         cluster.edit_store_status(store, |status| {
-            let pins = status.unavailable_pins.entry(0).or_default();
-            pins.snapshots.insert(2);
-            pins.possible_sources.insert(to_store(0));
+            status.replicas.entry(0).or_default().add_missing_pin(2, Some(&[to_store(0)]));
         });
     }
     cluster.kill_node(to_store(0));
@@ -275,7 +275,7 @@ fn a_retiring_store_on_an_empty_disk_stays_until_a_lost_snapshot_is_found() {
     let mut cluster = Cluster::launch(6, 6);
     for store in (1..6).map(to_store) {
         cluster.edit_store_status(store, |status| {
-            status.unavailable_pins.entry(0).or_default().snapshots.insert(2);
+            status.replicas.entry(0).or_default().add_missing_pin(2, Some(&[]));
         });
     }
     cluster.kill_node(to_store(0));
@@ -284,7 +284,7 @@ fn a_retiring_store_on_an_empty_disk_stays_until_a_lost_snapshot_is_found() {
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.get_placement().groups[0].retiring, [to_store(0)]);
     for store in (1..6).map(to_store) {
-        cluster.edit_store_status(store, |status| status.unavailable_pins.clear());
+        cluster.edit_store_status(store, |_| {});
     }
     cluster.run_for(30 * SECOND);
     assert!(cluster.get_placement().groups[0].retiring.is_empty());
@@ -344,7 +344,10 @@ fn no_store_is_replaced_after_a_disk_error_that_all_stores_had() {
 pub(super) fn slow_down_disk(cluster: &mut Cluster, index: u32) {
     cluster.edit_store_status(to_store(index), |status| {
         status.has_slow_disk = true;
-        status.trailing_groups = std::mem::take(&mut status.whole_groups);
+        status
+            .replicas
+            .values_mut()
+            .for_each(|it| it.newest_epoch = status.recent_epoch.checked_sub(1));
     });
 }
 
@@ -375,7 +378,7 @@ fn a_lagging_store_is_replaced_although_some_of_its_writes_exceed_the_timeout() 
     for _ in 0..12 {
         cluster.edit_store_status(to_store(1), |status| {
             (status.has_slow_disk, status.disk_error) = (true, Some("a write is overdue".into()));
-            status.whole_groups.clear();
+            status.replicas.clear();
         });
         cluster.run_for(SECOND);
         slow_down_disk(&mut cluster, 1);

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::control::{GatewayStatus, ServerLoad, StoreStatus};
+use super::control::{GatewayStatus, ServerLoad};
+use super::store_status::StoreStatus;
 use super::telemetry::HandlerUsage;
 use super::trace::TraceSummary;
 use super::trust::CertificateInfo;

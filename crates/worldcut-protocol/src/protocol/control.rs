@@ -10,7 +10,7 @@
 //!    audit passes, the leader commits `e` through Raft and announces `complete = e`. That also
 //!    supersedes any earlier open snapshot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -18,9 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::Lane;
 use super::tick_gap::LongTickGap;
 use crate::audit::Audit;
-use crate::capacity::{GroupUsage, is_low_on_space};
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
-use crate::inventory::{Inventory, RecordVersion, StoredHead};
 use crate::lineage::HistoryId;
 use crate::node::Time;
 use crate::quarantine::HandlerId;
@@ -257,57 +255,6 @@ pub struct ShardLoad {
     pub cells: Vec<CellLoad>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StoreStatus {
-    pub incarnation: Incarnation,
-    pub placement_version: u64,
-    /// The highest `(generation, complete)` that the store has seen, even before a restart.
-    /// If the catalog is behind it, the managers have lost state and the cluster blocks.
-    pub newest_known: (Generation, Epoch),
-    /// The generation of the placement on the store's disk.
-    pub synced_generation: Option<(HistoryId, Generation)>,
-    /// The highest snapshot that the placement on the store's disk pins, or 0.
-    pub highest_synced_pin: Epoch,
-    /// The version of the last recovery record that this process has synced.
-    pub synced_record_version: RecordVersion,
-    pub head: StoredHead,
-    /// Present unless the directive is of the store's history.
-    pub inventory: Option<Box<Inventory>>,
-    /// The indices of the groups for which the store holds every pinned snapshot and a recent
-    /// complete one, for every shard. While a group has a retiring store, that is `newest_known`.
-    /// A pinned snapshot that every holder lacks is not required.
-    pub whole_groups: Vec<u32>,
-    /// The groups for which the store holds every pinned snapshot, and one that no store can have
-    /// counted for after leaving the group. That one may be too old for `whole_groups`.
-    pub trailing_groups: Vec<u32>,
-    /// Those of `whole_groups` and `unavailable_pins` of which the store may lack snapshot
-    /// `newest_known`, or a pin that is new in `placement_version`.
-    pub lagging_groups: BTreeSet<u32>,
-    /// By group index, if the store lacks nothing else of the group.
-    pub unavailable_pins: BTreeMap<u32, UnavailablePins>,
-    /// The pinned snapshots that the store has of its other groups, each with the group's index.
-    pub other_pins: BTreeSet<(u32, Epoch)>,
-    pub disk_bytes: u64,
-    /// By group index, for every group of which the store has a layer.
-    pub group_usage: BTreeMap<u32, GroupUsage>,
-    /// The free space of the store's file system, as of its last write or removal.
-    pub free_bytes: Option<u64>,
-    /// The bytes written since the process started, compaction and repair included.
-    pub written_bytes: u64,
-    /// The bytes of blocks fetched from other stores since the process started.
-    pub repaired_bytes: u64,
-    pub corrupt_block_count: u64,
-    /// The store keeps data that failed a read or a checksum, and that a later read may find intact.
-    pub has_damaged_data: bool,
-    /// The last write of the log took over `MAX_REPLICA_LAG`, so the store cannot be whole in a busy world.
-    pub has_slow_disk: bool,
-    /// Why the disk is failing: writes or reads fail, or a job hangs.
-    pub disk_error: Option<String>,
-    /// Why `newest_known` and `inventory` may omit what the store has acknowledged: it has unread or
-    /// corrupt files. Its status then proves nothing about what does not exist.
-    pub read_error: Option<String>,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayStatus {
     pub incarnation: Incarnation,
@@ -320,31 +267,3 @@ pub struct GatewayStatus {
     pub available_memory_bytes: Option<u64>,
 }
 
-/// Pinned snapshots of which a store lacks a shard that no other store has been able to supply.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UnavailablePins {
-    pub snapshots: BTreeSet<Epoch>,
-    /// The holders that did not answer, and so may have the last copy.
-    pub possible_sources: BTreeSet<NodeId>,
-}
-
-pub const UNREAD_FILE_ERROR: &str = "cannot read recovery";
-
-impl StoreStatus {
-    /// Returns whether the store still retries the read of its `recovery` file.
-    pub fn has_unread_record(&self) -> bool {
-        self.disk_error.as_deref() == Some(UNREAD_FILE_ERROR)
-    }
-
-    /// Returns whether the archive fills over two thirds of the space that it could have.
-    pub fn is_low_on_space(&self) -> bool {
-        self.free_bytes.is_some_and(|free_bytes| is_low_on_space(free_bytes, self.disk_bytes))
-    }
-
-    /// Returns whether the store could take `byte_count` more bytes without being low on space.
-    pub fn has_space_for(&self, byte_count: u64) -> bool {
-        let archive_bytes = self.disk_bytes.saturating_add(byte_count);
-        self.free_bytes
-            .is_none_or(|free| !is_low_on_space(free.saturating_sub(byte_count), archive_bytes))
-    }
-}

@@ -8,6 +8,7 @@ pub mod marker;
 pub mod probe;
 pub mod session;
 pub mod storage;
+pub mod store_status;
 pub mod telemetry;
 pub mod tick_gap;
 pub mod trace;
@@ -45,7 +46,9 @@ pub enum Message {
     /// Router to a server: the same total, summed on its way across the grid.
     Marker(Box<marker::Marker>),
     /// Store to the leader, on each heartbeat.
-    StoreStatus(Box<control::StoreStatus>),
+    StoreStatus(Box<store_status::StoreStatus>),
+    /// Leader to a store whose status has a `deletion_request`.
+    DeletionProof(Box<store_status::DeletionProof>),
     /// Store to the leader, after each sync that adds to it.
     StoreReport(control::StoreReport),
     /// Gateway to the leader, on each heartbeat.
@@ -144,6 +147,7 @@ impl Message {
                 | Self::ServerStatus(_)
                 | Self::BatchTotal(_)
                 | Self::StoreStatus(_)
+                | Self::DeletionProof(_)
                 | Self::StoreReport(_)
                 | Self::GatewayStatus(_)
                 | Self::Telemetry(_)

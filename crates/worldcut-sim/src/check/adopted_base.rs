@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::placement::Placement;
-use worldcut_protocol::protocol::control::StoreStatus;
+use worldcut_protocol::protocol::store_status::StoreStatus;
+use worldcut_protocol::replicas::Requirement;
 
 /// An older snapshot that `--accept-data-loss` has chosen. No store had to keep it until then.
 pub(super) struct AdoptedBase {
@@ -23,7 +24,11 @@ impl AdoptedBase {
         let id = status.synced_generation.map(|(history, _)| (history, status.placement_version));
         let is_whole = |shard: &ShardId| {
             id == Some(placement.get_id())
-                && status.whole_groups.contains(&placement.shards[shard.to_index()].group)
+                && status.has_replica(
+                    placement,
+                    placement.shards[shard.to_index()].group,
+                    Requirement::AllSince(status.recent_epoch),
+                )
         };
         for shard in placement.topology.map.list_shards().filter(is_whole) {
             self.whole_stores.entry(shard).or_default().insert(store);

@@ -30,7 +30,9 @@ use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_protocol::protocol::control::{MAX_OPEN_SNAPSHOTS, StoreStatus};
+use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
+use worldcut_protocol::protocol::store_status::StoreStatus;
+use worldcut_protocol::replicas::Requirement;
 
 use crate::cluster::Cluster;
 use crate::game::ActionIndex;
@@ -200,7 +202,8 @@ impl Checker {
                 self.record_store_status(from, status, cluster.get_time());
                 if let Some(placement) = self.catalog.get_placement() {
                     let disk = cluster.get_disk(from);
-                    self.replicas.track_whole_groups(from, disk, &status.whole_groups, placement);
+                    let groups = status.list_in_sync_groups(placement);
+                    self.replicas.track_whole_groups(from, disk, &groups, placement);
                 }
                 if self.replicas.has_removed_file(from, cluster) {
                     self.check_kept_snapshots(cluster)?;
@@ -411,9 +414,13 @@ impl Checker {
         {
             base.record_status(store, status, placement);
         }
-        let groups = self.catalog.get_placement().into_iter().flat_map(|current| &current.groups);
-        let group_count = groups.filter(|group| group.stores.contains(&store)).count();
-        match status.corrupt_block_count > 0 && status.whole_groups.len() == group_count {
+        let requirement = Requirement::AllSince(status.recent_epoch);
+        let is_repaired = self.catalog.get_placement().is_none_or(|placement| {
+            let mut groups =
+                (0..).zip(&placement.groups).filter(|(_, it)| it.stores.contains(&store));
+            groups.all(|(index, _)| status.has_replica(placement, index, requirement))
+        });
+        match status.corrupt_block_count > 0 && is_repaired {
             true => self.repaired_stores.insert(store),
             false => self.repaired_stores.remove(&store),
         };

@@ -12,6 +12,7 @@ use worldcut_protocol::lineage::{History, HistoryId, Lineage};
 use worldcut_protocol::placement::ReplicaGroup;
 use worldcut_protocol::protocol::admin::{AdminReply, RollbackInfo, SHARDS_NEED_REWRITE};
 use worldcut_protocol::protocol::control::Directive;
+use worldcut_protocol::protocol::store_status::ReplicaState;
 use worldcut_protocol::rows::{RowKey, tag};
 
 use super::*;
@@ -46,6 +47,10 @@ fn copy_rows(images: &mut [ShardImage], object: ObjectId, row_tag: u32, new_obje
 
 fn remove_rows(image: &mut ShardImage, object: ObjectId, row_tag: u32) {
     image.rows.retain(|(owner, key), _| (*owner, key.tag) != (object, row_tag));
+}
+
+fn build_replica() -> ReplicaState {
+    ReplicaState { newest_epoch: Some(0), ..ReplicaState::default() }
 }
 
 #[test]
@@ -284,7 +289,9 @@ fn a_base_adopted_with_data_loss_needs_two_copies_once_two_stores_were_whole() {
             let status = StoreStatus {
                 placement_version: placement.version - u64::from(index >= whole_store_count),
                 synced_generation: Some((placement.get_id().0, placement.generation)),
-                whole_groups: (0..placement.groups.len() as u32).collect(),
+                replicas: (0..placement.groups.len() as u32)
+                    .map(|it| (it, build_replica()))
+                    .collect(),
                 ..Default::default()
             };
             checker.record_store_status(*store, &status, cluster.get_time());
@@ -415,7 +422,7 @@ fn the_layers_of_a_store_with_a_flipped_bit_count_from_its_next_status() {
     };
     for group in groups {
         assert_eq!(get_check(check_status(&status)), Check::Replication);
-        status.whole_groups.push(group);
+        status.replicas.insert(group, build_replica());
     }
     check_status(&status).unwrap();
 }

@@ -16,8 +16,9 @@ use worldcut_protocol::node::{Effects, Job, JobClass, Node, NodeConfig, Time};
 use worldcut_protocol::placement::{Placement, ReplicaGroup, ShardPlacement};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::bulk::{BulkReport, Signal};
-use worldcut_protocol::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, StoreStatus};
+use worldcut_protocol::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS};
 use worldcut_protocol::protocol::storage::{Write, Written};
+use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::settings::{Settings, StoreSettings};
 use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
@@ -172,6 +173,10 @@ impl Cluster {
         jobs.into_iter().for_each(|(_, job)| drop((job.work)()));
     }
 
+    pub(super) fn list_in_sync_groups(&self, index: usize) -> Vec<u32> {
+        self.get_status(index).list_in_sync_groups(&self.placement)
+    }
+
     pub(super) fn get_status(&self, index: usize) -> StoreStatus {
         self.processes[index].as_ref().expect("the store runs").store.build_status()
     }
@@ -275,7 +280,7 @@ impl Cluster {
 
     fn broadcast_catalog(&mut self) {
         let in_sync_stores = self.list_assigned_stores().into_iter().filter(|store| {
-            self.processes[*store].is_some() && self.get_status(*store).whole_groups == [0]
+            self.processes[*store].is_some() && self.get_status(*store).in_sync_groups == [0]
         });
         let directive = Directive {
             term: 1,
@@ -441,7 +446,7 @@ impl Cluster {
     pub(super) fn assert_replicas_converge(&mut self) {
         self.run_for(Duration::from_secs(4));
         for store in self.list_assigned_stores() {
-            assert_eq!(self.get_status(store).whole_groups, [0], "store {store}");
+            assert_eq!(self.list_in_sync_groups(store), [0], "store {store}");
             for epoch in self.placement.pinned.clone().into_iter().chain([self.complete]) {
                 assert!(self.can_restore(&[store], epoch), "store {store} lacks {epoch}");
             }

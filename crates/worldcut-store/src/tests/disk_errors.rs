@@ -5,6 +5,7 @@ use std::time::Duration;
 use worldcut_protocol::disk::Disk;
 use worldcut_protocol::node::JobClass;
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
+use worldcut_protocol::replicas::Requirement;
 
 use super::cluster::{Cluster, get_store_id};
 use super::{SECOND, build_cluster};
@@ -165,7 +166,7 @@ fn a_store_whose_reads_fail_reports_a_disk_error_and_no_whole_group_until_they_s
         cluster.run_for(4 * SECOND);
         for step in 0..40 {
             assert!(is_reporting(&cluster, "reads fail"), "step = {step}");
-            assert!(cluster.get_status(0).whole_groups.is_empty());
+            assert!(cluster.list_in_sync_groups(0).is_empty());
             cluster.complete_snapshot(false);
             cluster.run_for(SECOND / 2);
         }
@@ -249,7 +250,7 @@ fn neither_one_unreadable_file_nor_a_second_of_failing_reads_is_a_disk_error() {
 }
 
 /// Retires a store while each job of store 0 takes `job_duration` and snapshots never pause. Returns
-/// how many of them complete before store 0 lists the group in `trailing_groups`.
+/// how many of them complete before store 0 reports the last snapshot that can have counted the other.
 fn count_snapshots_until_trailing(job_duration: Duration) -> Option<u64> {
     let mut cluster = build_cluster(1, 5);
     cluster.job_duration = job_duration;
@@ -261,10 +262,10 @@ fn count_snapshots_until_trailing(job_duration: Duration) -> Option<u64> {
     };
     (0..100).for_each(|_| complete_snapshot(&mut cluster));
     cluster.change_placement(|placement| placement.groups[0].retiring.push(get_store_id(3)));
+    let requirement = Requirement::AllSince(cluster.complete + 2 * MAX_OPEN_SNAPSHOTS);
     (1..=300).find(|_| {
         complete_snapshot(&mut cluster);
-        let status = cluster.get_status(0);
-        status.placement_version == cluster.placement.version && status.trailing_groups == [0]
+        cluster.get_status(0).has_replica(&cluster.placement, 0, requirement)
     })
 }
 

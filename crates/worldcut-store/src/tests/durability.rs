@@ -96,11 +96,12 @@ fn a_whole_replica_reports_that_it_lacks_the_newest_snapshot() {
     cluster.send_write(&[0, 1], &blocks);
     cluster.complete += 1;
     cluster.run_for(SECOND / 10);
-    let [current, lagging] = [0, 2].map(|store| cluster.get_status(store));
-    assert_eq!((current.whole_groups, current.lagging_groups), (vec![0], [].into()));
-    assert_eq!((lagging.whole_groups, lagging.lagging_groups), (vec![0], [0].into()));
+    let get_newest = |cluster: &Cluster, store| cluster.get_status(store).replicas[&0].newest_epoch;
+    assert_eq!([0, 2].map(|store| cluster.list_in_sync_groups(store)), [[0], [0]]);
+    assert_eq!(get_newest(&cluster, 0), Some(cluster.complete));
+    assert_eq!(get_newest(&cluster, 2), Some(cluster.complete - 1));
     cluster.run_for(SECOND);
-    assert_eq!(cluster.get_status(2).lagging_groups, [].into());
+    assert_eq!(get_newest(&cluster, 2), Some(cluster.complete));
 }
 
 #[test]
@@ -206,21 +207,20 @@ fn an_open_file_with_a_damaged_frame_is_replaced_before_the_segment_age() {
 }
 
 #[test]
-#[should_panic(expected = "the store reported whole groups that a restart loses")]
-fn known_issue_a_group_is_not_whole_while_its_blocks_follow_a_damaged_frame() {
+fn a_group_is_not_in_sync_while_its_blocks_follow_a_damaged_frame() {
     let mut cluster = build_cluster_with_damaged_frame(".bulk");
     let deadline = cluster.now + 5 * SECOND;
     while cluster.get_status(0).corrupt_block_count == 0 {
         assert!(cluster.now < deadline, "scrubbing has not found the damaged frame");
         cluster.run_for(SECOND / 1000);
     }
-    let whole_groups = cluster.get_status(0).whole_groups;
+    let in_sync_groups = cluster.list_in_sync_groups(0);
     cluster.kill_store(1);
     cluster.disks[0].lose_power();
     cluster.start_store(0);
     assert!(
-        whole_groups.is_empty() || cluster.can_restore(&[0], cluster.complete),
-        "the store reported whole groups that a restart loses: {whole_groups:?}"
+        in_sync_groups.is_empty() || cluster.can_restore(&[0], cluster.complete),
+        "the store reported whole groups that a restart loses: {in_sync_groups:?}"
     );
 }
 
@@ -253,7 +253,7 @@ fn a_new_replica_converges_under_load_and_the_retired_one_is_emptied() {
     });
     let last_on_retiring = cluster.complete;
     cluster.complete_snapshots(100);
-    assert_eq!(cluster.get_status(3).whole_groups, [0]);
+    assert_eq!(cluster.list_in_sync_groups(3), [0]);
     assert!(cluster.can_restore(&[0], last_on_retiring));
 
     cluster.change_placement(|placement| placement.groups[0].retiring.clear());

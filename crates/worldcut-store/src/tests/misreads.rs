@@ -97,9 +97,15 @@ fn a_store_reports_damaged_data_until_its_misreads_end() {
         } else {
             assert!(!cluster.can_restore(&[0], cluster.complete));
         }
-        assert!(cluster.get_status(0).has_damaged_data, "must_restart = {must_restart}");
+        assert!(
+            cluster.get_status(0).replicas[&0].has_unverified_data,
+            "must_restart = {must_restart}"
+        );
         cluster.disks[0].set_misreads(0..0, 0);
         cluster.run_for(20 * SECOND);
-        assert!(!cluster.get_status(0).has_damaged_data, "must_restart = {must_restart}");
+        assert!(
+            !cluster.get_status(0).replicas[&0].has_unverified_data,
+            "must_restart = {must_restart}"
+        );
     }
 }

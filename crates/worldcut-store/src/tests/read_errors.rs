@@ -151,7 +151,7 @@ fn a_retiring_store_keeps_a_block_whose_read_fails_and_stays_a_possible_source()
     cluster.complete_snapshot(true);
     cluster.run_for(10 * SECOND);
     assert!(cluster.get_status(0).read_error.is_some());
-    let sources = &cluster.get_status(3).unavailable_pins[&0].possible_sources;
+    let sources = cluster.get_status(3).replicas[&0].silent_sources.clone().unwrap();
     assert!(sources.contains(&get_store_id(0)), "{sources:?}");
     cluster.disks[0].set_unreadable("", 0..0);
     cluster.assert_replicas_converge();
@@ -382,7 +382,7 @@ fn a_store_that_is_behind_removes_an_emptied_file_with_a_torn_write() {
     (1..3).for_each(|store| cluster.kill_store(store));
     cluster.start_store(0);
     cluster.run_for(60 * SECOND);
-    assert!(cluster.get_status(0).whole_groups.is_empty());
+    assert!(cluster.list_in_sync_groups(0).is_empty());
     let names = cluster.list_file_names(0);
     assert!(!names.iter().any(|other| other.starts_with(&name)), "{name} is in {names:?}");
 }

@@ -175,14 +175,16 @@ fn fill_store_and_release_pins(seed: u64) {
 #[test]
 fn a_store_without_the_newest_snapshot_reports_the_pins_that_it_has() {
     let mut cluster = build_cluster(1, 3);
-    let pin = cluster.pin_snapshot();
+    cluster.pin_snapshot();
     cluster.run_for(SECOND);
-    assert_eq!(cluster.get_status(0).other_pins, [].into());
+    assert_eq!(cluster.get_status(0).replicas[&0].missing_pins, [].into());
     cluster.kill_store(0);
     cluster.complete_snapshots(3);
-    cluster.pin_snapshot();
+    let missed_pin = cluster.pin_snapshot();
     (1..3).for_each(|store| cluster.kill_store(store));
     cluster.start_store(0);
     cluster.run_for(SECOND);
-    assert_eq!(cluster.get_status(0).other_pins, [(0, pin)].into());
+    let state = &cluster.get_status(0).replicas[&0];
+    assert_eq!(state.missing_pins, [missed_pin].into());
+    assert!(state.newest_epoch < Some(cluster.complete), "{state:?}");
 }

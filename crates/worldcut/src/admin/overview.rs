@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use worldcut_protocol::ids::{NodeId, ShardId};
+use worldcut_protocol::ids::ShardId;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{ClusterStatus, SnapshotInfo};
+use worldcut_protocol::replicas::Requirement;
 use worldcut_protocol::topology::ZONE_SIZE;
 
 use super::SnapshotReport;
@@ -146,21 +147,14 @@ fn list_zones(view: &ClusterStatus, placement: &Placement) -> Vec<Zone> {
 
 /// Returns the health of each replica group that has a shard.
 pub(super) fn list_replica_health(view: &ClusterStatus) -> Vec<ReplicaHealth> {
-    let Some(placement) = &view.placement else { return Vec::new() };
-    let is_intact = |store: &NodeId, index| {
-        let node = view.nodes.get(store).filter(|node| node.is_up);
-        node.and_then(|node| node.store.as_ref()).is_some_and(|store| {
-            let is_whole =
-                store.whole_groups.contains(&index) || store.unavailable_pins.contains_key(&index);
-            is_whole && store.disk_error.is_none()
-        })
-    };
+    let Some(replicas) = view.get_replicas() else { return Vec::new() };
+    let placement = replicas.placement;
     let indices = BTreeSet::from_iter(placement.shards.iter().map(|shard| shard.group));
     let build_health = |index| {
         let group = &placement.groups[index as usize];
         ReplicaHealth {
             store_count: group.stores.len(),
-            intact_count: group.stores.iter().filter(|store| is_intact(store, index)).count(),
+            intact_count: replicas.count_writable_replicas(index, Requirement::InSync),
             quorum: group.get_quorum(),
         }
     };

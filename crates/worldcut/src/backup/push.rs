@@ -114,7 +114,8 @@ impl Push<'_> {
         let newest = self.backup.find_last_intact_manifest(&self.known_ids).await?;
         let status = self.admin.get_status().await?;
         self.disk_ids.extend(collect_disk_ids(&status));
-        let unavailable_ids = list_unavailable_snapshots(&status);
+        let unavailable_ids =
+            status.get_replicas().map(|it| it.list_unavailable_snapshots()).unwrap_or_default();
         let is_copyable = |it: &SnapshotInfo| it.is_retained && !unavailable_ids.contains(&it.id);
         let placement = require_placement(&status)?;
         let (lineage, listed) = (&placement.lineage, self.admin.list_snapshots().await?);
@@ -439,13 +440,6 @@ async fn wait_for_takeover(admin: &AdminClient) -> Result<ClusterStatus> {
         }
         tokio::time::sleep(HEARTBEAT_PERIOD).await;
     }
-}
-
-/// Returns the snapshots of which a running store lacks a shard that no other one can supply.
-fn list_unavailable_snapshots(status: &ClusterStatus) -> BTreeSet<Epoch> {
-    let running = status.nodes.iter().filter(|(_, node)| node.is_up);
-    let statuses = running.filter_map(|(id, node)| Some((*id, node.store.as_ref()?)));
-    worldcut_protocol::inventory::list_unavailable_snapshots(&statuses.collect())
 }
 
 fn list_quarantined_tags(placement: &Placement) -> Vec<u32> {

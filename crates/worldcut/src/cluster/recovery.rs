@@ -8,7 +8,7 @@ use worldcut_manager::check_recovery;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::protocol::admin::{AdminReply, RecoveryChoice};
-use worldcut_protocol::protocol::control::StoreStatus;
+use worldcut_protocol::protocol::store_status::StoreStatus;
 
 use super::Cluster;
 use super::local_nodes::StartMode;

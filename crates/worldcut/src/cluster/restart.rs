@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState, ClusterStatus};
+use worldcut_protocol::replicas::Requirement;
 use worldcut_protocol::router::Grid;
 use worldcut_protocol::settings::TransportSettings;
 use worldcut_protocol::topology::MachineIndex;
@@ -259,8 +260,12 @@ impl Cluster {
             .zip(groups)
             .flat_map(|(index, group)| group.stores.iter().map(move |store| (index, store)));
         let lagging = replicas.find(|(index, store)| {
-            let reported = status.nodes.get(store).and_then(|node| node.store.as_ref());
-            reported.is_none_or(|reported| !reported.whole_groups.contains(index))
+            !status.get_replicas().is_some_and(|replicas| {
+                replicas.has_replica(**store, *index, Requirement::InSync)
+                    && replicas
+                        .list_unrepairable_pins(*index)
+                        .all(|(_, sources)| sources.is_empty())
+            })
         });
         let voter_count = status.expected_voter_count.min(self.list_role(Role::Manager).len());
         Ok(if status.state != ClusterState::Running {

@@ -3,7 +3,7 @@
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_protocol::protocol::control::StoreStatus;
+use worldcut_protocol::protocol::store_status::{ReplicaState, StoreStatus};
 
 use super::{build_create_request, expect_failure, expect_snapshot, list_named};
 use crate::tests::{Cluster, SECOND, to_server, to_store};
@@ -139,7 +139,7 @@ fn a_snapshot_that_no_running_store_has_is_not_restored() {
     let id = create_named(&mut cluster, "lost");
     for store in (0..3).map(to_store) {
         cluster.edit_store_status(store, move |status| {
-            status.unavailable_pins.entry(0).or_default().snapshots.insert(id);
+            status.replicas.entry(0).or_default().add_missing_pin(id, Some(&[]));
         });
     }
     cluster.run_for(SECOND);
@@ -153,7 +153,7 @@ fn a_running_world_is_not_replaced_by_a_snapshot_that_no_store_has_confirmed() {
     let mut cluster = Cluster::launch(3, 3);
     let id = create_named(&mut cluster, "old");
     for store in (0..3).map(to_store) {
-        cluster.edit_store_status(store, |status| status.whole_groups.retain(|group| *group != 1));
+        cluster.edit_store_status(store, |status| _ = status.replicas.remove(&1));
     }
     cluster.run_for(SECOND);
     let request = AdminRequest::RestoreSnapshot { id };
@@ -183,14 +183,19 @@ fn expect_refusal(cluster: &mut Cluster, id: Epoch, text: &str) {
 /// Makes every store lack the newest snapshot of `groups`, and have only `pins` of them.
 fn lose_newest_snapshot(cluster: &mut Cluster, groups: &'static [u32], pins: &[Epoch]) {
     for store in (0..3).map(to_store) {
-        let pins = pins.to_vec();
+        let missing_pins = (0..1000).filter(|id| !pins.contains(id)).collect();
+        let state = ReplicaState { missing_pins, ..ReplicaState::default() };
         cluster.edit_store_status(store, move |status| {
-            status.whole_groups.retain(|group| !groups.contains(group));
-            let other_pins = groups.iter().flat_map(|group| pins.iter().map(|id| (*group, *id)));
-            status.other_pins = other_pins.collect();
+            status.replicas.extend(groups.iter().map(|group| (*group, state.clone())));
         });
     }
     cluster.run_for(SECOND);
+}
+
+/// Reports `group` as in sync, but one snapshot behind.
+fn omit_newest_snapshot(status: &mut StoreStatus, group: u32) {
+    status.recent_epoch = status.newest_known.1 - 1;
+    status.replicas.entry(group).or_default().newest_epoch = Some(status.recent_epoch);
 }
 
 /// Blocks the world, because server 0 can load none of its shards.
@@ -219,8 +224,11 @@ fn a_restore_frees_no_shard_whose_only_running_store_lacks_it() {
 #[test]
 fn a_store_that_lags_does_not_confirm_the_replaced_world() {
     let edits: [fn(&mut StoreStatus); 3] = [
-        |status| status.lagging_groups = [1].into(),
-        |status| status.newest_known.1 -= 1,
+        |status| omit_newest_snapshot(status, 1),
+        |status| {
+            (0..3).for_each(|group| omit_newest_snapshot(status, group));
+            status.newest_known.1 -= 1;
+        },
         |status| status.placement_version -= 1,
     ];
     for edit in edits {
@@ -272,7 +280,7 @@ fn a_snapshot_that_is_not_retained_stays_while_its_restore_waits_for_the_stores(
         panic!("expected a pinned snapshot");
     };
     let request = AdminRequest::RestoreSnapshot { id: snapshot.id };
-    (0..3).for_each(|it| cluster.edit_store_status(to_store(it), |it| it.whole_groups.clear()));
+    (0..3).for_each(|it| cluster.edit_store_status(to_store(it), |it| it.replicas.clear()));
     cluster.run_for(SECOND / 2);
     for _ in 0..80 {
         cluster.ask_managers(1, &request);
@@ -291,7 +299,7 @@ fn a_restore_that_began_during_a_rollback_waits_anew_for_the_stores() {
     cluster.kill_node(to_server(2));
     cluster.run_until(10 * SECOND, |cluster| cluster.get_placement().generation == 2);
     for index in 0..3 {
-        cluster.edit_store_status(to_store(index), |status| status.lagging_groups = [0].into());
+        cluster.edit_store_status(to_store(index), |status| omit_newest_snapshot(status, 0));
     }
     let expect_pending = |cluster: &mut Cluster, repeat_count| {
         for _ in 0..repeat_count {

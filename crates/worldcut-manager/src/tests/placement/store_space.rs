@@ -55,7 +55,7 @@ fn a_further_member_that_fills_while_it_copies_removes_no_periodic_snapshot() {
     let expected_id = find_oldest_id(&mut cluster);
     cluster.start_node(to_store(3));
     cluster.edit_store_status(to_store(3), |status| {
-        status.free_bytes = (!std::mem::take(&mut status.whole_groups).is_empty()).then_some(0);
+        status.free_bytes = (!std::mem::take(&mut status.replicas).is_empty()).then_some(0);
     });
     cluster.run_for(20 * SECOND);
     assert_eq!((count_groups(&cluster), find_oldest_id(&mut cluster)), (1, expected_id));
@@ -67,9 +67,7 @@ fn a_snapshot_is_reported_as_lost_only_if_no_running_store_may_have_it() {
     let request = AdminRequest::CreateSnapshot { is_full: false, is_retained: true, name: None };
     let AdminReply::Snapshot(info) = cluster.run_request(request) else { panic!("no snapshot") };
     cluster.edit_store_status(to_store(2), move |status| {
-        let pins = status.unavailable_pins.entry(0).or_default();
-        pins.snapshots.insert(info.id);
-        pins.possible_sources.extend([0, 1].map(to_store));
+        status.replicas.entry(0).or_default().add_missing_pin(info.id, Some(&[0, 1].map(to_store)));
     });
     let is_lost = |cluster: &mut Cluster| {
         cluster.run_for(5 * SECOND);

@@ -41,6 +41,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         Message::Directive(_)
         | Message::Placement(_)
         | Message::Preload(_)
+        | Message::DeletionProof(_)
         | Message::RecoveryRecord(_)
         | Message::RepairPlan(_)
         | Message::Routing(_)
