@@ -34,7 +34,8 @@ impl DeletionProofs {
     ) -> Option<DeletionProof> {
         let status = &context.health.stores[&store].status;
         // Until every server follows this leader, `rounds.cut` may omit an earlier leader's cuts.
-let Some(request) = status.deletion_request.as_ref().filter(|_| context.rounds.is_fenced()) else {
+        let Some(request) = status.deletion_request.as_ref().filter(|_| context.rounds.is_fenced())
+        else {
             self.pending_requests.remove(&store);
             return None;
         };
@@ -78,7 +79,8 @@ impl PendingRequest {
             request_time: self.request.time,
             placement: placement.get_id(),
             epoch,
-has_open_epochs: cut > epoch && cut >= placement.first_epoch,
-groups,})
+            has_open_epochs: cut > epoch && cut >= placement.first_epoch,
+            groups,
+        })
     }
 }

@@ -24,7 +24,7 @@ impl DrainedStores {
             let servers = topology.list_nodes(Role::Server).filter(|server| {
                 is_drained
                     == (catalog.drained.contains(server)
-                        && !catalog.is_drained_for_restart(*server))
+                        && !catalog.restart_drains.contains(server))
             });
             BTreeSet::from_iter(servers.map(|server| topology.get_machine(server)))
         };

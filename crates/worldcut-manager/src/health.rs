@@ -1,10 +1,9 @@
 //! The leader's failure detector, and the last status of every node.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use worldcut_protocol::ids::{Epoch, Incarnation, NodeId, Role};
-use worldcut_protocol::inventory;
+use worldcut_protocol::ids::{Incarnation, NodeId, Role};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::{Member, Placement};
 use worldcut_protocol::protocol::control::{GatewayStatus, ServerLoad, ServerStatus};

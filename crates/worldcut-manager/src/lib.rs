@@ -20,6 +20,7 @@
 //! | `quarantine` | Lists the handlers that must not run. |
 //! | `failover`, `store_links` | Chooses the servers that load a lost server's shards. |
 //! | `groups`, `planner` | Choose the stores and servers of each shard, within their capacities. |
+//! | `retirement`, `deletion_proofs`, `drains` | Decide when a store's data is no longer needed. |
 //! | `lost_chains` | Lets servers save the shards that the stores have lost. |
 //! | `handoff`, `handoff_links`, `balancer` | Move shards between servers without a rollback. |
 //! | `splitter` | Divides crowded zones among shards, and merges them. |

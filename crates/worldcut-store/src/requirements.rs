@@ -7,7 +7,6 @@ use std::time::Duration;
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
-use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
 use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
 
 use super::frame::{LayerKey, Watermark};
@@ -32,9 +31,6 @@ pub(super) struct Requirements {
     pub suspect_shards: BTreeSet<ShardId>,
     /// The leader has seen every group whole, so a shard that it assigns elsewhere is there.
     pub is_replicated: bool,
-    /// No later snapshot can have counted a store that `placement` has retired. Twice the open
-    /// snapshots, since the leader also allows for those that it cuts before servers know the change.
-    pub last_affected_epoch: Epoch,
     id: NodeId,
     /// Each `complete` received in this generation, oldest first.
     history: VecDeque<(Time, Epoch)>,
@@ -62,7 +58,6 @@ impl Requirements {
         let is_assigned = |shard: &ShardId| placement.get_group(*shard).stores.contains(&id);
         let assigned_shards = shards.filter(is_assigned).collect();
         let history = VecDeque::new();
-        let last_affected_epoch = complete.max(placement.first_epoch) + 2 * MAX_OPEN_SNAPSHOTS;
         Self {
             placement,
             complete,
@@ -72,7 +67,6 @@ impl Requirements {
             has_unread_data: false,
             suspect_shards: BTreeSet::new(),
             is_replicated: false,
-            last_affected_epoch,
             id,
             history,
             recent: complete,

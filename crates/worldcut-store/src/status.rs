@@ -90,9 +90,10 @@ impl Store {
             let newest_epoch =
                 newest_epoch.filter(|it| self.unconfirmed.is_empty() && is_verified(*it));
             state.newest_epoch = state.newest_epoch.min(newest_epoch);
-            state.has_unverified_data |= has_damaged_file || self.has_unverified_data(shard);
+            state.has_unverified_data |= self.has_unverified_data(shard);
             if graph.checked_placement_version == Some(placement.version)
                 && !state.has_unverified_data
+                && !has_damaged_file
             {
                 continue;
             }

@@ -266,4 +266,3 @@ pub struct GatewayStatus {
     /// How much more memory the processes of that host can use, if it is known.
     pub available_memory_bytes: Option<u64>,
 }
-

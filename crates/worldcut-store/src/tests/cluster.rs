@@ -280,7 +280,7 @@ impl Cluster {
 
     fn broadcast_catalog(&mut self) {
         let in_sync_stores = self.list_assigned_stores().into_iter().filter(|store| {
-            self.processes[*store].is_some() && self.get_status(*store).in_sync_groups == [0]
+            self.processes[*store].is_some() && self.list_in_sync_groups(*store) == [0]
         });
         let directive = Directive {
             term: 1,
