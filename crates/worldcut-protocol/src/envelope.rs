@@ -47,7 +47,7 @@ fn take_destination(message: &mut &[u8]) -> Option<(ShardId, ObjectId)> {
 pub fn push_credit(buffer: &mut Vec<u8>, shard: ShardId, to: ObjectId, attached: (Currency, u64)) {
     push_long_varint(buffer, shard.0.into());
     push_long_varint(buffer, to.0);
-    // No stamp, and one amount.
+    // No `forwarded_migration_count`, and one amount.
     buffer.extend_from_slice(&[0, 1]);
     push_varint(buffer, attached.0.0.into());
     push_varint(buffer, attached.1);
@@ -92,9 +92,14 @@ mod tests {
         {
             let attached =
                 AttachedAssets { amounts: vec![amount; amount_count].into(), items: Vec::new() };
-            let (shard, to, stamp) = (ShardId(200), ObjectId(7), Some(1));
-            let message =
-                codec::encode(&Envelope { shard, to, stamp, attached, body: body.clone() });
+            let (shard, to, forwarded_migration_count) = (ShardId(200), ObjectId(7), Some(1));
+            let message = codec::encode(&Envelope {
+                shard,
+                to,
+                forwarded_migration_count,
+                attached,
+                body: body.clone(),
+            });
             let expected = (*body == Body::Credit && amount_count == 1).then_some(amount);
             assert_eq!(peek_credit(&message), expected);
         }
@@ -107,7 +112,13 @@ mod tests {
             let (amount, mut message) = ((Currency(number as u16), number), Vec::new());
             push_credit(&mut message, shard, to, amount);
             let attached = AttachedAssets { amounts: [amount].into(), items: Vec::new() };
-            let expected = Envelope { shard, to, stamp: None, attached, body: Body::Credit };
+            let expected = Envelope {
+                shard,
+                to,
+                forwarded_migration_count: None,
+                attached,
+                body: Body::Credit,
+            };
             assert_eq!((peek_credit(&message), message), (Some(amount), codec::encode(&expected)));
         }
     }

@@ -107,7 +107,7 @@ pub struct Envelope<'a> {
     pub shard: ShardId,
     pub to: ObjectId,
     /// The migration count under which the home of `to` last forwarded this message.
-    pub stamp: Option<u64>,
+    pub forwarded_migration_count: Option<u64>,
     #[serde(borrow)]
     pub attached: AttachedAssets<'a>,
     #[serde(borrow)]

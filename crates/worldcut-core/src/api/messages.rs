@@ -302,7 +302,13 @@ impl Context<'_> {
         attached: AttachedAssets,
         body: Body,
     ) {
-        self.executor.staging.stage_message(&Envelope { shard, to, stamp: None, attached, body });
+        self.executor.staging.stage_message(&Envelope {
+            shard,
+            to,
+            forwarded_migration_count: None,
+            attached,
+            body,
+        });
     }
 
     /// Returns the row of the handler's call, if that has no continuation. It then holds no game data.

@@ -33,7 +33,7 @@ impl Context<'_> {
     pub fn set_position(&mut self, position: Position) -> Result<()> {
         // An earlier call may have staged a migration, which the general case then has to cancel.
         if self.executor.staging.migration_target.is_none()
-            && self.shard.is_whole_zone()
+            && self.shard.is_unsplit_zone()
             && self.shard.is_in_own_zone(self.get_map(), position)
         {
             self.write_word(Column::Position, Word::from_position(position));

@@ -62,10 +62,10 @@ impl Game {
     }
 
     pub(crate) fn allows_splits(&self) -> bool {
-        !self.systems.iter().any(|system| self.needs_whole_zones(system))
+        !self.systems.iter().any(|system| self.needs_unsplit_zones(system))
     }
 
-    pub(crate) fn needs_whole_zones(&self, system: &System) -> bool {
+    pub(crate) fn needs_unsplit_zones(&self, system: &System) -> bool {
         system.is_from_game && !self.has_allowed_splits
     }
 

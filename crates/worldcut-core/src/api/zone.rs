@@ -92,15 +92,15 @@ impl Zone<'_> {
     /// Has the effect of one handler for each of `moves` that calls [`Context::set_position`], in
     /// less time. A move that fails changes nothing and stops no other. Returns the first error.
     pub fn set_positions(&mut self, moves: &[(ObjectId, Position)]) -> Result<()> {
-        let (map, is_whole_zone, mut result) =
-            (self.get_map(), self.dispatcher.shard.is_whole_zone(), Ok(()));
+        let (map, is_unsplit_zone, mut result) =
+            (self.get_map(), self.dispatcher.shard.is_unsplit_zone(), Ok(()));
         for (index, &(id, position)) in moves.iter().enumerate() {
             if index.is_multiple_of(PREFETCH_COUNT) {
                 let (table, ids) =
                     (&self.dispatcher.shard.table, moves[index..].iter().map(|(id, _)| *id));
                 table.indexes.positions.prefetch_moves(table.get_objects().prefetch_entries(ids));
             }
-            if is_whole_zone
+            if is_unsplit_zone
                 && self.dispatcher.shard.is_in_own_zone(map, position)
                 && !self.dispatcher.has_had_tick(id)
                 && let Some(slot) = self.dispatcher.shard.table.find_object(id)

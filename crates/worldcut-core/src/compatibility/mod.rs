@@ -359,7 +359,13 @@ mod tests {
 
     fn encode_message(items: Vec<(ItemId, Typed)>, body: Body) -> Vec<u8> {
         let attached = AttachedAssets { items, ..AttachedAssets::default() };
-        codec::encode(&Envelope { shard: ShardId(0), to: OBJECT, stamp: None, attached, body })
+        codec::encode(&Envelope {
+            shard: ShardId(0),
+            to: OBJECT,
+            forwarded_migration_count: None,
+            attached,
+            body,
+        })
     }
 
     /// Checks a shard that has `VALUE` everywhere that a value can be, and counts the failures.

@@ -108,7 +108,13 @@ fn a_reply_type_cannot_change_while_a_reply_is_awaited() {
         let message = Typed { tag: 1, version: 0, bytes: Slice(&[]) };
         let (attached, body) =
             (AttachedAssets::default(), Body::Request { from: OBJECT, call, message });
-        let request = Envelope { shard: ShardId(0), to: OBJECT, stamp: None, attached, body };
+        let request = Envelope {
+            shard: ShardId(0),
+            to: OBJECT,
+            forwarded_migration_count: None,
+            attached,
+            body,
+        };
         let old = |game: &mut Game| add_shop::<u32>(game, "shop");
         check_patch(old, |game| add_shop::<u64>(game, "shop"), &[], &[codec::encode(&request)])
     };

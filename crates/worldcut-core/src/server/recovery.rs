@@ -170,7 +170,7 @@ impl Server {
             self.executor.push_message(peek_shard(message), message);
         }
         self.executor.tick = self.executor.tick.max(tail.summary.tick);
-        owned.shard.mirrors.expected_immigrants =
+        owned.shard.mirrors.expected_migrations =
             tail.in_flight.iter().filter_map(peek_migration).collect();
         if self.placement.as_ref().is_some_and(|placement| epoch > placement.base) {
             owned.shard.mark_moved(&self.game);

@@ -216,7 +216,7 @@ fn mirrors_converge_after_lost_packets_shard_moves_splits_and_rollbacks() {
             sets.retain(|_| !random.random_bool(fault_rate));
             deliver_sets(&mut world, sets);
         }
-        // Without loss only the emigrants have to expire, and no set.
+        // Without loss only the departed objects have to expire, and no set.
         run_reliable_rounds(&mut world, if fault_rate == 0.0 { 12 } else { 22 });
         world.finish_splits();
         run_reliable_rounds(&mut world, 2);
@@ -241,7 +241,7 @@ fn an_object_that_is_destroyed_just_after_a_crossing_disappears_at_once() {
 }
 
 #[test]
-fn an_emigrant_stays_in_sight_when_the_tick_of_its_server_jumps_after_a_pause() {
+fn a_departed_object_stays_in_sight_when_the_tick_of_its_server_jumps_after_a_pause() {
     let mut world = create_world(16, 0);
     let [observer, walker] =
         [90.0, 99.0].map(|x| create_monster(&mut world, Position { x, y: 50.0 }));
@@ -262,7 +262,7 @@ fn create_dense_world() -> (TestWorld, [ObjectId; 2]) {
 }
 
 #[test]
-fn an_immigrant_of_a_dense_shard_that_has_moved_stays_in_sight_of_its_other_neighbors() {
+fn an_object_that_enters_a_dense_shard_that_has_moved_stays_in_sight_of_its_other_neighbors() {
     let (mut world, observers) = create_dense_world();
     let walker = create_monster(&mut world, Position { x: 99.0, y: 95.0 });
     run_reliable_rounds(&mut world, 12);
@@ -395,7 +395,7 @@ fn run_backlogged_rounds(world: &mut TestWorld, receivers: &[ShardId], round_cou
 }
 
 #[test]
-fn an_immigrant_of_a_backlogged_shard_is_not_shown_again_at_its_old_position() {
+fn an_object_that_enters_a_backlogged_shard_is_not_shown_again_at_its_old_position() {
     let [start, old, new] = [99.0, 105.0, 110.0].map(|x| Position { x, y: 95.0 });
     // It leaves the sight of all neighbors, or of all but its old shard, or it is destroyed.
     let ends = [Some(Position { x: 150.0, y: 50.0 }), Some(Position { x: 105.0, y: 50.0 }), None];
@@ -462,7 +462,7 @@ fn the_first_views_wait_for_a_dense_neighbor_that_is_sending_other_sets() {
 }
 
 #[test]
-fn an_emigrant_stays_in_sight_while_its_old_shard_moves() {
+fn a_departed_object_stays_in_sight_while_its_old_shard_moves() {
     let mut world = create_world(16, 0);
     let [observer, walker] =
         [(95.0, 105.0), (99.0, 95.0)].map(|(x, y)| create_monster(&mut world, Position { x, y }));
@@ -485,7 +485,7 @@ fn an_emigrant_stays_in_sight_while_its_old_shard_moves() {
 }
 
 #[test]
-fn an_object_that_emigrates_before_the_first_round_after_a_load_stays_in_sight() {
+fn an_object_that_migrates_before_the_first_round_after_a_load_stays_in_sight() {
     let mut world = create_world(16, 0);
     let [observer, walker] =
         [(95.0, 105.0), (99.0, 95.0)].map(|(x, y)| create_monster(&mut world, Position { x, y }));
@@ -497,7 +497,7 @@ fn an_object_that_emigrates_before_the_first_round_after_a_load_stays_in_sight()
 }
 
 #[test]
-fn a_game_without_views_does_not_keep_an_object_that_emigrates_just_after_a_load() {
+fn a_game_without_views_does_not_keep_an_object_that_migrates_just_after_a_load() {
     for tick_count in 0..25 {
         let mut world = create_world(16, 0);
         let [observer, walker] = [(95.0, 105.0), (99.0, 105.0)]

@@ -10,7 +10,7 @@ const MAX_CHANGE_TICKS: u64 = 10_000;
 
 impl TestWorld {
     /// Starts to give `secondary` half of the objects in the fullest cell of `zone`, or of all of
-    /// `zone` if it is whole. They migrate during later ticks: see [`Self::finish_splits`].
+    /// `zone` if it is unsplit. They migrate during later ticks: see [`Self::finish_splits`].
     ///
     /// # Panics
     /// If the game does not allow splits, or `secondary` has a cell of `zone` already.
@@ -29,7 +29,7 @@ impl TestWorld {
         self.send_order(&load.split.build_order(layout, true));
     }
 
-    /// Starts to make `zone` whole again.
+    /// Starts to merge all cells of `zone`.
     pub fn merge_zone(&mut self, zone: ShardId) {
         self.finish_splits();
         let order = self.measure_zone(zone).split.build_order(Layout::Cell(zone), false);

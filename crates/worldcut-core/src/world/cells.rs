@@ -45,7 +45,7 @@ impl Shard {
 
     /// Returns whether this shard holds all of its own zone, and no part of another.
     #[inline]
-    pub(crate) fn is_whole_zone(&self) -> bool {
+    pub(crate) fn is_unsplit_zone(&self) -> bool {
         self.list_own_splits().next().is_none() && self.table.indexes.offloaded_objects.is_empty()
     }
 
@@ -73,10 +73,10 @@ impl Shard {
 
     fn measure_cell(&self, map: WorldMap, tick: Tick, split: &Split) -> CellLoad {
         let positions = || self.list_movable().filter(|(id, _)| self.get_zone(*id) == split.zone);
-        // A whole zone needs no filter, so its sample skips buckets instead of visiting objects.
-        let (is_whole_zone, index) = (self.is_whole_zone(), &self.table.indexes.positions);
+        // An unsplit zone needs no filter, so its sample skips buckets instead of visiting objects.
+        let (is_unsplit_zone, index) = (self.is_unsplit_zone(), &self.table.indexes.positions);
         let is_unfiltered =
-            is_whole_zone && self.table.get_position(ObjectId::from_zone(self.id)).is_none();
+            is_unsplit_zone && self.table.get_position(ObjectId::from_zone(self.id)).is_none();
         let object_count = if is_unfiltered { index.get_count() } else { positions().count() };
         let area = split.layout.find_area(map.get_zone_area(split.zone), self.id);
         let step = object_count.div_ceil(SAMPLE_COUNT).max(1);

@@ -68,7 +68,7 @@ impl Hints {
 
 impl Dispatcher<'_> {
     /// Removes an object and sends it to `target`, in one step.
-    pub(super) fn emigrate_object(&mut self, id: ObjectId, target: ShardId) {
+    pub(super) fn migrate_object(&mut self, id: ObjectId, target: ShardId) {
         self.redirect_connection(id, target);
         self.record_departure(id, target);
         self.shard.record_handled_tick(id);
@@ -81,7 +81,8 @@ impl Dispatcher<'_> {
         let other_rows = rows[1..].iter().map(|(key, value)| (*key, Slice(value)));
         let rows = [(RowKey::META, Slice(&new_meta))].into_iter().chain(other_rows).collect();
         let (attached, body) = (AttachedAssets::default(), Body::Migration { rows });
-        let envelope = Envelope { shard: target, to: id, stamp: None, attached, body };
+        let envelope =
+            Envelope { shard: target, to: id, forwarded_migration_count: None, attached, body };
         match byte_count < MIN_LARGE_MESSAGE_BYTES {
             true => self.send_envelope(&envelope),
             false => self.send_large_envelope(&envelope),
@@ -97,7 +98,7 @@ impl Dispatcher<'_> {
         let values = rows.iter().map(|(key, bytes)| (*key, Some(Value::from(bytes.0))));
         self.shard.table.write_rows(id, values);
         if let Some(row) = self.shard.table.get_row(id, RowKey::ARRIVAL) {
-            self.record_immigrant(id, decode_arrival(row).source);
+            self.record_incoming_migration(id, decode_arrival(row).source);
         }
         if self.shard.is_late_arrival(id) {
             self.executor.late_arrivals.push((self.shard.id, id));
@@ -157,17 +158,23 @@ impl Dispatcher<'_> {
             return self.return_message(&envelope);
         };
         // A bounce under the current count proves that the object has left that shard, so another
-        // report will come. An older stamp proves nothing: the object may have gone back there.
-        let has_bounced = envelope.stamp == Some(migration_count)
-            || envelope.stamp.is_some()
+        // report will come. An older count proves nothing: the object may have gone back there.
+        let has_bounced = envelope.forwarded_migration_count == Some(migration_count)
+            || envelope.forwarded_migration_count.is_some()
                 && self.executor.process.defects.contains(Defect::ParkStaleBounce);
         if shard == home || has_bounced {
             let key = self.shard.summary.counters.generate_internal_id(home);
-            let row =
-                Value::encode(&Envelope { stamp: None, ..envelope }, &mut self.executor.scratch);
+            let row = Value::encode(
+                &Envelope { forwarded_migration_count: None, ..envelope },
+                &mut self.executor.scratch,
+            );
             self.shard.table.write_row(envelope.to, RowKey::new(tag::PARKED, key), Some(row));
         } else {
-            self.send_envelope(&Envelope { shard, stamp: Some(migration_count), ..envelope });
+            self.send_envelope(&Envelope {
+                shard,
+                forwarded_migration_count: Some(migration_count),
+                ..envelope
+            });
         }
     }
 
@@ -214,7 +221,7 @@ impl Dispatcher<'_> {
         self.send_envelope(&Envelope {
             shard,
             to,
-            stamp: None,
+            forwarded_migration_count: None,
             attached: AttachedAssets::default(),
             body,
         });

@@ -297,10 +297,10 @@ impl Dispatcher<'_> {
         if is_destroyed {
             self.remove_destroyed_object(id, slot);
         } else if let Some(target) = migration_target {
-            self.emigrate_object(id, target);
+            self.migrate_object(id, target);
         }
         while let Some((new_id, target)) = self.executor.staging.new_object_targets.pop() {
-            self.emigrate_object(new_id, target);
+            self.migrate_object(new_id, target);
         }
     }
 

@@ -33,7 +33,7 @@ pub(crate) struct Indexes {
     pub arrivals: IndexMap<ObjectId, Tick, FixedState>,
     /// The last tick of the tick handler of each such object, until it has caught up.
     pub handled_ticks: IndexMap<ObjectId, Tick, FixedState>,
-    /// The zones of the world that are not whole.
+    /// The zones of the world that are split.
     pub splits: BTreeMap<ShardId, Split>,
     /// Connections that have not been closed. Those of an earlier generation are stale.
     pub connections: IndexMap<ObjectId, ConnectionRow, FixedState>,

@@ -5,7 +5,7 @@
 //! another one, after a lost packet or a move to another server, requests the full set again.
 //! Nothing here is saved.
 //!
-//! An object that emigrates stays in the sets of the shard that it left until the next shard's copy
+//! An object that migrates stays in the sets of the shard that it left until the next shard's copy
 //! appears, so that observers see neither a gap nor a duplicate. If that copy will not come, because
 //! the object is destroyed or out of sight, the next shard says so to every shard that could show it.
 
@@ -25,7 +25,7 @@ use super::prefetch::PREFETCH_COUNT;
 use super::table::Table;
 use crate::api::{BORDER_HYSTERESIS, Game, MAX_VIEW_RADIUS};
 
-/// How long a zone shows an emigrant of which no newer copy arrives.
+/// How long a zone shows a departed object of which no newer copy arrives.
 const DEPARTURE_TICKS: Tick = 20;
 /// A game with views runs a shard's first round within this many ticks of its load.
 const FIRST_ROUND_TICKS: Tick = 2;
@@ -108,7 +108,7 @@ pub(crate) struct Mirrors {
     pub has_moved: bool,
     /// The objects whose migration to this shard was in flight at its load, and is not yet applied.
     /// No source shows them any more, so the first round waits for them.
-    pub expected_immigrants: BTreeSet<ObjectId>,
+    pub expected_migrations: BTreeSet<ObjectId>,
     sources: BTreeMap<ShardId, Source>,
     /// The round of the last [`Content::Backlog`] of each backlogged neighbor.
     backlogs: BTreeMap<ShardId, u64>,
@@ -117,16 +117,16 @@ pub(crate) struct Mirrors {
     /// The sources whose full set the next round requests, and the version that did not apply.
     missed: BTreeMap<ShardId, Option<Version>>,
     subscribers: BTreeMap<ShardId, Subscriber>,
-    /// Recent emigrants. `store` has them too, with this shard as their source.
+    /// The objects of recent outgoing migrations. `store` has them too, with this shard as their source.
     departures: BTreeMap<ObjectId, Departure>,
     /// The tick and migration count of each recent arrival, by its object and its source, which may
     /// still show that object.
-    immigrants: BTreeMap<(ObjectId, ShardId), (Tick, u64)>,
+    incoming_migrations: BTreeMap<(ObjectId, ShardId), (Tick, u64)>,
     /// The id, migration count and position of each arrival since the last round.
     unreported_arrivals: Vec<(ObjectId, u64, Position)>,
     /// The tick in which `departures` were last checked for expiry.
     departure_check_tick: Tick,
-    /// The emigrants that the last round reported.
+    /// The departed objects that the last round reported.
     reported_departures: Vec<(ObjectId, Position)>,
 }
 
@@ -295,12 +295,14 @@ impl Mirrors {
         id: ObjectId,
     ) -> impl Iterator<Item = BorderSet> {
         if self.store.get_source(id).is_some()
-            || self.immigrants.range(build_key_range(id)).next().is_some()
+            || self.incoming_migrations.range(build_key_range(id)).next().is_some()
         {
             self.store.hide_older_copies(id, u64::MAX);
         }
         let keys = build_key_range(id);
-        self.immigrants.extract_if(keys, |_, _| true).map(move |it| build_departure_end(from, it))
+        self.incoming_migrations
+            .extract_if(keys, |_, _| true)
+            .map(move |it| build_departure_end(from, it))
     }
 
     /// Keeps the copies from `from` current until its next full set, which alone makes them exact again.
@@ -364,7 +366,7 @@ impl Mirrors {
         }
     }
 
-    /// Returns `own_changes`, between the removal of the last round's emigrants and the addition of
+    /// Returns `own_changes`, between the removal of the last round's departed objects and the addition of
     /// the current ones.
     fn add_departures(&mut self, mut own_changes: Vec<PositionChange>) -> Vec<PositionChange> {
         let removals = self.reported_departures.drain(..).map(|(id, position)| PositionChange {
@@ -389,7 +391,7 @@ fn get_wait_factor(backlogs: &BTreeMap<ShardId, u64>, neighbor: ShardId) -> u64 
     if backlogs.contains_key(&neighbor) { BACKLOG_FACTOR } else { 1 }
 }
 
-/// Returns the packet for an entry of the [`Mirrors::immigrants`] of shard `from`.
+/// Returns the packet for an entry of the [`Mirrors::incoming_migrations`] of shard `from`.
 fn build_departure_end(
     from: ShardId,
     ((id, to), (_, migration_count)): ((ObjectId, ShardId), (Tick, u64)),
@@ -440,7 +442,7 @@ impl Shard {
         max_copy_count: usize,
         sets: &mut Vec<BorderSet>,
     ) {
-        self.report_unseen_immigrants(sets);
+        self.report_unseen_arrivals(sets);
         let (from, table, mirrors) = (self.id, &mut self.table, &mut self.mirrors);
         let mut send = |to, content| sets.push(BorderSet { to, from, content });
         for (to, missed) in std::mem::take(&mut mirrors.missed) {
@@ -522,8 +524,9 @@ impl Shard {
 
     /// Appends a [`Content::EndDeparture`] to `sets` for each shard that may show an old copy of a recent
     /// arrival, and cannot see where that is now.
-    fn report_unseen_immigrants(&mut self, sets: &mut Vec<BorderSet>) {
-        let Mirrors { store, immigrants, unreported_arrivals, subscribers, .. } = &mut self.mirrors;
+    fn report_unseen_arrivals(&mut self, sets: &mut Vec<BorderSet>) {
+        let Mirrors { store, incoming_migrations, unreported_arrivals, subscribers, .. } =
+            &mut self.mirrors;
         let is_in_sight = |subscriber: &Subscriber, id, migration_count| {
             let position = self.table.get_position(id).or_else(|| {
                 let (position, copy) = store.get_mirror(id)?;
@@ -542,22 +545,24 @@ impl Shard {
                 }
             }
         }
-        let unseen = immigrants.extract_if(.., |&(id, source), &mut (_, migration_count)| {
-            !subscribers.get(&source).is_some_and(|it| is_in_sight(it, id, migration_count))
-        });
-        sets.extend(unseen.map(|immigrant| build_departure_end(self.id, immigrant)));
+        let unseen =
+            incoming_migrations.extract_if(.., |&(id, source), &mut (_, migration_count)| {
+                !subscribers.get(&source).is_some_and(|it| is_in_sight(it, id, migration_count))
+            });
+        sets.extend(unseen.map(|arrival| build_departure_end(self.id, arrival)));
     }
 
-    /// Forgets the emigrants that have expired or returned, or that a neighbor now reports to all its own.
+    /// Forgets the departed objects that have expired or returned, or that a neighbor now reports to all its own.
     fn drop_outdated_departures(&mut self) {
         let tick = self.mirrors.tick_count;
-        // An immigrant's record must last as long as its source keeps the departure.
+        // The record of an incoming migration must last as long as its source keeps the departure.
         let is_backlogged = self.mirrors.round_count < self.mirrors.backlog_end_round;
-        let immigrant_ticks = DEPARTURE_TICKS * if is_backlogged { BACKLOG_FACTOR } else { 1 };
-        let Mirrors { store, backlogs, departures, immigrants, departure_check_tick, .. } =
-            &mut self.mirrors;
+        let arrival_ticks = DEPARTURE_TICKS * if is_backlogged { BACKLOG_FACTOR } else { 1 };
+        let Mirrors {
+            store, backlogs, departures, incoming_migrations, departure_check_tick, ..
+        } = &mut self.mirrors;
         *departure_check_tick = tick;
-        immigrants.retain(|_, (arrival_tick, _)| tick < *arrival_tick + immigrant_ticks);
+        incoming_migrations.retain(|_, (arrival_tick, _)| tick < *arrival_tick + arrival_ticks);
         store.prune_migration_counts();
         departures.retain(|id, departure| {
             let newest = store.get_mirror(*id);
@@ -583,8 +588,8 @@ impl Dispatcher<'_> {
     /// Runs one round, for observers that see as far as `radius`.
     pub(crate) fn refresh_mirrors(&mut self, radius: f32) {
         self.executor.process.has_views = true;
-        let Mirrors { expected_immigrants, tick_count, .. } = &self.shard.mirrors;
-        if expected_immigrants.is_empty() || tick_count + FIRST_ROUND_TICKS > DEPARTURE_TICKS {
+        let Mirrors { expected_migrations, tick_count, .. } = &self.shard.mirrors;
+        if expected_migrations.is_empty() || tick_count + FIRST_ROUND_TICKS > DEPARTURE_TICKS {
             self.run_mirror_round(self.shard.list_neighbors(self.executor.map, radius));
         }
     }
@@ -603,7 +608,7 @@ impl Dispatcher<'_> {
         }
         let shard = &mut *self.shard;
         let is_due = shard.is_period_due(2, 0) || shard.mirrors.round_count == 0;
-        let is_idle = shard.mirrors.round_count == 0 && shard.is_whole_zone();
+        let is_idle = shard.mirrors.round_count == 0 && shard.is_unsplit_zone();
         if self.executor.process.has_views
             || is_idle
             || !is_due
@@ -634,7 +639,7 @@ impl Dispatcher<'_> {
             && tick_count <= if has_views { DEPARTURE_TICKS } else { FIRST_ROUND_TICKS }
     }
 
-    /// Rounds may have stopped, so they cannot be what bounds the departures and immigrants.
+    /// Rounds may have stopped, so they cannot be what bounds the records of migrations.
     fn limit_migration_records(&mut self) {
         let Mirrors { tick_count, departure_check_tick, .. } = self.shard.mirrors;
         if tick_count >= departure_check_tick + DEPARTURE_TICKS {
@@ -643,19 +648,19 @@ impl Dispatcher<'_> {
         }
     }
 
-    pub(super) fn record_immigrant(&mut self, id: ObjectId, source: ShardId) {
+    pub(super) fn record_incoming_migration(&mut self, id: ObjectId, source: ShardId) {
         self.limit_migration_records();
-        self.shard.mirrors.expected_immigrants.remove(&id);
+        self.shard.mirrors.expected_migrations.remove(&id);
         if let Some(object) = self.shard.table.get_object(id)
             && let Some((meta, position)) = object.get_meta().zip(object.get_position())
         {
             self.shard.mirrors.unreported_arrivals.push((id, meta.migration_count, position));
             let arrival = (self.shard.mirrors.tick_count, meta.migration_count);
-            self.shard.mirrors.immigrants.insert((id, source), arrival);
+            self.shard.mirrors.incoming_migrations.insert((id, source), arrival);
         }
     }
 
-    /// Keeps showing an object that is about to emigrate to `target`.
+    /// Keeps showing an object that is about to migrate to `target`.
     pub(super) fn record_departure(&mut self, id: ObjectId, target: ShardId) {
         self.limit_migration_records();
         let is_starting = self.is_first_round_expected();

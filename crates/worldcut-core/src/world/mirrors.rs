@@ -190,7 +190,7 @@ impl MirrorStore {
         }
     }
 
-    /// Call this between deltas, since one delta removes an emigrant's copy and adds it again.
+    /// Call this between deltas, since one delta removes a departed object's copy and adds it again.
     pub(super) fn prune_migration_counts(&mut self) {
         self.min_migration_counts.retain(|id, (_, round_count)| {
             *round_count = round_count.saturating_sub(1);

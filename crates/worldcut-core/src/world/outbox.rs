@@ -151,7 +151,13 @@ mod tests {
         let (mut outbox, server) = (Outbox::default(), NodeId::new(Role::Server, 2));
         let row = vec![7; MIN_LARGE_MESSAGE_BYTES];
         let (attached, body) = (AttachedAssets::default(), Body::Split { row: codec::Slice(&row) });
-        let envelope = Envelope { shard: ShardId(0), to: ObjectId(1), stamp: None, attached, body };
+        let envelope = Envelope {
+            shard: ShardId(0),
+            to: ObjectId(1),
+            forwarded_migration_count: None,
+            attached,
+            body,
+        };
         let (mut expected, mut actual) = (Vec::new(), Vec::new());
         for index in 0..3 {
             outbox.push_batch(server, encode_batch(&envelope));

@@ -108,7 +108,11 @@ impl Dispatcher<'_> {
         table.write_row(entry.object, key, None);
         let envelope: Envelope = codec::decode(&row).expect("only the engine writes envelopes");
         // The object may have migrated since the envelope was addressed.
-        self.send_envelope(&Envelope { shard: self.shard.id, stamp: None, ..envelope });
+        self.send_envelope(&Envelope {
+            shard: self.shard.id,
+            forwarded_migration_count: None,
+            ..envelope
+        });
         row.len()
     }
 }

@@ -176,7 +176,7 @@ impl Dispatcher<'_> {
                 let system = &game.systems[index];
                 let handler =
                     HandlerId { object: ObjectId::from_zone(self.shard.id), tag: system.tag };
-                if (!game.needs_whole_zones(system) || self.shard.is_whole_zone())
+                if (!game.needs_unsplit_zones(system) || self.shard.is_unsplit_zone())
                     && self.executor.enter_handler(handler).is_ok()
                 {
                     // The panic hook has logged it, and each handler so far was atomic.

@@ -376,14 +376,14 @@ mod tests {
 
     #[test]
     fn columns_keep_their_stored_form_and_are_read_as_rows() {
-        let (native, immigrant) = (ObjectId(200 << 14 | 3), ObjectId(u64::MAX));
+        let (local, foreign) = (ObjectId(200 << 14 | 3), ObjectId(u64::MAX));
         let position = Position { x: 1.0, y: -2.0 };
         let mut writer = LayerWriter::new(LAYER);
         for (column, object, word) in [
-            (Column::Gold, native, Word(300)),
-            (Column::Gold, immigrant, Word::ABSENT),
-            (Column::Position, native, Word::from_position(position)),
-            (Column::Position, native, Word::ABSENT),
+            (Column::Gold, local, Word(300)),
+            (Column::Gold, foreign, Word::ABSENT),
+            (Column::Position, local, Word::from_position(position)),
+            (Column::Position, local, Word::ABSENT),
         ] {
             assert_eq!(writer.push_word(column, object, word), None);
         }
@@ -396,10 +396,10 @@ mod tests {
 
         let (balance, position) = (codec::encode(&300u64), codec::encode(&position));
         let expected = [
-            (native, RowKey::GOLD, Operation::Put(Slice(&balance))),
-            (immigrant, RowKey::GOLD, Operation::Remove),
-            (native, RowKey::POSITION, Operation::Put(Slice(&position))),
-            (native, RowKey::POSITION, Operation::Remove),
+            (local, RowKey::GOLD, Operation::Put(Slice(&balance))),
+            (foreign, RowKey::GOLD, Operation::Remove),
+            (local, RowKey::POSITION, Operation::Put(Slice(&position))),
+            (local, RowKey::POSITION, Operation::Remove),
         ];
         let expected =
             expected.map(|(object, key, operation)| Ok(Change { object, key, operation }));

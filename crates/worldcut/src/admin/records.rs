@@ -261,7 +261,7 @@ mod tests {
         codec::encode(&Envelope {
             shard: ShardId(1),
             to: ObjectId(to),
-            stamp: None,
+            forwarded_migration_count: None,
             attached,
             body,
         })

@@ -70,7 +70,7 @@ impl Dispatcher<'_> {
             || migrated.is_some_and(|count| count.period_count >= MAX_MIGRATED_COUNT)
     }
 
-    /// Gives an `actor` that is about to emigrate the count of its `gateway`, if there is one.
+    /// Gives an `actor` that is about to migrate the count of its `gateway`, if there is one.
     pub(super) fn export_check_count(&mut self, actor: ObjectId, gateway: NodeId) {
         let server_count = self.executor.unanswered_checks.counts.get(&gateway).copied();
         let count = self.take_check_count(actor, gateway).or(server_count);

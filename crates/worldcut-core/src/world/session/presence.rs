@@ -79,7 +79,7 @@ impl Dispatcher<'_> {
         self.shard.missed_detaches.0.insert(connection, self.shard.summary.tick);
     }
 
-    /// Prepares the connection of an `actor` that is about to emigrate to `target`.
+    /// Prepares the connection of an `actor` that is about to migrate to `target`.
     pub(in crate::world) fn redirect_connection(&mut self, actor: ObjectId, target: ShardId) {
         if let Some(connection) = self.shard.table.indexes.connections.get(&actor)
             && let Some((gateway, event)) =
