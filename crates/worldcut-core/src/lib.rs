@@ -12,4 +12,6 @@ pub mod gateway;
 pub mod server;
 #[warn(missing_docs)]
 pub mod testing;
+#[cfg(test)]
+mod tests;
 mod world;

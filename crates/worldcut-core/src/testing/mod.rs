@@ -1,37 +1,7 @@
 //! A whole world in one thread, for unit tests of game logic.
 
-#[cfg(test)]
-mod call_tests;
-#[cfg(test)]
-mod command_tests;
-#[cfg(test)]
-mod creation_tests;
-#[cfg(test)]
-mod crowd_tests;
-#[cfg(test)]
-mod exchange_tests;
-#[cfg(test)]
-mod large_objects;
-#[cfg(test)]
-mod mirror_tests;
-#[cfg(test)]
-mod misuse;
-#[cfg(test)]
-mod presence_tests;
-#[cfg(test)]
-mod session_tests;
 mod sessions;
-#[cfg(test)]
-mod split_tests;
 mod splits;
-#[cfg(test)]
-mod tests;
-#[cfg(test)]
-mod tick_tests;
-#[cfg(test)]
-mod unique_ids;
-#[cfg(test)]
-mod view_tests;
 
 use std::collections::BTreeMap;
 
@@ -61,12 +31,12 @@ const MAX_DELIVERY_COUNT: usize = 1_000_000;
 ///
 /// Methods that name an object first deliver messages until it is no longer migrating.
 pub struct TestWorld {
-    game: Game,
-    shards: Vec<Shard>,
-    executor: Executor,
-    in_flight: Vec<Vec<u8>>,
+    pub(crate) game: Game,
+    pub(crate) shards: Vec<Shard>,
+    pub(crate) executor: Executor,
+    pub(crate) in_flight: Vec<Vec<u8>>,
     /// The shards' summaries and the messages in flight at the last cut.
-    snapshot: (Vec<Summary>, Vec<Vec<u8>>),
+    pub(crate) snapshot: (Vec<Summary>, Vec<Vec<u8>>),
     clients: BTreeMap<ObjectId, sessions::Client>,
 }
 

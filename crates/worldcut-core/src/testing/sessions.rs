@@ -114,7 +114,7 @@ impl TestWorld {
     }
 
     /// Voids every provisional result, and asks the world which actions it still has.
-    pub(super) fn attach_all_clients(&mut self) {
+    pub(crate) fn attach_all_clients(&mut self) {
         for actor in Vec::from_iter(self.clients.keys().copied()) {
             let complete = self.executor.complete;
             for action in self.get_client(actor).actions.iter_mut().flatten() {
@@ -150,7 +150,7 @@ impl TestWorld {
     }
 
     /// Returns whether `actor` exists.
-    pub(super) fn attach_session(
+    pub(crate) fn attach_session(
         &mut self,
         actor: ObjectId,
         session: String,
@@ -172,7 +172,7 @@ impl TestWorld {
     }
 
     /// Returns whether `actor` exists.
-    pub(super) fn send_request(&mut self, actor: ObjectId, kind: RequestKind) -> bool {
+    pub(crate) fn send_request(&mut self, actor: ObjectId, kind: RequestKind) -> bool {
         let Some(shard) = self.find_shard(actor) else { return false };
         let connection = ConnectionId { term: 1, counter: actor.0 };
         let request = SessionRequest { shard, actor, connection, kind };

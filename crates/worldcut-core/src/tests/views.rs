@@ -254,8 +254,8 @@ fn no_two_components_share_a_name_in_a_view() {
         "Buff": {"0": 1},
         "Current<Mana>": {"0": 2},
         "Maximum<Mana>": {"0": 3},
-        "worldcut_core::testing::view_tests::Mana": {"0": 4},
-        "worldcut_core::testing::view_tests::pet::Mana": {"0": 5},
+        "worldcut_core::tests::views::Mana": {"0": 4},
+        "worldcut_core::tests::views::pet::Mana": {"0": 5},
     });
     assert_eq!(take_last_view(&mut world, player)[0]["components"], expected);
 }

@@ -1,0 +1,218 @@
+//! The registration of a game's handlers, and their lookup for an action, a message or a tick.
+
+use std::any::type_name;
+
+use serde_json::Value as Json;
+use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::rows::Typed;
+
+use super::{Context, Error, Game, Message, Outcome, Result, Sender, Stored, TypedExt};
+
+pub(super) type MessageHandler = Box<dyn Fn(&mut Context, Typed) -> Result<()> + Send + Sync>;
+pub(super) type Continuation =
+    Box<dyn Fn(&mut Context, Typed, Result<Typed>) -> Result<()> + Send + Sync>;
+pub(super) type ActionHandler = Box<dyn Fn(&mut Context, Json) -> Result<()> + Send + Sync>;
+pub(super) type TickHandler = Box<dyn Fn(&mut Context) -> Result<()> + Send + Sync>;
+
+impl Game {
+    /// Registers an action that any client can send as `{"kind": name, ...}`. The other fields
+    /// deserialize into `M`, and the handler runs on the object that the client's token names.
+    pub fn add_action<M: Message>(
+        &mut self,
+        name: &'static str,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.check_tag::<M>();
+        self.reserve_tag::<M>(M::TAG);
+        self.name_handler::<M>();
+        self.add_type::<M::Reply>();
+        let handler: ActionHandler = Box::new(move |context, fields| {
+            context.call_game(M::TAG, |context| {
+                let action = parse_action(&fields).map_err(|error| {
+                    Error::new(Error::INVALID_ACTION, format!("invalid {name} action: {error}"))
+                })?;
+                handler(context, action).map(drop)
+            })
+        });
+        assert!(self.actions.insert(name, handler).is_none(), "action {name} is registered twice");
+    }
+
+    /// Like [`Game::add_action`], but only service and operator tokens may send it.
+    pub fn add_service_action<M: Message>(
+        &mut self,
+        name: &'static str,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.add_action(name, move |context, action| match context.get_sender() {
+            Sender::Service(_) | Sender::Operator => handler(context, action),
+            _ => Err(Error::new(Error::FORBIDDEN, format!("{name} needs a service token"))),
+        });
+    }
+
+    /// Like [`Game::add_action`], but only operator tokens may send it.
+    pub fn add_operator_action<M: Message>(
+        &mut self,
+        name: &'static str,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.add_action(name, move |context, action| match context.get_sender() {
+            Sender::Operator => handler(context, action),
+            _ => Err(Error::new(Error::FORBIDDEN, format!("{name} needs an operator token"))),
+        });
+    }
+
+    /// Registers the handler with which objects of `kind` answer requests and timers of type `M`.
+    pub fn add_handler<M: Message>(
+        &mut self,
+        kind: &'static str,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.insert_handler(Some(kind), handler);
+    }
+
+    /// Registers the handler for `M` on objects whose kind has none of its own.
+    pub fn add_default_handler<M: Message>(
+        &mut self,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.insert_handler(None, handler);
+    }
+
+    /// Registers what runs when a [`Context::call_then`] with continuation `C` gets its reply `R`.
+    pub fn add_continuation<C: Message, R: Stored>(
+        &mut self,
+        handler: impl Fn(&mut Context, C, Result<R>) -> Outcome<C> + Send + Sync + 'static,
+    ) {
+        self.add_type::<C>();
+        self.add_type::<R>();
+        self.name_handler::<C>();
+        self.signatures.sent_replies.insert(C::TAG, C::Reply::TAG);
+        self.signatures.received_replies.insert(C::TAG, R::TAG);
+        let handler: Continuation = Box::new(move |context, continuation, reply| {
+            context.call_game(C::TAG, |context| {
+                let reply = reply.and_then(|reply| reply.decode());
+                handler(context, continuation.decode()?, reply).map(drop)
+            })
+        });
+        let is_new = self.continuations.insert(C::TAG, handler).is_none();
+        assert!(is_new, "continuation {} is registered twice", type_name::<C>());
+    }
+
+    /// Registers what runs on each tick for objects of `kind` that called [`Context::set_ticking`].
+    pub fn add_tick_handler(
+        &mut self,
+        kind: &'static str,
+        handler: impl Fn(&mut Context) -> Result<()> + Send + Sync + 'static,
+    ) {
+        let tag = HandlerId::compute_tick_tag(kind);
+        if let Some(other) = self.handler_names.insert(tag, format!("tick:{kind}")) {
+            panic!("the tick handler of {kind} is registered twice: {other} has its tag {tag}");
+        }
+        self.tick_handlers.insert(tag, Box::new(handler));
+    }
+
+    /// Fails unless continuation `C` is registered. Request `M` would otherwise take effect, and
+    /// its reply be lost.
+    pub(crate) fn check_continuation<M: Message, C: Message>(&self) -> Result<()> {
+        if self.has_continuation(C::TAG) {
+            return Ok(());
+        }
+        let (continuation, request) = (type_name::<C>(), type_name::<M>());
+        let message = format!("continuation {continuation} of {request} is not registered");
+        Err(Error::new(Error::UNSUPPORTED, message))
+    }
+
+    /// Returns whether objects of `kind`, or of some kind if that is `None`, handle message `tag`.
+    pub(crate) fn has_handler(&self, tag: u32, kind: Option<&str>) -> bool {
+        let mut handlers = self.handlers.get(&tag).into_iter().flatten();
+        handlers.any(|(handled, _)| handled.zip(kind).is_none_or(|(handled, kind)| handled == kind))
+    }
+
+    pub(crate) fn has_continuation(&self, tag: u32) -> bool {
+        self.continuations.contains_key(&tag)
+    }
+
+    fn name_handler<M: Message>(&mut self) {
+        self.handler_names.insert(M::TAG, super::shorten_type_name(type_name::<M>()).into());
+    }
+
+    fn insert_handler<M: Message>(
+        &mut self,
+        kind: Option<&'static str>,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.add_type::<M>();
+        self.name_handler::<M>();
+        self.add_type::<M::Reply>();
+        self.signatures.sent_replies.insert(M::TAG, M::Reply::TAG);
+        let handlers = self.handlers.entry(M::TAG).or_default();
+        let is_new = handlers.iter().all(|(other, _)| *other != kind);
+        assert!(is_new, "the handler of {} for {kind:?} is registered twice", type_name::<M>());
+        handlers.push((
+            kind,
+            Box::new(move |cx, message| {
+                cx.call_game(M::TAG, |cx| handler(cx, message.decode()?).map(drop))
+            }),
+        ));
+        handlers.sort_by_key(|(kind, _)| kind.is_none());
+    }
+
+    pub(crate) fn run_action(&self, context: &mut Context, json: &[u8]) -> Result<()> {
+        let reject = |message: String| Error::new(Error::INVALID_ACTION, message);
+        let mut fields: serde_json::Map<String, Json> = serde_json::from_slice(json)
+            .map_err(|error| reject(format!("an action must be a JSON object: {error}")))?;
+        let kind = fields.remove("kind").unwrap_or_default();
+        let handler = kind.as_str().and_then(|kind| self.actions.get(kind));
+        handler.ok_or_else(|| reject(format!("unknown action kind {kind}")))?(
+            context,
+            fields.into(),
+        )
+    }
+
+    pub(crate) fn run_handler(&self, context: &mut Context, message: Typed) -> Result<()> {
+        let kind = context.get_kind();
+        let mut handlers = self.handlers.get(&message.tag).into_iter().flatten();
+        match handlers.find(|(handled, _)| handled.is_none_or(|handled| handled == kind)) {
+            Some((_, handler)) => handler(context, message),
+            None => Err(self.describe_missing_handler(context, message.tag)),
+        }
+    }
+
+    pub(crate) fn run_continuation(
+        &self,
+        context: &mut Context,
+        continuation: Typed,
+        reply: Result<Typed>,
+    ) -> Result<()> {
+        match self.continuations.get(&continuation.tag) {
+            Some(handler) => handler(context, continuation, reply),
+            None => Err(self.describe_missing_handler(context, continuation.tag)),
+        }
+    }
+
+    pub(crate) fn run_tick_handler(&self, context: &mut Context) -> Result<()> {
+        let tag = context.shard.table.get_tick_tag(context.object);
+        self.tick_handlers.get(&tag).map_or(Ok(()), |handler| context.call_game(tag, handler))
+    }
+
+    fn describe_missing_handler(&self, context: &Context, tag: u32) -> Error {
+        let path = self.types.get(&tag).map_or("an unregistered message", |entry| entry.name);
+        let name = super::shorten_type_name(path);
+        let (id, kind) = (context.get_id(), context.get_kind());
+        Error::new(
+            Error::UNSUPPORTED,
+            format!("object {id} is a {kind}, and does not handle {name}"),
+        )
+    }
+}
+
+/// Parses an action's `fields`. The error names the field at fault.
+fn parse_action<M: Message>(
+    fields: &Json,
+) -> Result<M, serde_path_to_error::Error<serde_json::Error>> {
+    // A unit struct deserializes from null, not from an object.
+    let unit = (size_of::<M>() == 0).then(|| M::deserialize(Json::Null).ok()).flatten();
+    // Tracking the path allocates, so only a failed parse is repeated with it.
+    let action = unit.or_else(|| M::deserialize(fields).ok());
+    action.map_or_else(|| serde_path_to_error::deserialize(fields), Ok)
+}

@@ -1,0 +1,30 @@
+//! Tests of the game API and the world, on a [`TestWorld`].
+
+mod basics;
+mod calls;
+mod commands;
+mod creation;
+mod crowds;
+mod exchanges;
+mod large_objects;
+mod mirrors;
+mod misuse;
+mod presence;
+mod sessions;
+mod splits;
+mod ticks;
+mod unique_ids;
+mod views;
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use serde_json::Value as Json;
+use worldcut_protocol::envelope::peek_shard;
+use worldcut_protocol::ids::{Currency, ItemId, NodeId, ObjectId, Role, ShardId};
+use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::topology::WorldMap;
+
+use crate::api::{Component, Context, Game, Message, Pocket, Result};
+use crate::testing::{ActionId, ActionState, Principal, TestWorld};
+use crate::world::{Dispatcher, TickProgress};
