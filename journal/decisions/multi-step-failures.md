@@ -32,6 +32,8 @@ that the manual allowed: a first handler that reads its creator's new position, 
 creates hundreds of objects with slow initializers, which would end its server. So that message stays asynchronous. It waits like a continuation, and a final failure
 becomes an outbox event, because the back end that signs players up reads those, and a log line is limited to one a minute.
 
+Failing `create_object` at once under a quarantine was at first unconditional. That lost a continuation which creates an object, so work that is under way now succeeds.
+
 A row marks the object until then. A new kind of message would have been simpler, but needs a new block format.
 
 ## Tests

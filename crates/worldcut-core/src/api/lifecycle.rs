@@ -5,7 +5,7 @@ use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::{Holding, Meta, RowKey, tag};
 
-use super::{Context, Error, Message, Result, ZONE_KIND};
+use super::{Context, Error, Message, Origin, Progress, Result, ZONE_KIND};
 use crate::world::Value;
 
 /// The outbox event for a failure of the first message of [`Context::create_object`].
@@ -39,13 +39,20 @@ impl Context<'_> {
     /// Creates an empty object in this zone, and sends it `first`. Prefer
     /// [`Self::create_object_with`], whose failure this handler sees.
     ///
-    /// Fails if the handler of `first` is quarantined. If `first` later fails with `quarantined` or
-    /// `overloaded`, it is delivered again. Any other failure publishes [`FirstMessageFailed`].
+    /// Fails if the handler of `first` is quarantined, unless that would interrupt work which is under
+    /// way. If `first` later fails with `quarantined` or `overloaded`, it is delivered again. Any other
+    /// failure publishes [`FirstMessageFailed`].
     pub fn create_object<M: Message>(&mut self, kind: &'static str, first: M) -> Result<ObjectId> {
         self.check_capacity(self.shard.id)?;
         // A handler may ignore the error, so the steps that can fail come before the creation.
         let id = self.allocate_object_id(kind)?;
-        self.executor.check_quarantine(HandlerId { object: id, tag: M::TAG })?;
+        // Other work, such as a continuation, would be lost with this error. Its message waits instead.
+        let staging = &self.executor.staging;
+        if staging.is_new_work
+            || self.origin != Origin::Discard && staging.progress < Progress::CallerChanged
+        {
+            self.executor.check_quarantine(HandlerId { object: id, tag: M::TAG })?;
+        }
         self.send(id, first, &[])?;
         self.stage_object(id, kind);
         let row = Value::encode(&(self.id, M::TAG), &mut self.executor.scratch);

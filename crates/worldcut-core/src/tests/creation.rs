@@ -193,3 +193,29 @@ fn the_back_end_gets_an_event_for_a_first_message_that_fails_and_for_no_later_on
         json!({"object": players[0], "kind": "player", "creator": CREATOR, "error": error});
     assert_eq!((&event["name"], &event["value"]), (&json!("FirstMessageFailed"), &expected));
 }
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 3, crate = crate::api)]
+struct FinishSignUp;
+
+#[test]
+fn a_continuation_is_not_lost_to_the_quarantine_of_a_first_message_that_it_sends() {
+    let mut world = create_world();
+    world.game.add_default_handler(|cx, FinishSignUp| cx.reply(()));
+    world.game.add_continuation(|cx, FinishSignUp, _: Result<()>| {
+        let player = cx.create_object("player", SetUp("Ada".into()))?;
+        cx.set((), Name(player.to_string()));
+        cx.reply(())
+    });
+    world.set_quarantine::<SetUp>(true);
+    let result = world.run_handler(CREATOR, |cx| {
+        cx.mint_currency(GOLD, 1, 0)?;
+        cx.call_then(CREATOR, FinishSignUp, &[], FinishSignUp).map(drop)
+    });
+    result.unwrap();
+    world.run_ticks(2);
+    let Name(player) = world.get_component(CREATOR, ()).unwrap();
+    world.set_quarantine::<SetUp>(false);
+    world.run_ticks(2);
+    assert_eq!(world.get_component(ObjectId(player.parse().unwrap()), ()), Ok(Name("Ada".into())));
+}
