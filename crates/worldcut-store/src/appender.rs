@@ -1,7 +1,7 @@
 //! Group commit: a queue of blocks that is written to the current file, one frame at a time.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::io;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use worldcut_protocol::ids::{Generation, NodeId, ShardId};
 use worldcut_protocol::node::{Effects, JobClass, NodeConfig, Time};
 
 use super::file::{File, FileKind, FileTable, StoredBlock};
-use super::frame::{self, BULK_FRAME_BYTES, Entry, LayerKey, Record, Watermark};
+use super::frame::{self, BULK_FRAME_BYTES, Entry, LayerKey, Record, Watermark, WriteError};
 use super::index::Index;
 use super::{Event, StoreEvent};
 
@@ -69,7 +69,7 @@ pub(super) struct Commit {
     /// The size of the frame's blocks.
     pub byte_count: usize,
     pub waiters: Vec<Waiter>,
-    pub result: io::Result<Vec<Arc<StoredBlock>>>,
+    pub result: Result<Vec<Arc<StoredBlock>>, WriteError>,
 }
 
 pub(super) struct Appender {
@@ -160,6 +160,10 @@ impl Appender {
         now - self.write_start_time
     }
 
+    pub(super) fn is_pending(&self, entry: &Entry) -> bool {
+        self.pending.contains(&(entry.key, entry.index))
+    }
+
     /// Returns the layers of `shard` that have a pending block.
     pub(super) fn list_pending_layers(&self, shard: ShardId) -> impl Iterator<Item = LayerId> {
         let first_key = LayerKey { id: LayerId { shard, from: 0, to: 0 }, variant: 0 };
@@ -187,16 +191,6 @@ impl Appender {
         self.queue.push_back(QueuedWrite { records, byte_count, waiter });
     }
 
-    /// Makes `records` part of the next frame.
-    pub(super) fn prepend_records(&mut self, records: Vec<Record>) {
-        if self.queue.is_empty() {
-            return self.enqueue(records, None);
-        }
-        self.pending.extend(records.iter().map(|record| (record.entry.key, record.entry.index)));
-        self.queue[0].records.splice(..0, records);
-        self.due_time = Time::ZERO;
-    }
-
     /// Drops the queued blocks for which `is_discarded` holds. Later frames go to a new file.
     pub(super) fn discard_records(&mut self, is_discarded: impl Fn(&Entry) -> bool) {
         for write in &mut self.queue {
@@ -204,11 +198,6 @@ impl Appender {
                 self.pending.remove(&(record.entry.key, record.entry.index));
             }
         }
-        self.rotate_file();
-    }
-
-    /// Makes later frames go to a new file.
-    pub(super) fn rotate_file(&mut self) {
         self.current.iter_mut().for_each(|current| current.deadline = Time::ZERO);
     }
 
@@ -268,7 +257,7 @@ impl Appender {
         // A start ignores all that follows a damaged frame, and compaction empties only closed files.
         let finished = self.current.take_if(|current| {
             now >= current.deadline
-                || current.file.is_damaged.load(Relaxed)
+                || current.file.is_damaged()
                 || current.file.length.load(Relaxed) >= current.max_length.min(max_length)
         });
         if let Some(CurrentFile { file, .. }) = finished {

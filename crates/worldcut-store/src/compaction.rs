@@ -1,7 +1,7 @@
 //! Runs one compaction plan at a time, and writes the output for all its shards to one file.
 
 use std::collections::BTreeMap;
-use std::io;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use worldcut_protocol::node::{Effects, JobClass, Time};
 use worldcut_protocol::settings::StoreSettings;
 
 use super::file::{File, FileKind, FileTable, ReadError, StoredBlock};
-use super::frame::{self, BULK_FRAME_BYTES, Record, Watermark};
+use super::frame::{self, BULK_FRAME_BYTES, Record, Watermark, WriteError};
 use super::index::Index;
 use super::merge::Merger;
 use super::policy::{
@@ -57,7 +57,7 @@ struct RunningPlan {
 pub(super) struct Outcome {
     pub blocks: Vec<Arc<StoredBlock>>,
     pub read_errors: Vec<ReadError>,
-    pub write_error: Option<io::Error>,
+    pub write_error: Option<WriteError>,
     invalid_shards: Vec<ShardId>,
     /// The size of the merged deltas among `blocks`.
     merged_bytes: u64,
@@ -80,6 +80,11 @@ impl Compactor {
     /// Starts no plan before `time`, unless compaction falls behind the log.
     pub(super) fn pause_until(&mut self, time: Time) {
         self.pause_end = self.pause_end.max(time);
+    }
+
+    /// Ends any pause, and the delay between two passes.
+    pub(super) fn resume_plans(&mut self) {
+        (self.next_start, self.pause_end) = (Time::ZERO, Time::ZERO);
     }
 
     /// Returns for how long the running plan has written nothing.
@@ -198,7 +203,7 @@ impl Compactor {
 enum MergeError {
     Read(ReadError),
     Invalid(ImageError),
-    Write(io::Error),
+    Write(WriteError),
 }
 
 struct PackWriter {
@@ -225,7 +230,7 @@ impl PackWriter {
         self.outcome
     }
 
-    fn write_plan(&mut self, plan: Plan) -> io::Result<()> {
+    fn write_plan(&mut self, plan: Plan) -> Result<(), WriteError> {
         let inputs = plan.merges.iter().flat_map(|merge| &merge.blocks);
         let prefetch = Prefetch::read_ranges(inputs.chain(&plan.moves));
         for merge in plan.merges {
@@ -261,7 +266,7 @@ impl PackWriter {
         self.push_blocks(merge, &mut output).map_err(MergeError::Write)
     }
 
-    fn push_blocks(&mut self, merge: &Merge, blocks: &mut Vec<Block>) -> io::Result<()> {
+    fn push_blocks(&mut self, merge: &Merge, blocks: &mut Vec<Block>) -> Result<(), WriteError> {
         for block in blocks.drain(..) {
             if merge.output.from != 0 {
                 self.outcome.merged_bytes += block.bytes.len() as u64;
@@ -275,7 +280,7 @@ impl PackWriter {
         Ok(())
     }
 
-    fn push_record(&mut self, record: Record) -> io::Result<()> {
+    fn push_record(&mut self, record: Record) -> Result<(), WriteError> {
         if self.record_bytes >= BULK_FRAME_BYTES {
             self.flush_frame()?;
         }
@@ -284,7 +289,7 @@ impl PackWriter {
         Ok(())
     }
 
-    fn flush_frame(&mut self) -> io::Result<()> {
+    fn flush_frame(&mut self) -> Result<(), WriteError> {
         self.record_bytes = 0;
         let records = std::mem::take(&mut self.records);
         let blocks = frame::write_frame(&self.file, self.watermark, records, Defects::default())?;

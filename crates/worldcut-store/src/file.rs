@@ -1,23 +1,23 @@
 //! The store's files and the blocks in them.
 //!
 //! Whatever needs a file holds an `Arc` of it, usually through a [`StoredBlock`]: the index, a
-//! fetch stream or a running job. A file is removed once only the [`FileTable`] refers to it.
+//! fetch stream, a running job, or [`Damage`](crate::damage::Damage) if the index may lack some of its
+//! blocks. A file is removed once only the [`FileTable`] refers to it.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use worldcut_protocol::archive::Block;
 use worldcut_protocol::disk::Disk;
 use worldcut_protocol::node::Time;
 
-use super::frame::Entry;
-use super::holes::Garbage;
+use super::frame::{Entry, ReadFault};
+use super::holes::Holes;
 use super::space::Space;
-use super::sync_marker::FrameCounts;
 
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Files that are mostly garbage stay until that garbage is this fraction of the archive. The rest
@@ -63,31 +63,61 @@ pub(super) struct File {
     pub synced_length: AtomicU64,
     /// The highest `to` epoch of any block.
     pub max_epoch: AtomicU64,
-    /// An appender or a compaction may still add frames.
+    /// A job may still add frames or holes.
     pub is_open: AtomicBool,
-    /// Part of the file is corrupt, so compaction moves the rest.
-    pub is_damaged: AtomicBool,
-    /// Set by [`FileTable::mark_sparse_files`]. Compaction moves the live blocks.
-    pub is_sparse: AtomicBool,
+    /// [`Self::INTACT`], unless the file is [damaged](crate::damage). Only the blocks before this offset
+    /// count toward acknowledgements and the status.
+    pub verified_length: AtomicU64,
+    /// Compaction moves the live blocks out, because the file is sparse or damaged.
+    pub is_draining: AtomicBool,
     pub block_bytes: AtomicU64,
     pub live_bytes: AtomicU64,
     /// The part of `length` that takes no space any more.
     pub hole_bytes: AtomicU64,
-    pub garbage: Garbage,
-    pub frame_counts: FrameCounts,
-    /// Shared by every file of the store.
-    written_bytes: Arc<AtomicU64>,
+    pub holes: Mutex<Holes>,
+    /// The number of frames that `FILE.synced` counts, or 0 if there is no such file.
+    pub marked_frame_count: AtomicU64,
+    pub shared: Arc<SharedState>,
     pub space: Arc<Space>,
 }
 
+/// What all files of a store share with the jobs that write them.
+#[derive(Default)]
+pub(super) struct SharedState {
+    pub written_bytes: AtomicU64,
+    /// Whether each frame is verified after its sync, because reads have failed.
+    pub must_read_back: AtomicBool,
+}
+
 impl File {
+    pub(super) const INTACT: u64 = u64::MAX;
+
+    pub(super) fn is_damaged(&self) -> bool {
+        self.verified_length.load(Relaxed) != Self::INTACT
+    }
+
+    /// Reads the block of `entry` at `offset` and verifies its checksum, in up to two attempts.
+    pub(super) fn read_block(&self, offset: u64, entry: &Entry) -> Result<Block, ReadFault> {
+        let read_once = || {
+            let bytes = self.disk.read_at(&self.name, offset, entry.length as usize)?;
+            let block = entry.build_block(bytes.into());
+            block.verify().map_err(|_| ReadFault::Corrupt)?;
+            Ok(block)
+        };
+        read_once().or_else(|_: ReadFault| read_once())
+    }
+
     pub(super) fn append(&self, slices: &[&[u8]]) -> io::Result<()> {
         let byte_count = slices.iter().map(|slice| slice.len() as u64).sum();
         self.space.check_append(&*self.disk, self.kind, byte_count)?;
         self.disk.append(&self.name, slices)?;
         self.length.fetch_add(byte_count, Relaxed);
-        self.written_bytes.fetch_add(byte_count, Relaxed);
+        self.shared.written_bytes.fetch_add(byte_count, Relaxed);
         Ok(())
+    }
+
+    pub(super) fn is_closed_and_intact(&self) -> bool {
+        !self.is_open.load(Relaxed) && !self.is_damaged()
     }
 
     pub(super) fn get_garbage_bytes(&self) -> u64 {
@@ -104,16 +134,20 @@ impl File {
         self.live_bytes.load(Relaxed) > 0
     }
 
-    pub(super) fn get_marker_name(&self) -> String {
+    pub(super) fn get_damage_marker_name(&self) -> String {
         format!("{}.damaged", self.name)
     }
 
-    /// Makes the next start verify every block of the file. Otherwise it would index a bad block
-    /// again, and garbage collection could keep that one instead of its repaired copy.
-    pub(super) fn write_damage_marker(&self) {
-        let result = self.disk.append(&self.get_marker_name(), &[]);
-        if let Err(error) = result.and_then(|()| self.disk.sync_directory()) {
-            tracing::warn!(file = self.name, %error, "cannot mark an archive file as damaged");
+    /// Creates or removes `FILE.damaged`, which makes a startup scan verify every block. It would
+    /// otherwise index a bad block, and garbage collection could keep that instead of its repaired copy.
+    pub(super) fn set_damage_marker(&self, is_damaged: bool) {
+        let name = self.get_damage_marker_name();
+        let result = match is_damaged {
+            true => self.disk.append(&name, &[]).and_then(|()| self.disk.sync_directory()),
+            false => self.remove_entry(&name),
+        };
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot create or remove {name}");
         }
     }
 
@@ -145,10 +179,10 @@ impl File {
     /// Returns whether the file is gone.
     fn remove(&self, marker_result: io::Result<()>) -> bool {
         let mut result = marker_result.and_then(|()| self.remove_entry(&self.name));
-        if self.is_damaged.load(Relaxed) || self.garbage.has_released_ranges() {
+        if self.is_damaged() || self.lock_holes().has_record() {
             // The file must not come back without its marker, or the record of its holes.
             result = result.and_then(|()| self.disk.sync_directory());
-            result = result.and_then(|()| self.remove_entry(&self.get_marker_name()));
+            result = result.and_then(|()| self.remove_entry(&self.get_damage_marker_name()));
             result = result.and_then(|()| self.remove_entry(&self.get_holes_name()));
         }
         self.space.measure_free_bytes(&*self.disk);
@@ -169,9 +203,7 @@ pub(super) struct StoredBlock {
 /// A block that cannot be read or fails its checksum.
 pub(super) struct ReadError {
     pub block: Arc<StoredBlock>,
-    pub cause: String,
-    /// The block fails its checksum. Otherwise it may be intact.
-    pub is_corrupt: bool,
+    pub fault: ReadFault,
 }
 
 impl StoredBlock {
@@ -182,37 +214,26 @@ impl StoredBlock {
         Arc::new(Self { file: file.clone(), offset, entry })
     }
 
-    /// Returns whether the block is known to be durable. See `Recovery::unconfirmed`.
-    pub(super) fn is_confirmed(&self) -> bool {
-        self.offset < self.file.synced_length.load(Relaxed)
+    /// Returns whether the block is known to be durable, and no failed read has put it in doubt.
+    pub(super) fn is_verified(&self) -> bool {
+        let File { synced_length, verified_length, .. } = &*self.file;
+        self.offset < synced_length.load(Relaxed).min(verified_length.load(Relaxed))
     }
 
-    /// Reads the block and verifies its checksum. It counts as corrupt only after two reads.
     pub(super) fn read(self: &Arc<Self>) -> Result<Block, ReadError> {
-        self.read_once()
-            .or_else(|error| if error.is_corrupt { self.read_once() } else { Err(error) })
+        let result = self.file.read_block(self.offset, &self.entry);
+        result.map_err(|fault| ReadError { block: self.clone(), fault })
     }
 
-    fn read_once(self: &Arc<Self>) -> Result<Block, ReadError> {
-        let build_error = |cause, is_corrupt| ReadError { block: self.clone(), cause, is_corrupt };
-        let bytes =
-            self.file.disk.read_at(&self.file.name, self.offset, self.entry.length as usize);
-        let bytes = bytes.map_err(|error| build_error(error.to_string(), false))?;
-        let block = self.entry.build_block(bytes.into());
-        block.verify().map_err(|error| build_error(error.to_string(), true))?;
-        Ok(block)
-    }
-
-    /// Like [`Self::read`], but after an error it also marks the file as damaged.
+    /// Like [`Self::read`], but after an error it also creates `FILE.damaged`.
     pub(super) fn read_or_mark(self: &Arc<Self>) -> Result<Block, ReadError> {
-        self.read().inspect_err(|_| self.file.write_damage_marker())
+        self.read().inspect_err(|_| self.file.set_damage_marker(true))
     }
 }
 
 impl Drop for StoredBlock {
     fn drop(&mut self) {
         self.file.live_bytes.fetch_sub(self.entry.length.into(), Relaxed);
-        self.file.garbage.add_range(self.offset..self.offset + u64::from(self.entry.length));
     }
 }
 
@@ -223,7 +244,7 @@ pub(super) struct FileTable {
     /// Each with the time of the next attempt.
     failed_removals: Vec<(Time, Arc<File>)>,
     last_number: u64,
-    written_bytes: Arc<AtomicU64>,
+    pub shared: Arc<SharedState>,
     pub space: Arc<Space>,
 }
 
@@ -234,13 +255,13 @@ impl FileTable {
             files: BTreeMap::new(),
             failed_removals: Vec::new(),
             last_number: 0,
-            written_bytes: Arc::default(),
+            shared: Arc::default(),
             space: Arc::default(),
         }
     }
 
-    fn build_file(&self, number: u64, name: String, kind: FileKind) -> Arc<File> {
-        Arc::new(File {
+    pub(super) fn build_file(&self, number: u64, name: String, kind: FileKind) -> File {
+        File {
             disk: self.disk.clone(),
             number,
             name,
@@ -249,28 +270,28 @@ impl FileTable {
             synced_length: AtomicU64::default(),
             max_epoch: AtomicU64::default(),
             is_open: AtomicBool::default(),
-            is_damaged: AtomicBool::default(),
-            is_sparse: AtomicBool::default(),
+            verified_length: File::INTACT.into(),
+            is_draining: AtomicBool::default(),
             block_bytes: AtomicU64::default(),
             live_bytes: AtomicU64::default(),
             hole_bytes: AtomicU64::default(),
-            garbage: Garbage::default(),
-            frame_counts: FrameCounts::default(),
-            written_bytes: self.written_bytes.clone(),
+            holes: Mutex::default(),
+            marked_frame_count: AtomicU64::default(),
+            shared: self.shared.clone(),
             space: self.space.clone(),
-        })
+        }
     }
 
-    pub(super) fn add_file(&mut self, number: u64, name: String, kind: FileKind) -> Arc<File> {
-        let file = self.build_file(number, name, kind);
-        self.reserve_numbers(number);
-        self.files.insert(number, file.clone());
+    pub(super) fn add_file(&mut self, file: File) -> Arc<File> {
+        let file = Arc::new(file);
+        self.reserve_numbers(file.number);
+        self.files.insert(file.number, file.clone());
         file
     }
 
     /// Schedules the removal of the markers that remain of file `name`. Another may have its `number`.
     pub(super) fn add_orphan(&mut self, number: u64, name: String, kind: FileKind) {
-        let file = self.build_file(number, name, kind);
+        let file = Arc::new(self.build_file(number, name, kind));
         self.reserve_numbers(number);
         self.failed_removals.push((Time::ZERO, file));
     }
@@ -283,9 +304,9 @@ impl FileTable {
     /// Names a new open file. Its first append creates it on disk.
     pub(super) fn create_file(&mut self, kind: FileKind) -> Arc<File> {
         let number = self.last_number + 1;
-        let file = self.add_file(number, format!("{number:010}.{}", kind.get_extension()), kind);
+        let file = self.build_file(number, format!("{number:010}.{}", kind.get_extension()), kind);
         file.is_open.store(true, Relaxed);
-        file
+        self.add_file(file)
     }
 
     pub(super) fn list_files(&self) -> impl DoubleEndedIterator<Item = &Arc<File>> {
@@ -296,9 +317,8 @@ impl FileTable {
         self.last_number
     }
 
-    /// Returns the first file whose number is at least `number`.
-    pub(super) fn find_file(&self, number: u64) -> Option<(u64, &Arc<File>)> {
-        self.files.range(number..).next().map(|(number, file)| (*number, file))
+    pub(super) fn list_files_from(&self, first_number: u64) -> impl Iterator<Item = &Arc<File>> {
+        self.files.range(first_number..).map(|(_, file)| file)
     }
 
     /// Takes the files that nothing refers to, for removal.
@@ -306,17 +326,6 @@ impl FileTable {
         let unused = self.files.extract_if(.., |_, file| Arc::strong_count(file) == 1);
         let failed = self.failed_removals.extract_if(.., |(retry_time, _)| now >= *retry_time);
         unused.map(|(_, file)| file).chain(failed.map(|(_, file)| file)).collect()
-    }
-
-    /// Lists the oversized, closed and intact files that have new garbage.
-    pub(super) fn list_releasable_files(&self) -> Vec<Arc<File>> {
-        let files = self.list_files().filter(|file| {
-            file.is_oversized()
-                && !file.is_open.load(Relaxed)
-                && !file.is_damaged.load(Relaxed)
-                && file.garbage.has_new_ranges()
-        });
-        files.cloned().collect()
     }
 
     /// Takes back the `files` whose removal has failed.
@@ -329,12 +338,12 @@ impl FileTable {
     pub(super) fn mark_sparse_files(&self) {
         let candidates = self.files.values().filter(|file| {
             file.kind != FileKind::Log
-                && !file.is_open.load(Relaxed)
+                && file.is_closed_and_intact()
                 && (1..file.get_garbage_bytes()).contains(&file.live_bytes.load(Relaxed))
         });
         let garbage_bytes: u64 = candidates.clone().map(|file| file.get_garbage_bytes()).sum();
         if garbage_bytes as f64 > self.get_archive_bytes() as f64 * MAX_SPARSE_GARBAGE_FRACTION {
-            candidates.for_each(|file| file.is_sparse.store(true, Relaxed));
+            candidates.for_each(|file| file.is_draining.store(true, Relaxed));
         }
     }
 
@@ -346,12 +355,12 @@ impl FileTable {
 
     /// Includes the sync markers.
     pub(super) fn get_disk_bytes(&self) -> u64 {
-        let lengths = self.list_files().map(|file| file.frame_counts.marker_bytes.load(Relaxed));
+        let lengths = self.list_files().map(|file| file.marked_frame_count.load(Relaxed));
         self.get_archive_bytes() + lengths.sum::<u64>()
     }
 
     pub(super) fn get_written_bytes(&self) -> u64 {
-        self.written_bytes.load(Relaxed)
+        self.shared.written_bytes.load(Relaxed)
     }
 }
 
@@ -371,7 +380,7 @@ mod tests {
 
     fn list_sparse_numbers(files: &FileTable) -> Vec<u64> {
         files.mark_sparse_files();
-        let sparse_files = files.list_files().filter(|file| file.is_sparse.load(Relaxed));
+        let sparse_files = files.list_files().filter(|file| file.is_draining.load(Relaxed));
         sparse_files.map(|file| file.number).collect()
     }
 

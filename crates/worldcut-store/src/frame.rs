@@ -19,7 +19,7 @@ use worldcut_protocol::codec;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, Generation};
 
-use super::file::{File, StoredBlock};
+use super::file::{File, FileKind, StoredBlock};
 
 const HEADER_BYTES: usize = 12;
 const MAGIC: &[u8; 3] = b"WCA";
@@ -110,13 +110,36 @@ fn encode_prefix(directory: &Directory) -> Vec<u8> {
     prefix
 }
 
+#[derive(Debug, thiserror::Error)]
+pub(super) enum WriteError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("reads fail: cannot read back {file_name}: {fault}")]
+    ReadBack { file_name: String, fault: ReadFault },
+}
+
+/// Verifies the frame at `offset`, which must end at or before `limit`. Returns its end.
+pub(super) fn verify_frame(file: &File, offset: u64, limit: u64) -> Result<u64, ReadFault> {
+    let frame = Frame::read(file, offset, limit)?;
+    // Another job may have made more holes since the directory was read.
+    let mut blocks =
+        read_blocks(file, frame.entries).filter(|it| !file.lock_holes().contains(it.0));
+    blocks.try_for_each(|(.., result)| result.map(drop))?;
+    Ok(frame.end)
+}
+
 /// Appends, syncs and counts one frame. After an error, nothing more may be appended to `file`.
+///
+/// The frame is also read back if it has repaired blocks, or if the store has a damaged file.
+/// Otherwise a disk whose reads fail would keep replacing its layers, and count as a replica.
 pub(super) fn write_frame(
     file: &Arc<File>,
     watermark: Watermark,
     records: Vec<Record>,
     defects: Defects,
-) -> io::Result<Vec<Arc<StoredBlock>>> {
+) -> Result<Vec<Arc<StoredBlock>>, WriteError> {
+    let has_repaired_blocks = file.kind == FileKind::Bulk
+        && records.iter().any(|record| record.entry.key.variant != LayerKey::SERVER_VARIANT);
     let (entries, blocks): (_, Vec<_>) = records.into_iter().map(|r| (r.entry, r.bytes)).unzip();
     let directory = Directory { watermark, entries };
     let prefix = encode_prefix(&directory);
@@ -125,6 +148,11 @@ pub(super) fn write_frame(
     file.append(&slices.collect::<Vec<_>>())?;
     if !defects.contains(Defect::SkipFsync) {
         file.disk.sync_file(&file.name)?;
+    }
+    if has_repaired_blocks || file.shared.must_read_back.load(Relaxed) {
+        file.disk.release_cache(&file.name);
+        verify_frame(file, start, file.length.load(Relaxed))
+            .map_err(|fault| WriteError::ReadBack { file_name: file.name.clone(), fault })?;
     }
     file.mark_frame_synced(start)?;
     let frame = Frame::new(directory, start + prefix.len() as u64);
@@ -188,7 +216,7 @@ pub(super) fn is_frame_corrupt(file: &File, offset: u64, limit: u64) -> io::Resu
     for (start, _) in headers.filter(|(_, header)| header[4..].starts_with(MAGIC)) {
         match Frame::read(file, start, limit) {
             Ok(_) => return Ok(true),
-            Err(FrameError::Io(error)) => return Err(error),
+            Err(ReadFault::Io(error)) => return Err(error),
             Err(_) => {}
         }
     }
@@ -204,14 +232,37 @@ pub(super) struct Frame {
     pub end: u64,
 }
 
+/// Why a frame directory or a block could not be read. The bytes on disk may still be intact.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum FrameError {
+pub(super) enum ReadFault {
     #[error("archive format version {0} is not supported; this build reads 1 to {FORMAT_VERSION}")]
     UnsupportedVersion(u8),
-    #[error("the frame is torn or corrupt")]
+    #[error("the bytes are missing or fail their checksum")]
     Corrupt,
+    /// Like `Corrupt`, but a power loss during the file's last write can leave such bytes.
+    #[error("the last frame is torn or corrupt")]
+    PossiblyTorn,
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+/// Reads and verifies the blocks of `entries`, which are in one frame and in ascending order.
+pub(super) fn read_blocks(
+    file: &File,
+    entries: Vec<(u64, Entry)>,
+) -> impl Iterator<Item = (u64, Entry, Result<Block, ReadFault>)> {
+    let start = entries.first().map_or(0, |(offset, _)| *offset);
+    let payload = entries.last().and_then(|(offset, entry)| {
+        let length = (offset - start) as usize + entry.length as usize;
+        file.disk.read_at(&file.name, start, length).ok().map(Bytes::from)
+    });
+    entries.into_iter().map(move |(offset, entry)| {
+        let index = (offset - start) as usize;
+        let bytes = payload.as_ref().map(|it| it.slice(index..index + entry.length as usize));
+        let block = bytes.map(|bytes| entry.build_block(bytes)).filter(|it| it.verify().is_ok());
+        let result = block.map_or_else(|| file.read_block(offset, &entry), Ok);
+        (offset, entry, result)
+    })
 }
 
 impl Frame {
@@ -226,31 +277,40 @@ impl Frame {
         Self { watermark: directory.watermark, entries, end }
     }
 
-    /// Reads the directory of the frame at `offset`, which must end at or before `limit`.
-    pub(super) fn read(file: &File, offset: u64, limit: u64) -> Result<Self, FrameError> {
+    /// Reads the directory of the frame at `offset`, which must end at or before `limit`, in up to two
+    /// attempts. It omits the blocks in holes.
+    pub(super) fn read(file: &File, offset: u64, limit: u64) -> Result<Self, ReadFault> {
+        let read_frame = || Self::read_once(file, offset, limit);
+        let mut frame = read_frame().or_else(|_| read_frame())?;
+        let holes = file.lock_holes();
+        frame.entries.retain(|(offset, _)| !holes.contains(*offset));
+        Ok(frame)
+    }
+
+    fn read_once(file: &File, offset: u64, limit: u64) -> Result<Self, ReadFault> {
         let read_range = |start: u64, length: u32| match start + u64::from(length) <= limit {
             true => Ok(file.disk.read_at(&file.name, start, length as usize)?),
-            false => Err(FrameError::Corrupt),
+            false => Err(ReadFault::Corrupt),
         };
         let header = read_range(offset, HEADER_BYTES as u32)?;
         let (words, _) = header.as_chunks();
         let (checksum, length) = (u32::from_le_bytes(words[0]), u32::from_le_bytes(words[2]));
         if !words[1].starts_with(MAGIC) {
-            return Err(FrameError::Corrupt);
+            return Err(ReadFault::Corrupt);
         }
         let directory_offset = offset + HEADER_BYTES as u64;
         let directory = read_range(directory_offset, length)?;
         if checksum != crc32c::crc32c_append(crc32c::crc32c(&header[4..]), &directory) {
-            return Err(FrameError::Corrupt);
+            return Err(ReadFault::Corrupt);
         }
         if !(1..=FORMAT_VERSION).contains(&header[7]) {
-            return Err(FrameError::UnsupportedVersion(header[7]));
+            return Err(ReadFault::UnsupportedVersion(header[7]));
         }
-        let directory = codec::decode(&directory).map_err(|_| FrameError::Corrupt)?;
+        let directory = codec::decode(&directory).map_err(|_| ReadFault::Corrupt)?;
         let frame = Self::new(directory, directory_offset + u64::from(length));
         let is_valid =
             frame.end <= limit && frame.entries.iter().all(|(_, entry)| entry.is_valid());
-        if is_valid { Ok(frame) } else { Err(FrameError::Corrupt) }
+        if is_valid { Ok(frame) } else { Err(ReadFault::Corrupt) }
     }
 
     pub(super) fn locate_blocks(self, file: &Arc<File>) -> Vec<Arc<StoredBlock>> {

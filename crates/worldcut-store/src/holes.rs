@@ -1,34 +1,43 @@
 //! Frees the garbage inside a file that is too large for compaction's reserve to take the rest.
 //!
-//! Such a file was written on a larger disk, or by an earlier release. Its released ranges are
-//! recorded before they are overwritten with holes, so that no start indexes a block in them.
+//! Such a file was written while the disk had more space. `FILE.holes` lists the freed ranges before
+//! they become holes, so that no scan indexes a block in them. A damaged file gets no new holes.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, MutexGuard};
 
 use worldcut_protocol::disk::{RecordFile, decode_record};
 
-use super::file::File;
+use super::file::{File, FileTable};
+use super::frame::{Frame, ReadFault};
+use super::index::Index;
 
 pub(super) const EXTENSION: &str = ".holes";
 /// A file system frees only whole pages.
 const PAGE_BYTES: u64 = 4 << 10;
 
-/// The ranges of one file that no `StoredBlock` refers to any more.
 #[derive(Default)]
-pub(super) struct Garbage(Mutex<Ranges>);
+pub(super) struct Holes {
+    /// The contents of `FILE.holes`, in ascending order.
+    ranges: Vec<Range<u64>>,
+    /// That file exists, and no read of it has succeeded yet.
+    pub is_unread: bool,
+    /// The file's garbage when the last job began to free it.
+    examined_bytes: u64,
+}
 
-#[derive(Default)]
-struct Ranges {
-    /// Those that [`File::release_garbage`] has not examined.
-    new: Vec<Range<u64>>,
-    examined: Vec<Range<u64>>,
-    /// Those that may contain holes, in ascending order.
-    released: Vec<Range<u64>>,
-    /// The file has a record of `released` that has yet to be read.
-    is_record_unread: bool,
+impl Holes {
+    pub(super) fn has_record(&self) -> bool {
+        self.is_unread || !self.ranges.is_empty()
+    }
+
+    pub(super) fn contains(&self, offset: u64) -> bool {
+        let index = self.ranges.partition_point(|range| range.end <= offset);
+        self.ranges.get(index).is_some_and(|range| range.contains(&offset))
+    }
 }
 
 /// Returns the whole pages of `range`.
@@ -44,52 +53,29 @@ fn get_record_file(name: &str) -> RecordFile<'_> {
     RecordFile { name, temporary_name: "holes.new", version: 1 }
 }
 
-impl Garbage {
-    fn lock_ranges(&self) -> MutexGuard<'_, Ranges> {
-        self.0.lock().expect("no operation on the ranges panics")
-    }
-
-    pub(super) fn add_range(&self, range: Range<u64>) {
-        self.lock_ranges().new.push(range);
-    }
-
-    pub(super) fn set_record_unread(&self) {
-        self.lock_ranges().is_record_unread = true;
-    }
-
-    pub(super) fn has_new_ranges(&self) -> bool {
-        !self.lock_ranges().new.is_empty()
-    }
-
-    pub(super) fn has_released_ranges(&self) -> bool {
-        let ranges = self.lock_ranges();
-        ranges.is_record_unread || !ranges.released.is_empty()
-    }
-
-    /// Returns whether the block at `offset` may have been overwritten with a hole.
-    pub(super) fn is_released(&self, offset: u64) -> bool {
-        let released = &self.lock_ranges().released;
-        let index = released.partition_point(|range| range.end <= offset);
-        released.get(index).is_some_and(|range| range.contains(&offset))
-    }
-
-    /// Joins adjacent ranges. Returns those with a whole page, which count as released from now on.
-    ///
-    /// No job may call this: it can outlive the store, whose drop makes every block garbage.
-    pub(super) fn mark_released(&self) -> Vec<Range<u64>> {
-        let Ranges { new, examined, released, .. } = &mut *self.lock_ranges();
-        examined.append(new);
-        examined.sort_unstable_by_key(|range| range.start);
-        examined.dedup_by(|next, last| {
-            let is_adjacent = next.start <= last.end;
-            if is_adjacent {
-                last.end = last.end.max(next.end);
-            }
-            is_adjacent
-        });
-        *released = examined.iter().filter(|it| !get_pages(it).is_empty()).cloned().collect();
-        released.clone()
-    }
+/// Returns the work of a job that frees the garbage of one oversized file, if any has more of it.
+pub(super) fn plan_holes(files: &FileTable, index: &Index) -> Option<impl FnOnce() + use<>> {
+    let mut candidates = files.list_files().filter(|file| {
+        file.is_oversized()
+            && file.is_closed_and_intact()
+            && file.get_garbage_bytes() > file.lock_holes().examined_bytes
+    });
+    let (file, live_offsets) = candidates.find_map(|file| {
+        let blocks = index.list_blocks().filter(|block| Arc::ptr_eq(&block.file, file));
+        let indexed_bytes: u64 = blocks.clone().map(|block| u64::from(block.entry.length)).sum();
+        // Otherwise a fetch, a job or a partial layer has further live blocks.
+        (indexed_bytes == file.live_bytes.load(Relaxed))
+            .then(|| (file.clone(), BTreeSet::from_iter(blocks.map(|block| block.offset))))
+    })?;
+    file.lock_holes().examined_bytes = file.get_garbage_bytes();
+    // An open file is not verified, so none of its blocks returns to the index during the job.
+    file.is_open.store(true, Relaxed);
+    Some(move || {
+        if let Err(error) = file.punch_holes(&live_offsets) {
+            tracing::debug!(file = file.name, %error, "cannot free a part of a file");
+        }
+        file.is_open.store(false, Relaxed);
+    })
 }
 
 impl File {
@@ -97,41 +83,51 @@ impl File {
         format!("{}{EXTENSION}", self.name)
     }
 
-    /// Reads the record of the file's holes, if it is unread. If it is damaged, every block has to be
-    /// verified.
-    pub(super) fn read_holes(&self) -> io::Result<()> {
-        if !self.garbage.lock_ranges().is_record_unread {
-            return Ok(());
+    pub(super) fn lock_holes(&self) -> MutexGuard<'_, Holes> {
+        self.holes.lock().expect("no operation on the holes panics")
+    }
+
+    /// Reads `FILE.holes` if it is unread. Returns false if its bytes are invalid.
+    pub(super) fn read_holes(&self) -> io::Result<bool> {
+        if !self.lock_holes().is_unread {
+            return Ok(true);
         }
         let name = self.get_holes_name();
         let record = get_record_file(&name).read(&*self.disk);
         let record = record.map_err(|error| io::Error::other(format!("{name}: {error}")))?;
-        self.garbage.lock_ranges().is_record_unread = false;
         let ranges = record.and_then(|(_, bytes)| decode_record(&mut &bytes[..]).ok().flatten());
-        let Some::<Vec<Range<u64>>>(ranges) = ranges else {
-            self.is_damaged.store(true, Relaxed);
-            return Ok(());
-        };
+        let Some::<Vec<Range<u64>>>(ranges) = ranges else { return Ok(false) };
+        // This garbage is examined again, since the process may have stopped before it made the holes.
         self.block_bytes.fetch_add(ranges.iter().map(|it| it.end - it.start).sum(), Relaxed);
         self.hole_bytes.store(sum_page_bytes(&ranges), Relaxed);
-        // The process may have stopped before it made the holes, so they are made again.
-        *self.garbage.lock_ranges() =
-            Ranges { new: ranges.clone(), released: ranges, ..Ranges::default() };
-        Ok(())
+        *self.lock_holes() = Holes { ranges, ..Holes::default() };
+        Ok(true)
     }
 
-    /// Frees the whole pages of `ranges`, which come from [`Garbage::mark_released`]. This blocks.
-    pub(super) fn release_garbage(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
+    /// Frees the whole pages of the blocks that are not at `live_offsets`. This blocks.
+    pub(super) fn punch_holes(&self, live_offsets: &BTreeSet<u64>) -> Result<(), ReadFault> {
+        let mut ranges = self.lock_holes().ranges.clone();
+        let (mut offset, limit) = (0, self.synced_length.load(Relaxed));
+        while offset < limit {
+            let frame = Frame::read(self, offset, limit)?;
+            let garbage = frame.entries.iter().filter(|(offset, _)| !live_offsets.contains(offset));
+            ranges.extend(garbage.map(|(offset, entry)| *offset..offset + u64::from(entry.length)));
+            offset = frame.end;
+        }
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges
+            .dedup_by(|next, last| (next.start == last.end).then(|| last.end = next.end).is_some());
+        ranges.retain(|range| !get_pages(range).is_empty());
         if ranges.is_empty() {
             return Ok(());
         }
+        self.lock_holes().ranges.clone_from(&ranges);
         let name = self.get_holes_name();
         let record_file = get_record_file(&name);
         record_file.replace(&*self.disk, &record_file.encode(&ranges))?;
-        let result =
-            ranges.iter().try_for_each(|it| self.disk.punch_hole(&self.name, get_pages(it)));
-        self.hole_bytes.store(if result.is_ok() { sum_page_bytes(&ranges) } else { 0 }, Relaxed);
+        ranges.iter().try_for_each(|range| self.disk.punch_hole(&self.name, get_pages(range)))?;
+        self.hole_bytes.store(sum_page_bytes(&ranges), Relaxed);
         self.space.measure_free_bytes(&*self.disk);
-        result
+        Ok(())
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 use worldcut_protocol::ids::{Epoch, ShardId};
@@ -40,26 +41,43 @@ fn slice_by_epoch<T>(
     &items[partition_from_end(items, |item| get_epoch(item) < *range.start())..]
 }
 
+/// The best path from epoch 0 to a layer or an epoch, from worst to best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reachability {
+    Unreachable,
+    /// Each path has a block that is not [verified](StoredBlock::is_verified).
+    Unverified,
+    Verified,
+}
+
 /// A layer whose blocks are all on disk.
 pub(super) struct Layer {
     pub key: LayerKey,
     pub blocks: SmallVec<[Arc<StoredBlock>; 1]>,
     pub byte_count: u64,
-    /// A path from epoch 0 ends with this layer.
-    is_reachable: bool,
-    /// The layer covers no epochs and is confirmed, so a path search need not visit its blocks.
+    /// Of the paths that end with this layer.
+    reachability: Reachability,
+    /// The layer covers no epochs and is verified, so a path search need not visit its blocks.
     is_plain: bool,
 }
 
 fn is_plain(block: &StoredBlock) -> bool {
-    block.entry.covers.is_empty() && block.is_confirmed()
+    block.entry.covers.is_empty() && block.is_verified()
 }
 
 impl Layer {
     fn new(key: LayerKey, blocks: SmallVec<[Arc<StoredBlock>; 1]>) -> Self {
         let byte_count = blocks.iter().map(|block| u64::from(block.entry.length)).sum();
         let is_plain = blocks.iter().all(|block| is_plain(block));
-        Self { key, blocks, byte_count, is_reachable: false, is_plain }
+        Self { key, blocks, byte_count, reachability: Reachability::Unreachable, is_plain }
+    }
+
+    fn is_verified(&self) -> bool {
+        self.is_plain || self.blocks.iter().all(|block| block.is_verified())
+    }
+
+    fn is_reachable(&self) -> bool {
+        self.reachability > Reachability::Unreachable
     }
 
     fn get_to(&self) -> Epoch {
@@ -80,6 +98,8 @@ impl Layer {
 struct PartialLayer {
     blocks: BTreeMap<u32, Arc<StoredBlock>>,
     last_insertion: Time,
+    /// Its other blocks may be in a damaged file, so garbage collection keeps it.
+    is_protected: bool,
 }
 
 /// One edge of a path: `layer`, applied to epoch `from`.
@@ -160,22 +180,35 @@ impl Graph {
     };
 
     pub(super) fn is_reachable(&self, epoch: Epoch) -> bool {
-        Self::has_reachable(&self.layers, epoch..=epoch)
+        Self::find_reachability(&self.layers, epoch..=epoch) > Reachability::Unreachable
     }
 
-    fn has_reachable(layers: &[Layer], epochs: RangeInclusive<Epoch>) -> bool {
-        let end = || partition_from_end(layers, |layer| layer.get_to() <= *epochs.end());
-        epochs.contains(&0)
-            || (layers[..end()].iter().rev())
-                .take_while(|layer| layer.get_to() >= *epochs.start())
-                .any(|layer| layer.is_reachable)
+    /// Returns whether a path of verified blocks leads to `epoch`. Only then is the store its replica.
+    pub(super) fn is_verified(&self, epoch: Epoch) -> bool {
+        Self::find_reachability(&self.layers, epoch..=epoch) == Reachability::Verified
+    }
+
+    /// Returns the best reachability of any of `epochs`.
+    fn find_reachability(layers: &[Layer], epochs: RangeInclusive<Epoch>) -> Reachability {
+        if epochs.contains(&0) {
+            return Reachability::Verified;
+        }
+        let end = partition_from_end(layers, |layer| layer.get_to() <= *epochs.end());
+        let mut best = Reachability::Unreachable;
+        for layer in layers[..end].iter().rev() {
+            if best == Reachability::Verified || layer.get_to() < *epochs.start() {
+                break;
+            }
+            best = best.max(layer.reachability);
+        }
+        best
     }
 
     /// Returns the reachable epochs up to `limit`, newest first, without epoch 0.
     pub(super) fn list_reachable(&self, limit: Epoch) -> impl Iterator<Item = Epoch> {
         let end = partition_from_end(&self.layers, |layer| layer.get_to() <= limit);
         let groups = self.layers[..end].chunk_by(|left, right| left.get_to() == right.get_to());
-        let groups = groups.rev().filter(|layers| layers.iter().any(|layer| layer.is_reachable));
+        let groups = groups.rev().filter(|layers| layers.iter().any(Layer::is_reachable));
         groups.map(|layers| layers[0].get_to())
     }
 
@@ -194,12 +227,6 @@ impl Graph {
         let blocks = self.partial_layers.values().flat_map(|partial| partial.blocks.values());
         let partial_bytes: u64 = blocks.map(|block| u64::from(block.entry.length)).sum();
         partial_bytes + self.layers.iter().map(|layer| layer.byte_count).sum::<u64>()
-    }
-
-    /// Returns the highest `to` of any layer, whole or partial.
-    pub(super) fn get_max_epoch(&self) -> Epoch {
-        let newest_layer = self.list_layers().next_back().map(|layer| &layer.key);
-        self.partial_layers.keys().chain(newest_layer).map(|key| key.id.to).max().unwrap_or(0)
     }
 
     pub(super) fn has_written_base(&self, to: Epoch) -> bool {
@@ -222,7 +249,10 @@ impl Graph {
                 let layer = &mut self.layers[position];
                 if let Some(location) = layer.blocks.get_mut(index as usize) {
                     layer.is_plain &= is_plain(&block);
-                    *location = block;
+                    let was_verified = std::mem::replace(location, block).is_verified();
+                    if was_verified != location.is_verified() {
+                        self.update_reachability(position);
+                    }
                 }
                 return;
             }
@@ -230,7 +260,8 @@ impl Graph {
         if index == 0 && is_last {
             return self.insert_layer(position, Layer::new(key, [block].into()));
         }
-        let empty = PartialLayer { blocks: BTreeMap::new(), last_insertion: now };
+        let empty =
+            PartialLayer { blocks: BTreeMap::new(), last_insertion: now, is_protected: false };
         let partial = self.partial_layers.entry(key).or_insert(empty);
         partial.last_insertion = now;
         partial.blocks.insert(index, block);
@@ -251,12 +282,15 @@ impl Graph {
         self.update_reachability(position);
     }
 
-    /// Recomputes `is_reachable` for the layers from index `start` on.
+    /// Recomputes `reachability` for the layers from index `start` on.
     fn update_reachability(&mut self, start: usize) {
         for index in start..self.layers.len() {
             let (earlier, layer) = (&self.layers[..index], &self.layers[index]);
-            let is_reachable = layer.list_origins().any(|from| Self::has_reachable(earlier, from));
-            self.layers[index].is_reachable = is_reachable;
+            let origins = layer.list_origins().map(|from| Self::find_reachability(earlier, from));
+            self.layers[index].reachability = match origins.max() {
+                Some(Reachability::Verified) if !layer.is_verified() => Reachability::Unverified,
+                best => best.unwrap_or(Reachability::Unreachable),
+            };
         }
     }
 
@@ -270,23 +304,28 @@ impl Graph {
         }
     }
 
-    /// Removes the partial layers that fail `is_kept`, which gets the time of their last block.
+    /// Removes the unprotected partial layers that fail `is_kept`, which gets their last insertion time.
     pub(super) fn retain_partial_layers(
         &mut self,
         mut is_kept: impl FnMut(LayerKey, Time) -> bool,
     ) {
-        self.partial_layers.retain(|key, partial| is_kept(*key, partial.last_insertion));
+        self.partial_layers.retain(|key, it| it.is_protected || is_kept(*key, it.last_insertion));
     }
 
-    /// Removes a layer that has a bad block, and returns its blocks.
-    pub(super) fn remove_damaged_layer(&mut self, key: LayerKey) -> Vec<Arc<StoredBlock>> {
+    /// Removes the block of `entry`. The rest of its layer stays, as a protected partial layer.
+    pub(super) fn remove_block(&mut self, entry: &Entry) {
+        let key = entry.key;
         self.last_written_base.take_if(|to| key.id.from == 0 && *to == key.id.to);
-        let blocks = match self.partial_layers.remove(&key) {
-            Some(partial) => partial.blocks.into_values().collect(),
-            None => self.search_layer(key).map_or(Vec::new(), |i| self.layers[i].blocks.to_vec()),
-        };
-        self.retain_layers(|layer| layer.key != key);
-        blocks
+        if let Ok(position) = self.search_layer(key) {
+            let blocks = (0..).zip(self.layers[position].blocks.iter().cloned()).collect();
+            let partial = PartialLayer { blocks, last_insertion: Time::ZERO, is_protected: true };
+            self.partial_layers.insert(key, partial);
+            self.retain_layers(|layer| layer.key != key);
+        }
+        if let Some(partial) = self.partial_layers.get_mut(&key) {
+            partial.blocks.remove(&entry.index);
+            partial.is_protected = true;
+        }
     }
 
     /// Finds the paths from any of `origins` whose layers have the lowest total cost.
@@ -311,12 +350,10 @@ impl Graph {
 
     /// Finds the paths from epoch 0 that the store keeps: those with the fewest layers, then the
     /// fewest bytes. A merged layer thus always displaces its inputs, even if it is larger.
-    /// A layer that may not be durable displaces none.
+    /// An unverified layer displaces none.
     pub(super) fn find_kept_paths(&self) -> Paths<'_> {
         self.find_paths(&[0], |layer| {
-            let is_unconfirmed =
-                !layer.is_plain && layer.blocks.iter().any(|block| !block.is_confirmed());
-            u128::from(is_unconfirmed) << 96 | 1 << 64 | u128::from(layer.byte_count)
+            u128::from(!layer.is_verified()) << 96 | 1 << 64 | u128::from(layer.byte_count)
         })
     }
 }
@@ -336,6 +373,49 @@ impl Index {
 
     pub(super) fn find_block(&self, entry: &Entry) -> Option<&Arc<StoredBlock>> {
         self.get_graph(entry.key.id.shard).find_block(entry)
+    }
+
+    /// Lists the blocks of all layers but the partial ones.
+    pub(super) fn list_blocks(&self) -> impl Iterator<Item = &Arc<StoredBlock>> + Clone {
+        self.graphs.values().flat_map(Graph::list_layers).flat_map(|layer| &layer.blocks)
+    }
+
+    /// Returns whether the index locates the block of `entry` at `offset` of `file`.
+    pub(super) fn has_block_at(&self, file: &Arc<File>, offset: u64, entry: &Entry) -> bool {
+        self.find_block(entry).is_some_and(|it| Arc::ptr_eq(&it.file, file) && it.offset == offset)
+    }
+
+    /// Removes the block of `entry` if [`Self::has_block_at`] holds, and returns whether it did.
+    pub(super) fn remove_bad_block(
+        &mut self,
+        file: &Arc<File>,
+        offset: u64,
+        entry: &Entry,
+    ) -> bool {
+        let is_indexed = self.has_block_at(file, offset, entry);
+        if let Some(graph) = self.graphs.get_mut(&entry.key.id.shard).filter(|_| is_indexed) {
+            tracing::warn!(file = file.name, layer = ?entry.key.id, "a layer has a bad block");
+            graph.remove_block(entry);
+            // The block is no garbage, and is counted again if it returns.
+            file.block_bytes.fetch_sub(entry.length.into(), Relaxed);
+        }
+        is_indexed
+    }
+
+    /// Must follow each change of the `verified_length` of a file that has live blocks.
+    pub(super) fn update_verification(&mut self) {
+        for graph in self.graphs.values_mut() {
+            for layer in &mut graph.layers {
+                layer.is_plain = layer.blocks.iter().all(|block| is_plain(block));
+            }
+            graph.update_reachability(0);
+        }
+    }
+
+    /// Sets whether garbage collection must keep the partial layers that exist now.
+    pub(super) fn protect_partial_layers(&mut self, is_protected: bool) {
+        let layers = self.graphs.values_mut().flat_map(|graph| graph.partial_layers.values_mut());
+        layers.for_each(|layer| layer.is_protected = is_protected);
     }
 
     /// Removes the layers that `void` contains, and ignores later insertions of their blocks.

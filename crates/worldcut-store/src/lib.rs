@@ -14,6 +14,8 @@ mod authorization;
 mod batching;
 mod catalog_copy;
 mod compaction;
+mod damage;
+mod deletion;
 mod directives;
 mod disk_errors;
 mod file;
@@ -27,9 +29,8 @@ mod merge;
 mod migration;
 mod policy;
 mod prefetch;
-mod read_retry;
 mod reader;
-mod recovery;
+mod record_retry;
 mod recovery_file;
 mod repair;
 mod reports;
@@ -37,6 +38,7 @@ mod requirements;
 mod scan;
 mod scrub;
 mod space;
+mod startup_scan;
 mod status;
 mod streams;
 mod sync_marker;
@@ -49,11 +51,12 @@ mod writes;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use worldcut_protocol::bulk::{Budget, Work};
+use worldcut_protocol::bulk::Budget;
 use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::{Epoch, Generation, NodeId};
 use worldcut_protocol::inventory::IdleTick;
@@ -71,20 +74,23 @@ use self::authorization::{ImmutableEpochs, PendingWrites};
 use self::batching::Arrivals;
 use self::catalog_copy::CatalogFile;
 use self::compaction::{Compactor, Outcome};
+use self::damage::Damage;
+use self::deletion::Deletions;
 use self::disk_errors::WriteFailure;
 use self::file::{File, FileKind, FileTable, StoredBlock};
 use self::frame::{Record, Watermark};
 use self::index::Index;
 use self::inventory::Completions;
 use self::log_cache::LogCache;
-use self::read_retry::{Attempt, ReadRetry};
 pub use self::reader::ArchiveReader;
-use self::recovery::Recovery;
+use self::record_retry::{RecordReads, RecordRetry};
 use self::recovery_file::RecoveryFile;
 use self::repair::Repairer;
 use self::reports::Reports;
 use self::requirements::Requirements;
+use self::scan::FileScan;
 use self::scrub::{ScrubStep, Scrubber};
+use self::startup_scan::StartupScan;
 use self::streams::{ChunkRead, ReadClass, Streams};
 
 const STATUS_HEARTBEATS: u64 = 2;
@@ -97,10 +103,10 @@ enum Event {
     ChunkRead(ChunkRead),
     Compacted(Outcome),
     Scrubbed(ScrubStep),
-    Rechecked(Vec<Arc<StoredBlock>>),
+    Verified(FileScan),
     CatalogWritten(io::Result<u64>),
     RecoveryFileWritten(io::Result<()>),
-    ReadRetried(Attempt),
+    RecordsRead(RecordReads),
     /// Has the files whose removal failed.
     Removed(Vec<Arc<File>>),
     /// A job with no result.
@@ -121,15 +127,15 @@ pub struct Store {
     bulk: Appender,
     streams: Streams,
     compactor: Compactor,
-    /// The running jobs that remove files, or the garbage in them.
+    /// The running jobs that remove files.
     removal_count: usize,
     repairer: Repairer,
     scrubber: Scrubber,
-    read_retry: ReadRetry,
+    damage: Damage,
+    deletions: Deletions,
+    record_retry: RecordRetry,
     /// The bulk budget of the store's machine.
     budget: Budget,
-    /// Since when the leader has announced that every group is replicated.
-    replicated_since: Option<Time>,
     /// When the world last ran with no snapshot open.
     last_without_open_snapshot: Time,
     /// When at most one log last waited for compaction.
@@ -140,9 +146,9 @@ pub struct Store {
     recovery_file: RecoveryFile,
     /// The leader's history lacks snapshots that this store has, so the store takes no part in it.
     is_diverged: bool,
-    /// See [`Recovery::unconfirmed`]. They lead every log frame until one succeeds.
+    /// See [`StartupScan::unconfirmed`]. They lead every log frame until one succeeds.
     unconfirmed: Vec<Record>,
-    /// See [`Recovery::displaced_blocks`]. They keep their files until then.
+    /// See [`StartupScan::displaced_blocks`]. They keep their files until then.
     displaced_blocks: Vec<Arc<StoredBlock>>,
     /// The sender and contents of the newest directive.
     leader: Option<(NodeId, Directive)>,
@@ -161,6 +167,8 @@ pub struct Store {
     /// The last log frame took over `MAX_REPLICA_LAG`.
     was_log_slow: bool,
     write_failure: Option<WriteFailure>,
+    /// The first of the read-backs that have failed since the last successful write.
+    read_failure: Option<WriteFailure>,
     disk_error: Option<String>,
     heartbeat_count: u64,
     next_heartbeat: Time,
@@ -174,17 +182,17 @@ impl Store {
     /// # Errors
     /// If the files cannot be listed, or one has a format version that this build cannot read.
     pub fn open(config: NodeConfig, disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let recovery = Recovery::read(disk.clone())?;
+        let scan = StartupScan::read(disk.clone())?;
         let mut random = Pcg64Mcg::seed_from_u64(config.incarnation);
         let mut log = Appender::new(FileKind::Log, &config, Pcg64Mcg::from_rng(&mut random));
-        if !recovery.unconfirmed.is_empty() {
-            log.enqueue(recovery.unconfirmed.clone(), None);
+        if !scan.unconfirmed.is_empty() || !scan.damage.is_empty() {
+            log.enqueue(scan.unconfirmed.clone(), None);
         }
         Ok(Self {
-            files: recovery.files,
-            index: recovery.index,
+            files: scan.files,
+            index: scan.index,
             pending_writes: PendingWrites::default(),
-            immutable_epochs: ImmutableEpochs::new(recovery.watermark),
+            immutable_epochs: ImmutableEpochs::new(scan.watermark),
             log,
             arrivals: Arrivals::default(),
             reports: Reports::default(),
@@ -193,30 +201,32 @@ impl Store {
             compactor: Compactor::new(&config.settings.store),
             removal_count: 0,
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
-            scrubber: Scrubber::new(&config.settings.store, recovery.scanned_damage),
-            read_retry: ReadRetry::new(recovery.unread_files),
+            scrubber: Scrubber::new(&config.settings),
+            damage: scan.damage,
+            deletions: Deletions::default(),
+            record_retry: RecordRetry::default(),
             budget: Budget::new(&config.settings.store),
-            replicated_since: None,
             last_without_open_snapshot: Time::ZERO,
             last_without_backlog: Time::ZERO,
             recovering_until: Time::ZERO,
             log_cache: LogCache::default(),
             recovery_file: RecoveryFile::open(disk.clone())?,
-            catalog: CatalogFile::open(disk, recovery.watermark.complete > 0)?,
+            catalog: CatalogFile::open(disk, scan.watermark.complete > 0)?,
             is_diverged: false,
-            unconfirmed: recovery.unconfirmed,
-            displaced_blocks: recovery.displaced_blocks,
+            unconfirmed: scan.unconfirmed,
+            displaced_blocks: scan.displaced_blocks,
             leader: None,
             placement: None,
             requirements: None,
-            generation: recovery.watermark.generation,
-            watermark: recovery.watermark,
+            generation: scan.watermark.generation,
+            watermark: scan.watermark,
             completions: Completions::default(),
             idle_tick: IdleTick::default(),
-            synced_watermark: (recovery.watermark, recovery.watermark_file),
+            synced_watermark: (scan.watermark, scan.watermark_file),
             was_log_overdue: false,
             was_log_slow: false,
             write_failure: None,
+            read_failure: None,
             disk_error: None,
             heartbeat_count: 0,
             next_heartbeat: Time::ZERO,
@@ -243,8 +253,10 @@ impl Store {
         if !matches!(class, ReadClass::Paced(_)) {
             self.yield_to_recovery(now);
         }
-        let graph =
-            (self.index.get_graph(request.shard), !self.has_unread_layers(Some(request.shard)));
+        let graph = (
+            self.index.get_graph(request.shard),
+            !self.damage.has_unreadable_layers(Some(request.shard)),
+        );
         self.streams.handle_request(now, client, request, class, graph, effects);
     }
 
@@ -261,11 +273,8 @@ impl Store {
         self.streams.expire_streams(now);
         self.pending_writes.expire_writes(now);
         self.immutable_epochs.advance_time(now, self.watermark);
-        self.start_read_retry(now, effects);
-        self.update_unread_data();
-        let is_replicated = self.check_replication(now);
+        self.start_record_retry(now, effects);
         if let Some(requirements) = &mut self.requirements {
-            requirements.is_replicated = is_replicated;
             requirements.is_low_on_space = self.files.space.is_low();
             requirements.advance_time(
                 now,
@@ -320,6 +329,7 @@ impl Node for Store {
                 self.repairer.set_plan(plan, now + self.config.settings.failure.get_timeout());
                 self.is_repair_due = true;
             }
+            Message::DeletionProof(proof) => self.handle_deletion_proof(now, &proof),
             Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.repairer.handle_reply(now, from, reply),
             Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
@@ -333,15 +343,12 @@ impl Node for Store {
             Event::Committed(commit) => self.handle_commit(now, commit, effects),
             Event::ChunkRead(read) => {
                 if let Err(error) = self.streams.handle_read(read, effects) {
-                    self.scrubber.handle_read_error(error, &mut self.index);
+                    self.handle_read_error(error);
                 }
             }
             Event::Compacted(outcome) => self.handle_compaction(now, outcome, effects),
-            Event::Scrubbed(step) => {
-                self.budget.charge_bytes(Work::Scrub, step.byte_count);
-                self.scrubber.handle_step(now, step, &mut self.index);
-            }
-            Event::Rechecked(blocks) => self.scrubber.handle_recheck(now, &blocks, &mut self.index),
+            Event::Scrubbed(step) => self.handle_scrub_step(&step),
+            Event::Verified(scan) => self.handle_verification(now, scan),
             Event::CatalogWritten(result) => {
                 self.is_status_due |= result.is_ok();
                 self.catalog.handle_write(result, effects);
@@ -350,7 +357,7 @@ impl Node for Store {
                 self.is_status_due |= result.is_ok();
                 self.recovery_file.handle_write(result);
             }
-            Event::ReadRetried(attempt) => self.read_retry.finished_attempt = Some(attempt),
+            Event::RecordsRead(reads) => self.handle_record_reads(now, reads),
             Event::Removed(failed_files) => self.handle_removal(now, failed_files, effects),
             Event::Finished => {}
         }
@@ -370,7 +377,8 @@ impl Node for Store {
         if now >= self.next_heartbeat {
             self.run_heartbeat(now, effects);
         }
-        self.apply_read_retry(now);
+        let must_read_back = !self.damage.is_empty() || self.read_failure.is_some();
+        self.files.shared.must_read_back.store(must_read_back, Relaxed);
         self.log.poll(now, self.get_frame_watermark(), &mut self.files, effects);
         let mut deadline = self.streams.poll(now, &mut self.budget, effects);
         if std::mem::take(&mut self.is_repair_due)
@@ -389,10 +397,11 @@ impl Node for Store {
         deadline =
             deadline.min(self.repairer.poll(now, budget, &self.files.space, &mut self.bulk, sends));
         deadline = deadline.min(self.reports.poll(now, self.watermark.complete, effects));
-        if self.unconfirmed.is_empty() && self.read_retry.finished_attempt.is_none() {
+        if self.unconfirmed.is_empty() {
             self.bulk.poll(now, self.get_frame_watermark(), &mut self.files, effects);
             deadline = deadline.min(self.bulk.get_deadline());
         }
+        self.damage.start_verification(now, effects);
         if let Some((leader, _)) = self.leader
             && !self.is_fence_unsaved()
             && std::mem::take(&mut self.is_status_due)

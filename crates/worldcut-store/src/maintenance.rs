@@ -2,16 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::RngExt;
-use worldcut_protocol::archive::LayerId;
 use worldcut_protocol::bulk::Work;
-use worldcut_protocol::ids::ShardId;
 use worldcut_protocol::node::{Effects, JobClass, Time};
+use worldcut_protocol::protocol::store_status::DeletionProof;
 
 use super::compaction::Outcome;
-use super::file::File;
+use super::file::{File, ReadError};
+use super::holes::plan_holes;
+use super::scan::FileScan;
+use super::scrub::ScrubStep;
 use super::{Event, Store, StoreEvent};
 
 /// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
@@ -24,23 +27,21 @@ pub(super) const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 impl Store {
     pub(super) fn start_background_work(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
         self.scrubber.poll(now, &mut self.budget, &self.files, effects);
-        let timeout = self.config.settings.failure.get_timeout();
-        let block_count = self.scrubber.corrupt_block_count;
-        let was_unreadable = self.scrubber.probe.is_disk_unreadable;
-        self.scrubber.probe.poll(now, timeout, &self.files, block_count, effects);
-        if self.scrubber.probe.is_disk_unreadable && !was_unreadable {
-            // The probe reads first frames, so only a new file can show that the damage has ended.
-            self.log.rotate_file();
-        }
         if self.files.space.is_low() {
             // Successive plans would fill the disk before the files that they have emptied are gone.
             self.remove_unused_files(now, effects);
-            self.release_garbage(effects);
             if self.removal_count > 0 {
                 return;
             }
+            if let Some(punch_holes) = plan_holes(&self.files, &self.index) {
+                self.removal_count += 1;
+                return effects.spawn(JobClass::Background, || {
+                    punch_holes();
+                    StoreEvent(Event::Removed(Vec::new()))
+                });
+            }
         }
-        self.update_unread_data();
+
         let requirements = self.requirements.as_ref().filter(|it| it.is_current(self.watermark));
         if let Some(requirements) = requirements.filter(|_| self.catalog.is_generation_synced())
             && self.compactor.admit_plan(now, requirements, &mut self.files, &mut self.budget)
@@ -66,24 +67,6 @@ impl Store {
                 StoreEvent(Event::Removed(File::remove_all(unused_files)))
             });
         }
-    }
-
-    /// Frees the garbage inside oversized files. One such job runs at a time.
-    fn release_garbage(&mut self, effects: &mut Effects<StoreEvent>) {
-        let files = self.files.list_releasable_files();
-        if files.is_empty() || self.removal_count > 0 || self.has_unread_layers(None) {
-            return;
-        }
-        self.removal_count += 1;
-        let files = Vec::from_iter(files.into_iter().map(|it| (it.garbage.mark_released(), it)));
-        effects.spawn(JobClass::Background, move || {
-            for (ranges, file) in files {
-                if let Err(error) = file.release_garbage(ranges) {
-                    tracing::debug!(file = file.name, %error, "cannot free a part of a file");
-                }
-            }
-            StoreEvent(Event::Removed(Vec::new()))
-        });
     }
 
     pub(super) fn handle_removal(
@@ -112,9 +95,9 @@ impl Store {
             self.record_write_failure(now, error, 0);
         }
         for error in outcome.read_errors {
-            self.scrubber.handle_read_error(error, &mut self.index);
+            self.handle_read_error(error);
         }
-        self.update_unread_data();
+
         let shards: BTreeSet<_> = outcome.blocks.iter().map(|b| b.entry.key.id.shard).collect();
         self.index.insert_blocks(now, outcome.blocks);
         if let Some(requirements) =
@@ -130,15 +113,6 @@ impl Store {
         self.start_background_work(now, effects);
     }
 
-    /// Returns whether the leader has found every group replicated for a failure timeout, in which it
-    /// would have heard of stores that have just started on other disks.
-    pub(super) fn check_replication(&mut self, now: Time) -> bool {
-        let is_replicated = self.get_directive().is_some_and(|it| !it.is_underreplicated);
-        self.replicated_since = is_replicated.then(|| self.replicated_since.unwrap_or(now));
-        let timeout = self.config.settings.failure.get_timeout();
-        self.replicated_since.is_some_and(|time| now >= time + timeout)
-    }
-
     /// Collects garbage in this heartbeat's share of the shards.
     pub(super) fn sweep_shards(&mut self, now: Time) {
         let Some(requirements) =
@@ -150,55 +124,63 @@ impl Store {
         let period = self.config.settings.failure.get_heartbeat_period();
         let phase_count = (sweep_ms / period.as_millis() as u64).max(1);
         let phase = self.heartbeat_count % phase_count;
-        let mut phases = (0..phase_count).cycle();
-        self.index.graphs.retain(|shard, graph| {
-            phases.next() != Some(phase) || {
-                requirements.collect_garbage(now, graph);
-                !requirements.is_released(*shard, graph)
+        let graphs =
+            self.index.graphs.values_mut().skip(phase as usize).step_by(phase_count as usize);
+        graphs.for_each(|graph| requirements.collect_garbage(now, graph));
+        self.damage.record_heads(requirements, &self.index);
+        self.deletions.update_request(now, requirements, &self.index, &self.damage);
+    }
+
+    pub(super) fn handle_deletion_proof(&mut self, now: Time, proof: &DeletionProof) {
+        let requirements = self.requirements.as_ref().filter(|it| it.is_current(self.watermark));
+        if let Some(requirements) = requirements
+            && proof.incarnation == self.config.incarnation
+        {
+            self.deletions.apply_proof(now, proof, requirements, &mut self.index, &mut self.damage);
+        }
+    }
+
+    pub(super) fn handle_read_error(&mut self, error: ReadError) {
+        self.damage.handle_read_error(error, &mut self.index);
+        self.react_to_damage();
+    }
+
+    pub(super) fn handle_scrub_step(&mut self, step: &ScrubStep) {
+        self.scrubber.finish_step(step, &mut self.budget);
+        if let Err(fault) = &step.result {
+            self.damage.handle_fault(&step.file, fault, &mut self.index);
+            self.react_to_damage();
+        }
+    }
+
+    /// The empty frame shows whether the disk can read back what it writes, and saves the watermark
+    /// outside the damaged file.
+    fn react_to_damage(&mut self) {
+        self.deletions.withdraw_request();
+        self.log.enqueue(Vec::new(), None);
+        self.is_status_due = true;
+    }
+
+    pub(super) fn handle_verification(&mut self, now: Time, scan: FileScan) {
+        // A watermark is only comparable within the history in which it was written.
+        if let Some(watermark) = scan.watermark.filter(|_| !self.catalog.has_changed_history) {
+            self.watermark = self.watermark.max(watermark);
+            self.generation = self.generation.max(watermark.generation);
+            if watermark > self.synced_watermark.0 {
+                self.synced_watermark = (watermark, Some(scan.file.clone()));
             }
-        });
-        if phase == 0 {
-            self.release_damaged_data(now);
         }
-    }
-
-    /// Lets go of the damaged and unread data that the store no longer needs.
-    fn release_damaged_data(&mut self, now: Time) {
-        let Some(requirements) = &self.requirements else { return };
-        let is_replaced =
-            |shard, epoch| requirements.is_replaced(shard, self.index.get_graph(shard), epoch);
-        self.scrubber.release_suspects(|layer| is_replaced(layer.shard, layer.to));
-        if requirements.placement.topology.map.list_shards().all(|shard| is_replaced(shard, 0)) {
-            self.scrubber.scanned_damage.files.clear();
-            self.read_retry.release_files(now);
+        let file = scan.file.clone();
+        let records = self.damage.finish_verification(now, scan, &mut self.index);
+        if file.is_draining.load(Relaxed) && file.has_live_blocks() {
+            // The blocks behind a damaged frame count again only once they have been moved.
+            self.compactor.resume_plans();
         }
-        // Damage to older snapshots hides no newer one.
-        let has_head = |shard: &_| requirements.find_head(self.index.get_graph(*shard)).is_some();
-        if requirements.assigned_shards.iter().all(has_head) {
-            self.scrubber.scanned_damage.corrupt_file_name = None;
-            self.scrubber.scanned_damage.corrupt_layers.clear();
+        if !records.is_empty() {
+            self.unconfirmed.extend(records.iter().cloned());
+            self.log.enqueue(records, None);
         }
-    }
-
-    /// Must precede garbage collection whenever a read may have failed.
-    pub(super) fn update_unread_data(&mut self) {
-        let may_free_space = self.files.space.is_low()
-            && self.requirements.as_ref().is_some_and(|requirements| requirements.is_replicated);
-        let has_unread_data =
-            self.has_unread_layers(None) || self.read_retry.may_add_blocks(may_free_space);
-        let Some(requirements) = &mut self.requirements else { return };
-        requirements.has_unread_data = has_unread_data;
-        requirements.suspect_shards =
-            self.scrubber.list_suspects().map(|(layer, _)| layer.shard).collect();
-    }
-
-    /// Returns whether a read has failed, so that the index may lack intact layers of `shard`, or of
-    /// any shard if that is `None`.
-    pub(super) fn has_unread_layers(&self, shard: Option<ShardId>) -> bool {
-        let is_unread = |(layer, is_corrupt): (LayerId, bool)| {
-            !is_corrupt && shard.is_none_or(|shard| shard == layer.shard)
-        };
-        self.read_retry.get_error().is_some() || self.scrubber.list_suspects().any(is_unread)
+        (self.is_status_due, self.is_repair_due) = (true, true);
     }
 
     /// Leaves the processors to the clients' backlog. A rollback also makes every closed log old

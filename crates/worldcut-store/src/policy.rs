@@ -89,7 +89,9 @@ impl FoldBudget {
         };
         let max_live_bytes = base.byte_count.saturating_add(self.max_reclaimable_bytes);
         let is_reclaimable = |block: &Arc<StoredBlock>| {
-            Arc::strong_count(block) == 1 && block.file.live_bytes.load(Relaxed) <= max_live_bytes
+            Arc::strong_count(block) == 1
+                && !block.file.is_damaged()
+                && block.file.live_bytes.load(Relaxed) <= max_live_bytes
         };
         if base.key.id.to > last_gap && base.blocks.iter().all(is_reclaimable) {
             return segment;
@@ -137,8 +139,7 @@ pub(super) struct Plan {
 pub(super) fn is_draining(file: &File, requirements: &Requirements) -> bool {
     let is_old_log =
         file.kind == FileKind::Log && requirements.is_settled(file.max_epoch.load(Relaxed));
-    !file.is_open.load(Relaxed)
-        && (is_old_log || file.is_sparse.load(Relaxed) || file.is_damaged.load(Relaxed))
+    !file.is_open.load(Relaxed) && (is_old_log || file.is_draining.load(Relaxed))
 }
 
 pub(super) fn count_draining_logs(files: &FileTable, requirements: &Requirements) -> usize {
@@ -169,14 +170,14 @@ impl Plan {
         let get_live_bytes = |file: &File| file.live_bytes.load(Relaxed);
         let ratio =
             if files.space.is_nearly_full() { MAX_RECLAIM_RATIO } else { LOW_SPACE_RECLAIM_RATIO };
-        // An oversized file is emptied only where no holes can free its garbage.
+
         let mut candidates = Vec::from_iter(files.list_files().filter(|file| {
-            !file.is_open.load(Relaxed)
+            // An oversized file is emptied only where no holes can free its garbage.
+            file.is_closed_and_intact()
                 && (file.hole_bytes.load(Relaxed) == 0 || !file.is_oversized())
                 && (1..file.get_garbage_bytes() * ratio).contains(&get_live_bytes(file))
         }));
-        let layers = index.graphs.values().flat_map(Graph::list_layers);
-        let blocks = layers.flat_map(|layer| &layer.blocks);
+        let blocks = index.list_blocks();
         // A file stays while a fetch or a partial layer has one of its blocks.
         let mut movable_bytes = BTreeMap::from_iter(candidates.iter().map(|file| (file.number, 0)));
         for block in blocks.clone().filter(|block| Arc::strong_count(block) == 1) {

@@ -9,7 +9,7 @@ use worldcut_protocol::ids::{Epoch, Generation, ShardId};
 
 use super::catalog_copy::read_copy;
 use super::index::Index;
-use super::recovery::Recovery;
+use super::startup_scan::StartupScan;
 
 /// What a store would find on a disk if it started now. It never writes.
 pub struct ArchiveReader {
@@ -21,7 +21,7 @@ pub struct ArchiveReader {
 impl ArchiveReader {
     /// Reads the frame directories of `disk`. It fails as [`super::Store::open`] does.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let Recovery { index, watermark, .. } = Recovery::read(disk.clone())?;
+        let StartupScan { index, watermark, .. } = StartupScan::read(disk.clone())?;
         Ok(Self { disk, index, complete: watermark.complete })
     }
 
@@ -64,7 +64,7 @@ impl ArchiveReader {
             });
             match blocks.collect::<Result<Vec<_>, _>>() {
                 Ok(blocks) => return (!blocks.is_empty()).then_some(blocks),
-                Err(error) => drop(graph.remove_damaged_layer(error.block.entry.key)),
+                Err(error) => graph.remove_block(&error.block.entry),
             }
         }
     }

@@ -1,6 +1,6 @@
 //! What the catalog requires of this store, and the garbage collection that follows from it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,13 +25,8 @@ pub(super) struct Requirements {
     /// When `complete` last increased.
     pub last_completion: Time,
     pub is_low_on_space: bool,
-    /// A read has failed or returned invalid bytes, so the index may lack layers that are intact.
-    pub has_unread_data: bool,
-    /// The shards with a layer that is out of the index until a recheck of its bad block succeeds.
-    pub suspect_shards: BTreeSet<ShardId>,
-    /// The leader has seen every group whole, so a shard that it assigns elsewhere is there.
-    pub is_replicated: bool,
-    id: NodeId,
+    /// The store.
+    pub id: NodeId,
     /// Each `complete` received in this generation, oldest first.
     history: VecDeque<(Time, Epoch)>,
     /// The oldest `complete` received within [`MAX_REPLICA_LAG`], and since the groups changed.
@@ -64,9 +59,6 @@ impl Requirements {
             assigned_shards,
             last_completion: now,
             is_low_on_space: false,
-            has_unread_data: false,
-            suspect_shards: BTreeSet::new(),
-            is_replicated: false,
             id,
             history,
             recent: complete,
@@ -177,68 +169,58 @@ impl Requirements {
         gaps.filter(|from| self.is_after(*from, self.complete)).last()
     }
 
-    pub(super) fn is_whole(&self, graph: &Graph) -> bool {
-        self.find_head(graph).is_some() && self.list_missing_pins(graph).next().is_none()
+    /// Returns whether verified blocks lead to a recent snapshot and to every pin.
+    pub(super) fn is_in_sync(&self, graph: &Graph) -> bool {
+        self.find_head(graph).is_some_and(|head| graph.is_verified(head))
+            && self.placement.pinned.iter().all(|pin| graph.is_verified(*pin))
     }
 
-    /// Returns whether the store may drop a damaged layer of `shard` that ends at `epoch`. A retiring
-    /// store repairs nothing, and may have the last copy.
-    pub(super) fn is_replaced(&self, shard: ShardId, graph: &Graph, epoch: Epoch) -> bool {
-        let Some(placement) = self.placement.shards.get(shard.to_index()) else { return false };
-        let group = &self.placement.groups[placement.group as usize];
-        match self.find_head(graph) {
-            _ if !group.stores.contains(&self.id) => {
-                self.is_replicated && !group.retiring.contains(&self.id)
-            }
-            Some(head) => self.is_whole(graph) && !self.is_after(epoch, head),
-            None => false,
-        }
+    pub(super) fn is_holder(&self, shard: ShardId) -> bool {
+        self.placement.get_group(shard).list_holders().any(|store| store == self.id)
     }
 
-    /// Returns whether the store may forget `shard`. A server may know a newer placement than this
-    /// one, so a shard with a write for an open epoch stays.
+    /// Returns whether the store has left the group of `shard`. A server may know a newer placement
+    /// than this one, so a shard of which the store can have acknowledged an open snapshot stays.
     pub(super) fn is_released(&self, shard: ShardId, graph: &Graph) -> bool {
-        let is_known = shard.to_index() < self.placement.shards.len();
-        is_known
-            && self.is_replicated
-            && !self.placement.get_group(shard).list_holders().any(|store| store == self.id)
-            && !self.is_after(graph.get_max_epoch(), self.complete)
+        let is_open = |epoch| self.is_after(epoch, self.complete);
+        !self.is_holder(shard) && !graph.list_reachable(Epoch::MAX).next().is_some_and(is_open)
     }
 
     /// Returns whether `epoch` may descend from the complete snapshot `head`.
-    fn is_after(&self, epoch: Epoch, head: Epoch) -> bool {
+    pub(super) fn is_after(&self, epoch: Epoch, head: Epoch) -> bool {
         epoch > head && epoch >= self.placement.first_epoch
     }
 
-    /// Drops the layers that no pinned, newest complete or open snapshot needs.
-    ///
-    /// Fragments of a missing snapshot stay, because a repair may only have to bridge them.
+    /// Drops the layers that no pinned, newest complete or open snapshot needs. A shard that has no
+    /// snapshot of this generation, nor its base, keeps every layer.
     pub(super) fn collect_garbage(&self, now: Time, graph: &mut Graph) {
         graph.retain_partial_layers(|key, last_insertion| {
             let is_from_server = key.variant == LayerKey::SERVER_VARIANT;
             let is_abandoned = is_from_server && key.id.to < self.placement.first_epoch;
             let is_active = now < last_insertion + PARTIAL_LAYER_TIMEOUT;
-            self.has_unread_data
-                || !is_abandoned && (is_active || self.is_after(key.id.to, self.complete))
+            !is_abandoned && (is_active || self.is_after(key.id.to, self.complete))
         });
-        // A store that lacks this generation keeps everything, unless it needs the space to catch up
-        // and other stores have every snapshot.
-        let must_free_space = self.is_low_on_space && self.is_replicated && !self.has_unread_data;
-        // The head may be stale only because of a misread, and the later layers the last copies.
-        let first_layer = graph.list_layers().next();
-        let has_suspect =
-            first_layer.is_some_and(|it| self.suspect_shards.contains(&it.key.id.shard));
-        let stale_head = || {
-            graph.list_reachable(self.complete).next().filter(|_| must_free_space && !has_suspect)
-        };
-        let Some(head) = self.find_newest(graph).or_else(stale_head) else { return };
+        let Some(head) = self.find_newest(graph) else { return };
+        // The repair of a pin that descends from `head` can start there. With little space, such a pin
+        // keeps no earlier layer: otherwise merges would free none of their inputs, and fill the disk.
+        let keeps_layers = |pin: &Epoch| !self.is_low_on_space || !self.is_after(*pin, head);
+        let last_gap = self.list_missing_pins(graph).filter(keeps_layers).last().unwrap_or(0);
+        self.drop_unneeded_layers(graph, head, last_gap);
+    }
+
+    /// Like [`Self::collect_garbage`], but the newest snapshot in `graph` may be of any generation, and
+    /// no later pin keeps a layer before it. This needs the leader's proof.
+    pub(super) fn drop_stale_layers(&self, graph: &mut Graph) {
+        let head = self.find_newest(graph).or_else(|| graph.list_reachable(self.complete).next());
+        if let Some(head) = head {
+            self.drop_unneeded_layers(graph, head, self.find_last_gap(graph, head));
+        }
+    }
+
+    /// Keeps the paths to `head`, the pins and the open snapshots. The layers up to `last_gap`, and those
+    /// from `head` to the last missing pin, stay too, because a repair may only have to bridge them.
+    fn drop_unneeded_layers(&self, graph: &mut Graph, head: Epoch, last_gap: Epoch) {
         let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
-        // A repair of a pin after the head starts at the head. With little space, such a pin keeps
-        // no earlier layer: otherwise merges would free none of their inputs, and fill the disk.
-        let last_gap = match self.is_low_on_space && !self.has_unread_data {
-            true => self.find_last_gap(graph, head),
-            false => last_missing_pin,
-        };
         let is_fragment = |to| to <= if to > head { last_missing_pin } else { last_gap };
         let open_epochs = graph.list_reachable(Epoch::MAX).take_while(|e| self.is_after(*e, head));
         let paths = graph.find_kept_paths();

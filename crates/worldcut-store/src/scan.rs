@@ -1,157 +1,171 @@
-//! Reads the frames of one file, and tells a failed read from a torn or corrupt frame.
+//! Reads the frames of one file, at the start and to verify it, and tells a torn write from damage.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use worldcut_protocol::archive::LayerId;
+use worldcut_protocol::node::Time;
 
-use super::file::File;
+use super::file::{File, StoredBlock};
 use super::frame::{
-    Entry, Frame, FrameError, Record, Watermark, has_torn_sector, is_frame_corrupt,
+    Entry, Frame, ReadFault, Record, Watermark, has_torn_sector, is_frame_corrupt, read_blocks,
 };
+use super::index::Index;
 
-/// A read that failed. The bytes may be intact.
-pub(super) struct ReadFailure {
-    /// The offset of the frame from which the file must be read again.
-    pub offset: u64,
-    pub error: io::Error,
-}
+/// The blocks whose read has failed, by offset.
+pub(super) type BadBlocks = BTreeMap<u64, (Entry, ReadFault)>;
 
 pub(super) struct FileScan {
     pub file: Arc<File>,
     pub watermark: Option<Watermark>,
     /// The offset of the last frame that was read. The frames before it have been synced.
-    pub last_offset: u64,
-    /// The blocks before that frame, with their offsets.
-    pub synced_blocks: Vec<(u64, Entry)>,
-    /// The intact blocks of that frame.
-    pub last_blocks: Vec<(u64, Record)>,
-    pub failure: Option<ReadFailure>,
-    /// The offset of the frame from which some bytes fail their checksum, as those of a torn write do.
-    pub invalid_offset: Option<u64>,
-    /// Those bytes include a frame that may have been synced, so unknown blocks are lost.
-    pub has_corrupt_frame: bool,
-    /// The layers of the blocks among them that may have been synced.
-    pub corrupt_layers: Vec<LayerId>,
+    last_offset: u64,
+    /// The end of that frame.
+    pub end: u64,
+    /// Why the frame at `end` could not be read. `None` if there is none that anything has relied on.
+    pub frame_fault: Option<ReadFault>,
+    pub bad_blocks: BadBlocks,
+    /// The other blocks of the frames that are known to have been synced, with their offsets.
+    synced_blocks: Vec<(u64, Entry)>,
+    /// The intact blocks of a last frame whose sync may have failed.
+    unconfirmed_blocks: Vec<(u64, Record)>,
 }
 
 impl FileScan {
-    /// Reads `file` from the frame at `offset` to its end, and a second time if it has invalid bytes.
-    ///
-    /// # Errors
-    /// If a frame has a format version that this build cannot read.
-    pub(super) fn read(file: &Arc<File>, offset: u64) -> io::Result<Self> {
-        match Self::read_once(file, offset)? {
-            Self { invalid_offset: Some(_), .. } => {
-                Self::read_once(file, offset).map(Self::ignore_torn_write)
-            }
-            scan => Ok(scan),
-        }
-    }
-
-    /// Forgets the invalid bytes, if the file's marker proves that nothing has relied on them. The file
-    /// would otherwise stay until the store is whole, for which a full store may need its space.
-    fn ignore_torn_write(mut self) -> Self {
-        let is_torn = self.file.frame_counts.has_marker()
-            && self.failure.is_none()
-            && !self.has_corrupt_frame
-            && self.corrupt_layers.is_empty();
-        if self.invalid_offset.take_if(|_| is_torn).is_some() {
-            tracing::info!(file = self.file.name, "ignoring a torn write");
-        }
-        self
-    }
-
-    fn read_once(file: &Arc<File>, mut offset: u64) -> io::Result<Self> {
+    /// Reads every frame directory of `file`. Of the blocks, it verifies those at `bad_offsets`, from
+    /// `File::verified_length` on, and in an unconfirmed last frame.
+    pub(super) fn read(file: &Arc<File>, bad_offsets: &BTreeSet<u64>) -> Self {
         let mut scan = Self {
             file: file.clone(),
             watermark: None,
-            last_offset: offset,
+            last_offset: 0,
+            end: 0,
+            frame_fault: None,
+            bad_blocks: BadBlocks::new(),
             synced_blocks: Vec::new(),
-            last_blocks: Vec::new(),
-            failure: None,
-            invalid_offset: None,
-            has_corrupt_frame: false,
-            corrupt_layers: Vec::new(),
+            unconfirmed_blocks: Vec::new(),
         };
-        if let Err(error) = file.read_holes() {
-            scan.record_failure(error);
-            return Ok(scan);
+        scan.frame_fault = scan.read_frames(file, bad_offsets).err().map(|fault| match fault {
+            ReadFault::Io(error) if is_removed(file, &error) => ReadFault::Corrupt,
+            fault => fault,
+        });
+        // A frame that the marker does not count was never acknowledged.
+        if file.has_sync_marker() {
+            scan.frame_fault.take_if(|fault| matches!(fault, ReadFault::PossiblyTorn));
+            scan.bad_blocks.retain(|_, (_, fault)| !matches!(fault, ReadFault::PossiblyTorn));
         }
-        let (length, mut last_entries) = (file.length.load(Relaxed), Vec::new());
-        let mut is_last_synced = false;
-        while offset < length {
-            match Frame::read(file, offset, length) {
-                Ok(mut frame) => {
-                    frame.entries.retain(|(offset, _)| !file.garbage.is_released(*offset));
-                    scan.add_synced_blocks(std::mem::replace(&mut last_entries, frame.entries));
-                    is_last_synced = file.frame_counts.record_frame(frame.end);
-                    scan.watermark = scan.watermark.max(Some(frame.watermark));
-                    scan.last_offset = std::mem::replace(&mut offset, frame.end);
+        scan
+    }
+
+    fn read_frames(&mut self, file: &File, bad_offsets: &BTreeSet<u64>) -> Result<(), ReadFault> {
+        // Without the list of its holes, any block of the file may be one.
+        let verified_length =
+            if file.read_holes()? { file.verified_length.load(Relaxed) } else { 0 };
+        let must_verify = |offset: u64| offset >= verified_length || bad_offsets.contains(&offset);
+        // A running write increases `length` first, so that is loaded last.
+        let marked_frame_count = file.marked_frame_count.load(Relaxed);
+        let synced_length = file.synced_length.load(Relaxed);
+        let length = file.length.load(Relaxed);
+        let (mut frame_count, mut last_entries, mut result) = (0, Vec::new(), Ok(()));
+        while self.end < length && result.is_ok() {
+            result = Frame::read(file, self.end, length).map(|frame| {
+                let entries = std::mem::replace(&mut last_entries, frame.entries);
+                self.add_synced_blocks(entries, must_verify);
+                self.watermark = self.watermark.max(Some(frame.watermark));
+                self.last_offset = std::mem::replace(&mut self.end, frame.end);
+                frame_count += 1;
+            });
+        }
+        match self.last_offset < synced_length {
+            true => self.add_synced_blocks(last_entries, must_verify),
+            false => self.add_unconfirmed_blocks(last_entries, frame_count <= marked_frame_count),
+        }
+        let lacks_synced_frames = frame_count < marked_frame_count || self.end < synced_length;
+        match result {
+            Ok(()) | Err(ReadFault::Corrupt) if lacks_synced_frames => Err(ReadFault::Corrupt),
+            Err(ReadFault::Corrupt) if !is_frame_corrupt(file, self.end, length)? => {
+                Err(ReadFault::PossiblyTorn)
+            }
+            result => result,
+        }
+    }
+
+    fn add_synced_blocks(&mut self, entries: Vec<(u64, Entry)>, must_verify: impl Fn(u64) -> bool) {
+        let (unverified, verified): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|(offset, _)| must_verify(*offset));
+        self.synced_blocks.extend(verified);
+        for (offset, entry, result) in read_blocks(&self.file, unverified) {
+            match result {
+                Ok(_) => self.synced_blocks.push((offset, entry)),
+                Err(fault) => drop(self.bad_blocks.insert(offset, (entry, fault))),
+            }
+        }
+    }
+
+    /// Adds the `entries` of the last frame. `is_marked` says whether the sync marker counts it.
+    fn add_unconfirmed_blocks(&mut self, entries: Vec<(u64, Entry)>, is_marked: bool) {
+        for (offset, entry, result) in read_blocks(&self.file, entries) {
+            let fault = match result {
+                Ok(block) => {
+                    self.unconfirmed_blocks.push((offset, Record { entry, bytes: block.bytes }));
                     continue;
                 }
-                Err(error @ FrameError::UnsupportedVersion(_)) => {
-                    let message = format!("file {}: {error}", file.name);
-                    return Err(io::Error::new(io::ErrorKind::Unsupported, message));
-                }
-                Err(FrameError::Io(error)) => scan.record_failure(error),
-                Err(FrameError::Corrupt) => {
-                    scan.invalid_offset.get_or_insert(scan.last_offset);
-                    match is_frame_corrupt(file, offset, length) {
-                        Ok(is_corrupt) => scan.has_corrupt_frame = is_corrupt,
-                        Err(error) => scan.record_failure(error),
+                Err(ReadFault::Corrupt) if !is_marked => {
+                    let range = offset..offset + u64::from(entry.length);
+                    match has_torn_sector(&self.file, self.last_offset, range) {
+                        Ok(true) => ReadFault::PossiblyTorn,
+                        Ok(false) => ReadFault::Corrupt,
+                        Err(error) => ReadFault::Io(error),
                     }
                 }
-            }
-            break;
+                Err(fault) => fault,
+            };
+            self.bad_blocks.insert(offset, (entry, fault));
         }
-        if scan.failure.is_none() && file.frame_counts.has_missing_frames(offset) {
-            scan.invalid_offset.get_or_insert(scan.last_offset);
-            scan.has_corrupt_frame = true;
-        }
-        is_last_synced |= file.is_damaged.load(Relaxed);
-        for (offset, entry) in last_entries {
-            let record = scan.read_record(offset, entry, is_last_synced);
-            scan.last_blocks.extend(record.map(|record| (offset, record)));
-        }
-        Ok(scan)
     }
 
-    /// Adds the blocks of the frame at `last_offset`, which is followed by another.
-    fn add_synced_blocks(&mut self, mut blocks: Vec<(u64, Entry)>) {
-        if self.file.is_damaged.load(Relaxed) {
-            blocks
-                .retain(|(offset, entry)| self.read_record(*offset, entry.clone(), true).is_some());
-        }
-        self.synced_blocks.append(&mut blocks);
+    pub(super) fn get_first_fault(&self) -> Option<&ReadFault> {
+        self.bad_blocks.values().map(|(_, fault)| fault).chain(&self.frame_fault).next()
     }
 
-    /// Returns the block at `offset`, if it can be read and is intact.
-    fn read_record(&mut self, offset: u64, entry: Entry, is_synced: bool) -> Option<Record> {
-        let bytes = self.file.disk.read_at(&self.file.name, offset, entry.length as usize);
-        let block = entry.build_block(bytes.map_err(|it| self.record_failure(it)).ok()?.into());
-        if block.verify().is_err() {
-            self.invalid_offset.get_or_insert(self.last_offset);
-            let range = offset..offset + u64::from(entry.length);
-            let is_torn = !is_synced
-                && has_torn_sector(&self.file, self.last_offset, range)
-                    .map_err(|error| self.record_failure(error))
-                    .ok()?;
-            self.corrupt_layers.extend((!is_torn).then_some(entry.key.id));
-            return None;
-        }
-        Some(Record { entry, bytes: block.bytes })
+    pub(super) fn is_intact(&self) -> bool {
+        self.get_first_fault().is_none()
     }
 
-    /// A file that has been removed since it was listed has nothing to read.
-    fn record_failure(&mut self, error: io::Error) {
-        let File { disk, name, .. } = &*self.file;
-        if error.kind() == io::ErrorKind::NotFound
-            && disk.list_files().is_ok_and(|files| files.iter().all(|(other, _)| other != name))
-        {
-            return;
-        }
-        self.failure.get_or_insert(ReadFailure { offset: self.last_offset, error });
+    pub(super) fn has_blocks(&self) -> bool {
+        !self.synced_blocks.is_empty() || !self.unconfirmed_blocks.is_empty()
     }
+
+    /// Forgets the blocks that fail `is_kept`, which gets each one's offset and entry.
+    pub(super) fn retain_blocks(&mut self, is_kept: impl Fn(u64, &Entry) -> bool) {
+        self.synced_blocks.retain(|(offset, entry)| is_kept(*offset, entry));
+        self.unconfirmed_blocks.retain(|(offset, record)| is_kept(*offset, &record.entry));
+    }
+
+    /// Adds the blocks to `index`. Returns the unconfirmed ones, and the earlier copies that those
+    /// have displaced there.
+    pub(super) fn index_blocks(
+        self,
+        now: Time,
+        index: &mut Index,
+    ) -> (Vec<Record>, Vec<Arc<StoredBlock>>) {
+        let Self { file, last_offset, synced_blocks, unconfirmed_blocks: mut records, .. } = self;
+        records.retain(|(_, record)| !index.is_void(&file, &record.entry));
+        file.synced_length.fetch_max(last_offset, Relaxed);
+        let locate_block = |(offset, entry)| StoredBlock::new(&file, offset, entry);
+        index.insert_blocks(now, synced_blocks.into_iter().map(locate_block).collect());
+        let displaced_blocks = records.iter().filter_map(|(_, it)| index.find_block(&it.entry));
+        let displaced_blocks = displaced_blocks.cloned().collect();
+        let entries = records.iter().map(|(offset, record)| (*offset, record.entry.clone()));
+        index.insert_blocks(now, entries.map(locate_block).collect());
+        (records.into_iter().map(|(_, record)| record).collect(), displaced_blocks)
+    }
+}
+
+/// Returns whether `error` means that `file` is gone. A network file system can also return `ENOENT`
+/// for a file that it still lists.
+fn is_removed(file: &File, error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotFound
+        && file.disk.list_files().is_ok_and(|files| files.iter().all(|it| it.0 != file.name))
 }

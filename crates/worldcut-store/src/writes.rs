@@ -49,8 +49,9 @@ impl Store {
         let ended_layers = blocks.iter().filter(|b| b.is_last).map(|b| b.layer).collect();
         blocks.retain(|block| !self.immutable_epochs.contains(generation, block.layer.to));
         let records = blocks.into_iter().map(|block| Record::new(block, LayerKey::SERVER_VARIANT));
-        let records: Vec<_> =
-            records.filter(|r| self.index.find_block(&r.entry).is_none()).collect();
+        let records: Vec<_> = records
+            .filter(|r| !self.index.find_block(&r.entry).is_some_and(|it| it.is_verified()))
+            .collect();
         let is_reported = !is_bulk
             && batching::is_whole_part(&records)
             && self.requirements.as_ref().is_some_and(|it| it.placement.generation == generation);
@@ -116,8 +117,10 @@ impl Store {
                     StoreEvent(Event::Finished)
                 });
             }
-            self.unconfirmed.clear();
-            self.displaced_blocks.clear();
+            self.unconfirmed.retain(|record| self.log.is_pending(&record.entry));
+            if self.unconfirmed.is_empty() {
+                self.displaced_blocks.clear();
+            }
             self.synced_watermark = (commit.watermark, Some(commit.file));
             self.report_sync(&commit.waiters, effects);
         }
@@ -126,9 +129,9 @@ impl Store {
         }
     }
 
-    /// An unreadable disk is no replica. It is still written, since its reads may recover.
+    /// A disk that cannot read back its writes is no replica.
     fn may_acknowledge_writes(&self) -> bool {
-        !self.is_fenced() && !self.scrubber.probe.is_disk_unreadable
+        !self.is_fenced() && self.read_failure.is_none()
     }
 
     fn report_sync(&mut self, waiters: &[Waiter], effects: &mut Effects<StoreEvent>) {
@@ -140,7 +143,7 @@ impl Store {
         }
         let layers = waiters.iter().flat_map(Waiter::list_ended_layers).copied();
         let report = self.reports.build_report(layers, requirements, |shard, epoch| {
-            self.index.get_graph(shard).is_reachable(epoch)
+            self.index.get_graph(shard).is_verified(epoch)
                 || self.config.defects.contains(Defect::ReportBrokenChain)
         });
         effects.sends.extend(report.map(|report| (leader, Message::StoreReport(report))));
@@ -176,14 +179,16 @@ impl Store {
     fn is_replicated(&self, layer: LayerId) -> bool {
         let graph = self.index.get_graph(layer.shard);
         if layer.from != 0 {
-            return graph.is_reachable(layer.to)
+            return graph.is_verified(layer.to)
                 || self.config.defects.contains(Defect::CountBrokenChain);
         }
         // Compaction may have superseded the base, but only once its snapshot was complete.
         let is_superseded = self.requirements.as_ref().is_some_and(|requirements| {
             layer.to < requirements.complete
-                && requirements.find_head(graph).is_some_and(|head| head > layer.to)
+                && requirements
+                    .find_head(graph)
+                    .is_some_and(|head| head > layer.to && graph.is_verified(head))
         });
-        graph.has_written_base(layer.to) && (graph.is_reachable(layer.to) || is_superseded)
+        graph.has_written_base(layer.to) && (graph.is_verified(layer.to) || is_superseded)
     }
 }

@@ -18,7 +18,7 @@ use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::bulk::{BulkReport, Signal};
 use worldcut_protocol::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS};
 use worldcut_protocol::protocol::storage::{Write, Written};
-use worldcut_protocol::protocol::store_status::StoreStatus;
+use worldcut_protocol::protocol::store_status::{DeletionProof, StoreStatus};
 use worldcut_protocol::settings::{Settings, StoreSettings};
 use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
@@ -70,6 +70,8 @@ pub(super) struct Cluster {
     pub complete: Epoch,
     /// Whether the stores receive `placement`, as opposed to directives only.
     pub is_placement_sent: bool,
+    /// Whether the leader answers deletion requests.
+    pub is_proof_sent: bool,
     /// The expected contents of each snapshot, by shard.
     pub snapshots: BTreeMap<Epoch, Vec<ShardImage>>,
     /// The bytes of every block that the model has produced.
@@ -134,6 +136,7 @@ impl Cluster {
             writer: DRIVER,
             complete: 0,
             is_placement_sent: true,
+            is_proof_sent: true,
             snapshots: BTreeMap::from([(0, vec![ShardImage::default(); shard_count])]),
             block_bytes: 0,
             now: Time::ZERO,
@@ -230,6 +233,13 @@ impl Cluster {
         if self.now.as_millis().is_multiple_of(20) {
             self.broadcast_catalog();
         }
+        if self.is_proof_sent && self.now.as_millis().is_multiple_of(500) {
+            for store in 0..STORE_COUNT {
+                if let Some(proof) = self.build_proof(store) {
+                    self.post_message(store, Message::DeletionProof(proof));
+                }
+            }
+        }
         let mut messages = std::mem::take(&mut self.messages);
         if self.fault_probability > 0.0 {
             messages.shuffle(&mut self.random);
@@ -278,10 +288,30 @@ impl Cluster {
         }
     }
 
-    fn broadcast_catalog(&mut self) {
-        let in_sync_stores = self.list_assigned_stores().into_iter().filter(|store| {
-            self.processes[*store].is_some() && self.list_in_sync_groups(*store) == [0]
+    /// Returns the answer to the deletion request of `store`, if a quorum has every snapshot.
+    pub(super) fn build_proof(&self, store: usize) -> Option<Box<DeletionProof>> {
+        let status = self.processes[store].as_ref()?.store.build_status();
+        let request = status.deletion_request?;
+        let witnesses = self.processes.iter().flatten().filter(|process| {
+            let status = process.store.build_status();
+            status.placement_version == self.placement.version
+                && status.replicas.get(&0).is_some_and(|replica| {
+                    replica.newest_epoch == Some(self.complete) && replica.missing_pins.is_empty()
+                })
         });
+        (witnesses.count() >= 2).then(|| {
+            Box::new(DeletionProof {
+                incarnation: status.incarnation,
+                request_time: request.time,
+                placement: self.placement.get_id(),
+                epoch: self.complete,
+                has_open_epochs: false,
+                groups: request.groups,
+            })
+        })
+    }
+
+    fn broadcast_catalog(&mut self) {
         let directive = Directive {
             term: 1,
             history: self.placement.lineage.get_current().id,
@@ -291,7 +321,6 @@ impl Cluster {
             placement_version: self.placement.version,
             complete: self.complete,
             min_interval_ms: 100,
-            is_underreplicated: in_sync_stores.count() < 2,
             ..Directive::default()
         };
         let placement = Arc::new(self.placement.clone());

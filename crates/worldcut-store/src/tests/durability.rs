@@ -9,7 +9,7 @@ use worldcut_protocol::disk::{Disk, MemoryDisk};
 
 use super::cluster::{Cluster, STORE_COUNT, get_store_id};
 use super::{SECOND, build_cluster};
-use crate::recovery::Recovery;
+use crate::startup_scan::StartupScan;
 
 /// Returns whether store 0 still has an acknowledged snapshot after a power loss.
 fn survives_power_loss(seed: u64, defects: Defects) -> bool {
@@ -336,13 +336,13 @@ fn a_restart_does_not_index_a_block_that_was_found_corrupt() {
     cluster.kill_store(1);
     cluster.kill_store(2);
     let list_readable_shards = |cluster: &Cluster| -> Vec<_> {
-        let mut graphs = Recovery::read(cluster.disks[0].clone()).unwrap().index.graphs;
+        let mut graphs = StartupScan::read(cluster.disks[0].clone()).unwrap().index.graphs;
         graphs.retain(|_, graph| graph.is_reachable(cluster.complete));
         graphs.into_keys().collect()
     };
     cluster.run_for(5 * SECOND);
     let shards = list_readable_shards(&cluster);
-    let index = Recovery::read(cluster.disks[0].clone()).unwrap().index;
+    let index = StartupScan::read(cluster.disks[0].clone()).unwrap().index;
     let block = &index.get_graph(shards[0]).list_layers().next().unwrap().blocks[0];
     cluster.disks[0].corrupt_byte(&block.file.name, block.offset);
     assert_eq!(list_readable_shards(&cluster), shards, "a restart reads only directories");
@@ -359,7 +359,7 @@ fn scrubbing_returns_to_old_files_while_new_ones_appear_faster_than_it_reads() {
     cluster.settings.merge_delay_ms = 600_000;
     cluster.start_store(0);
     cluster.complete_snapshot(true);
-    let index = Recovery::read(cluster.disks[0].clone()).unwrap().index;
+    let index = StartupScan::read(cluster.disks[0].clone()).unwrap().index;
     let block = &index.graphs.values().next().unwrap().list_layers().next().unwrap().blocks[0];
     let write_files = |cluster: &mut Cluster, count| {
         for _ in 0..count {

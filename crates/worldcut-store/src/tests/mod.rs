@@ -1,6 +1,7 @@
 mod authorization;
 mod changes;
 mod cluster;
+mod damage;
 mod disk_errors;
 mod durability;
 mod fence;

@@ -9,9 +9,9 @@ use worldcut_protocol::lineage::HistoryId;
 use super::cluster::{Cluster, get_store_id};
 use super::{SECOND, build_cluster};
 use crate::file::{File, FileKind, FileTable};
-use crate::read_retry::{ADOPTION_DELAY, MIN_UNREAD_FILE_AGE};
-use crate::recovery::Recovery;
+use crate::record_retry::ADOPTION_DELAY;
 use crate::space::SHARED_RESERVE_BYTES;
+use crate::startup_scan::StartupScan;
 
 const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -133,7 +133,7 @@ fn a_retiring_store_keeps_its_unread_files_without_a_time_limit() {
     });
     cluster.kill_store(3);
     restart_with_read_errors(&mut cluster, ".bulk", WHOLE_FILE);
-    cluster.run_for(MIN_UNREAD_FILE_AGE + 5 * SECOND);
+    cluster.run_for(605 * SECOND);
     assert_store_resumes(&mut cluster);
 }
 
@@ -159,14 +159,16 @@ fn a_retiring_store_keeps_a_block_whose_read_fails_and_stays_a_possible_source()
 }
 
 #[test]
-fn a_file_that_stays_unreadable_is_repaired_and_finally_removed() {
+fn a_file_that_stays_unreadable_is_repaired_and_removed_with_a_proof() {
     let mut cluster = build_cluster(1, 5);
+    cluster.is_proof_sent = false;
     let name = cluster.list_file_names(0).into_iter().find(|it| it.ends_with(".bulk")).unwrap();
     restart_with_read_errors(&mut cluster, &name, WHOLE_FILE);
     cluster.assert_replicas_converge();
+    cluster.run_for(605 * SECOND);
     assert!(cluster.list_file_names(0).contains(&name));
-    (1..4).for_each(|store| cluster.kill_store(store));
-    cluster.run_for(MIN_UNREAD_FILE_AGE + 5 * SECOND);
+    cluster.is_proof_sent = true;
+    cluster.run_for(2 * SECOND);
     assert!(!cluster.list_file_names(0).contains(&name));
     assert_eq!(cluster.get_status(0).read_error, None);
 }
@@ -205,10 +207,7 @@ fn a_corrupt_frame_is_reported_and_a_torn_one_is_not() {
     let mut cluster = build_cluster_with_last_copy();
     let name = cluster.list_file_names(0).into_iter().rfind(|it| it.ends_with(".log")).unwrap();
     cluster.disks[0].append(&name, &[&[7; 40]]).unwrap();
-    let describe_damage = |cluster: &Cluster| {
-        Recovery::read(cluster.disks[0].clone()).unwrap().scanned_damage.corrupt_file_name
-    };
-    assert_eq!(describe_damage(&cluster), None);
+    assert!(!has_scanned_corruption(MemoryDisk::clone(&cluster.disks[0])));
     cluster.disks[0].corrupt_byte(&name, 0);
     (0..3).for_each(|store| cluster.start_store(store));
     assert_eq!(cluster.get_status(0).read_error, Some(format!("{name} is corrupt")));
@@ -286,8 +285,8 @@ fn write_last_frame(cluster: &mut Cluster) -> (String, Range<u64>) {
 }
 
 fn has_scanned_corruption(disk: MemoryDisk) -> bool {
-    let damage = Recovery::read(Arc::new(disk)).unwrap().scanned_damage;
-    damage.corrupt_file_name.is_some() || !damage.corrupt_layers.is_empty()
+    let scan = StartupScan::read(Arc::new(disk)).unwrap();
+    scan.damage.describe_loss(&Default::default(), 0).is_some()
 }
 
 #[test]

@@ -5,6 +5,7 @@ use worldcut_protocol::disk::Disk;
 
 use super::cluster::{Cluster, SHARDS};
 use super::{SECOND, build_cluster};
+use crate::file::parse_file_name;
 use crate::space::SHARED_RESERVE_BYTES;
 
 /// Returns the bytes that a restore of the newest snapshot reads from store 0.
@@ -24,14 +25,19 @@ fn measure_restore_bytes(cluster: &mut Cluster) -> usize {
 
 #[test]
 fn disk_use_levels_off_and_compaction_writes_little() {
-    let mut cluster = build_cluster(1, 3_000);
+    (1..=4).for_each(assert_disk_use_levels_off);
+}
+
+fn assert_disk_use_levels_off(seed: u64) {
+    let mut cluster = build_cluster(seed, 3_000);
     cluster.assert_replicas_converge();
     let status = cluster.get_status(0);
     assert!(status.disk_bytes < cluster.block_bytes / 20, "{status:?}");
     assert_eq!(status.repaired_bytes, 0);
     assert!(status.written_bytes < cluster.block_bytes * 3, "{status:?}");
     let files = cluster.disks[0].list_files().unwrap();
-    assert!(files.len() < 10, "{files:?}");
+    let archive_files = files.iter().filter(|(name, _)| parse_file_name(name).is_some());
+    assert!(archive_files.count() < 8, "{files:?}");
     assert_eq!(files.iter().map(|(_, length)| length).sum::<u64>(), status.disk_bytes);
 }
 

@@ -214,8 +214,7 @@ fn a_store_recovers_from_a_full_disk_with_files_from_a_larger_one() {
 }
 
 #[test]
-#[should_panic(expected = "the store stays full after the read errors")]
-fn known_issue_transient_read_errors_in_an_oversized_file_do_not_fill_a_store() {
+fn transient_read_errors_in_an_oversized_file_do_not_fill_a_store() {
     let mut cluster = build_cluster_with_small_disk(1, 2, Cluster::new(1).settings);
     let base_bytes = cluster.get_status(0).disk_bytes;
     cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES + base_bytes * 14 / 10);

@@ -12,10 +12,12 @@ use worldcut_protocol::disk::{Disk, MemoryDisk};
 use worldcut_protocol::ids::{Epoch, ObjectId, ShardId};
 use worldcut_protocol::rows::{RowKey, tag};
 
+use super::SECOND;
+use super::cluster::Cluster;
 use crate::ArchiveReader;
 use crate::file::{FileKind, FileTable};
 use crate::frame::{self, Record, Watermark};
-use crate::recovery::Recovery;
+use crate::startup_scan::StartupScan;
 use crate::void_epochs::VoidEpochs;
 
 const SHARD: ShardId = ShardId(0);
@@ -23,6 +25,7 @@ const SHARD: ShardId = ShardId(0);
 const INTACT: Epoch = 1;
 const RELEASED: Epoch = 2;
 const VOID: Epoch = 3;
+const HOLES_NAME: &str = "0000000001.bulk.holes";
 
 /// Returns the base of snapshot `to`, and its contents.
 fn build_base(to: Epoch) -> (Vec<Block>, ShardImage) {
@@ -46,13 +49,13 @@ fn build_base(to: Epoch) -> (Vec<Block>, ShardImage) {
 fn write_archive() -> MemoryDisk {
     let disk = Arc::new(MemoryDisk::new(0));
     let file = FileTable::new(disk.clone()).create_file(FileKind::Bulk);
-    let [_intact_blocks, released_blocks, _void_blocks] = [INTACT, RELEASED, VOID].map(|epoch| {
+    let [intact_blocks, _, void_blocks] = [INTACT, RELEASED, VOID].map(|epoch| {
         let records = build_base(epoch).0.into_iter().map(|it| Record::new(it, 0)).collect();
         frame::write_frame(&file, Watermark::default(), records, Defects::default()).unwrap()
     });
     frame::write_trailer(&file);
-    drop(released_blocks);
-    file.release_garbage(file.garbage.mark_released()).unwrap();
+    let live_offsets = intact_blocks.iter().chain(&void_blocks).map(|block| block.offset);
+    file.punch_holes(&live_offsets.collect()).unwrap();
     let void = VoidEpochs { last_file_number: file.number, epochs: VOID..VOID + 1 };
     disk.append(&void.get_marker_name(), &[]).unwrap();
     MemoryDisk::clone(&disk)
@@ -60,9 +63,9 @@ fn write_archive() -> MemoryDisk {
 
 fn check_archive(disk: MemoryDisk) {
     let disk = Arc::new(disk);
-    let recovery = Recovery::read(disk.clone()).unwrap();
-    assert!(recovery.scanned_damage.files.is_empty() && recovery.unread_files.is_empty());
-    let epochs = recovery.index.get_graph(SHARD).list_reachable(Epoch::MAX);
+    let scan = StartupScan::read(disk.clone()).unwrap();
+    assert!(scan.damage.is_empty());
+    let epochs = scan.index.get_graph(SHARD).list_reachable(Epoch::MAX);
     assert_eq!(Vec::from_iter(epochs.filter(|epoch| *epoch > 0)), [INTACT]);
     let blocks = ArchiveReader::open(disk).unwrap().read_path(SHARD, 0, INTACT).unwrap();
     assert_eq!(blocks.iter().filter(|block| block.open().unwrap().tail.is_some()).count(), 3);
@@ -91,6 +94,11 @@ fn load_archives() -> Vec<MemoryDisk> {
     list_paths(&get_parent_directory()).iter().map(load_disk).collect()
 }
 
+fn load_archive_with_holes() -> MemoryDisk {
+    let has_holes = |disk: &MemoryDisk| disk.read_at(HOLES_NAME, 0, 1).is_ok();
+    load_archives().into_iter().find(has_holes).unwrap()
+}
+
 #[test]
 fn holes_void_markers_and_divided_tails_of_this_build_and_of_every_archive_are_read() {
     check_archive(write_archive());
@@ -101,15 +109,44 @@ fn holes_void_markers_and_divided_tails_of_this_build_and_of_every_archive_are_r
 
 #[test]
 fn no_single_read_of_wrong_bytes_marks_a_file_with_holes_as_damaged() {
-    let intact_disk = write_archive();
+    let intact_disk = load_archive_with_holes();
     for (index, value) in (0..).flat_map(|index| [(index, 0), (index, 0x55)]) {
         let disk = Arc::new(intact_disk.clone());
         disk.set_misreads(index..index + 1, value);
-        let damage = Recovery::read(disk.clone()).unwrap().scanned_damage;
-        assert!(damage.files.is_empty(), "index = {index}, value = {value}");
+        let damage = StartupScan::read(disk.clone()).unwrap().damage;
+        assert!(damage.is_empty(), "index = {index}, value = {value}");
         if disk.has_pending_misreads() {
             return assert!(index > 1);
         }
+    }
+}
+
+#[test]
+fn holes_are_no_damage_to_a_scrub_or_a_start_once_their_list_has_been_read() {
+    let faults: [fn(&MemoryDisk, bool); 3] = [
+        |_, _| {},
+        |disk, is_failing| disk.set_unreadable(".holes", 0..u64::from(is_failing)),
+        // The second call flips the bit back.
+        |disk, _| disk.corrupt_byte(HOLES_NAME, 12),
+    ];
+    for (index, set_fault) in faults.into_iter().enumerate() {
+        let mut cluster = Cluster::new(1);
+        cluster.disks[0] = Arc::new(load_archive_with_holes());
+        (cluster.complete, cluster.is_placement_sent) = (INTACT, false);
+        let names = cluster.list_file_names(0);
+        set_fault(&cluster.disks[0], true);
+        cluster.start_store(0);
+        cluster.run_for(60 * SECOND);
+        let status = cluster.get_status(0);
+        assert_eq!(status.read_error.is_some(), index > 0, "index = {index}");
+        set_fault(&cluster.disks[0], false);
+        cluster.run_for(10 * SECOND);
+        let status = cluster.get_status(0);
+        assert_eq!((status.read_error, status.corrupt_block_count), (None, 0), "index = {index}");
+        assert_eq!(status.inventory.unwrap().epochs[&SHARD], [INTACT].into_iter().collect());
+        let mut new_names = cluster.list_file_names(0);
+        new_names.retain(|name| !name.contains(".log"));
+        assert_eq!(new_names, names, "index = {index}");
     }
 }
 

@@ -1,0 +1,283 @@
+//! The store's only record of damage.
+//!
+//! Any read that fails or returns invalid bytes marks its file as damaged. Such a read may be wrong
+//! about the file, and the file may have the last copy of a snapshot. So while a file is marked:
+//!
+//! - Its blocks from `File::verified_length` on count toward no acknowledgement or status. Fetches
+//!   still read them.
+//! - A job verifies it, with backoff. That indexes the blocks that have become readable, and clears
+//!   the mark if the whole file is intact.
+//! - Compaction moves its intact blocks if there is space, and repair replaces the others.
+//! - It stays on disk. Only [`Damage::release_files`] ends that, which needs the leader's proof.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use worldcut_protocol::archive::LayerId;
+use worldcut_protocol::ids::{Epoch, ShardId};
+use worldcut_protocol::node::{Effects, JobClass, Time};
+
+use super::file::{File, ReadError, StoredBlock};
+use super::frame::{ReadFault, Record};
+use super::index::Index;
+use super::requirements::Requirements;
+use super::scan::{BadBlocks, FileScan};
+use super::{Event, StoreEvent};
+
+/// The delay between two verifications of a file doubles within these limits.
+const MIN_VERIFICATION_DELAY: Duration = Duration::from_millis(250);
+const MAX_VERIFICATION_DELAY: Duration = Duration::from_secs(2);
+
+struct DamagedFile {
+    file: Arc<File>,
+    /// The offset from which this process has never read the frames, and why. They may have any layer.
+    unread_frames: Option<(u64, ReadFault)>,
+    /// The blocks whose last read failed.
+    bad_blocks: BadBlocks,
+    /// `Time::MAX` while a verification runs that started after the last anomaly.
+    next_verification: Time,
+    /// Zero until a verification has found damage.
+    verification_delay: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Damage {
+    /// By file name.
+    files: BTreeMap<String, DamagedFile>,
+    /// When the running verification started.
+    pub verification_start: Option<Time>,
+    /// A recent snapshot that the store has had of all its shards since the last anomaly. The damage
+    /// then hides no newer snapshot than those that the store reports.
+    superseding_epoch: Option<Epoch>,
+    /// The blocks that left the index, and the frames that became unreadable, since the start.
+    pub corrupt_block_count: u64,
+}
+
+impl Damage {
+    pub(super) fn is_empty(&self) -> bool {
+        self.files.is_empty()
+    }
+
+    fn list_bad_layers(&self) -> impl Iterator<Item = (&File, LayerId, &ReadFault)> {
+        self.files.values().flat_map(|damaged| {
+            damaged.bad_blocks.values().map(|(entry, fault)| (&*damaged.file, entry.key.id, fault))
+        })
+    }
+
+    fn list_unread_files(&self) -> impl Iterator<Item = (&File, &ReadFault)> {
+        self.files.values().filter_map(|it| Some((&*it.file, &it.unread_frames.as_ref()?.1)))
+    }
+
+    /// Returns whether a later verification may add blocks to the index.
+    pub(super) fn has_unindexed_data(&self) -> bool {
+        self.list_unread_files().next().is_some() || self.list_bad_layers().next().is_some()
+    }
+
+    /// Returns whether an I/O error, as opposed to a wrong checksum, may hide a layer of `shard`, or
+    /// of any shard if that is `None`.
+    pub(super) fn has_unreadable_layers(&self, shard: Option<ShardId>) -> bool {
+        let layers =
+            self.list_bad_layers().filter(|(_, layer, _)| shard.is_none_or(|it| it == layer.shard));
+        let frame_faults = self.list_unread_files().map(|(_, fault)| fault);
+        let mut faults = frame_faults.chain(layers.map(|(.., fault)| fault));
+        faults.any(|fault| matches!(fault, ReadFault::Io(_)))
+    }
+
+    /// Describes damage that may hide the newest snapshot that the store has acknowledged. `complete`
+    /// is the newest one that it knows to be complete.
+    pub(super) fn describe_loss(&self, index: &Index, complete: Epoch) -> Option<String> {
+        let is_superseded = |layer: LayerId| {
+            let graph = index.get_graph(layer.shard);
+            Some(layer.to) <= self.superseding_epoch
+                || graph.is_reachable(layer.to)
+                || graph.list_reachable(Epoch::MAX).next() >= Some(layer.to.max(complete))
+        };
+        let files = self.list_unread_files().filter(|(_, fault)| {
+            self.superseding_epoch.is_none() || !matches!(fault, ReadFault::Corrupt)
+        });
+        let layers = self.list_bad_layers().filter(|(_, layer, _)| !is_superseded(*layer));
+        let mut faults = files.chain(layers.map(|(file, _, fault)| (file, fault)));
+        faults.find_map(|(file, fault)| match fault {
+            ReadFault::PossiblyTorn => None,
+            ReadFault::Corrupt => Some(format!("{} is corrupt", file.name)),
+            _ => Some(format!("cannot read {}: {fault}", file.name)),
+        })
+    }
+
+    /// Advances `superseding_epoch`, if every shard that the store holds has a recent snapshot.
+    pub(super) fn record_heads(&mut self, requirements: &Requirements, index: &Index) {
+        if !self.has_unindexed_data() {
+            return;
+        }
+        let shards = requirements.placement.topology.map.list_shards();
+        let mut shards = shards.filter(|shard| requirements.is_holder(*shard));
+        let oldest_head = shards.try_fold(requirements.complete, |oldest, shard| {
+            Some(oldest.min(requirements.find_head(index.get_graph(shard))?))
+        });
+        self.superseding_epoch = oldest_head.or(self.superseding_epoch);
+    }
+
+    /// Marks `file` as damaged, with nothing verified, and makes its verification due.
+    fn mark_file(&mut self, file: &Arc<File>, index: &mut Index) -> &mut DamagedFile {
+        self.superseding_epoch = None;
+        if file.verified_length.swap(0, Relaxed) > 0 && file.has_live_blocks() {
+            index.update_verification();
+        }
+        let damaged = self.files.entry(file.name.clone()).or_insert_with(|| DamagedFile {
+            file: file.clone(),
+            unread_frames: None,
+            bad_blocks: BadBlocks::new(),
+            next_verification: Time::ZERO,
+            verification_delay: Duration::ZERO,
+        });
+        damaged.next_verification = Time::ZERO;
+        damaged
+    }
+
+    /// Takes the findings of a file's startup scan, whose blocks are not in `index` yet.
+    pub(super) fn add_startup_scan(&mut self, scan: &mut FileScan, index: &mut Index) {
+        if !scan.is_intact() || scan.file.is_damaged() {
+            log_damage(&scan.file, scan.get_first_fault());
+            let damaged = self.mark_file(&scan.file, index);
+            damaged.unread_frames = scan.frame_fault.take().map(|fault| (scan.end, fault));
+            damaged.bad_blocks = std::mem::take(&mut scan.bad_blocks);
+        }
+    }
+
+    /// Marks a file in which scrubbing has met `fault`. Its verification finds the bad blocks.
+    pub(super) fn handle_fault(&mut self, file: &Arc<File>, fault: &ReadFault, index: &mut Index) {
+        if !file.is_damaged() {
+            log_damage(file, Some(fault));
+            self.mark_file(file, index);
+        }
+    }
+
+    /// Takes a bad block out of `index`, so that fetches find another path and repair replaces it.
+    pub(super) fn handle_read_error(&mut self, error: ReadError, index: &mut Index) {
+        let StoredBlock { file, offset, entry } = &*error.block;
+        self.handle_fault(file, &error.fault, index);
+        if index.remove_bad_block(file, *offset, entry) {
+            self.corrupt_block_count += 1;
+            self.mark_file(file, index).bad_blocks.insert(*offset, (entry.clone(), error.fault));
+        }
+    }
+
+    /// Starts the verification that has been due for longest, unless one is running.
+    pub(super) fn start_verification(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        if self.verification_start.is_some() {
+            return;
+        }
+        let due_files = self
+            .files
+            .values_mut()
+            .filter(|it| now >= it.next_verification && !it.file.is_open.load(Relaxed));
+        let Some(damaged) = due_files.min_by_key(|it| it.next_verification) else { return };
+        (self.verification_start, damaged.next_verification) = (Some(now), Time::MAX);
+        let file = damaged.file.clone();
+        let bad_offsets = BTreeSet::from_iter(damaged.bad_blocks.keys().copied());
+        effects.spawn(JobClass::Urgent, move || {
+            // The page cache would repeat the wrong bytes of an earlier read.
+            file.disk.release_cache(&file.name);
+            let scan = FileScan::read(&file, &bad_offsets);
+            file.set_damage_marker(!scan.is_intact());
+            StoreEvent(Event::Verified(scan))
+        });
+    }
+
+    /// Applies a verification to `index`. Returns the blocks that the log must write again.
+    pub(super) fn finish_verification(
+        &mut self,
+        now: Time,
+        mut scan: FileScan,
+        index: &mut Index,
+    ) -> Vec<Record> {
+        self.verification_start = None;
+        let file = scan.file.clone();
+        let damaged = self.files.get_mut(&file.name);
+        let Some(damaged) = damaged.filter(|it| it.next_verification == Time::MAX) else {
+            return Vec::new();
+        };
+        // Any other block that the index lacks is garbage.
+        let unread_offset = damaged.unread_frames.as_ref().map_or(u64::MAX, |(offset, _)| *offset);
+        scan.retain_blocks(|offset, entry| {
+            (offset >= unread_offset || damaged.bad_blocks.contains_key(&offset))
+                && index.find_block(entry).is_none()
+        });
+        let old_length = file.verified_length.load(Relaxed);
+        if scan.is_intact() {
+            tracing::info!(file = file.name, "a file has passed its verification");
+            self.files.remove(&file.name);
+            file.verified_length.store(File::INTACT, Relaxed);
+        } else {
+            let loss_count = damaged.record_findings(now, &mut scan, index);
+            self.corrupt_block_count += loss_count;
+            self.superseding_epoch.take_if(|_| loss_count > 0);
+            self.drain_if_space_allows(&file);
+        }
+        let has_new_blocks = scan.has_blocks();
+        let (unconfirmed, _) = scan.index_blocks(now, index);
+        if has_new_blocks || file.verified_length.load(Relaxed) != old_length {
+            index.update_verification();
+        }
+        if has_new_blocks || !self.has_unindexed_data() {
+            index.protect_partial_layers(self.has_unindexed_data());
+        }
+        unconfirmed
+    }
+
+    /// Lets compaction move the blocks out of `file`. That frees nothing before the leader's proof, so
+    /// only one small file at a time may use compaction's reserve.
+    fn drain_if_space_allows(&self, file: &File) {
+        let files = self.files.values().map(|damaged| &damaged.file);
+        let draining_files = files.filter(|file| file.is_draining.load(Relaxed));
+        let pending_bytes = Vec::from_iter(draining_files.map(|it| it.live_bytes.load(Relaxed)));
+        let byte_count = file.live_bytes.load(Relaxed) + pending_bytes.iter().sum::<u64>();
+        if byte_count <= file.space.get_unreserved_bytes()
+            || pending_bytes.is_empty() && !file.is_oversized()
+        {
+            file.is_draining.store(true, Relaxed);
+        }
+    }
+
+    /// Gives up the unindexed data, and the files that have no live block. The caller must have the
+    /// leader's proof for every group.
+    pub(super) fn release_files(&mut self, index: &mut Index) {
+        index.protect_partial_layers(false);
+        self.files.retain(|_, it| it.file.has_live_blocks() || it.file.is_open.load(Relaxed));
+    }
+}
+
+impl DamagedFile {
+    /// Takes the findings of a failed verification. Returns how many blocks and frames it has lost.
+    fn record_findings(&mut self, now: Time, scan: &mut FileScan, index: &mut Index) -> u64 {
+        let has_new_frame_fault = scan.frame_fault.is_some()
+            && self.unread_frames.is_none()
+            && self.verification_delay.is_zero();
+        let (mut loss_count, mut verified_length) = (u64::from(has_new_frame_fault), scan.end);
+        for (offset, (entry, _)) in &scan.bad_blocks {
+            // A block leaves the index at its second failure in a row. On a disk with intermittent
+            // errors, repair would otherwise copy most of the file.
+            if self.bad_blocks.contains_key(offset) {
+                loss_count += u64::from(index.remove_bad_block(&self.file, *offset, entry));
+            } else if index.has_block_at(&self.file, *offset, entry) {
+                verified_length = verified_length.min(*offset);
+            }
+        }
+        self.file.verified_length.store(verified_length, Relaxed);
+        self.bad_blocks.retain(|offset, _| *offset >= scan.end);
+        self.bad_blocks.append(&mut scan.bad_blocks);
+        let unread_offset = self.unread_frames.as_ref().map(|(offset, _)| scan.end.max(*offset));
+        self.unread_frames = unread_offset.zip(scan.frame_fault.take());
+        self.verification_delay =
+            (self.verification_delay * 2).clamp(MIN_VERIFICATION_DELAY, MAX_VERIFICATION_DELAY);
+        self.next_verification = now + self.verification_delay;
+        loss_count
+    }
+}
+
+/// There is no `fault` if only the marker of an earlier process says that the file is damaged.
+fn log_damage(file: &File, fault: Option<&ReadFault>) {
+    tracing::warn!(file = file.name, fault = fault.map(ReadFault::to_string), "a file is damaged");
+}
