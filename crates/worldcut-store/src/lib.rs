@@ -272,6 +272,7 @@ impl Store {
         self.is_repair_due = true;
         self.streams.expire_streams(now);
         self.pending_writes.expire_writes(now);
+        self.repairer.expire_base_writes(now, &self.bulk);
         self.immutable_epochs.advance_time(now, self.watermark);
         self.start_record_retry(now, effects);
         if let Some(requirements) = &mut self.requirements {

@@ -25,6 +25,8 @@ use super::space::Space;
 const MAX_CONCURRENT_REPAIRS: usize = 8;
 /// While snapshots wait for a repair, no delta needs the disk, so fewer syncs shorten the wait.
 const QUORUM_FRAME_BYTES: usize = 8 << 20;
+/// A server that has sent no block of a base for this long has given up on this store.
+const BASE_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay after a repair has reached the limit of its class.
 const SPACE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The delay after no store could supply a snapshot.
@@ -82,6 +84,8 @@ struct Repair {
 pub(super) struct Repairer {
     id: NodeId,
     random: Pcg64Mcg,
+    /// When a block of a base last arrived or waited for the disk, within [`BASE_WRITE_TIMEOUT`].
+    base_write_times: BTreeMap<ShardId, Time>,
     plan: RepairPlan,
     plan_expiry_time: Time,
     /// By `fetch_id`.
@@ -101,6 +105,7 @@ impl Repairer {
         Self {
             id: config.id,
             random,
+            base_write_times: BTreeMap::new(),
             plan: RepairPlan::default(),
             plan_expiry_time: Time::ZERO,
             repairs: BTreeMap::new(),
@@ -114,6 +119,19 @@ impl Repairer {
 
     pub(super) fn set_plan(&mut self, plan: RepairPlan, expiry_time: Time) {
         (self.plan, self.plan_expiry_time) = (plan, expiry_time);
+    }
+
+    pub(super) fn record_base_write(&mut self, now: Time, shard: ShardId) {
+        self.base_write_times.insert(shard, now);
+    }
+
+    pub(super) fn expire_base_writes(&mut self, now: Time, bulk: &Appender) {
+        self.base_write_times.retain(|shard, time| {
+            if bulk.list_pending_layers(*shard).next().is_some() {
+                *time = now;
+            }
+            now < *time + BASE_WRITE_TIMEOUT
+        });
     }
 
     pub(super) fn get_plan(&self) -> &RepairPlan {
@@ -171,6 +189,10 @@ impl Repairer {
         let mut candidates = Vec::new();
         for shard in requirements.assigned_shards.iter().copied() {
             let graph = index.get_graph(shard);
+            // A copy would duplicate the first base, which the shard's server is still sending.
+            if self.base_write_times.contains_key(&shard) && graph.list_reachable(Epoch::MAX).next().is_none() {
+                continue;
+            }
             for target in list_missing_targets(shard, graph, requirements) {
                 let retry_time = match target {
                     // If the next delta only awaits this store's disk, another copy would not help.

@@ -1,6 +1,7 @@
 mod authorization;
 mod changes;
 mod cluster;
+mod copy_classes;
 mod damage;
 mod disk_errors;
 mod durability;
