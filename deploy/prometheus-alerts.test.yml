@@ -15,3 +15,15 @@ tests:
         exp_samples:
           - { labels: '{alertname="WorldcutNoGateway", severity="page"}', value: 1 }
           - { labels: '{alertname="WorldcutCertificateExpiring", severity="ticket"}', value: 1 }
+  - interval: 1m
+    input_series:
+      - { series: 'worldcut_zone_loss_keeps_quorums{job="worldcut"}', values: 1x60 }
+      - { series: 'worldcut_zone_loss_missing_memory_bytes{job="worldcut"}', values: 0x30 1024x30 }
+      - { series: 'worldcut_zone_loss_missing_disk_bytes{job="worldcut"}', values: 1024x30 0x30 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"WorldcutZone.*"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="WorldcutZoneLossWouldExceedDisks"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"WorldcutZone.*"})
+        eval_time: 50m
+        exp_samples: [{ labels: '{alertname="WorldcutZoneLossWouldStopWorld"}', value: 1 }]

@@ -48,6 +48,18 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "{{ $value }} replica groups lack a replica." }
+      - alert: WorldcutZoneLossWouldStopWorld
+        expr: >-
+          min by (job) (worldcut_zone_loss_keeps_quorums) == 0
+          or max by (job) (worldcut_zone_loss_missing_memory_bytes) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The loss of a zone would end a quorum or exceed the memory. `worldcut status` says what to add." }
+      - alert: WorldcutZoneLossWouldExceedDisks
+        expr: max by (job) (worldcut_zone_loss_missing_disk_bytes) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "After the loss of a zone, three replicas would need {{ $value | humanize1024 }}B more disk space." }
       - alert: WorldcutCorruptBlocks
         expr: max by (job, node) (worldcut_store_corrupt_blocks_total) > 0
         labels: { severity: ticket }

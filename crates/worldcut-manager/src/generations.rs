@@ -19,8 +19,9 @@ use super::catalog::{Catalog, Change, Fault, Operation, SUPERSEDED_RESTORE};
 use super::failover::{Targets, assign_lost_shards};
 use super::health::Health;
 use super::observations::{LeaderContext, Observations};
+use super::planner::layout::build_initial_layout;
 use super::starvation::list_starved_servers;
-use super::{builds, groups, join_names, lost_chains};
+use super::{builds, join_names, lost_chains};
 
 /// A second fault within this time halts the world.
 const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
@@ -115,13 +116,12 @@ pub(super) fn plan_first_generation(
 
 /// Returns the placement of a new world, without members.
 pub(crate) fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) -> Placement {
-    let groups = groups::build_initial_groups(topology);
     let servers: Vec<_> = topology.list_nodes(Role::Server).collect();
     let shard_count = topology.map.get_shard_count();
     // These are the map's initial servers, unless the map comes from a cluster of another size.
     let owners = Vec::from_iter((0..shard_count).map(|i| servers[i * servers.len() / shard_count]));
-    let shards =
-        groups::place_initial_shards(topology, &groups, &owners, settings.store.groups_per_machine);
+    let (groups, shards) =
+        build_initial_layout(topology, &owners, settings.store.groups_per_machine);
     Placement {
         version: 1,
         generation: 1,

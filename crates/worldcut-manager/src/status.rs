@@ -17,7 +17,7 @@ use super::generations::StartError;
 use super::observations::{LeaderContext, Observations};
 use super::recovery::Recovery;
 use super::trace::TRACE_WINDOW;
-use super::{join_names, lost_chains, retention, splitter, topology_change};
+use super::{join_names, lost_chains, planner, retention, splitter, topology_change};
 
 /// A deposed leader loses its quorum, and so its clock stops, well within this time. One that is
 /// still behind the stores afterwards has really lost entries.
@@ -78,6 +78,9 @@ pub(super) fn build_status(
             && find_blocked_reason(observed, recovery, catalog).is_some(),
         is_recovery_pending: recovery.awaits_choice(observed, catalog),
         leader: observed.config.id,
+        zone_loss: running.map(|context| {
+            planner::forecast_zone_loss(context, &voters, |it| raft_node.is_in_contact(now, it))
+        }),
         voters,
         expected_voter_count: observed.get_voter_count(),
         placement: catalog.placement.clone(),
@@ -301,6 +304,7 @@ fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
     warnings.extend(super::retirement::describe_waiting_removal(context));
     warnings.extend(topology_change::describe_waiting_removal(context));
     warnings.extend(super::drains::describe_unfinished_drain(context));
+    warnings.extend(planner::describe_space_shortage(context));
     if !degraded.is_empty() {
         warnings.push(format!("a replica is missing in groups {}", join_names(degraded)));
     }

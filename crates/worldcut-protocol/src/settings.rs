@@ -103,6 +103,8 @@ define_section!(ManagerSettings {
     balance: bool = true,
     /// The number of managers that vote. See [`ManagerSettings::get_voter_count`].
     voter_count: Option<usize> = None,
+    /// The availability zones that racks 0, 1 and so on stand for. `init --zones` sets them.
+    zone_names: Vec<String> = Vec::new(),
     /// Makes a cold start wait for every store, or for `manager recover --accept-data-loss`. One
     /// current disk then suffices to expose any number of old ones. It is off because one dead
     /// machine would keep the world down until an operator acts. Turn it on if disks can be restored
@@ -137,8 +139,8 @@ define_section!(RetentionSettings {
 
 define_section!(StoreSettings {
     /// The number of replica groups among which a new world divides each machine's shards. With 1,
-    /// a server sends the fewest packets and always has a local replica, but two stores supply all
-    /// of a lost machine. Choose it if servers are small (`journal/decisions/restore.md`).
+    /// a server sends the fewest packets and the fewest pairs of stores share a group, but only three
+    /// stores repair a lost one. Choose it if servers are small (`journal/decisions/replica-layout.md`).
     groups_per_machine: usize = 4,
     /// The longest time that a delta waits for the rest of its snapshot, to share one sync with it.
     commit_delay_ms: u64 = 25,

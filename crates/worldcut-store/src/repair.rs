@@ -190,7 +190,9 @@ impl Repairer {
         for shard in requirements.assigned_shards.iter().copied() {
             let graph = index.get_graph(shard);
             // A copy would duplicate the first base, which the shard's server is still sending.
-            if self.base_write_times.contains_key(&shard) && graph.list_reachable(Epoch::MAX).next().is_none() {
+            if self.base_write_times.contains_key(&shard)
+                && graph.list_reachable(Epoch::MAX).next().is_none()
+            {
                 continue;
             }
             for target in list_missing_targets(shard, graph, requirements) {

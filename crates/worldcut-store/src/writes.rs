@@ -61,7 +61,9 @@ impl Store {
         if records.is_empty() && self.unconfirmed.is_empty() {
             self.notify_waiter(waiter, effects);
         } else if is_bulk {
-            records.iter().for_each(|it| self.repairer.record_base_write(now, it.entry.key.id.shard));
+            records
+                .iter()
+                .for_each(|it| self.repairer.record_base_write(now, it.entry.key.id.shard));
             self.bulk.enqueue(records, Some(waiter));
         } else {
             let shard_count = self.requirements.as_ref().map_or(0, |it| it.assigned_shards.len());

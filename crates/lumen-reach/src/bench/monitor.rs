@@ -293,6 +293,7 @@ mod tests {
             is_idle: false,
             unchanged_since: None,
             backup_age_ms: None,
+            zone_loss: None,
             recent_snapshots: [7, 9].map(|id| SnapshotInfo { id, ..Default::default() }).into(),
             trace: Default::default(),
             rollbacks: Vec::new(),

@@ -1,5 +1,6 @@
 //! Drives the `worldcut` binary as an operator does: real processes, sockets and disks.
 
+mod availability_zones;
 mod backup;
 mod configuration;
 mod credentials;

@@ -140,7 +140,7 @@ impl Leader {
         let splitting = &self.splitter.affected_servers;
         self.handoffs.links.reconcile(context);
         self.groups
-            .plan_changes(context, &mut self.handoffs.links)
+            .plan_changes(context, &mut self.handoffs.links, effects)
             .or_else(|| is_steady.then(|| self.probations.plan_changes(context)).flatten())
             .or_else(|| is_steady.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
             .or_else(|| is_steady.then(|| orders::finish_rewrite(context)).flatten())

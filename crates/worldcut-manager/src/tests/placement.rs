@@ -23,7 +23,7 @@ fn has_even_groups(cluster: &Cluster) -> bool {
 }
 
 #[test]
-fn a_machines_shards_are_spread_evenly_over_eleven_stores() {
+fn a_machines_shards_are_divided_evenly_among_four_groups_with_its_store() {
     for (server_count, expected_groups_per_server) in [(12, 4), (48, 1)] {
         let placement = Cluster::launch(12, server_count).get_placement();
         let list_groups = |is_selected: &dyn Fn(NodeId) -> bool| -> BTreeSet<u32> {
@@ -32,11 +32,12 @@ fn a_machines_shards_are_spread_evenly_over_eleven_stores() {
         };
         assert_eq!(list_groups(&|server| server.index == 5).len(), expected_groups_per_server);
         let groups = list_groups(&|server| server.index % 12 == 5).into_iter();
-        let stores = groups.flat_map(|group| &placement.groups[group as usize].stores);
-        assert_eq!(stores.collect::<BTreeSet<_>>().len(), 11);
-        for group in 0..12 {
+        let local =
+            groups.filter(|it| placement.groups[*it as usize].stores.contains(&to_store(5)));
+        assert_eq!(local.count(), 4);
+        for group in 0..48 {
             let shards = placement.shards.iter().filter(|shard| shard.group == group);
-            assert_eq!(shards.count(), placement.shards.len() / 12);
+            assert_eq!(shards.count(), placement.shards.len() / 48);
         }
     }
 }
@@ -82,11 +83,16 @@ fn a_dead_store_retires_until_its_successors_are_whole_and_is_used_again_when_it
 }
 
 #[test]
-fn the_successors_of_a_dead_store_share_no_machine_with_a_manager() {
-    let mut cluster = Cluster::launch(12, 12);
+fn the_twelve_successors_of_a_dead_store_share_no_machine_with_a_manager() {
+    let mut cluster = Cluster::launch(24, 24);
+    let count_all_groups =
+        |cluster: &Cluster| Vec::from_iter((0..24).map(|it| count_groups(cluster, to_store(it))));
+    let before = count_all_groups(&cluster);
     cluster.kill_node(to_store(6));
     cluster.run_until(15 * SECOND, |cluster| count_groups(cluster, to_store(6)) == 0);
-    assert_eq!([0, 1, 2, 3].map(|index| count_groups(&cluster, to_store(index))), [3; 4]);
+    let after = count_all_groups(&cluster);
+    assert_eq!(after[..6], before[..6]);
+    assert_eq!(before.iter().zip(after).filter(|(old, new)| *new > **old).count(), 12);
 }
 
 #[test]
@@ -318,10 +324,10 @@ fn every_group_spans_three_racks_again_after_the_outage_of_a_rack() {
 }
 
 #[test]
-fn the_only_store_of_a_rack_takes_at_most_one_group_above_the_mean() {
+fn the_only_store_of_a_rack_takes_at_most_a_third_more_groups_than_the_mean() {
     let mut cluster = launch_with_racks(11, 5);
     cluster.run_for(100 * SECOND);
-    assert_eq!(count_groups(&cluster, to_store(10)), 4);
+    assert_eq!(count_groups(&cluster, to_store(10)), 12);
 }
 
 #[test]

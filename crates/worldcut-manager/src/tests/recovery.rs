@@ -75,11 +75,14 @@ fn a_lost_shard_without_a_local_replica_avoids_the_machines_of_managers() {
     let (after, topology) = (cluster.get_placement(), &before.topology);
     let moved =
         before.shards.iter().zip(&after.shards).filter(|(old, _)| lost.contains(&old.server));
-    let machines = BTreeSet::from_iter(moved.map(|(_, new)| topology.get_machine(new.server)));
-    // At most ten of them have a replica, and none of those has a manager.
-    assert_eq!(machines.len(), 12);
-    let mut managers = topology.list_nodes(Role::Manager);
-    assert!(managers.all(|manager| !machines.contains(&topology.get_machine(manager))));
+    let machines = moved.clone().map(|(_, new)| topology.get_machine(new.server));
+    // At most eight of them have a replica.
+    assert_eq!(BTreeSet::from_iter(machines).len(), 12);
+    for (_, shard) in moved {
+        let is_local = |node| topology.get_machine(node) == topology.get_machine(shard.server);
+        let has_replica = after.groups[shard.group as usize].list_holders().any(is_local);
+        assert!(has_replica || !topology.list_nodes(Role::Manager).any(is_local), "{shard:?}");
+    }
 }
 
 #[test]

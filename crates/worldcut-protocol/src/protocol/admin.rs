@@ -188,6 +188,21 @@ pub enum ClusterState {
     Blocked { reason: String },
 }
 
+/// The worst effects that the loss of any one rack would have.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneLossForecast {
+    /// Racks have names or several machines.
+    pub has_zones: bool,
+    pub zone_count: usize,
+    pub largest_zone: String,
+    pub keeps_manager_quorum: bool,
+    pub keeps_replica_quorums: bool,
+    pub missing_memory_bytes: u64,
+    pub missing_disk_bytes: u64,
+    /// One message for each of the four conditions above that fails.
+    pub shortages: Vec<String>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub state: ClusterState,
@@ -221,6 +236,8 @@ pub struct ClusterStatus {
     /// The most recent rollbacks, oldest first.
     pub rollbacks: Vec<RollbackInfo>,
     pub nodes: BTreeMap<NodeId, NodeStatus>,
+    /// Present while the world runs.
+    pub zone_loss: Option<ZoneLossForecast>,
     /// The nodes that run with the data of another world.
     pub foreign_peers: Vec<ForeignPeer>,
     /// The zones that are split, or are being split or merged.

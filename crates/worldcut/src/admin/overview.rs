@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::ids::{Role, ShardId};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{ClusterStatus, SnapshotInfo};
 use worldcut_protocol::replicas::Requirement;
@@ -149,11 +149,13 @@ fn list_zones(view: &ClusterStatus, placement: &Placement) -> Vec<Zone> {
 pub(super) fn list_replica_health(view: &ClusterStatus) -> Vec<ReplicaHealth> {
     let Some(replicas) = view.get_replicas() else { return Vec::new() };
     let placement = replicas.placement;
+    // A group has only two stores while no third has the disk space.
+    let expected_count = placement.topology.list_nodes(Role::Store).take(3).count();
     let indices = BTreeSet::from_iter(placement.shards.iter().map(|shard| shard.group));
     let build_health = |index| {
         let group = &placement.groups[index as usize];
         ReplicaHealth {
-            store_count: group.stores.len(),
+            store_count: group.stores.len().max(expected_count),
             intact_count: replicas.count_writable_replicas(index, Requirement::InSync),
             quorum: group.get_quorum(),
         }

@@ -160,6 +160,9 @@ pub(super) struct InitArguments {
     /// The host name or address of machine-0, machine-1 and so on
     #[arg(long, value_name = "H1,H2,...", value_delimiter = ',', required = true)]
     pub hosts: Vec<String>,
+    /// The availability zone of each of --hosts; replicas and managers are spread over the zones
+    #[arg(long, value_name = "Z1,Z2,...", value_delimiter = ',', requires = "hosts")]
+    pub zones: Vec<String>,
 }
 
 #[derive(Args)]
@@ -275,6 +278,9 @@ pub(super) enum MachineCommand {
         /// The host name or address [default: simulated on this machine]
         #[arg(long)]
         host: Option<String>,
+        /// The availability zone; required if the cluster has zones
+        #[arg(long, conflicts_with = "rack")]
+        zone: Option<String>,
         /// [default: a new rack]
         #[arg(long)]
         rack: Option<u32>,

@@ -93,6 +93,9 @@ pub(super) struct RestoreArguments {
     /// One real machine for each host [default: cluster.machines, simulated on this one]
     #[arg(long, value_name = "H1,H2,...", value_delimiter = ',')]
     hosts: Vec<String>,
+    /// The availability zone of each of --hosts; replicas and managers are spread over the zones
+    #[arg(long, value_name = "Z1,Z2,...", value_delimiter = ',', requires = "hosts")]
+    zones: Vec<String>,
     /// Override a key of the copied configuration, as in cluster.machines=5
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
@@ -178,7 +181,7 @@ pub(super) async fn run_command(
 }
 
 async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments { location, snapshot, is_clone, servers, mut hosts, mut overrides } =
+    let RestoreArguments { location, snapshot, is_clone, servers, mut hosts, zones, mut overrides } =
         arguments;
     let directory = options.directory.display();
     ensure!(!Cluster::exists(&options.directory), "{directory} has a cluster; give a new --dir");
@@ -189,7 +192,8 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
 
     let next_step = if hosts.is_empty() { "up" } else { "up --machine NAME" };
     overrides.extend((!hosts.is_empty()).then(|| format!("cluster.machines={}", hosts.len())));
-    let config = select_config(cli, &backup, &manifest, &overrides).await?;
+    let mut config = select_config(cli, &backup, &manifest, &overrides).await?;
+    config.assign_zones(&zones)?;
     let (shape, shard_count) = (config.get_shape(), manifest.map.get_shard_count() as u32);
     ensure!(
         shape.get_map() == manifest.map,
@@ -213,7 +217,9 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     };
     let value = json!(origin.restore);
     let source = (location, manifest, origin);
-    Cluster::create_from_backup(&options.directory, &config, &hosts, server_count, source)?;
+    let cluster =
+        Cluster::create_from_backup(&options.directory, &config, &hosts, server_count, source)?;
+    print_warnings(&cluster.describe_zone_risk());
     let text = format!(
         "Created {directory} for snapshot {id} of {time}, with {server_count} servers on {} \
          machines.\nRun `--dir {directory} {next_step}` to load it. The cluster has new credentials.\n\

@@ -208,10 +208,11 @@ async fn run_machine_command(
     };
     let report_moves = || admin.with_progress(start_progress("moving shards and replicas"));
     let (machine, verb) = match command {
-        MachineCommand::Add { host, rack, servers, manager } => {
+        MachineCommand::Add { host, zone, rack, servers, manager } => {
             let mut roles = vec![Role::Store, Role::Gateway];
             roles.extend(std::iter::repeat_n(Role::Server, servers.into()));
             roles.extend(manager.then_some(Role::Manager));
+            let rack = cluster.resolve_rack(zone.as_deref(), rack)?;
             let machine = cluster.add_machine(admin, host.as_deref(), rack, &roles).await?;
             print_start_note(machine, host.as_deref());
             (machine, "Added".to_owned())
@@ -291,6 +292,10 @@ fn format_summary(status: &Status) -> String {
     }
     lines.extend(status.gateways.first().map(|url| ("gateway", url.clone())));
     lines.push(("dashboard", status.dashboard.clone()));
+    if let Some(report) = &status.zone_loss {
+        let texts = [&report.summary].into_iter().chain(&report.shortages);
+        lines.extend(texts.map(|text| ("zone loss", text.clone())));
+    }
     lines.extend(status.warnings.iter().map(|warning| ("warning", warning.clone())));
     Vec::from_iter(lines.iter().map(|(key, value)| format!("{key:<11} {value}"))).join("\n")
 }

@@ -47,8 +47,10 @@ pub(super) fn run_init(cli: &Cli, options: &Options, arguments: InitArguments) -
         eprintln!("note: --hosts changes cluster.machines from {expected_count} to {host_count}");
         config.apply_overrides(&[format!("cluster.machines={host_count}")])?;
     }
+    config.assign_zones(&arguments.zones)?;
     prepare_creation(cli, options, &workload, &config)?;
     let cluster = Cluster::create_on_hosts(&options.directory, &config, &hosts)?;
+    cluster.describe_zone_risk().inspect(|warning| eprintln!("warning: {warning}"));
 
     let machines = || (0..).map(format_machine).zip(hosts.iter().cloned());
     let directory = cluster.get_directory();

@@ -94,6 +94,8 @@ pub struct Config {
     table: Table,
     shape: Shape,
     settings: Settings,
+    /// The rack of each machine of a new cluster. If it is empty, `shape` decides.
+    pub(super) racks: Vec<u32>,
 }
 
 impl Config {
@@ -140,7 +142,7 @@ impl Config {
                 "gateway.public_url is {url:?}; expected a URL that starts with ws:// or wss://"
             );
         }
-        Ok(Self { table, shape, settings })
+        Ok(Self { table, shape, settings, racks: Vec::new() })
     }
 
     /// Applies `KEY=VALUE` overrides in order. `KEY` is a dotted path in which a number indexes an

@@ -5,6 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use worldcut_protocol::failure_domains::{choose_spread_machines, has_racks};
 use worldcut_protocol::ids::Role;
 use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
@@ -99,13 +100,22 @@ fn build_topology(
 ) -> Result<Topology> {
     let shape = config.get_shape();
     let voter_count = config.get_settings().manager.get_voter_count(hosts.len());
-    let build_machine =
-        |(index, host): (_, &String)| Machine { host: host.clone(), rack: shape.get_rack(index) };
+    let build_machine = |(index, host): (u32, &String)| {
+        let rack = config.racks.get(index as usize).copied().unwrap_or(shape.get_rack(index));
+        Machine { host: host.clone(), rack }
+    };
     let machines = (0..).zip(hosts).map(build_machine).collect();
     // A world from a backup has the map of a cluster with another number of servers.
     let layout = WorldMap::new(server_count, 1);
     let mut topology = Topology::with_voter_count(machines, layout, voter_count, |_| 0);
     topology.map = shape.get_map();
+    if !has_racks(&topology.machines) && shape.serverless_machines == 0 {
+        // The first hosts are likely to share an availability zone.
+        let manager_count = topology.list_nodes(Role::Manager).count();
+        let machines = choose_spread_machines(&topology.machines, manager_count);
+        let managers = topology.nodes.iter_mut().filter(|(node, _)| node.role == Role::Manager);
+        managers.zip(machines).for_each(|((_, address), machine)| address.machine = machine);
+    }
     let mut ports = PortAllocator::new(directory);
     for (node, address) in &mut topology.nodes {
         if node.role == Role::Server {

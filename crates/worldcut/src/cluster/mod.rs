@@ -3,6 +3,7 @@
 //! [`Cluster`] is an operator's handle. `directory` has the layout of the files, `processes` starts
 //! this host's processes, `supervisor` restarts them, and `node` is the `main` of each.
 
+mod availability_zones;
 mod certificates;
 mod config;
 pub(crate) mod config_file;
@@ -41,6 +42,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+pub use availability_zones::ZoneLossReport;
 pub use config::{Config, Shape};
 pub use handlers::HandlerSummary;
 pub(crate) use lifecycle::Readiness;

@@ -12,7 +12,7 @@ use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus, NodeStatus
 use worldcut_protocol::topology::Topology;
 
 use super::node::get_incarnation_pid;
-use super::{Cluster, HandlerSummary, SplitReport, TraceReport, format_machine};
+use super::{Cluster, HandlerSummary, SplitReport, TraceReport, ZoneLossReport, format_machine};
 use crate::admin::AdminClient;
 use crate::runtime::{CertificateRejection, format_build, wait_for_manager_addresses};
 
@@ -55,6 +55,8 @@ pub struct Status {
     pub dashboard: String,
     /// Conditions that need an operator.
     pub warnings: Vec<String>,
+    /// Whether the cluster would survive the loss of an availability zone; null unless the world runs.
+    pub zone_loss: Option<ZoneLossReport>,
     /// Every node of the topology.
     pub nodes: Vec<NodeReport>,
     /// The zones that are divided among several shards.
@@ -214,6 +216,7 @@ impl Cluster {
             gateways: gateways.collect(),
             dashboard: dashboard.unwrap_or_default(),
             warnings: status.map(|status| status.warnings.clone()).unwrap_or_default(),
+            zone_loss: status.and_then(|status| status.zone_loss.clone()).map(Into::into),
             nodes,
             quarantined_handlers: status
                 .into_iter()

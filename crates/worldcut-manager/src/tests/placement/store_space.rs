@@ -1,5 +1,6 @@
 //! What the leader concludes from the stores' reports of their space and of their snapshots.
 
+use worldcut_protocol::capacity::GroupUsage;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 
 use crate::tests::cluster::Cluster;
@@ -14,7 +15,11 @@ fn launch_with_replaced_store() -> Cluster {
     cluster.settings.retention.period_s = 5;
     let mut cluster = cluster.create_world();
     for store in (0..3).map(to_store) {
-        cluster.edit_store_status(store, |status| status.disk_bytes = 4 * GIB);
+        cluster.edit_store_status(store, |status| {
+            let usage = GroupUsage { byte_count: GIB, ..GroupUsage::default() };
+            status.disk_bytes = 4 * GIB;
+            status.group_usage = (0..4).map(|index| (index, usage)).collect();
+        });
     }
     cluster.kill_node(to_store(3));
     cluster.run_for(20 * SECOND);

@@ -51,7 +51,8 @@ function renderHeader() {
 
   // Replacing an unchanged list would clear the user's text selection.
   const rollback = hasRolledBack && `The world has just rolled back, and runs generation ${view.status.generation}.`;
-  const problems = [cause, rollback, ...(staleness ? [] : view.status.warnings)].filter(Boolean);
+  const warnings = staleness ? [] : view.status.warnings.concat(view.status.zone_loss?.shortages ?? []);
+  const problems = [cause, rollback, ...warnings].filter(Boolean);
   if (problems.join() === shownProblems) return;
   shownProblems = problems.join();
   getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", {}, problem)));

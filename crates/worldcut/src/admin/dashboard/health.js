@@ -48,5 +48,6 @@ export function renderNodes(view) {
   ];
   const rows = ["manager", "gateway", "server", "store"].flatMap((role) =>
     createCellRow(`${role}s`, view.status.nodes.filter((node) => node.role === role).map(describeNode)));
+  getElement("zone-loss").textContent = view.status.zone_loss?.summary ?? "";
   getElement("nodes").replaceChildren(...rows, ...createCellRow("replica groups", view.replica_groups.map(describeGroup)));
 }

@@ -1,0 +1,177 @@
+//! Moves replicas between working stores. The successor joins as a further member, and `groups`
+//! retires the surplus one once the copy has finished.
+
+use std::collections::BTreeMap;
+
+use worldcut_protocol::capacity::CopyClass;
+use worldcut_protocol::ids::NodeId;
+
+use super::ReplicaPlanner;
+use super::layout::get_max_group_count;
+use super::usage::{LOW_SPACE_PERCENT, is_in_sync};
+
+const CLASS: CopyClass = CopyClass::Redundancy;
+/// The most groups that a store copies at once so that they span racks again.
+const MAX_RACK_COPY_COUNT: usize = 4;
+/// The most stores for which one plan searches all groups for a replica to take over.
+const MAX_TARGET_COUNT: usize = 8;
+
+impl ReplicaPlanner<'_> {
+    /// A quorum hides one store on a slow machine. Of two, one gets a successor.
+    pub(crate) fn restore_fast_quorum(&mut self, index: usize) {
+        let is_slow = |store: NodeId| self.stores[&store].is_on_slow_machine;
+        let group = &self.groups[index];
+        if group.stores.iter().filter(|store| !is_slow(**store)).count() < group.get_quorum()
+            && let Some(store) = self.choose_store(index, &group.stores, CLASS)
+            && !is_slow(store)
+            && self.has_ample_space(index, store)
+            && is_slow(self.find_displaced_store(index, store))
+        {
+            self.add_store(index, store, CLASS);
+        }
+    }
+
+    /// Starts to move replicas away from slow disks, to racks that their groups lack, and to the stores
+    /// with the fewest groups, such as new or returned ones. Repairs precede all that.
+    pub(crate) fn balance_stores(&mut self) {
+        let health = self.context.health;
+        let is_in_repair = |(index, _): &(usize, NodeId)| {
+            self.groups[*index].stores.len() <= self.group_size && !self.is_steady(*index)
+        };
+        let mut members = self.groups.iter().flat_map(|group| &group.stores);
+        if self.usage.copies.keys().any(is_in_repair) || members.any(|it| !health.is_writable(*it))
+        {
+            return;
+        }
+        let (mut steady, changing): (Vec<_>, Vec<_>) =
+            (0..self.groups.len()).partition(|index| self.is_steady(*index));
+        let mut move_counts = MoveCounts::default();
+        changing.iter().for_each(|index| move_counts.add_move(&self.groups[*index].stores));
+        steady.retain(|&index| {
+            let successor = self.choose_faster_successor(index, &move_counts);
+            let Some(store) = successor.or_else(|| self.choose_rack_successor(index, &move_counts))
+            else {
+                return true;
+            };
+            self.add_store(index, store, CLASS);
+            move_counts.add_move(&self.groups[index].stores);
+            false
+        });
+        self.equalize_group_counts(&steady, move_counts);
+    }
+
+    /// A store takes part in one such move at a time, so the counts that chose a move also choose its
+    /// surplus store.
+    fn equalize_group_counts(&mut self, steady: &[usize], mut move_counts: MoveCounts) {
+        let health = self.context.health;
+        let max_count = self.stores.values().map(|info| info.group_count).max().unwrap_or(0);
+        let targets = self.stores.iter().filter(|(store, info)| {
+            info.is_candidate
+                && info.group_count + 1 < max_count
+                && health.get_uptime(**store) >= health.timeout
+                && steady.first().is_some_and(|index| self.has_ample_space(*index, **store))
+        });
+        let mut targets = Vec::from_iter(targets.map(|(store, info)| (info.group_count, *store)));
+        targets.sort_unstable();
+        for (group_count, target) in targets.into_iter().take(MAX_TARGET_COUNT) {
+            let index = steady.iter().copied().find(|&index| {
+                let members = &self.groups[index].stores;
+                move_counts.are_idle(&[target])
+                    && move_counts.are_idle(members)
+                    && members.iter().any(|it| self.stores[it].group_count > group_count + 1)
+                    && !self.shares_machine(target, members)
+                    && self.stores[&self.find_displaced_store(index, target)].group_count
+                        > group_count + 1
+                    && self.has_ample_space(index, target)
+            });
+            if let Some(index) = index {
+                self.add_store(index, target, CLASS);
+                move_counts.add_move(&self.groups[index].stores);
+            }
+        }
+    }
+
+    /// Returns whether the group at `index` has all its replicas, and no move is under way.
+    fn is_steady(&self, index: usize) -> bool {
+        let (group, lagging) = (&self.groups[index], self.list_lagging_stores(index));
+        let is_intact = |store: &NodeId| {
+            self.stores[store].is_candidate
+                && (is_in_sync(self.context, index, *store) || lagging.contains(store))
+        };
+        group.retiring.is_empty()
+            && group.stores.len() == self.group_size
+            && *group == self.context.placement.groups[index]
+            && group.stores.iter().all(is_intact)
+    }
+
+    /// Returns whether `store` can take the group at `index` without becoming low on space, which
+    /// would cost every store periodic snapshots.
+    fn has_ample_space(&self, index: usize, store: NodeId) -> bool {
+        let byte_count = self.usage.get_missing_bytes(index, store);
+        !self.stores[&store].is_avoided
+            && self.usage.stores[&store].get_projected_percent(byte_count) < LOW_SPACE_PERCENT
+    }
+
+    /// Returns the store that would leave the group at `index` after `successor` has joined it.
+    fn find_displaced_store(&self, index: usize, successor: NodeId) -> NodeId {
+        self.choose_surplus(&[self.groups[index].stores.as_slice(), &[successor]].concat())
+    }
+
+    /// Chooses a store from another rack for the group at `index`, if two of its stores share one.
+    fn choose_rack_successor(&self, index: usize, move_counts: &MoveCounts) -> Option<NodeId> {
+        let members = &self.groups[index].stores;
+        if !members.iter().any(|store| self.shares_rack(*store, members)) {
+            return None;
+        }
+        let candidate_count = self.stores.values().filter(|info| info.is_candidate).count();
+        let mean_count = (self.groups.len() * self.group_size).div_ceil(candidate_count);
+        let health = self.context.health;
+        self.choose_store(index, members, CLASS).filter(|store| {
+            !self.shares_rack(*store, members)
+                && !self.stores[store].is_avoided
+                && self.stores[store].group_count < get_max_group_count(mean_count)
+                && move_counts.get_count(*store) < MAX_RACK_COPY_COUNT
+                && health.get_uptime(*store) >= health.timeout
+        })
+    }
+
+    /// Lists the one or two stores of a group that have had slow disks for long, if the rest are fast.
+    /// Otherwise the cause is probably an overload, which a further copy would make worse.
+    fn list_lagging_stores(&self, index: usize) -> Vec<NodeId> {
+        let stores = self.list_members(index, |store| self.stores[&store].reports_slow_disk);
+        let is_replaceable = stores.len() < crate::groups::REPLICA_COUNT
+            && stores.iter().all(|store| self.history.slow_disk_stores.contains(store));
+        if is_replaceable { stores } else { Vec::new() }
+    }
+
+    /// Chooses a successor for a lagging store of a group, unless the group would lose a rack.
+    fn choose_faster_successor(&self, index: usize, move_counts: &MoveCounts) -> Option<NodeId> {
+        self.list_lagging_stores(index).into_iter().find_map(|lagging| {
+            let others = self.list_members(index, |store| store != lagging);
+            self.choose_store(index, &others, CLASS).filter(|store| {
+                move_counts.are_idle(&[lagging])
+                    && !self.stores[store].reports_slow_disk
+                    && self.has_ample_space(index, *store)
+                    && self.find_displaced_store(index, *store) == lagging
+            })
+        })
+    }
+}
+
+/// For each store, the number of its groups whose members are changing.
+#[derive(Default)]
+struct MoveCounts(BTreeMap<NodeId, usize>);
+
+impl MoveCounts {
+    fn add_move(&mut self, members: &[NodeId]) {
+        members.iter().for_each(|store| *self.0.entry(*store).or_default() += 1);
+    }
+
+    fn get_count(&self, store: NodeId) -> usize {
+        self.0.get(&store).copied().unwrap_or(0)
+    }
+
+    fn are_idle(&self, stores: &[NodeId]) -> bool {
+        stores.iter().all(|store| self.get_count(*store) == 0)
+    }
+}
