@@ -1,0 +1,524 @@
+# Journal
+
+Each design decision and each bug, with what was tried and what failed. An entry describes the code of its
+time; [the manual](../README.md#documentation) describes the present. `scripts/index-journal` writes this index.
+
+## Decisions
+
+- [Rate and time limits apply to an actor, on its server](decisions/actor-limits.md)
+- [Keeping addresses current](decisions/addresses.md)
+- [Gateway affinity, and packet loss on client sockets](decisions/affinity.md)
+- [The archive](decisions/archive.md)
+- [Balancing shards and replicas](decisions/balancing.md)
+- [The baseline: v0.1.0](decisions/baseline.md)
+- [The benchmark and its checker](decisions/benchmark.md)
+- [One budget for bulk work](decisions/bulk-budget.md)
+- [Bursts on a few hot objects](decisions/bursts.md)
+- [Capture without stalls](decisions/capture.md)
+- [The checker against the deliberate defects](decisions/checker-defects.md)
+- [Code structure after the redesign](decisions/code-structure.md)
+- [A cold start continues the newest stored epoch](decisions/cold-start.md)
+- [Columns for gold and positions](decisions/columns.md)
+- [Consensus and the restart rule](decisions/consensus.md)
+- [What the fixes of the fourth to sixth releases cost together](decisions/cost-of-the-fixes.md)
+- [Credentials by machine and role](decisions/credentials.md)
+- [The C# SDK's JSON library and threads](decisions/csharp-sdk.md)
+- [The cut protocol](decisions/cut-protocol.md)
+- [Disks that fill, and the snapshot that undoes a restore](decisions/disk-space.md)
+- [Tick gaps during a full snapshot](decisions/full-snapshots.md)
+- [Histories](decisions/histories.md)
+- [Ids that a busy zone cannot use up](decisions/ids.md)
+- [The independent check](decisions/independent-check.md)
+- [Mirrors while a full set is due](decisions/interim-mirror-deltas.md)
+- [Operations on large objects](decisions/large-objects.md)
+- [Links inside a host](decisions/local-links.md)
+- [A reconnect displaces no later login](decisions/login-order.md)
+- [Two lost disks](decisions/lost-disks.md)
+- [Metrics from the leader](decisions/monitoring.md)
+- [Failures in the later step of an exchange or a creation](decisions/multi-step-failures.md)
+- [Off-site copies](decisions/offsite.md)
+- [Earlier timings of operations](decisions/operation-times.md)
+- [The outbox](decisions/outbox.md)
+- [Each SDK delivers outcomes through one ordered stream](decisions/outcome-stream.md)
+- [Overload, and the burst after a long rollback](decisions/overload.md)
+- [Checking a patch against the stored world](decisions/patches.md)
+- [Knowing which nodes run, and stopping them](decisions/process-supervision.md)
+- [Public ports and DNS](decisions/public-ports.md)
+- [Quarantining a handler before the rollback](decisions/quarantine.md)
+- [Real machines](decisions/real-machines.md)
+- [Deciding to roll back](decisions/recovery.md)
+- [The reference game's world and simulation](decisions/reference-game.md)
+- [Resuming after a lost machine](decisions/restore.md)
+- [The actions that follow a rollback](decisions/resubmission.md)
+- [Flow control for results](decisions/result-flow-control.md)
+- [Routers on a grid](decisions/routers.md)
+- [Scaling](decisions/scaling.md)
+- [The tick thread is scheduled by time](decisions/scheduler.md)
+- [A second game, and a page to play on](decisions/second-game.md)
+- [Player sessions](decisions/sessions.md)
+- [Histories in the simulator](decisions/simulated-histories.md)
+- [Routers in the simulator](decisions/simulated-routers.md)
+- [The simulator](decisions/simulator.md)
+- [Leaving a slow machine](decisions/slow-machines.md)
+- [What grows in a long run](decisions/soak.md)
+- [The spatial index, walkers and the cost of a transfer](decisions/spatial-index.md)
+- [Speed on one machine](decisions/speed.md)
+- [Identifying systems across patches](decisions/system-identity.md)
+- [Transport](decisions/transport.md)
+- [Which tuning mechanisms stay](decisions/tuning.md)
+- [Recording the layouts of stored types](decisions/type-layouts.md)
+- [A budget for the searches of a view refresh](decisions/view-budget.md)
+- [Views and replicas across borders](decisions/views.md)
+- [A world's identity](decisions/world-identity.md)
+- [Splitting a crowded zone](decisions/zone-splitting.md)
+
+## Bugs: backup
+
+- [Each push reset the age of a stalled backup after a backward step of the clock](bugs/backup/backup-age-after-clock-step.md)
+- [A busy world's backup had an age near 0](bugs/backup/backup-age-of-busy-world.md)
+- [A clone that pushed first took over the backup location (partly fixed)](bugs/backup/backup-clone.md)
+- [A typo in the configuration made backups unrestorable](bugs/backup/backup-config-typo.md)
+- [`backup restore` ended an operator's quarantine](bugs/backup/backup-drops-quarantine.md)
+- [A prune deleted the copy of `before-restore-of-ID`](bugs/backup/backup-late-name.md)
+- [A certificate of role `machine` could push a backup](bugs/backup/backup-machine-role.md)
+- [A lost snapshot stopped every push, and a push during a restore omitted snapshots](bugs/backup/backup-omitted-snapshots.md)
+- [A push exited with 0 over silent corruption in a large copy](bugs/backup/backup-partial-scrub.md)
+- [A prune during a paused push could leave a listed copy damaged](bugs/backup/backup-prune-race.md)
+- [One failed `stat` or `open` destroyed a copy, or chose the wrong one](bugs/backup/backup-read-errors.md)
+- [`backup push --take-over` could fail for good](bugs/backup/backup-take-over-refused.md)
+- [Drills used up a backup's generations](bugs/backup/drills-use-up-generations.md)
+- [A fence stopped the backups of the cluster to which a location was returned](bugs/backup/fence-blocks-returned-location.md)
+- [One of two concurrent prunes reported damage in an intact backup](bugs/backup/overlapping-prunes-report-damage.md)
+- [A paused `backup push` undid another cluster's take-over](bugs/backup/paused-push-undoes-take-over.md)
+- [A prune that overlapped a take-over deleted the new cluster's layers](bugs/backup/prune-beside-take-over.md)
+- [A prune deleted a copy that had been named during its scrub](bugs/backup/prune-deletes-named-copy.md)
+- [A push against an outdated catalog recorded a fork that did not exist](bugs/backup/push-during-recovery-records-fork.md)
+- [A `recovered-ID` copy used up a day of `backup prune --keep-daily`](bugs/backup/recovered-copy-counts-as-day.md)
+- [Backups took generation 0 of a `recovered-ID` snapshot for its real one](bugs/backup/recovered-copy-has-generation-zero.md)
+- [A restore of the old cluster's copy told clients the opposite of the truth](bugs/backup/restore-after-take-over.md)
+- [A restored backup had shards of a new world](bugs/backup/restore-creates-shards.md)
+- [`backup restore` depended on the newest manifest and on every recent claim](bugs/backup/restore-reads-only-newest.md)
+- [One truncated S3 response failed a push or a prune](bugs/backup/s3-truncated-response.md)
+- [A push against an outdated catalog erased quarantines from the backup](bugs/backup/stale-push-erases-quarantine.md)
+- [A copied cluster's take-over did not refuse the original](bugs/backup/take-over-accepts-original.md)
+- [`up` created a new world after an unfinished `backup restore`](bugs/backup/up-after-unfinished-backup-restore.md)
+
+## Bugs: catalog reconstruction
+
+- [`--accept-data-loss` refused although retained snapshots were intact](bugs/catalog-reconstruction/accept-data-loss-refused.md)
+- [`--accept-data-loss` passed over whole snapshots](bugs/catalog-reconstruction/accept-data-loss-skips-snapshots.md)
+- [The catalog gained operations without a new version](bugs/catalog-reconstruction/catalog-version-not-raised.md)
+- [A cold start from old disks does not wait for a late current one (open)](bugs/catalog-reconstruction/cold-start-from-old-disks.md)
+- [A `manager recover` that had failed took effect later](bugs/catalog-reconstruction/failed-recover-takes-effect.md)
+- [A store that returned after a recovery blocked the world again](bugs/catalog-reconstruction/fork-found-again.md)
+- [A data directory of format 1 joined any world (partly open)](bugs/catalog-reconstruction/format-1-joins-any-world.md)
+- [Ids can repeat across histories, and can run out (open)](bugs/catalog-reconstruction/ids-across-histories.md)
+- [The loss of a forced leader blocked the world although the old quorum returned](bugs/catalog-reconstruction/lost-forced-leader.md)
+- [Three SDKs dropped the notice of a lost history before a refusal](bugs/catalog-reconstruction/lost-history-before-refusal.md)
+- [A stale catalog blocked the world although a manager with the newer one had returned](bugs/catalog-reconstruction/newer-catalog-ignored.md)
+- [Nodes took a sibling history's numbers for their own](bugs/catalog-reconstruction/numbers-of-sibling-history.md)
+- [After a fork, an abandoned branch could supply the chosen one's epochs](bugs/catalog-reconstruction/overlapping-branches.md)
+- [The leader's own recovery blocked a running world](bugs/catalog-reconstruction/own-recovery-blocks-world.md)
+- [`manager recover` asked for a store that had just been removed](bugs/catalog-reconstruction/recover-awaits-removed-store.md)
+- [`manager recover` deposed a working leader, and lost what it completed meanwhile](bugs/catalog-reconstruction/recover-beside-leader.md)
+- [A store with unread files counted as a witness in `manager recover`](bugs/catalog-reconstruction/recover-damaged-witness.md)
+- [`manager recover` dropped a snapshot that was created just before](bugs/catalog-reconstruction/recover-drops-new-named-snapshot.md)
+- [`manager recover` from an outdated catalog deleted `before-restore-of-ID`](bugs/catalog-reconstruction/recover-drops-replaced-world.md)
+- [A recovery dropped retained snapshots, or their names](bugs/catalog-reconstruction/recover-drops-retained-snapshots.md)
+- [`manager recover` forgot drains that only the lost catalogs had](bugs/catalog-reconstruction/recover-forgets-drains.md)
+- [`manager recover` did not wait for unread `recovery` files](bugs/catalog-reconstruction/recover-ignores-unread-record.md)
+- [`manager recover` lost an idle world's time (partly open)](bugs/catalog-reconstruction/recover-loses-idle-time.md)
+- [`manager recover` trusted outdated replica groups](bugs/catalog-reconstruction/recover-outdated-groups.md)
+- [`manager recover` refused stores long after their misreads had ended](bugs/catalog-reconstruction/recover-refused-after-misreads.md)
+- [`manager recover` took running stores for down](bugs/catalog-reconstruction/recover-refuses-added-stores.md)
+- [`manager recover` released a quarantine](bugs/catalog-reconstruction/recover-releases-quarantine.md)
+- [`manager recover` gave a snapshot's name to a second one](bugs/catalog-reconstruction/recover-repeats-named-order.md)
+- [`manager recover` removed machines that were added after an old removal](bugs/catalog-reconstruction/recover-resumes-old-removal.md)
+- [`manager recover` from an outdated catalog retained a deleted snapshot again](bugs/catalog-reconstruction/recover-retains-deleted-snapshot.md)
+- [`manager recover` failed on a slow disk, although the recovery finished](bugs/catalog-reconstruction/recover-times-out-on-slow-disk.md)
+- [A recovery after machine losses failed the simulator's check for a lost snapshot](bugs/catalog-reconstruction/recovery-after-machine-losses.md)
+- [`manager recover` refused because of a store's error that was about to end](bugs/catalog-reconstruction/recovery-keeps-transient-read-error.md)
+- [During a recovery, commands said that the world had not been created](bugs/catalog-reconstruction/recovery-reported-as-no-world.md)
+- [Directories that were issued again created a new world](bugs/catalog-reconstruction/reissued-directory-creates-world.md)
+- [A restored cluster told clients of an unknown history that their lost actions had survived](bugs/catalog-reconstruction/restore-misplaces-unknown-history.md)
+- [The survivor of an interrupted `manager recover` deposed a working leader](bugs/catalog-reconstruction/returned-forced-leader.md)
+- [A store could serve a sibling history's snapshot of the same number](bugs/catalog-reconstruction/store-serves-sibling-history.md)
+- [The supervisor could start an ordinary manager in place of the forced one](bugs/catalog-reconstruction/supervisor-preempts-recovery.md)
+- [An interrupted recovery could not be repeated if its survivor led the old quorum](bugs/catalog-reconstruction/survivor-leads-old-quorum.md)
+- [A read error in a manager's log blocked a cold start](bugs/catalog-reconstruction/unreadable-catalog.md)
+- [An unreadable `world-id` kept a store or manager from starting](bugs/catalog-reconstruction/unreadable-world-id.md)
+
+## Bugs: commands
+
+- [A failed verification exited with 0 on a closed pipe](bugs/commands/closed-output.md)
+- [Commands could wait for good](bugs/commands/commands-without-deadline.md)
+- [Concurrent additions all succeeded, and added one machine](bugs/commands/concurrent-additions.md)
+- [Two concurrent removals of machines stopped all saving](bugs/commands/concurrent-removals.md)
+- [Nothing excluded an undrain, or another machine's restart, during `machine restart`](bugs/commands/concurrent-restarts.md)
+- [Errors in the cluster directory counted as absent files](bugs/commands/directory-errors-as-absence.md)
+- [`down` stopped almost nothing if its own directory could not create a file](bugs/commands/down-in-full-directory.md)
+- [`down` and `machine replace` left nodes running](bugs/commands/down-leaves-nodes.md)
+- [`down` exited with 0 although it had lost accepted actions](bugs/commands/down-loses-actions.md)
+- [`down` exited with 0 while a manager that had just been added kept running](bugs/commands/down-misses-added-node.md)
+- [`down` took a machine between two restarts for stopped](bugs/commands/down-misses-restarting-machine.md)
+- [`down` exited with 0 while a machine with a full disk kept running](bugs/commands/down-on-full-disk.md)
+- [The dry run of a patch kept crashed servers from restarting](bugs/commands/dry-run-valid-config.md)
+- [A foreground `up` stopped the world after an error of its own](bugs/commands/foreground-up-stops-world.md)
+- [A host kept a wrong `transport.mode` after its file was corrected](bugs/commands/host-keeps-wrong-transport-mode.md)
+- [Hosts start with different transport modes](bugs/commands/hosts-start-with-different-transport-modes.md)
+- [An interrupted drain or split undid a later `undrain` or `merge`](bugs/commands/interrupted-command-undoes-later.md)
+- [A machine that crashed during `down` or its removal was started again](bugs/commands/machine-crashes-during-its-stop.md)
+- [A mistyped `machine readdress` on a follower took effect at a later election](bugs/commands/mistyped-readdress.md)
+- [A host that started between an edit of `transport.mode` and `down` was cut off](bugs/commands/new-host-uses-edited-transport-mode.md)
+- [A `machine restart` that overlapped another, or an undrain, rolled the world back](bugs/commands/overlapping-restarts-roll-back.md)
+- [A removal dropped a misreading store that had a snapshot's last copy](bugs/commands/removal-drops-misread-last-copy.md)
+- [`machine remove` never ended if every other server was drained](bugs/commands/removal-leaves-drained-servers.md)
+- [`machine remove` did not report the nodes that a hung disk kept running](bugs/commands/removal-misses-hung-machine.md)
+- [A removal waited for a failed store without saying so](bugs/commands/removal-waits-without-message.md)
+- [Repeats of one action grew a gateway by 2 GB](bugs/commands/repeated-action-output.md)
+- [The repeat of an interrupted `machine restart` started a stopped machine without a supervisor](bugs/commands/repeated-restart-leaves-no-supervisor.md)
+- [With two of three disks full, the replacement of a running machine never finished](bugs/commands/replace-of-full-store-hangs.md)
+- [`machine replace` removed the healthy successor of an interrupted one](bugs/commands/replace-removes-healthy-machine.md)
+- [With one of three machines dead and another's disk full, the replacement never finished](bugs/commands/replace-waits-for-failing-disk.md)
+- [With two of three machines dead, the replacement of one never finished](bugs/commands/replace-waits-for-other-dead-machine.md)
+- [`machine restart` killed a drained server that had shards again](bugs/commands/restart-kills-reloaded-server.md)
+- [`machine restart` started nodes after `down` had succeeded](bugs/commands/restart-undoes-down.md)
+- [`machine restart` ended a drain that an operator had requested](bugs/commands/restart-undrains-from-stale-record.md)
+- [A rolling change of `transport.mode` rolled the world back](bugs/commands/rolling-transport-change.md)
+- [`--set` deleted comments](bugs/commands/set-deletes-comments.md)
+- [A reverted patch ran with the configuration of a stopped node](bugs/commands/stopped-node-revives-configuration.md)
+- [One failed `open` ended a supervisor, and a damaged lock file kept a node down](bugs/commands/supervisor-read-errors.md)
+- [One outdated host made every `up` stop its own nodes](bugs/commands/up-stops-healthy-machines.md)
+- [`up --detach --machine` exited with 0 although the cluster stayed blocked](bugs/commands/up-succeeds-while-blocked.md)
+
+## Bugs: consensus
+
+- [A cold start waited for a lost voter (partly open)](bugs/consensus/cold-start-blocked-by-voters.md)
+- [Voters gathered on one machine or in one rack](bugs/consensus/concentrated-voters.md)
+- [After one disk stall, the loss of one machine blocked the world](bugs/consensus/disk-stall-concentrates-voters.md)
+- [Two disks that were lost in turn could elect two leaders](bugs/consensus/election-two-lost-disks.md)
+- [Managers kept the wall clock of their start](bugs/consensus/manager-wall-clock.md)
+- [A removal waited for a successor of its voter, which the leader never added](bugs/consensus/removal-waits-for-voter.md)
+- [A departing leader chose a successor with a slow disk](bugs/consensus/removed-leader-chooses-slow-voter.md)
+- [`machine restart` could not install a higher `manager.voter_count`](bugs/consensus/restart-refuses-more-voters.md)
+- [`machine restart` waited for a voter that no leader would promote](bugs/consensus/restart-waits-for-impossible-voter.md)
+- [A voter with a slow disk blocks the next election (open)](bugs/consensus/slow-voter-blocks-election.md)
+
+## Bugs: credentials
+
+- [A manager that was down during a revocation kept an older admin token](bugs/credentials/absent-manager-keeps-admin-token.md)
+- [An authority that no manager has seen survives `revoke` and `retire`](bugs/credentials/authority-unknown-to-managers.md)
+- [`credentials issue` failed for a restored cluster while the old one ran](bugs/credentials/issue-refused-beside-old-cluster.md)
+- [A removed machine could sign an operator's token](bugs/credentials/machine-signs-operator-token.md)
+- [A new host accepts a `token.secret` that was replaced before it was issued](bugs/credentials/new-host-accepts-replaced-secret.md)
+- [An operator's certificate expired without a warning](bugs/credentials/operator-certificate-expiry.md)
+- [A renewal from an outdated directory made a replaced admin token valid again](bugs/credentials/outdated-directory-reinstalls-admin-token.md)
+- [A compromised server can replace its shards in recent snapshots (open)](bugs/credentials/owner-replaces-recent-snapshot.md)
+- [A PEM file with a byte order mark was refused with the wrong cause](bugs/credentials/pem-byte-order-mark.md)
+- [A removed machine kept its certificate, and its names were used again](bugs/credentials/removed-machine-keeps-rights.md)
+- [No renewal repaired a damaged `trust.json`](bugs/credentials/renewal-copies-damaged-trust.md)
+- [A renewal without a leader could take the role `manager` away](bugs/credentials/renewal-drops-manager-role.md)
+- [A renewal from a retired authority stops the world at the next restart](bugs/credentials/renewal-from-retired-authority.md)
+- [A renewal made a revoked operator's admin token valid again](bugs/credentials/renewal-reinstalls-admin-token.md)
+- [A renewal reinstalled a replaced `token.secret`](bugs/credentials/renewal-reinstalls-token-secret.md)
+- [A renewal made a leaked admin token valid, and revoked its replacement](bugs/credentials/renewal-revokes-new-admin-token.md)
+- [`up --restore` always failed with a machine's certificate](bugs/credentials/restore-flag-machine-certificate.md)
+- [An excluded manager confirmed a revocation](bugs/credentials/revocation-confirmed-by-excluded-manager.md)
+- [A revoked operator could restore the world](bugs/credentials/revocation-undone.md)
+- [`revoke operator` succeeded although that holder had the key of the authority in use](bugs/credentials/revoke-first-operator.md)
+- [`revoke` missed an operator who had rotated before the upgrade](bugs/credentials/revoke-misses-earlier-rotation.md)
+- [A revoked operator could restore the world with the admin token](bugs/credentials/revoked-operator-keeps-admin-token.md)
+- [The trace log had whole tokens](bugs/credentials/token-in-trace-log.md)
+
+## Bugs: gateway and sessions
+
+- [A client never learned that the action which destroyed its actor was durable](bugs/gateway-and-sessions/destroyed-actor-outcome.md)
+- [An eviction hid the actions that old disks had lost](bugs/gateway-and-sessions/eviction-hides-lost-actions.md)
+- [A full gateway answered no health check](bugs/gateway-and-sessions/full-gateway-answers-no-health-check.md)
+- [A gateway was ready while the world was blocked](bugs/gateway-and-sessions/gateway-ready-while-blocked.md)
+- [Large replies exhausted a server](bugs/gateway-and-sessions/large-replies.md)
+- [A session that old disks had lost was reported as evicted](bugs/gateway-and-sessions/lost-session-reported-as-evicted.md)
+- [A player that disconnected while it migrated stayed online](bugs/gateway-and-sessions/migrating-player-stays-online.md)
+- [An older connection displaced a move, and a second move displaced a login](bugs/gateway-and-sessions/move-order.md)
+- [A result of an earlier release claimed to have started in its last epoch](bugs/gateway-and-sessions/old-result-claims-start-epoch.md)
+- [An abandoned session made each later action ask for a snapshot](bugs/gateway-and-sessions/old-session-requests-snapshots.md)
+- [Another session's results blocked an actor for ever](bugs/gateway-and-sessions/other-session-blocks-actor.md)
+- [A player that crossed borders stalled until the next periodic snapshot](bugs/gateway-and-sessions/packed-results-ask-for-no-snapshot.md)
+- [The players of a gateway that never returned stayed online](bugs/gateway-and-sessions/players-of-lost-gateway.md)
+- [A migration swapped `ClientConnected` and `ClientDisconnected`](bugs/gateway-and-sessions/presence-order.md)
+- [Players stayed online in a game without a disconnect handler](bugs/gateway-and-sessions/presence-without-disconnect-handler.md)
+- [Unacknowledged results could fill a gateway's memory](bugs/gateway-and-sessions/results-fill-gateway.md)
+- [The limit on a gateway's results caused reconnects without end](bugs/gateway-and-sessions/results-limit-reconnects.md)
+- [A second rollback to one snapshot disconnected players early](bugs/gateway-and-sessions/second-rollback-disconnects.md)
+- [A server that skipped ticks omitted its checks of connections](bugs/gateway-and-sessions/skipped-connection-checks.md)
+- [Stalled readers made a gateway close a client that reads](bugs/gateway-and-sessions/stalled-readers-fill-gateway.md)
+- [Clients that stopped reading kept the others from acting](bugs/gateway-and-sessions/stalled-readers.md)
+- [A destroying action that finished after a cold start had an unknown outcome](bugs/gateway-and-sessions/tombstone-refused-after-cold-start.md)
+- [Unread updates made a gateway close a client that reads](bugs/gateway-and-sessions/unread-updates-close-reader.md)
+
+## Bugs: monitoring
+
+- [The admin API's errors were not always JSON](bugs/monitoring/api-errors-not-json.md)
+- [The dashboard named a zone's old server, and a follower said "not saving"](bugs/monitoring/dashboard-stale.md)
+- [Dead nodes kept their last values](bugs/monitoring/dead-node-metrics.md)
+- [A hung disk rolled the world back through a server's log](bugs/monitoring/hung-disk-blocks-logging.md)
+- [The play page showed undone actions as saved, and old gold as current](bugs/monitoring/play-page-stale.md)
+- [The quorum metric ignored full disks](bugs/monitoring/quorum-metric-full-disks.md)
+- [`status` calls a running world blocked in a directory that lacks the new authority](bugs/monitoring/status-for-refused-directory.md)
+- [`status` listed a voter whose demotion was under way](bugs/monitoring/status-lists-demoted-voter.md)
+- [A leader without a quorum answered tools from its catalog](bugs/monitoring/unconfirmed-status.md)
+
+## Bugs: patches
+
+- [After a rolling patch, an added server ran the old binary](bugs/patches/added-server-old-binary.md)
+- [The first write of a value could stall its server until a rollback](bugs/patches/first-write-traces-slowly.md)
+- [In an idle world, an outdated store's pin still skipped the check before an upgrade](bugs/patches/idle-outdated-pin-skips-upgrade-check.md)
+- [A server that could not read an arriving shard held up drains](bugs/patches/incompatible-owner-blocks-drain.md)
+- [The check of a patch missed keys, and values after a validated one](bugs/patches/layout-gaps.md)
+- [Servers with different stored types ran one world](bugs/patches/mixed-binaries.md)
+- [An outdated store's pin skipped the check before an upgrade](bugs/patches/outdated-pin-skips-upgrade-check.md)
+- [An outdated store refused an upgrade that the world allowed](bugs/patches/outdated-store-refuses-upgrade.md)
+- [The check of a patch missed a change after a field with `deserialize_with`](bugs/patches/patch-check-misses-validated-field.md)
+- [A patch ran the world with a configuration that had been replaced long ago](bugs/patches/patch-revives-old-configuration.md)
+- [A patch made systems run twice in a tick, or not at all](bugs/patches/patch-shifts-unfinished-systems.md)
+- [A patch could add a handler or change a reply unnoticed](bugs/patches/patch-signatures.md)
+- [A quarantine outlasted the rolling patch that corrected its handler](bugs/patches/quarantine-after-rolling-patch.md)
+- [A refused upgrade converts the world's files (partly fixed)](bugs/patches/refused-upgrade-converts-files.md)
+- [`repair component` and `snapshot history` misread a row of another layout](bugs/patches/repair-ignores-layouts.md)
+- [`repair component` recorded no layout sample](bugs/patches/repair-records-no-sample.md)
+- [A component with a version could not be retired](bugs/patches/retired-versioned-component.md)
+- [Trying a build on one machine, and reverting it, ended a quarantine](bugs/patches/reverted-patch-releases-quarantine.md)
+- [Values committed that could not be read back, or read back as others](bugs/patches/unreadable-values.md)
+- [Three ways around the check before an engine's upgrade](bugs/patches/upgrade-check-skipped.md)
+- [Two new checks refused games that had worked](bugs/patches/write-check-refuses-working-games.md)
+
+## Bugs: replica groups
+
+- [A durable action does not outlive both its disks and its server (open)](bugs/replica-groups/both-copies-destroyed.md)
+- [A disk error on every store moved all replicas to the first three that recovered](bugs/replica-groups/common-disk-error-moves-replicas.md)
+- [Each cut copied the whole inbox](bugs/replica-groups/cut-copies-inbox.md)
+- [An early `retire` revoked the newest authority](bugs/replica-groups/early-retire.md)
+- [Frequent changes of groups stopped compaction on every store](bugs/replica-groups/group-changes-stop-compaction.md)
+- [After a rack's outage, a replica group kept two stores in one rack](bugs/replica-groups/group-stays-in-one-rack.md)
+- [After a handoff from a lossy machine, snapshots waited for that machine's store](bugs/replica-groups/handoff-leaves-replica-gap.md)
+- [`status` advised deleting snapshots that running stores held](bugs/replica-groups/intact-snapshots-reported-lost.md)
+- [A store whose syncs fail intermittently is not replaced (open)](bugs/replica-groups/intermittent-errors-keep-store.md)
+- [A store that stayed over 500 ms behind was not replaced](bugs/replica-groups/lagging-store-never-replaced.md)
+- [A slow store was never replaced if some of its writes exceeded the failure timeout](bugs/replica-groups/latency-spike-keeps-slow-store.md)
+- [Two lost disks during a handoff stopped saving for good](bugs/replica-groups/lost-disks-during-handoff.md)
+- [Saving stopped once the cuts for a rewrite were used up](bugs/replica-groups/repair-cuts-used-up.md)
+- [Lost shards were not rewritten before the next periodic cut](bugs/replica-groups/rewrite-waits-for-periodic-cut.md)
+- [A server that had been silent freed the only copy of its shards](bugs/replica-groups/silent-server-frees-only-copy.md)
+- [`machine remove` never finished while another store's syncs took 25 ms longer](bugs/replica-groups/slower-disk-hangs-removal.md)
+- [A store with little space rejoined without end](bugs/replica-groups/small-store-rejoins-without-end.md)
+- [A spare copy kept its journal while it loaded a handoff's layers](bugs/replica-groups/spare-copy-journals-its-load.md)
+- [Two slow stores of one group were never replaced](bugs/replica-groups/two-lagging-stores.md)
+- [`machine remove` never finished beside two slow stores](bugs/replica-groups/two-slow-disks-hang-removal.md)
+- [A store that could read nothing still counted for a quorum](bugs/replica-groups/unreadable-store-counts-for-quorum.md)
+- [A store whose reads all failed was never replaced](bugs/replica-groups/unreadable-store-never-replaced.md)
+
+## Bugs: restores and admin
+
+- [A cold start was reported as a restore to the client of a destroyed actor](bugs/restores-and-admin/cold-start-reports-restore.md)
+- [Repeated `snapshot create` delayed a restore](bugs/restores-and-admin/created-snapshots-delay-restore.md)
+- [A passed-on error hid that its sender had committed](bugs/restores-and-admin/error-hides-commit.md)
+- [An action was reported as failed although its transfer happened](bugs/restores-and-admin/failure-after-commit.md)
+- [`snapshot history` omitted a component with the name of another](bugs/restores-and-admin/history-same-name.md)
+- [`snapshot history` showed a restore as a refund, and took item ids](bugs/restores-and-admin/history-shows-restore-as-refund.md)
+- [`repair` failed after it was applied, and `repair` and `migrate` disturbed services](bugs/restores-and-admin/operator-actions.md)
+- [Queued full snapshots ran one by one](bugs/restores-and-admin/queued-full-snapshots.md)
+- [A failed `repair move --escrow` released the escrow](bugs/restores-and-admin/repair-move-checks-old-snapshot.md)
+- [Frequent requested snapshots shortened the retained day](bugs/restores-and-admin/requested-cuts-shorten-retention.md)
+- [A restore during the rewrite of lost shards destroyed the only copy of the world](bugs/restores-and-admin/restore-during-rewrite.md)
+- [A restore could free shards that only the servers had](bugs/restores-and-admin/restore-frees-only-copy.md)
+- [The restore of a lost snapshot blocked a healthy world](bugs/restores-and-admin/restore-of-lost-snapshot.md)
+- [A restore gave no notice if it removed the actor](bugs/restores-and-admin/restore-of-missing-actor.md)
+- [A restore that overlapped a rollback was refused](bugs/restores-and-admin/restore-refused-after-rollback.md)
+- [One `snapshot restore` restored twice](bugs/restores-and-admin/restore-runs-twice.md)
+- [A restore left no `before-restore-of-ID` if a snapshot was created at the same time](bugs/restores-and-admin/restore-shares-created-snapshot.md)
+- [A restore took a store that lagged for proof of the newest snapshot](bugs/restores-and-admin/restore-trusts-lagging-store.md)
+- [Undoing a restore lost the play since the last periodic snapshot](bugs/restores-and-admin/restore-undo-loses-play.md)
+- [`snapshot restore` waited 20 ms for each named snapshot](bugs/restores-and-admin/restore-waits-for-record-repeat.md)
+- [`snapshot restore` did not ask when its output was redirected](bugs/restores-and-admin/restore-without-question.md)
+- [Retention skipped periods when the interval equalled the period](bugs/restores-and-admin/retention-skips-periods.md)
+- [A second restore told a client that revoked actions had survived](bugs/restores-and-admin/second-restore-picks-ended-session.md)
+- [A gateway sent a second `sync` in one generation, which reported durable actions as lost](bugs/restores-and-admin/second-sync-before-restore.md)
+- [A superseded restore reported success, or disabled `up --restore`](bugs/restores-and-admin/superseded-restore.md)
+- [`snapshot verify` rejected every snapshot that could still be restored](bugs/restores-and-admin/verify-blocked-cluster.md)
+
+## Bugs: sdks
+
+- [One exception in a callback ended a C# session](bugs/sdks/csharp-callback-ends-session.md)
+- [The C# SDK paid 64 for `0100`](bugs/sdks/csharp-sdk-accepts-javascript.md)
+- [The SDKs reported a revoked action as durable after the notice of the restore](bugs/sdks/durable-after-revocation.md)
+- [A keyframe in parts never arrived on a link with periodic stalls](bugs/sdks/fragments-reset-silence-timeout.md)
+- [A deeply nested reply stopped the Python client](bugs/sdks/nested-reply-stops-python.md)
+- [A Node.js program does not exit after `close` if a gateway is silent](bugs/sdks/node-close-hangs.md)
+- [The notice of a restore overtook an outcome on another thread](bugs/sdks/notice-overtakes-thread.md)
+- [The C# SDK counted its own wait for a notice as the gateway's silence](bugs/sdks/notice-wait-counts-as-silence.md)
+- [An outcome from after a restore overtook its notice](bugs/sdks/outcome-overtakes-notice.md)
+- [A client that was suspended before a `pong` discarded `replaced`](bugs/sdks/pending-ping-hides-replaced.md)
+- [A suspended Rust or C# client missed `replaced` behind a ping](bugs/sdks/ping-hides-replaced.md)
+- [The Python SDK read one update in each iteration of the event loop](bugs/sdks/python-reads-one-update-per-iteration.md)
+- [The Python SDK stopped after `overloaded`, and on Cyrillic text](bugs/sdks/python-sdk-stops.md)
+- [A revoked action took effect](bugs/sdks/revoked-action-takes-effect.md)
+- [The SDKs called an action revoked after its restore was undone](bugs/sdks/revoked-after-undo.md)
+- [The SDKs passed on a revoked result after the notice of the restore](bugs/sdks/revoked-result-follows-notice.md)
+- [Four faults of the Rust SDK's connection](bugs/sdks/rust-sdk-connections.md)
+- [The Rust SDK dropped the notice of a restore](bugs/sdks/rust-sdk-drops-restore.md)
+- [The SDKs' handshake timeout never grew](bugs/sdks/sdk-handshake-timeout.md)
+- [A view in parts never arrived on a link below 8 kB/s](bugs/sdks/slow-fragments.md)
+- [The TypeScript SDK dropped a component named `constructor`](bugs/sdks/typescript-component-names.md)
+- [A stored `outcome` stayed durable after the notice in TypeScript](bugs/sdks/typescript-stored-outcome.md)
+
+## Bugs: servers and transport
+
+- [A cluster was `blocked` while it replaced a server](bugs/servers-and-transport/blocked-during-ban.md)
+- [A broken link between two routers stalled the machines that share them](bugs/servers-and-transport/broken-link-between-two-routers.md)
+- [A broken link between racks cost several rollbacks](bugs/servers-and-transport/broken-rack-link.md)
+- [Budgets waited for the periodic snapshot](bugs/servers-and-transport/budgets-wait-for-periodic-cut.md)
+- [Large replies could keep deferred messages waiting without bound](bugs/servers-and-transport/deferred-messages-starve.md)
+- [A replaced client missed its error, and displaced the newer login](bugs/servers-and-transport/fragment-pings-hide-replaced.md)
+- [A disk that another program filled stopped the manager on it](bugs/servers-and-transport/full-disk-stops-manager.md)
+- [250 servers on one host have tick gaps when a machine crashes](bugs/servers-and-transport/gaps-at-a-crash-of-250-servers.md)
+- ["Idle, all saved" was shown with an action unsaved](bugs/servers-and-transport/idle-while-unsaved.md)
+- [Loading a 12 MB world took 2.7 GB](bugs/servers-and-transport/load-decodes-every-backlog.md)
+- [Each read of a local socket zeroed the rest of its frame's buffer](bugs/servers-and-transport/local-read-zeroes-frame.md)
+- [Over 1 GiB of messages in flight to one shard stopped saving](bugs/servers-and-transport/messages-in-flight-exceed-frame.md)
+- [Faults of gateways alone caused a rollback](bugs/servers-and-transport/one-way-route-to-leader.md)
+- [Retransmissions to an unreachable peer put healthy machines on probation](bugs/servers-and-transport/outage-counts-as-loss.md)
+- [A handler's panic waited for a blocked log](bugs/servers-and-transport/panic-blocks-on-log.md)
+- [A paused or isolated survivor continued an unfinished `manager recover`](bugs/servers-and-transport/paused-survivor.md)
+- [Probation could exhaust the other machines' memory](bugs/servers-and-transport/probation-ignores-memory.md)
+- [Lost durable actions looked like an eviction](bugs/servers-and-transport/revocation-reported-as-eviction.md)
+- [A rollback gave a shard to a server that could not reach its stores](bugs/servers-and-transport/rollback-ignores-store-links.md)
+- [No snapshot completed while a server was cut off from its host's only router](bugs/servers-and-transport/server-cut-from-only-router.md)
+- [A handoff, or a rollback's second choice, gave shards to a server that could not write to their stores](bugs/servers-and-transport/shards-move-to-server-without-stores.md)
+- [Two servers that dialed each other at once could deadlock their link](bugs/servers-and-transport/simultaneous-dials-deadlock.md)
+- [Two slow disks of one group got healthy servers banned](bugs/servers-and-transport/slow-disks-ban-servers.md)
+- [A rollback stays with a store whose reads are slow (open)](bugs/servers-and-transport/slow-reads-stall-rollback.md)
+- [Actions behind a small queue limit took minutes](bugs/servers-and-transport/small-queue-limit.md)
+- [Snapshots lag while the world changes faster than the disks write (reduced, open)](bugs/servers-and-transport/snapshots-lag-behind-disks.md)
+- [Machines kept using a shared router that stalled](bugs/servers-and-transport/stalling-shared-router.md)
+- [A starved server cost a rollback after each probation (partly open)](bugs/servers-and-transport/starved-server-rollbacks.md)
+- [A gateway discarded `replaced` behind unread output](bugs/servers-and-transport/unsent-replaced-is-discarded.md)
+
+## Bugs: store
+
+- [A store that is low on space deletes intact layers after long misreads at its start (open)](bugs/store/cold-start-misread-deletes-layers.md)
+- [Past corruption of every first frame stopped saving until the log rotated](bugs/store/corrupt-first-frames-stop-saving.md)
+- [A corrupt last write counted as a torn one](bugs/store/corrupt-last-write.md)
+- [Stores that started on each other's volumes erased the world](bugs/store/exchanged-volumes-are-erased.md)
+- [An export never finished while one store's reads failed](bugs/store/fetch-stays-with-unreadable-store.md)
+- [A full store stayed full after every snapshot was deleted](bugs/store/full-store-stays-full.md)
+- [One hung disk stopped rollbacks, restores, rebuilds and backups](bugs/store/hung-disk-blocks-fetches.md)
+- [A hung read probe was no disk error](bugs/store/hung-read-probe.md)
+- [Damaged files that a store kept made its disk count as failing](bugs/store/kept-damage-counts-as-failing-reads.md)
+- [A store removed the files of a volume that was mounted after its start](bugs/store/late-mount-loses-files.md)
+- [A server kept asking the stores that a group had when its load began](bugs/store/load-ignores-new-store.md)
+- [A store took the loss of an acknowledged write for a torn one](bugs/store/lost-write-taken-for-torn.md)
+- [A store that was low on space deleted the layers after a misread one](bugs/store/low-space-misread-deletes-layers.md)
+- [A store took a misread for a torn write, and deleted an intact file](bugs/store/misread-deletes-intact-file.md)
+- [A misread record file counted as damaged, and was overwritten](bugs/store/misread-record-files.md)
+- [`manager recover` lost a durable payment although a sync marker proved that a file was missing](bugs/store/missing-file-despite-marker.md)
+- [An empty frame hid that every delta failed](bugs/store/probe-hides-failing-writes.md)
+- [Transient read errors in an oversized file fill a store (open)](bugs/store/read-errors-fill-low-store.md)
+- [A store with slow reads never removed its eight newest files](bugs/store/read-probe-keeps-files.md)
+- [Repair ignored its rate limit between infrequent snapshots](bugs/store/repair-ignores-rate-limit.md)
+- [Returned disks deleted a named snapshot's last copies](bugs/store/returned-disk-deletes-snapshot.md)
+- [A slow store never collected garbage](bugs/store/slow-store-keeps-garbage.md)
+- [A store that stayed behind never fetched retained snapshots](bugs/store/slow-store-repairs-no-pins.md)
+- [A snapshot in three or more pieces counted as lost](bugs/store/snapshot-in-three-pieces.md)
+- [`--accept-data-loss` passed over a snapshot that no survivor had seen complete](bugs/store/snapshot-not-known-complete.md)
+- [A stop from another host made a store that was low on space free its live blocks](bugs/store/stop-punches-live-blocks.md)
+- [A store deleted files that it could not read](bugs/store/store-deletes-unread-files.md)
+- [A store did not report that it had unread or lost files](bugs/store/store-hides-read-errors.md)
+- [A store never closed a file that it had written](bugs/store/store-leaks-descriptors.md)
+- [A store that could not read at its start never tried again](bugs/store/store-never-reads-again.md)
+- [One read of wrong bytes made a store give up an intact file](bugs/store/store-trusts-one-bad-read.md)
+- [Shards that no store supplied starved the repair of others](bugs/store/unavailable-shards-starve-repair.md)
+- [A store kept writing behind a frame that it knew to be damaged](bugs/store/writes-follow-damaged-frame.md)
+
+## Bugs: tests
+
+- [Short fault scenarios missed their background rates](bugs/tests/background-rates-missed.md)
+- [The benchmark took a complete snapshot for incomplete](bugs/tests/bench-base-before-restore.md)
+- [A bot of the demo sometimes never accepted an offer](bugs/tests/bot-misses-offer.md)
+- [Two checks excused more than their cause explains](bugs/tests/checks-excuse-too-much.md)
+- [Disk stalls outranked the paused server in a test of the dashboard](bugs/tests/dashboard-test-disk-stalls.md)
+- [A test ran `down` during a rollback](bugs/tests/down-test-during-rollback.md)
+- [Three stored formats had no committed archive](bugs/tests/formats-without-archive.md)
+- [An old client's move to another gateway displaced a newer login](bugs/tests/replaced-client-test-race.md)
+- [Three replaced tests no longer covered their symptoms](bugs/tests/replaced-tests-missed-symptoms.md)
+- [A test of `backup push` assumed that the leader stays](bugs/tests/resume-test-assumes-one-leader.md)
+- [The simulated operator chose a history that was not offered](bugs/tests/simulator-chooses-unlisted-history.md)
+- [The simulator demanded snapshots that its own disaster had destroyed](bugs/tests/simulator-destroyed-pins.md)
+- [The simulator waited for a snapshot that the leader had refused](bugs/tests/simulator-early-snapshot-request.md)
+- [The simulator's exceptions were wider than their causes](bugs/tests/simulator-exceptions-too-wide.md)
+- [The simulator accepted one copy of a recovery's base without an end](bugs/tests/simulator-excuses-single-copy.md)
+- [The simulator missed a repair by a store with a flipped bit](bugs/tests/simulator-misses-repair-of-corrupt-store.md)
+- [The simulator took a snapshot in pieces for lost](bugs/tests/simulator-reads-one-replica.md)
+- [The simulator rejected a documented rollback](bugs/tests/simulator-rejects-rewrite-after-stopped-group.md)
+- [The simulator forgot a fault that still explained a rollback](bugs/tests/simulator-stale-cut-ends-excuse.md)
+- [A test took an exiting node for a restarted one](bugs/tests/test-takes-exit-for-restart.md)
+- [Three tests failed on an overloaded host (open)](bugs/tests/tests-fail-on-overloaded-host.md)
+- [Three checks had become weaker than their claims](bugs/tests/weakened-checks.md)
+- [The simulator excused more than it needed to](bugs/tests/weakened-simulator-checks.md)
+
+## Bugs: ticks and game api
+
+- [Two action types could share a tag](bugs/ticks-and-game-api/actions-share-a-tag.md)
+- [Background threads took the cores of tick threads](bugs/ticks-and-game-api/background-threads-delay-ticks.md)
+- [An object that migrated in every tick never caught up](bugs/ticks-and-game-api/constant-migration-never-catches-up.md)
+- [A rollback lost the rest of the tick that its snapshot had interrupted](bugs/ticks-and-game-api/cut-truncates-tick.md)
+- [A load that resumed only deferred handlers dropped the count of skipped ticks](bugs/ticks-and-game-api/deferred-handlers-drop-skipped-count.md)
+- [Events of two types could not be told apart](bugs/ticks-and-game-api/events-share-a-name.md)
+- [Timers that kept failing used up ids](bugs/ticks-and-game-api/failing-timers-use-up-ids.md)
+- [A faulty handler cost repeated rollbacks](bugs/ticks-and-game-api/faulty-handler-rollbacks.md)
+- [The first tick after a rollback had no priority](bugs/ticks-and-game-api/first-tick-priority.md)
+- [Unclaimed assets made `repair` fail at random](bugs/ticks-and-game-api/full-zone-object-blocks-calls.md)
+- [Generic event types shared a name](bugs/ticks-and-game-api/generic-event-names.md)
+- [Two long handlers rolled the world back](bugs/ticks-and-game-api/heartbeat-after-long-handler.md)
+- [The id of a failed handler was generated again](bugs/ticks-and-game-api/id-of-failed-handler.md)
+- [A server that a gateway started before the directive lost an idle world's time](bugs/ticks-and-game-api/idle-tick-before-directive.md)
+- [Commits of the idle tick starved every snapshot](bugs/ticks-and-game-api/idle-ticks-starve-snapshots.md)
+- [A new leader did not know that the world was idle](bugs/ticks-and-game-api/idle-world-after-leader-change.md)
+- [An idle world lost its time](bugs/ticks-and-game-api/idle-world-loses-time.md)
+- [The migration of a large object stalls the tick thread](bugs/ticks-and-game-api/large-migration-stalls-ticks.md)
+- [A large ledger stalled ticks at each snapshot](bugs/ticks-and-game-api/ledger-stalls-ticks.md)
+- [A continuation ran before its refund had arrived](bugs/ticks-and-game-api/refund-after-continuation.md)
+- [A reply's items escaped the limit on messages](bugs/ticks-and-game-api/reply-item-size.md)
+- [A player's text ended every gateway, or blocked a zone's outbox](bugs/ticks-and-game-api/reserved-json-key.md)
+- [A resumed tick reported no skipped ticks](bugs/ticks-and-game-api/resumed-tick-forgets-skipped-count.md)
+- [A moving shard skipped ticks](bugs/ticks-and-game-api/shard-skips-ticks.md)
+- [Large objects that migrated at once rolled the world back](bugs/ticks-and-game-api/simultaneous-large-migrations.md)
+- [Slow continuations delayed unrelated players](bugs/ticks-and-game-api/slow-continuations.md)
+- [An outdated leader overwrote the stores' idle tick](bugs/ticks-and-game-api/stale-leader-overwrites-idle-tick.md)
+- [A system saw a migrating player twice in one tick](bugs/ticks-and-game-api/system-sees-object-twice.md)
+- [A system that spun after a panic was never quarantined](bugs/ticks-and-game-api/system-spin-after-panic.md)
+- [`TestWorld` called a destroyed actor's durable actions lost](bugs/ticks-and-game-api/test-world-loses-durable-actions.md)
+- [An object's tick decreased when it migrated to a zone that was behind](bugs/ticks-and-game-api/tick-decreases-in-migration.md)
+- [An object's tick went back after a pause](bugs/ticks-and-game-api/tick-goes-backward.md)
+- [An unpredicted handler stretches a tick gap](bugs/ticks-and-game-api/unpredicted-handler.md)
+
+## Bugs: views
+
+- [Views beside a dense zone omitted objects after a move or a load](bugs/views/dense-zone-views-omit-walkers.md)
+- [An emigrant left views early when its server's tick jumped](bugs/views/departure-expires-in-tick-jump.md)
+- [`find_nearby` kept an emigrant in a game without views](bugs/views/find-nearby-keeps-emigrant.md)
+- [A view that grew by differences got no `pong`s](bugs/views/grown-view-gets-no-pong.md)
+- [A large view disconnected the players who saw it](bugs/views/large-view-closes-connection.md)
+- [Views kept a destroyed object for seconds after a dense shard moved](bugs/views/moved-dense-shard-keeps-stale-mirrors.md)
+- [A notification replaced the recorded size of a keyframe](bugs/views/notification-resets-keyframe-size.md)
+- [Edits of a view took quadratic time](bugs/views/quadratic-view-edits.md)
+- [Slow handlers stopped views](bugs/views/slow-handlers-stop-views.md)
+- [A keyframe on a slow link cost reconnects, or never arrived](bugs/views/slow-keyframes.md)
+- [A split hid neighbors in a game without views](bugs/views/split-hides-neighbors.md)
+- [A stall just after a slow keyframe caused another reconnect](bugs/views/stall-after-keyframe-reconnects.md)
+- [Views paused for four slow handlers after a shard move](bugs/views/view-gap-after-handoff.md)
+- [A view kept an object that had left just after a crossing](bugs/views/view-keeps-departed-object.md)
+- [A view merged two components](bugs/views/view-merges-components.md)
+- [The first views after a load omitted an object whose migration was in flight](bugs/views/view-omits-in-flight-migrant.md)
+- [The first views after a load omitted an object that was crossing a border](bugs/views/view-omits-walker-after-load.md)
+- [A view showed a departed object at its old position again](bugs/views/view-returns-to-old-position.md)
+- [Views kept a destroyed object, and lost a crossing one in a drain](bugs/views/views-around-migrations.md)
