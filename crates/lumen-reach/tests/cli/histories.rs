@@ -191,21 +191,6 @@ fn a_recovery_changes_nothing_beside_a_leader_that_accepts_no_connection() {
     assert_eq!(list_pids(), expected_pids);
 }
 
-/// A supervisor starts a manager without `--forced-voters` as soon as its stop marker is gone.
-#[test]
-fn the_manager_of_a_recovery_starts_while_its_stop_marker_holds_back_the_supervisor() {
-    let cluster = start_cluster();
-    cluster.run_command("node stop manager-0");
-    let mut command = cluster.build_command("node run manager-0 --forced-voters=manager-0");
-    let mut child = command.spawn().unwrap();
-    let is_running = || cluster.get_node("manager-0")["pid"] != Value::Null;
-    wait_until(|| is_running() || child.try_wait().unwrap().is_some());
-    let exit_status = child.try_wait().unwrap();
-    _ = child.kill();
-    child.wait().unwrap();
-    assert_eq!(exit_status, None, "the forced manager has exited");
-}
-
 #[test]
 fn an_operator_can_give_up_what_only_lost_disks_had() {
     let (cluster, payee) = start_outdated_machine();

@@ -2,6 +2,7 @@
 
 use std::process::Output;
 
+use rustix::process::{Pid, kill_process};
 use worldcut::cluster::{Cluster, Signal};
 
 use crate::support::{TestCluster, WORKLOAD, expect_success, wait_until};
@@ -65,7 +66,25 @@ impl Hosts {
         names.iter().any(|name| cluster.get_pid(name.parse().unwrap()).unwrap().is_some())
     }
 
+    /// Returns whether the supervisor of machine `index` runs.
+    pub fn is_supervised(&self, index: usize) -> bool {
+        find_supervisor(&self.machines[index], &format!("supervisor-machine-{index}")).is_some()
+    }
+
+    pub fn signal_supervisor(&self, index: usize, signal: Signal) {
+        let pid = find_supervisor(&self.machines[index], &format!("supervisor-machine-{index}"));
+        kill_process(pid.unwrap(), signal).unwrap();
+    }
+
     pub fn wait_until_stopped(&self) {
         wait_until(|| !(0..self.machines.len()).any(|index| self.is_running(index)));
     }
+}
+
+/// Returns the pid of the supervisor `name` of `cluster`, if it runs.
+pub fn find_supervisor(cluster: &TestCluster, name: &str) -> Option<Pid> {
+    let pid =
+        std::fs::read_to_string(cluster.get_directory().join(format!("run/{name}.lock"))).ok()?;
+    std::fs::read_link(format!("/proc/{}/exe", pid.trim())).ok()?;
+    Pid::from_raw(pid.trim().parse().ok()?)
 }

@@ -60,15 +60,18 @@ fn repeats_of_an_interrupted_replacement_leave_one_successor() {
     assert_eq!(list_machines(&cluster), [1, 2, 4]);
 }
 
-/// `down` can end a supervisor whose new child has not acquired its lock yet.
+/// The supervisor's new child may not have acquired its lock yet.
 #[test]
 fn a_node_whose_start_overlaps_down_exits() {
     let cluster = TestCluster::start("--set cluster.machines=1");
-    cluster.run_command("down");
-    let mut child =
-        cluster.build_command("node run server-1").stderr(Stdio::null()).spawn().unwrap();
-    wait_until(|| child.try_wait().unwrap().is_some());
-    assert!(child.wait().unwrap().success());
+    let (nodes, gateway) =
+        (Cluster::open(cluster.get_directory()).unwrap(), "gateway-0".parse().unwrap());
+    nodes.kill_nodes(&[gateway]).unwrap();
+    let read_log = || std::fs::read_to_string(nodes.get_log_path("supervisor")).unwrap();
+    wait_until(|| (0..100_000).any(|_| read_log().contains("restarting node")));
+    nodes.stop_all().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(nodes.get_pid(gateway).unwrap(), None);
 }
 
 #[test]

@@ -2,8 +2,10 @@
 
 use std::process::{Child, Command, Stdio};
 
-use worldcut::cluster::Cluster;
+use rustix::process::kill_process;
+use worldcut::cluster::{Cluster, Signal};
 
+use crate::hosts::find_supervisor;
 use crate::support::{TestCluster, expect_failure, expect_success, wait_until};
 
 /// Returns a cluster, and a restart of machine-1 that has just killed the manager. It then waits for
@@ -102,8 +104,7 @@ fn a_repeated_restart_starts_no_node_of_a_machine_that_has_lost_its_supervisor()
     let (cluster, mut restart) = start_restart();
     restart.kill().unwrap();
     restart.wait().unwrap();
-    // As after a reboot, there is neither a supervisor nor a stop marker.
-    cluster.run_command("up --detach --no-restart");
+    kill_process(find_supervisor(&cluster, "supervisor").unwrap(), Signal::KILL).unwrap();
     let store = "store-1".parse().unwrap();
     Cluster::open(cluster.get_directory()).unwrap().kill_nodes(&[store]).unwrap();
     cluster.expect_error("machine restart machine-1", "has lost its supervisor");
@@ -130,8 +131,7 @@ fn a_restart_drains_a_server_again_to_which_a_rollback_has_given_shards() {
 }
 
 #[test]
-#[should_panic(expected = "the restart has killed server-1 without its lease")]
-fn known_issue_a_restart_that_is_paused_just_before_a_kill_omits_it_without_its_lease() {
+fn a_restart_that_is_paused_just_before_a_kill_omits_it_without_its_lease() {
     let cluster = TestCluster::start("--set failure.timeout_ms=8000");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/pause_before_kill.c");
     let library = cluster.get_directory().with_file_name("pause_before_kill.so");

@@ -1,6 +1,8 @@
 //! `down` exits with 0 only if every accepted action is saved and every node has stopped.
 
+use std::collections::BTreeSet;
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -12,7 +14,7 @@ use worldcut::runtime::Faults;
 use worldcut_client::{Client, ClientOptions};
 use worldcut_protocol::ids::NodeId;
 
-use crate::hosts::Hosts;
+use crate::hosts::{Hosts, find_supervisor};
 use crate::support::{TestCluster, WORKLOAD, expect_failure, expect_success, wait_until};
 
 #[test]
@@ -92,7 +94,7 @@ fn down_stops_other_hosts_even_without_time_for_a_snapshot() {
 
 #[test]
 fn a_machine_that_is_stopped_from_another_host_keeps_no_crashed_or_unknown_node() {
-    let hosts = Hosts::start(3, "--no-restart");
+    let hosts = Hosts::start(3, "");
     let path = hosts.operator.get_directory().join("topology.json");
     let mut topology: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     topology["nodes"].as_object_mut().unwrap().remove("store-2");
@@ -100,11 +102,8 @@ fn a_machine_that_is_stopped_from_another_host_keeps_no_crashed_or_unknown_node(
     let nodes = Cluster::open(hosts.machines[2].get_directory()).unwrap();
     nodes.kill_nodes(&["gateway-2".parse().unwrap()]).unwrap();
     hosts.operator.run_command("down --machine machine-2");
-    wait_until(|| !hosts.is_running(2));
-    let mut supervisor = hosts.machines[2].build_command("supervise --machine=2").spawn().unwrap();
-    wait_until(|| supervisor.try_wait().unwrap().is_some() || hosts.is_running(2));
+    wait_until(|| !hosts.is_supervised(2));
     assert!(!hosts.is_running(2), "the supervisor has restarted a node");
-    supervisor.wait().unwrap();
 }
 
 #[test]
@@ -122,18 +121,16 @@ fn a_start_in_the_wrong_directory_makes_no_node_local() {
 fn down_stops_a_machine_on_which_every_node_waits_for_its_restart() {
     let hosts = Hosts::start(3, "--no-restart");
     hosts.signal_machine(2, Signal::KILL);
-    wait_until(|| !hosts.is_running(2));
+    wait_until(|| !hosts.is_running(2) && !hosts.is_supervised(2));
     let mut down = hosts.operator.build_command("down --machine machine-2").spawn().unwrap();
     // This is the supervisor's restart delay.
     std::thread::sleep(Duration::from_secs(2));
     let mut supervisor = hosts.machines[2].build_command("supervise --machine=2").spawn().unwrap();
     assert!(down.wait().unwrap().success());
-    // A node may still be exiting, but from now on each has a stop marker and a closed port.
+    // A node may still be exiting, but from now on each has a closed port.
     let nodes = Cluster::open(hosts.machines[2].get_directory()).unwrap();
     wait_until(|| {
         for node in nodes.list_nodes(Some(2)).unwrap() {
-            let marker = nodes.get_directory().join(format!("run/{node}.stopped"));
-            assert!(marker.exists(), "{node} has no stop marker after `down`");
             let address = ("127.0.0.1", nodes.get_topology().nodes[&node].port);
             assert!(TcpStream::connect(address).is_err(), "{node} listens after `down`");
         }
@@ -147,7 +144,7 @@ fn down_stops_a_machine_on_which_every_node_waits_for_its_restart() {
 fn down_does_not_succeed_for_a_machine_whose_nodes_restart_after_its_wait() {
     let hosts = Hosts::start(3, "--no-restart");
     hosts.signal_machine(2, Signal::KILL);
-    wait_until(|| !hosts.is_running(2));
+    wait_until(|| !hosts.is_running(2) && !hosts.is_supervised(2));
     let down = hosts.operator.build_command("down --machine machine-2").output().unwrap();
     let mut supervisor = hosts.machines[2].build_command("supervise --machine=2").spawn().unwrap();
     wait_until(|| supervisor.try_wait().unwrap().is_some() || hosts.is_running(2));
@@ -168,11 +165,12 @@ fn crash_machine_during(hosts: &Hosts, index: usize, command: &str) -> Child {
 }
 
 #[test]
-fn down_succeeds_only_with_stop_markers_on_a_machine_that_crashes_after_it_has_answered() {
-    let hosts = Hosts::start(3, "--no-restart");
-    let status = crash_machine_during(&hosts, 2, "down --machine machine-2").wait().unwrap();
-    let has_marker = hosts.machines[2].get_directory().join("run/store-2.stopped").exists();
-    assert!(has_marker || !status.success(), "a supervisor would restart the nodes");
+fn down_succeeds_only_without_restarts_on_a_machine_that_crashes_after_it_has_answered() {
+    let hosts = Hosts::start(3, "");
+    if crash_machine_during(&hosts, 2, "down --machine machine-2").wait().unwrap().success() {
+        wait_until(|| !hosts.is_supervised(2));
+        assert!(!hosts.is_running(2), "the supervisor has restarted a node");
+    }
 }
 
 #[test]
@@ -202,9 +200,11 @@ fn a_machine_restart_starts_no_node_after_down() {
     let cluster = TestCluster::start("--no-restart");
     let nodes = Cluster::open(cluster.get_directory()).unwrap();
     let is_running = |node: &NodeId| nodes.get_pid(*node).unwrap().is_some();
+    let get_store_pid = || nodes.get_pid("store-1".parse().unwrap()).unwrap();
+    let old_pid = get_store_pid();
     let mut command = cluster.build_command("machine restart machine-1");
     let mut restart = command.stderr(Stdio::piped()).spawn().unwrap();
-    wait_until(|| !is_running(&"store-1".parse().unwrap()));
+    wait_until(|| (0..10_000).any(|_| get_store_pid() != old_pid));
     cluster.run_command("down --machine machine-1");
     let machine_nodes = nodes.list_nodes(Some(1)).unwrap();
     wait_until(|| restart.try_wait().unwrap().is_some() || machine_nodes.iter().any(is_running));
@@ -238,16 +238,18 @@ fn a_removal_stops_a_machine_that_crashes_during_it() {
 }
 
 #[test]
-fn a_removal_warns_of_nodes_that_block_on_their_stop_markers() {
-    let hosts = Hosts::start(4, "--no-restart");
+fn a_removal_warns_of_nodes_whose_supervisor_hangs() {
+    let hosts = Hosts::start(4, "");
+    let nodes = Cluster::open(hosts.machines[3].get_directory()).unwrap();
     // Opening a FIFO without a reader blocks, as on a hung disk.
-    let markers = ["manager", "server", "store", "gateway"]
-        .map(|role| hosts.machines[3].get_directory().join(format!("run/{role}-3.stopped")));
-    expect_success(Command::new("mkfifo").args(&markers).output().unwrap());
+    let log_path = nodes.get_log_path("gateway-3");
+    std::fs::remove_file(&log_path).unwrap();
+    expect_success(Command::new("mkfifo").arg(&log_path).output().unwrap());
+    nodes.kill_nodes(&["gateway-3".parse().unwrap()]).unwrap();
     let output = hosts.operator.build_command("machine remove machine-3").output().unwrap();
-    markers.iter().for_each(|path| std::fs::remove_file(path).unwrap());
-    assert!(hosts.is_running(3));
-    hosts.signal_machine(3, Signal::KILL);
+    let is_running = hosts.is_running(3);
+    hosts.signal_supervisor(3, Signal::KILL);
+    assert!(is_running);
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && stderr.contains("so not stopped"), "{output:?}");
 }
@@ -255,35 +257,13 @@ fn a_removal_warns_of_nodes_that_block_on_their_stop_markers() {
 /// Restarts the crashed nodes of machine-3 once `removal` has taken it out of the topology.
 fn check_stop_after_removal(hosts: &Hosts, mut removal: Child) {
     wait_until(|| hosts.operator.list_nodes().iter().all(|node| node["name"] != "store-3"));
+    wait_until(|| !hosts.is_supervised(3));
     // This is the supervisor's restart delay.
     std::thread::sleep(Duration::from_secs(2));
     let mut supervisor = hosts.machines[3].build_command("supervise --machine=3").spawn().unwrap();
     assert!(removal.wait().unwrap().success());
-    wait_until(|| supervisor.try_wait().unwrap().is_some() || hosts.is_running(3));
-    let has_marker = hosts.machines[3].get_directory().join("run/store-3.stopped").exists();
-    supervisor.kill().unwrap();
-    supervisor.wait().unwrap();
-    assert!(has_marker, "the supervisor has restarted the nodes of a removed machine");
-}
-
-#[test]
-fn down_stops_a_remote_machine_that_cannot_create_a_file() {
-    let hosts = Hosts::start(3, "");
-    let run_directory = hosts.machines[2].get_directory().join("run");
-    // A write through such a link fails, and its target counts as absent.
-    for role in ["manager", "server", "store", "gateway"] {
-        let marker = run_directory.join(format!("{role}-2.stopped"));
-        std::os::unix::fs::symlink("absent/marker", marker).unwrap();
-    }
-    let supervisor = std::fs::read_to_string(run_directory.join("supervisor-machine-2.lock"));
-    let executable = format!("/proc/{}/exe", supervisor.unwrap().trim());
-    let is_supervised = || std::fs::read_link(&executable).is_ok();
-    assert!(is_supervised());
-    hosts.operator.run_command("down --machine machine-2");
-    wait_until(|| !is_supervised() && !hosts.is_running(2));
-    for role in ["manager", "server", "store", "gateway"] {
-        std::fs::remove_file(run_directory.join(format!("{role}-2.stopped"))).unwrap();
-    }
+    wait_until(|| supervisor.try_wait().unwrap().is_some());
+    assert!(!hosts.is_running(3), "the supervisor has restarted the nodes of a removed machine");
 }
 
 #[tokio::test]
@@ -317,35 +297,38 @@ fn add_server(cluster: &TestCluster) -> NodeId {
     cluster.run_json("server add --machine machine-0")["name"].as_str().unwrap().parse().unwrap()
 }
 
-#[test]
-fn down_stops_every_process_although_its_own_directory_cannot_create_a_file() {
-    let cluster = TestCluster::start("--set cluster.machines=3");
-    let nodes = Cluster::open(cluster.get_directory()).unwrap();
-    let node_ids = nodes.list_nodes(None).unwrap();
-    let markers = node_ids.iter().map(|id| nodes.get_directory().join(format!("run/{id}.stopped")));
-    for marker in markers.clone() {
-        std::os::unix::fs::symlink("absent/marker", marker).unwrap();
-    }
-    let output = cluster.build_command("down").output().unwrap();
-    // A supervisor would restart a node in this time.
-    std::thread::sleep(Duration::from_secs(2));
-    let running_count = node_ids.iter().filter_map(|id| nodes.get_pid(*id).unwrap()).count();
-    markers.for_each(|marker| std::fs::remove_file(marker).unwrap());
-    assert_eq!(running_count, 0, "{output:?}");
-    expect_success(output);
+fn list_run_files(cluster: &TestCluster) -> BTreeSet<PathBuf> {
+    let entries = cluster.get_directory().join("run").read_dir().unwrap();
+    entries.map(|entry| entry.unwrap().path()).collect()
 }
 
 #[test]
-#[should_panic(expected = "the other machines have no supervisor")]
-fn known_issue_down_of_one_machine_on_a_full_disk_keeps_a_shared_supervisor() {
+fn down_stops_a_remote_machine_without_creating_a_file() {
+    let hosts = Hosts::start(3, "");
+    let old_files = list_run_files(&hosts.machines[2]);
+    assert!(hosts.is_supervised(2));
+    hosts.operator.run_command("down --machine machine-2");
+    wait_until(|| !hosts.is_supervised(2) && !hosts.is_running(2));
+    assert!(list_run_files(&hosts.machines[2]).is_subset(&old_files));
+}
+
+#[test]
+fn local_stops_create_no_file_and_keep_a_shared_supervisor_until_the_last() {
     let cluster = TestCluster::start("");
-    let run_directory = cluster.get_directory().join("run");
-    let read_pid = || std::fs::read_to_string(run_directory.join("supervisor.lock")).unwrap();
-    let is_supervised = || std::fs::read_link(format!("/proc/{}/exe", read_pid().trim())).is_ok();
-    wait_until(is_supervised);
-    let marker = run_directory.join("store-3.stopped");
-    std::os::unix::fs::symlink("absent/marker", &marker).unwrap();
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    let count_processes = |machine| {
+        let ids = nodes.list_nodes(machine).unwrap();
+        ids.iter().filter_map(|id| nodes.get_pid(*id).unwrap()).count()
+    };
+    cluster.run_command("machine drain machine-3");
+    let old_files = list_run_files(&cluster);
     cluster.run_command("down --machine machine-3");
-    std::fs::remove_file(marker).unwrap();
-    assert!(is_supervised(), "the other machines have no supervisor");
+    let gateway = "gateway-0".parse().unwrap();
+    nodes.kill_nodes(&[gateway]).unwrap();
+    wait_until(|| nodes.get_pid(gateway).unwrap().is_some());
+    assert_eq!(count_processes(Some(3)), 0);
+    cluster.run_command("node stop gateway-0");
+    cluster.run_command("down");
+    assert_eq!((count_processes(None), find_supervisor(&cluster, "supervisor")), (0, None));
+    assert!(list_run_files(&cluster).is_subset(&old_files));
 }

@@ -11,6 +11,7 @@ use super::credentials::CredentialsCommand;
 use super::handlers::HandlerCommand;
 use super::nodes::SHUTDOWN_TIMEOUT;
 use super::repair::RepairCommand;
+use super::supervise::SuperviseArguments;
 use super::zones::ZoneCommand;
 use crate::cluster::{DEFAULT_TOKEN_LIFETIME, NodeOptions};
 
@@ -70,12 +71,9 @@ pub(super) enum Command {
     /// Start or stop one node on this machine
     #[command(subcommand)]
     Node(NodeCommand),
-    /// Restart crashed nodes until all have been stopped
+    /// Start and stop nodes for other commands, until all have been stopped
     #[command(hide = true)]
-    Supervise {
-        #[arg(long)]
-        machine: Option<MachineIndex>,
-    },
+    Supervise(SuperviseArguments),
 }
 
 /// The commands that talk to the managers.

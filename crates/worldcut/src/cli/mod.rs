@@ -10,6 +10,7 @@ mod nodes;
 mod output;
 mod repair;
 mod snapshots;
+mod supervise;
 mod up;
 mod upgrade_check;
 mod zones;
@@ -31,7 +32,6 @@ use tracing_subscriber::util::SubscriberInitExt;
 pub use up::{UpOptions, run_foreground};
 use worldcut_core::api::Game;
 
-use crate::cluster::supervisor::{CHECK_PERIOD, Supervisor};
 use crate::cluster::{Cluster, Config, NodeProcess};
 use crate::runtime::{flush_log, hash_executable, start_log_writer};
 
@@ -112,12 +112,8 @@ impl Cli {
             Command::Node(NodeCommand::Stop { name }) => {
                 nodes::stop_node(&open_cluster()?, options, name)
             }
-            Command::Supervise { machine } => {
-                let mut supervisor = Supervisor::new(open_cluster()?, machine, true)?;
-                while supervisor.check_nodes() {
-                    std::thread::sleep(CHECK_PERIOD);
-                }
-                Ok(())
+            Command::Supervise(arguments) => {
+                block_on(supervise::run_supervisor(&open_cluster()?, options, arguments))
             }
             Command::Admin(command) => {
                 let cluster = open_cluster()?;

@@ -129,14 +129,17 @@ pub(super) fn print_token(
 
 pub(super) async fn start_node(cluster: &Cluster, options: &Options, node: NodeId) -> Result<()> {
     cluster.check_can_listen(&[node])?;
+    let lock =
+        cluster.supervisors.replace_passive_supervisor(cluster.get_topology().get_machine(node))?;
     cluster.start_node(node)?;
+    drop(lock);
     let admin = cluster.connect_admin().await?;
     if let Ok(joined) =
         tokio::time::timeout(JOIN_TIMEOUT, cluster.wait_until_up(&admin, &[node])).await
     {
         joined?;
     }
-    cluster.processes.check_children()?;
+    cluster.supervisors.check_started_nodes()?;
     let value = json!({"name": node.to_string(), "pid": cluster.get_pid(node)?});
     print_result(options, value, format!("Started {node}."))
 }
@@ -160,11 +163,6 @@ async fn run_server_command(
             let machine = machine.context("no machine runs from this directory; give --machine")?;
             let (server, machine) =
                 (cluster.add_server(admin, machine).await?, format_machine(machine));
-            if !cluster.is_local(server) {
-                eprintln!(
-                    "note: {machine} starts it; if that runs with --no-restart, run `node start {server}` there"
-                );
-            }
             let value = json!({"name": server.to_string(), "machine": machine});
             print_result(options, value, format!("Added {server} on {machine}."))
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
+use worldcut_operations::supervisor::SupervisorOptions;
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::protocol::admin::INCOMPATIBLE_BUILD;
 use worldcut_protocol::protocol::trust::CertificateRole;
@@ -12,10 +12,11 @@ use worldcut_protocol::topology::MachineIndex;
 
 use super::arguments::{InitArguments, UpArguments, WorkloadArguments, parse_machine};
 use super::output::{format_table, print_result, start_progress};
+use super::supervise::Signals;
 use super::upgrade_check::check_upgrade;
 use super::{Cli, Options, block_on, nodes};
 use crate::admin::AdminClient;
-use crate::cluster::supervisor::{CHECK_PERIOD, RELEASE_SIGNAL, Supervisor};
+use crate::cluster::supervisor::SupervisorHandle;
 use crate::cluster::{Cluster, Config, Readiness, config_file, format_machine};
 
 /// How long a foreground `up` waits after an error before it asks for the world's state again.
@@ -88,7 +89,7 @@ pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Re
     cluster.directory.disable_demo_controls()?;
     let up = UpOptions { machine, restarts_nodes: !arguments.no_restart };
     match arguments.detach {
-        true if arguments.no_wait => block_on(start_detached_nodes(&cluster, up)),
+        true if arguments.no_wait => start_detached_nodes(&cluster, up),
         true => block_on(run_detached(&cluster, options, up, arguments.restore)),
         false => block_on(run_foreground(&cluster, options, up, std::future::pending())),
     }
@@ -163,15 +164,16 @@ fn find_machine(cluster: &Cluster, name: &str) -> Result<MachineIndex> {
     }
 }
 
-async fn start_detached_nodes(cluster: &Cluster, up: UpOptions) -> Result<()> {
-    if up.restarts_nodes && cluster.has_service(up.machine)? {
-        return cluster.start_supervised_nodes(&cluster.list_nodes(up.machine)?).await;
-    }
+fn start_detached_nodes(cluster: &Cluster, up: UpOptions) -> Result<()> {
     let nodes = cluster.list_nodes(up.machine)?;
-    cluster.stop_supervisor(up.machine)?;
-    let started = start_nodes(cluster, &nodes);
-    // The nodes that do run need a supervisor even if another cannot start.
-    started.and(if up.restarts_nodes { cluster.start_supervisor(up.machine) } else { Ok(()) })
+    // A service manager or a container would kill the nodes if its foreground `up` exited.
+    let keeps_service = up.restarts_nodes
+        && up.machine.is_some()
+        && matches!(cluster.supervisors.get_state(up.machine), Ok(Some(it)) if it.is_foreground);
+    if !keeps_service {
+        cluster.replace_supervisor(up.machine, up.restarts_nodes)?;
+    }
+    start_nodes(cluster, &nodes)
 }
 
 async fn run_detached(
@@ -180,7 +182,7 @@ async fn run_detached(
     up: UpOptions,
     restore: Option<Epoch>,
 ) -> Result<()> {
-    start_detached_nodes(cluster, up).await?;
+    start_detached_nodes(cluster, up)?;
     let admin = cluster.connect_admin().await?;
     if let Some(id) = restore {
         restore_once(cluster, &admin, id).await?;
@@ -227,19 +229,18 @@ pub async fn run_foreground(
     up: UpOptions,
     task: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut release = signal(SignalKind::from_raw(RELEASE_SIGNAL.as_raw()))?;
+    let signals = Signals::register()?;
     let (nodes, admin) = (cluster.list_nodes(up.machine)?, cluster.connect_admin().await?);
-    cluster.stop_supervisor(up.machine)?;
+    cluster.supervisors.release_machines(&cluster.get_topology(), up.machine)?;
+    let UpOptions { machine, restarts_nodes } = up;
+    let supervisor_options = SupervisorOptions { machine, restarts_nodes, is_foreground: true };
+    let supervisor = SupervisorHandle::start(cluster, supervisor_options, false)?;
     if let Err(error) = start_nodes(cluster, &nodes) {
         if nodes.iter().all(|node| cluster.get_pid(*node).is_ok_and(|pid| pid.is_none())) {
             return Err(error);
         }
         tracing::error!("{error:#}");
     }
-    let mut supervisor = Supervisor::new(cluster.clone(), up.machine, up.restarts_nodes)?;
-    supervisor.mark_as_service();
     let run_world = async {
         loop {
             match wait_for_world(cluster, &admin, up).await {
@@ -256,22 +257,7 @@ pub async fn run_foreground(
         printed.unwrap_or_else(|error| tracing::error!("{error:#}"));
         task.await
     };
-    let supervise = async {
-        while supervisor.check_nodes() {
-            tokio::time::sleep(CHECK_PERIOD).await;
-        }
-    };
-    let result = tokio::select! {
-        biased;
-        _ = release.recv() => return Ok(()),
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
-        result = run_world => result,
-        () = supervise => return Ok(()),
-    };
-    let stopped =
-        nodes::run_down(cluster, &admin, options, up.machine, nodes::SHUTDOWN_TIMEOUT).await;
-    result.and(stopped)
+    signals.supervise_nodes(cluster, options, machine, &supervisor, run_world).await
 }
 
 fn start_nodes(cluster: &Cluster, nodes: &[NodeId]) -> Result<()> {
@@ -302,8 +288,7 @@ async fn wait_for_world(
         && !is_excluded(cluster, &admin, up).await?
     {
         // No handler has run, so the game's data is as the previous build left it.
-        cluster.stop_supervisor(up.machine)?;
-        cluster.stop_nodes(&cluster.list_nodes(up.machine)?)?;
+        cluster.stop_local_machines(up.machine)?;
         bail!(IncompatibleBuild(reason.clone()));
     }
     let known_topology = cluster.get_topology();

@@ -10,18 +10,20 @@
 //! | `origin.json` | Present if the world came from a backup. |
 //! | `data/NODE/` | What a store or manager keeps, and nothing else. |
 //! | `logs/NODE.log` | Standard output and standard error. |
-//! | `run/` | Lock files, and markers of the nodes that an operator has stopped. |
+//! | `run/` | Lock files, the supervisors' sockets, and a link to each node's executable. |
 
 use std::fmt::Display;
+use std::io;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use rustix::process::Signal;
 use worldcut_protocol::ids::NodeId;
 
 use super::identity::read_world_id;
-use super::lock::ProcessLock;
+use super::lock::{ProcessLock, terminate_holders};
+use super::node_configs::remove_node_config;
 use super::{read_file, remove_if_present};
 use crate::runtime::credentials::files::AUTHORITY_FILE;
 
@@ -76,18 +78,18 @@ impl ClusterDirectory {
         ProcessLock(self.join(format!("run/{name}.lock")))
     }
 
-    pub(super) fn mark_stopped(&self, node: NodeId) -> Result<()> {
-        let path = self.get_stop_marker(node);
-        // A write can wait for a busy disk, and every node of a machine repeats this.
-        if path.is_file() {
-            return Ok(());
-        }
-        fs::write(&path, []).with_context(|| format!("cannot create {}", path.display()))
+    /// Kills the holders of the locks of `nodes`, and waits until they have exited.
+    pub(super) fn kill_nodes(&self, nodes: &[NodeId]) -> Result<()> {
+        let locks = Vec::from_iter(nodes.iter().map(|node| self.get_lock(node)));
+        locks.iter().try_for_each(ProcessLock::check_namespace)?;
+        terminate_holders(&locks, Signal::KILL)
     }
 
-    /// Returns the file whose presence means that an operator stopped `node`.
-    pub(super) fn get_stop_marker(&self, node: impl Display) -> PathBuf {
-        self.join(format!("run/{node}.stopped"))
+    /// Stops `nodes` that have outlived their supervisor, and that nothing therefore restarts.
+    pub(super) fn stop_unsupervised_nodes(&self, nodes: &[NodeId]) -> Result<()> {
+        self.kill_nodes(nodes)?;
+        nodes.iter().for_each(|node| remove_node_config(self, *node));
+        Ok(())
     }
 
     pub(super) fn get_executable_link(&self, name: impl Display) -> PathBuf {

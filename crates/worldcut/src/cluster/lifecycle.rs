@@ -73,7 +73,7 @@ impl Cluster {
         sleep(draw_delay(poll_period - MIN_POLL_PERIOD)).await;
         let (mut unblocked_at, mut running_since) = (Instant::now(), None);
         loop {
-            self.processes.check_children()?;
+            self.supervisors.check_started_nodes()?;
             let status = admin.with_timeout(status_timeout).get_status().await;
             let blocking_reason = match &status {
                 Ok(status) => self.follow_start(status, admin)?,

@@ -1,34 +1,20 @@
-//! Starts and stops the nodes of this host.
+//! Starts and stops the nodes of this host, through their supervisors.
 
-use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::TcpListener;
-use std::process::Child;
 
 use anyhow::{Result, bail};
 use rustix::process::Signal;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::topology::{MachineIndex, NodeAddress};
 
-use super::lock::{ProcessLock, terminate_holders};
-use super::{Cluster, format_machine, is_present, remove_if_present};
-
-/// How a start treats the marker of a node that an operator has stopped.
-#[derive(Clone, Copy)]
-pub(super) enum StartMode<'a> {
-    /// It removes the marker.
-    Always,
-    /// It leaves the marker, and the node exits if it finds one.
-    UnlessStopped,
-    /// The node starts with these voters, and removes the marker once it has its lock.
-    ForcedVoters(&'a [NodeId]),
-}
+use super::{Cluster, format_machine, is_present};
 
 impl Cluster {
-    /// Makes the nodes that are started from now on exit when this process exits, however it
-    /// does, or when the last clone of this value is dropped.
+    /// Makes the supervisors that are started from now on, and their nodes, exit when this process
+    /// exits, however it does, or when the last clone of this value is dropped.
     pub fn tie_nodes_to_process(&self) -> Result<()> {
-        self.processes.tie_to_this_process()
+        self.supervisors.tie_to_this_process()
     }
 
     /// Returns the pid of `node` if it runs on this machine.
@@ -82,46 +68,42 @@ impl Cluster {
 
     /// Starts those of `nodes` that are not running, and returns when each has a pid.
     pub fn start_nodes(&self, nodes: &[NodeId]) -> Result<()> {
-        self.start_nodes_with(nodes, StartMode::Always)
+        self.prepare_start(nodes)?;
+        self.supervisors.start_nodes(&self.get_topology(), nodes, None)
     }
 
-    pub(super) fn start_nodes_with(&self, nodes: &[NodeId], mode: StartMode) -> Result<()> {
+    /// Starts the stopped `managers` with `voters` as the only voters.
+    pub(super) fn start_forced_managers(
+        &self,
+        managers: &[NodeId],
+        voters: &[NodeId],
+    ) -> Result<()> {
+        self.prepare_start(managers)?;
+        self.supervisors.start_nodes(&self.get_topology(), managers, Some(voters))
+    }
+
+    fn prepare_start(&self, nodes: &[NodeId]) -> Result<()> {
         self.config.check_misplaced_settings()?;
-        self.processes.reap_children();
         nodes.iter().try_for_each(|node| self.check_node_exists(*node))?;
         // A full disk must not keep a node from starting.
         self.record_routing(nodes).unwrap_or_else(|error| tracing::warn!("{error:#}"));
-        // Servers that find no router connect to each other directly, so gateways start first.
-        let mut nodes = nodes.to_vec();
-        nodes.sort_by_key(|node| node.role != Role::Gateway);
-        // One node's error must not keep the others down.
-        let (mut started, mut result) = (Vec::new(), Ok(()));
-        for node in nodes {
-            match self.spawn_unless_running(node, mode) {
-                Ok(child) => started.extend(child.map(|child| (node.to_string(), child))),
-                Err(error) => result = result.and(Err(error)),
-            }
-        }
-        result.and(self.processes.wait_for_locks(started))
+        Ok(())
     }
 
-    fn spawn_unless_running(&self, node: NodeId, mode: StartMode) -> Result<Option<Child>> {
-        let is_running = self.directory.get_lock(node).is_held()?;
-        // A full disk must not keep a node from starting.
-        if !is_running && let Err(error) = self.processes.link_executable(node) {
-            tracing::warn!("{error:#}");
-        }
-        let (removes_marker, forced_voters) = match mode {
-            StartMode::Always => (true, None),
-            StartMode::UnlessStopped => (false, None),
-            StartMode::ForcedVoters(voters) => (is_running, Some(voters)),
-        };
-        if removes_marker {
-            remove_if_present(&self.directory.get_stop_marker(node))?;
-        }
-        let names = forced_voters.map(|it| Vec::from_iter(it.iter().map(NodeId::to_string)));
-        let arguments = Vec::from_iter(names.map(|it| format!("--forced-voters={}", it.join(","))));
-        (!is_running).then(|| self.processes.spawn_node(node, &arguments)).transpose()
+    /// Starts a background supervisor for `machine`, or for all machines, in place of the current
+    /// one. It starts the nodes that are not running, and restarts those that crash.
+    pub fn start_supervisor(&self, machine: Option<MachineIndex>) -> Result<()> {
+        self.replace_supervisor(machine, true)?;
+        self.start_nodes(&self.list_nodes(machine)?)
+    }
+
+    pub(crate) fn replace_supervisor(
+        &self,
+        machine: Option<MachineIndex>,
+        restarts_nodes: bool,
+    ) -> Result<()> {
+        self.supervisors.release_machines(&self.get_topology(), machine)?;
+        self.supervisors.spawn_supervisor(machine, restarts_nodes)
     }
 
     /// Sends `signal` to `node` if it is running.
@@ -129,60 +111,41 @@ impl Cluster {
         self.directory.get_lock(node).send_signal(signal)
     }
 
-    /// Kills `nodes` and waits until they have exited. A supervisor restarts them.
+    /// Crashes `nodes` and waits until they have exited. Their supervisor may restart them.
     pub fn kill_nodes(&self, nodes: &[NodeId]) -> Result<()> {
-        let locks: Vec<_> = nodes.iter().map(|node| self.directory.get_lock(node)).collect();
-        locks.iter().try_for_each(ProcessLock::check_namespace)?;
-        terminate_holders(&locks, Signal::KILL)?;
-        self.processes.reap_children();
-        Ok(())
+        self.directory.kill_nodes(nodes)
     }
 
-    /// Kills those of `nodes` that are local, and keeps a supervisor from restarting them.
+    /// Stops those of `nodes` that are local, until they are started again.
     ///
     /// Nodes have no shutdown procedure: all that was reported as durable is already on disk.
     pub fn stop_nodes(&self, nodes: &[NodeId]) -> Result<()> {
-        self.stop_nodes_with(nodes, Err)
-    }
-
-    /// Like [`Self::stop_nodes`], for the stop of whole machines. If a marker cannot be written, it
-    /// ends the supervisors that would restart `nodes` instead.
-    pub(super) fn shut_down_nodes(&self, nodes: &[NodeId]) -> Result<()> {
-        self.stop_nodes_with(nodes, |error| {
-            tracing::error!("ending the supervisor: {error:#}");
-            let topology = self.get_topology();
-            let machines = nodes.iter().map(|node| topology.get_machine(*node));
-            self.release_supervisors(BTreeSet::from_iter(machines.chain([None])))
-        })
-    }
-
-    fn stop_nodes_with(
-        &self,
-        nodes: &[NodeId],
-        handle_marker_error: impl FnOnce(anyhow::Error) -> Result<()>,
-    ) -> Result<()> {
-        let nodes: Vec<_> = nodes.iter().copied().filter(|node| self.is_local(*node)).collect();
+        let nodes = Vec::from_iter(nodes.iter().copied().filter(|node| self.is_local(*node)));
         nodes.iter().try_for_each(|node| self.directory.get_lock(node).check_namespace())?;
-        // A full disk must not keep a node from being stopped.
-        let marked = nodes.iter().try_for_each(|node| self.directory.mark_stopped(*node));
-        let marked = marked.or_else(handle_marker_error);
-        self.kill_nodes(&nodes).and(marked)
-    }
-
-    /// Returns those of `nodes` that have a stop marker.
-    pub(super) fn list_stopped_nodes(&self, nodes: &[NodeId]) -> Result<Vec<NodeId>> {
-        let mut stopped = Vec::new();
-        for node in nodes {
-            stopped.extend(is_present(&self.directory.get_stop_marker(node))?.then_some(*node));
-        }
-        Ok(stopped)
+        self.supervisors.stop_nodes(&self.get_topology(), &nodes)
     }
 
     /// Stops the supervisors and every local node, without a final snapshot.
     pub fn stop_all(&self) -> Result<()> {
-        self.stop_supervisors()?;
-        // Managers are listed first, so they die before they can answer a loss with a rollback.
-        self.shut_down_nodes(&self.list_nodes(None)?)
+        self.stop_local_machines(None)
+    }
+
+    /// Stops the local nodes of `machine`, or of all machines, with their supervisors.
+    pub(crate) fn stop_local_machines(&self, machine: Option<MachineIndex>) -> Result<()> {
+        let topology = self.get_topology();
+        self.supervisors.stop_machines(&topology, machine)?;
+        let mut unsupervised = Vec::new();
+        for (node, address) in &topology.nodes {
+            if machine.is_none_or(|it| it == address.machine) && self.can_signal(*node)? {
+                unsupervised.push(*node);
+            }
+        }
+        self.directory.stop_unsupervised_nodes(&unsupervised)
+    }
+
+    /// Returns whether `node` runs from this directory and in this PID namespace, if it runs.
+    pub(super) fn can_signal(&self, node: NodeId) -> Result<bool> {
+        Ok(self.is_local(node) && !self.directory.get_lock(node).is_held_in_other_namespace()?)
     }
 
     pub(super) fn list_role(&self, role: Role) -> Vec<NodeId> {

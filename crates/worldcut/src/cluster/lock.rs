@@ -91,7 +91,8 @@ impl ProcessLock {
         HELD_LOCK.get().is_some_and(|(path, _)| *path == self.0)
     }
 
-    fn get_holder(&self) -> Result<Option<Pid>> {
+    /// Unlike [`Self::get_pid`], this also returns a holder that is exiting.
+    pub(super) fn get_holder(&self) -> Result<Option<Pid>> {
         if self.is_held_by_this_process() {
             return Ok(Some(rustix::process::getpid()));
         }
@@ -164,7 +165,7 @@ fn wait_until_released(pid: u32) -> Result<()> {
 
 /// Returns whether process `pid` has been sent SIGKILL and is not yet a zombie without threads.
 /// It keeps its locks and sockets until the kernel has freed all its memory.
-fn is_exiting(pid: u32) -> bool {
+pub(super) fn is_exiting(pid: u32) -> bool {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
     let get_field =
         |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("").trim();

@@ -165,7 +165,7 @@ impl Cluster {
     pub async fn wait_until_up(&self, admin: &AdminClient, nodes: &[NodeId]) -> Result<()> {
         let start = Instant::now();
         loop {
-            self.processes.check_children()?;
+            self.supervisors.check_started_nodes()?;
             let status = admin.get_status().await?;
             let is_down = |node: &&NodeId| !status.nodes.get(node).is_some_and(|node| node.is_up);
             let down = Vec::from_iter(nodes.iter().filter(is_down));

@@ -1,7 +1,7 @@
 //! Creates a cluster directory, and starts, changes and stops the cluster that runs from it.
 //!
-//! [`Cluster`] is an operator's handle. `directory` has the layout of the files, `processes` starts
-//! this host's processes, `supervisor` restarts them, and `node` is the `main` of each.
+//! [`Cluster`] is an operator's handle. `directory` has the layout of the files, `supervisor` starts
+//! and stops this host's processes, and `node` is the `main` of each.
 
 mod availability_zones;
 mod certificates;
@@ -21,7 +21,6 @@ mod node;
 mod node_configs;
 mod origin;
 mod ports;
-mod processes;
 mod recovery;
 mod replaced_secrets;
 mod replacement;
@@ -61,7 +60,7 @@ use self::directory::{
     CREDENTIALS_DIRECTORY, ClusterDirectory, DEMO_MARKER_FILE, FAULT_HOOKS_MARKER_FILE,
     TOPOLOGY_FILE, WORLD_MARKER_FILE,
 };
-use self::processes::Processes;
+use self::supervisor::SupervisorClient;
 use self::topology_sync::load_topology;
 use crate::admin::AdminClient;
 use crate::runtime::credentials::files::{ADMIN_TOKEN_FILE, TRUST_COPY_FILE, read_optional_file};
@@ -76,7 +75,7 @@ pub(crate) const DEFAULT_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 
 #[derive(Clone)]
 pub struct Cluster {
     pub(crate) directory: ClusterDirectory,
-    pub(crate) processes: Processes,
+    pub(crate) supervisors: SupervisorClient,
     config: Arc<Config>,
     topology: Arc<Mutex<Arc<Topology>>>,
     credentials: Credentials,
@@ -112,7 +111,7 @@ impl Cluster {
         credentials.identity.adopt_world(world);
         let directory = ClusterDirectory(directory);
         Ok(Self {
-            processes: Processes::new(directory.clone())?,
+            supervisors: SupervisorClient::new(directory.clone())?,
             config: Arc::new(config),
             topology: Arc::new(Mutex::new(Arc::new(topology))),
             credentials,
@@ -123,7 +122,7 @@ impl Cluster {
 
     /// Runs nodes with `executable` instead of this program. It must call [`crate::Cli::run`].
     pub fn with_executable(mut self, executable: impl Into<PathBuf>) -> Self {
-        self.processes.executable = executable.into();
+        self.supervisors.executable = executable.into();
         self
     }
 

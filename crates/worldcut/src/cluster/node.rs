@@ -1,6 +1,7 @@
 //! The main function of a node's process.
 
 mod quarantine;
+mod signals;
 mod store;
 
 use std::net::{TcpListener, ToSocketAddrs};
@@ -19,7 +20,7 @@ use worldcut_protocol::topology::Topology;
 use worldcut_store::Store;
 
 use super::identity::ExcludedNode;
-use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory, is_present, remove_if_present};
+use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory, is_present};
 use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
 use crate::runtime::{
@@ -68,21 +69,10 @@ impl NodeProcess {
     ) -> Result<()> {
         let id = options.name;
         cluster.check_node_exists(id)?;
-        let stop_marker = cluster.directory.get_stop_marker(id);
-        // `manager recover` leaves the marker, so that no supervisor starts an ordinary manager first.
-        let is_forced = options.forced_voters.is_some();
-        if (is_forced || !is_present(&stop_marker)?) && !cluster.directory.get_lock(id).acquire()? {
-            // A supervisor and an operator's command may start the same node at once.
+        let machine = cluster.get_topology().nodes[&id].machine;
+        signals::handle_signals(cluster.supervisors.clone(), machine)?;
+        if !cluster.directory.get_lock(id).acquire()? {
             tracing::info!(node = %id, "already running");
-            return Ok(());
-        }
-        if is_forced {
-            remove_if_present(&stop_marker)?;
-        }
-        // A stop writes the marker and then kills the lock's holder. So if it has missed this
-        // process, the marker exists by now.
-        if is_present(&stop_marker)? {
-            tracing::info!(node = %id, "stopped while starting");
             return Ok(());
         }
         #[cfg(target_os = "linux")]
@@ -106,20 +96,22 @@ impl NodeProcess {
         let process = Self { cluster: cluster.clone(), config, hooks };
         let hook_process = process.clone();
         set_stop_hook(Box::new(move || hook_process.prepare_machine_stop()));
-        let hook_process = process.clone();
-        // A node that blocks on a marker must keep its listener. The call below reports any error.
-        set_exit_hook(Box::new(move || _ = hook_process.cluster.directory.mark_stopped(id)));
+        let supervisors = cluster.supervisors.clone();
+        // A node whose supervisor hangs must keep its listener. The call below reports any error.
+        set_exit_hook(Box::new(move || _ = supervisors.disable_restarts(machine)));
         process.run_role(options, build_game)?;
         tracing::info!(node = %id, "stopping at an operator's request");
-        let neighbors = process.mark_machine_stopped()?;
+        let (topology, neighbors) = process.disable_restarts()?;
         // `down` stops the managers first, and then still needs the gateways.
-        if id.role == Role::Manager { Ok(()) } else { cluster.kill_nodes(&neighbors) }
+        match id.role {
+            Role::Manager => Ok(()),
+            _ => cluster.supervisors.stop_nodes(&topology, &neighbors),
+        }
     }
 
-    /// Also kills the neighbors that do not listen yet, since a tool takes those for stopped.
+    /// Also stops the neighbors that do not listen yet, since a tool takes those for stopped.
     fn prepare_machine_stop(&self) -> Result<()> {
-        let mut neighbors = self.mark_machine_stopped()?;
-        let topology = self.cluster.get_topology();
+        let (topology, mut neighbors) = self.disable_restarts()?;
         neighbors.retain(|node| {
             matches!(self.cluster.get_pid(*node), Ok(Some(_)))
                 && topology.nodes.get(node).is_some_and(|address| {
@@ -129,27 +121,21 @@ impl NodeProcess {
                     first.is_some_and(|it| TcpListener::bind(it).is_ok())
                 })
         });
-        self.cluster.kill_nodes(&neighbors)
+        self.cluster.supervisors.stop_nodes(&topology, &neighbors)
     }
 
     /// A request to stop is for a whole machine. Its sender cannot reach a node that waits for its
     /// restart, and may not know one that was added since it read the topology. Returns the
-    /// machine's other nodes.
-    fn mark_machine_stopped(&self) -> Result<Vec<NodeId>> {
+    /// machine's other nodes, and a topology that has them even if the machine was removed.
+    fn disable_restarts(&self) -> Result<(Topology, Vec<NodeId>)> {
         let Self { cluster, config: NodeConfig { id, topology, .. }, .. } = self;
-        let marked = cluster.directory.mark_stopped(*id);
+        let machine = topology.nodes[id].machine;
+        cluster.supervisors.disable_restarts(machine)?;
         cluster.reload_topology().unwrap_or_else(|error| tracing::warn!("{error:#}"));
         let topology = Topology::clone(topology).union(&cluster.get_topology());
-        let machine = topology.get_machine(*id);
-        let is_neighbor = |node: &NodeId| node != id && topology.get_machine(*node) == machine;
+        let is_neighbor = |node: &NodeId| node != id && topology.nodes[node].machine == machine;
         let neighbors = Vec::from_iter(topology.nodes.keys().copied().filter(is_neighbor));
-        let mark_stopped = |node: &NodeId| cluster.directory.mark_stopped(*node);
-        if let Err(error) = marked.and(neighbors.iter().try_for_each(mark_stopped)) {
-            // On a full disk, only the supervisors' exit keeps them from restarting the nodes.
-            tracing::error!("ending the supervisor: {error:#}");
-            cluster.release_supervisors([machine, None])?;
-        }
-        Ok(neighbors)
+        Ok((topology, neighbors))
     }
 
     fn run_role(

@@ -13,7 +13,7 @@ use worldcut_protocol::topology::Topology;
 
 use super::directory::ClusterDirectory;
 use super::supervisor::get_supervisor_name;
-use super::{Cluster, is_present, read_file, write_durably};
+use super::{Cluster, is_present, read_file, remove_if_present, write_durably};
 use crate::runtime::hash_executable;
 
 #[derive(Serialize, Deserialize)]
@@ -24,6 +24,12 @@ struct NodeConfigRecord {
 
 fn get_record_path(directory: &Path, node: NodeId) -> PathBuf {
     directory.join(format!("run/{node}.config"))
+}
+
+/// Removes the record of a `node` that has been stopped. A failing disk must not fail the stop.
+pub(super) fn remove_node_config(directory: &Path, node: NodeId) {
+    remove_if_present(&get_record_path(directory, node))
+        .unwrap_or_else(|it| tracing::warn!("{it:#}"));
 }
 
 /// Returns whether `node` runs, or a supervisor is about to restart it.
@@ -48,10 +54,8 @@ pub(super) fn list_node_configs(directory: &Path, topology: &Topology) -> Vec<St
     records.sort_by_key(|(write_time, ..)| Reverse(*write_time));
     let newest_text = records.first().map(|(.., record)| record.text.clone());
     records.retain(|(_, node, record)| {
-        // A node without a lock file is not local, so a stop leaves no marker for it.
-        let is_started = is_present(&directory.get_lock(node).0).unwrap_or(false)
-            && !is_present(&directory.get_stop_marker(node)).unwrap_or(true);
-        is_started
+        // A node without a lock file is not local, so a stop does not remove its record.
+        is_present(&directory.get_lock(node).0).unwrap_or(false)
             && hash_executable().is_ok_and(|hash| hash == record.executable_hash)
             && (newest_text.as_ref() == Some(&record.text)
                 || is_in_service(&directory, topology, *node))

@@ -11,7 +11,6 @@ use worldcut_protocol::protocol::admin::{AdminReply, RecoveryChoice};
 use worldcut_protocol::protocol::store_status::StoreStatus;
 
 use super::Cluster;
-use super::local_nodes::StartMode;
 use crate::admin::AdminClient;
 
 const QUORUM_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -81,7 +80,7 @@ impl Cluster {
             return Ok(());
         }
         self.stop_nodes(&managers)?;
-        self.start_nodes_with(&local, StartMode::ForcedVoters(&survivors))
+        self.start_forced_managers(&local, &survivors)
     }
 
     /// Describes a local store that runs and fails `has_reported`, if there is one.

@@ -2,13 +2,12 @@
 
 mod lease;
 
-use std::fs::{File, TryLockError};
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
+use worldcut_operations::supervisor::{Request, StartOptions, describe_stopped_machine};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState, ClusterStatus};
@@ -18,13 +17,15 @@ use worldcut_protocol::settings::TransportSettings;
 use worldcut_protocol::topology::MachineIndex;
 
 use self::lease::RestartLease;
-use super::{Cluster, format_machine, is_present, read_file, remove_if_present, write_durably};
+use super::supervisor::Connection;
+use super::{Cluster, format_machine};
 use crate::admin::AdminClient;
 use crate::runtime::{format_build, hash_file};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
-/// The contents of the marker of a restart that began under a supervisor.
-const SUPERVISED: &str = "supervised";
+/// How long after a renewal of the lease the supervisor may kill nodes. The lease lasts longer.
+const KILL_TIMEOUT: Duration = Duration::from_secs(10);
+const SUPERVISOR_EXITED: &str = "another command has stopped or replaced the supervisor";
 
 impl Cluster {
     /// Moves every shard off `machine`.
@@ -67,47 +68,29 @@ impl Cluster {
         timeout: Duration,
     ) -> Result<()> {
         self.config.check_misplaced_settings()?;
-        let mut stopped = self.list_stopped_nodes(&self.list_nodes(None)?)?;
         self.refresh_topology(admin).await?;
         let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
         ensure!(nodes.iter().all(|node| self.is_local(*node)), "run this command on {name}");
-        // `down` has also ended the supervisor, so nothing would restart the nodes after a crash.
-        ensure!(
-            !nodes.iter().all(|node| stopped.contains(node)),
-            "{name} is stopped; run `up --machine {name}` first"
-        );
-        let _lock = self.lock_restart(&name)?;
-        if is_present(&self.get_progress_path(&name))? {
-            self.check_supervisor(machine, &nodes)?;
-            self.resume_nodes(&nodes, &mut stopped).await?;
+        if self.supervisors.connect_to_machine(machine)?.is_none() {
+            let pids = nodes.iter().map(|node| self.get_pid(*node)).collect::<Result<Vec<_>>>()?;
+            ensure!(pids.iter().any(Option::is_some), describe_stopped_machine(machine));
+            ensure!(
+                !pids.contains(&None),
+                "{name} has lost its supervisor; run `up --machine {name}` first"
+            );
+            self.supervisors.spawn_supervisor(Some(machine), false)?;
         }
+        let (mut supervisor, state) =
+            self.supervisors.connect_to_machine(machine)?.context(SUPERVISOR_EXITED)?;
+        let options = self.supervisors.build_start_options(&supervisor, &state);
+        supervisor.send_request(&Request::BeginRestart { machine, options: options.clone() })?;
         let lease = RestartLease::acquire(admin, machine, timeout)
             .await
             .context("nothing was restarted")?;
-        let result = self.restart_under_lease(admin, machine, &lease, stopped, timeout).await;
+        let result =
+            self.restart_under_lease(admin, machine, &lease, supervisor, options, timeout).await;
         lease.release().await;
         result
-    }
-
-    /// Fails if a repeat would start one of `nodes` without the supervisor that the machine had.
-    fn check_supervisor(&self, machine: MachineIndex, nodes: &[NodeId]) -> Result<()> {
-        let name = format_machine(machine);
-        if read_file(&self.get_progress_path(&name))?.trim() == SUPERVISED
-            && !self.has_supervisor(machine)?
-        {
-            for node in nodes {
-                ensure!(
-                    self.directory.get_lock(node).is_held()?,
-                    "{name} has lost its supervisor; run `up --machine {name}` first"
-                );
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns the marker of an interrupted restart, which may have left a node stopped.
-    fn get_progress_path(&self, name: &str) -> PathBuf {
-        self.directory.join(format!("run/{name}.restarting"))
     }
 
     async fn restart_under_lease(
@@ -115,17 +98,16 @@ impl Cluster {
         admin: &AdminClient,
         machine: MachineIndex,
         lease: &RestartLease,
-        mut stopped: Vec<NodeId>,
+        mut supervisor: Connection,
+        options: StartOptions,
         timeout: Duration,
     ) -> Result<()> {
         let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
-        let progress_path = self.get_progress_path(&name);
         self.wait_until_healthy(admin, timeout).await.context("nothing was restarted")?;
         let generation = self.refresh_topology(admin).await?.generation;
         let status = admin.get_status().await?;
         self.check_routing(&status, &nodes)?;
         self.correct_routing(&status)?;
-        write_durably(&progress_path, if self.has_supervisor(machine)? { SUPERVISED } else { "" })?;
         let restart_nodes = async {
             let build_request = |server| AdminRequest::DrainForRestart { server };
             let drain_admin = admin.with_step_timeout(timeout);
@@ -136,8 +118,16 @@ impl Cluster {
                 lease.renew().await?;
                 // A rollback gives shards to a drained server if no other is left.
                 self.request_drains(&drain_admin, machine, build_request).await?;
+                let deadline =
+                    supervisor.get_state()?.context(SUPERVISOR_EXITED)?.time + KILL_TIMEOUT;
                 lease.renew().await?;
-                self.replace_processes(step, &mut stopped).await?;
+                let request =
+                    Request::Replace { nodes: step.into(), options: options.clone(), deadline };
+                supervisor.send_request(&request)?.context(SUPERVISOR_EXITED)?;
+                if step[0].role == Role::Manager {
+                    // A status does not name a manager's process, so the old one's contact must expire.
+                    sleep(self.config.get_settings().failure.get_timeout()).await;
+                }
                 self.wait_until_healthy(admin, timeout).await?;
                 self.wait_for_build(admin, step, timeout).await?;
             }
@@ -148,22 +138,10 @@ impl Cluster {
         restart_nodes
             .await
             .with_context(|| format!("{name} stays drained until a repeat or `machine undrain`"))?;
-        remove_if_present(&progress_path)?;
+        supervisor.send_request(&Request::FinishRestart { machine })?;
         let is_same_generation = self.refresh_topology(admin).await?.generation == generation;
         ensure!(is_same_generation, "{name} was restarted, but the world rolled back meanwhile");
         Ok(())
-    }
-
-    /// Excludes other restarts of the machine `name` until the file is closed. The first to finish
-    /// would undrain the servers that the other is about to kill.
-    fn lock_restart(&self, name: &str) -> Result<File> {
-        let path = self.directory.join(format!("run/{name}.restart-lock"));
-        let describe_failure = || format!("cannot lock {}", path.display());
-        let file = File::create(&path).with_context(describe_failure)?;
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another restart of {name} is running"),
-            result => result.map(|()| file).with_context(describe_failure),
-        }
     }
 
     /// Fails if `nodes` would restart with other routers than the rest use. The two parts could not
@@ -185,42 +163,15 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts `nodes`, and removes them from `stopped`, which has the nodes that were stopped before
-    /// this command. Fails if another command, such as `down`, has stopped one of them since.
-    async fn resume_nodes(&self, nodes: &[NodeId], stopped: &mut Vec<NodeId>) -> Result<()> {
-        for node in stopped.extract_if(.., |node| nodes.contains(node)) {
-            remove_if_present(&self.directory.get_stop_marker(node))?;
-        }
-        self.start_unless_stopped(nodes).await?;
-        let newly_stopped = self.list_stopped_nodes(nodes)?;
-        ensure!(
-            newly_stopped.is_empty(),
-            "another command has stopped {}",
-            join_names(newly_stopped)
-        );
-        Ok(())
-    }
-
-    async fn replace_processes(&self, nodes: &[NodeId], stopped: &mut Vec<NodeId>) -> Result<()> {
-        nodes.iter().try_for_each(|node| self.processes.link_executable(*node))?;
-        self.kill_nodes(nodes)?;
-        self.resume_nodes(nodes, stopped).await?;
-        if nodes[0].role == Role::Manager {
-            // A status does not name a manager's process, so the old one's contact must expire.
-            sleep(self.config.get_settings().failure.get_timeout()).await;
-        }
-        Ok(())
-    }
-
-    /// Fails unless `nodes` report this executable's build. A supervisor that cannot see its file, as
-    /// from another container, starts its own instead.
+    /// Fails unless `nodes` report this executable's build. In the supervisor's container, its path
+    /// may name another file.
     async fn wait_for_build(
         &self,
         admin: &AdminClient,
         nodes: &[NodeId],
         timeout: Duration,
     ) -> Result<()> {
-        let (start, expected) = (Instant::now(), hash_file(&self.processes.executable)?);
+        let (start, expected) = (Instant::now(), hash_file(&self.supervisors.executable)?);
         loop {
             let reported = admin.get_status().await?.nodes;
             let get_build = |node| reported.get(node).and_then(|status| status.build);
@@ -232,7 +183,7 @@ impl Cluster {
                 start.elapsed() < timeout,
                 "{others} did not start with build {}; can the supervisor read {}?",
                 format_build(expected),
-                self.processes.executable.display()
+                self.supervisors.executable.display()
             );
             sleep(POLL_PERIOD).await;
         }
@@ -241,7 +192,7 @@ impl Cluster {
     async fn wait_until_healthy(&self, admin: &AdminClient, timeout: Duration) -> Result<()> {
         let start = Instant::now();
         loop {
-            self.processes.check_children()?;
+            self.supervisors.check_started_nodes()?;
             match self.find_degradation(&admin.get_status().await?)? {
                 None => return Ok(()),
                 Some(cause) if start.elapsed() > timeout => bail!("after {timeout:?}, {cause}"),

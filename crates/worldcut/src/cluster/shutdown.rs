@@ -52,8 +52,7 @@ impl Cluster {
             Err(error) => Err(error),
         };
         stop.stop_nodes(|node| node.role != Role::Manager).await?;
-        self.stop_supervisors()?;
-        self.stop_remaining_nodes(None)?;
+        self.stop_all()?;
         let loss = "actions that were not yet durable may be lost";
         match (saved, stop.finish().await) {
             (Ok(snapshot), Ok(())) => Ok(Some(snapshot)),
@@ -126,7 +125,7 @@ impl Cluster {
         let mut states = admin.suspend_clients(self.list_role(Role::Gateway), duration).await;
         for (gateway, state) in &mut states {
             if !matches!(state, GatewayState::Suspended(_)) && self.can_signal(*gateway)? {
-                self.shut_down_nodes(&[*gateway])?;
+                self.stop_nodes(&[*gateway])?;
                 *state = GatewayState::Stopped;
             }
         }
@@ -160,28 +159,11 @@ impl Cluster {
         }
         // This fails for an unknown machine.
         self.list_nodes(Some(machine))?;
-        self.stop_supervisor(Some(machine))?;
         let admin = admin.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT);
         let mut stop = MachineStop::new(self, &admin, self.get_topology(), Some(machine));
         stop.stop_nodes(|_| true).await?;
-        self.stop_remaining_nodes(Some(machine))?;
+        self.stop_local_machines(Some(machine))?;
         stop.finish().await
-    }
-
-    /// Stops the local nodes of `machine` that have started since this process read the topology. A
-    /// supervisor saves the topology before it starts an added node.
-    fn stop_remaining_nodes(&self, machine: Option<MachineIndex>) -> Result<()> {
-        self.reload_topology()?;
-        for (node, address) in &self.get_topology().nodes {
-            if machine.is_none_or(|it| it == address.machine) && self.can_signal(*node)? {
-                self.shut_down_nodes(&[*node])?;
-            }
-        }
-        Ok(())
-    }
-
-    fn can_signal(&self, node: NodeId) -> Result<bool> {
-        Ok(self.is_local(node) && !self.directory.get_lock(node).is_held_in_other_namespace()?)
     }
 }
 

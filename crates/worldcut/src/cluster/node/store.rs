@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use tokio::sync::watch;
 use tokio::task::{spawn_blocking, spawn_local};
 use worldcut_protocol::codec;
-use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::topology::Topology;
 use worldcut_store::Store;
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,7 +17,6 @@ use super::NodeProcess;
 use crate::admin::AdminClient;
 use crate::cluster::TOPOLOGY_FILE;
 use crate::cluster::lifecycle::draw_delay;
-use crate::cluster::supervisor::CHECK_PERIOD;
 use crate::cluster::topology_file::StoredTopology;
 use crate::cluster::topology_sync::{load_topology, merge_topology};
 use crate::runtime::{Driver, block_on};
@@ -52,41 +50,13 @@ impl NodeProcess {
     }
 
     async fn follow_topology(self, mut receiver: watch::Receiver<Option<Arc<Topology>>>) {
-        let mut previous = self.cluster.get_topology();
         while receiver.changed().await.is_ok() {
             let Some(topology) = receiver.borrow_and_update().clone() else { continue };
-            if let Err(error) = self.synchronize_topology(topology.clone()).await {
+            if let Err(error) = self.synchronize_topology(topology).await {
                 tracing::warn!("cannot update {TOPOLOGY_FILE}: {error:#}");
                 tokio::time::sleep(RETRY_DELAY).await;
                 receiver.mark_changed();
-                continue;
             }
-            for manager in topology.list_nodes(Role::Manager) {
-                let is_colocated =
-                    topology.get_machine(manager) == topology.get_machine(self.config.id);
-                if is_colocated && !previous.nodes.contains_key(&manager) {
-                    let process = self.clone();
-                    std::thread::spawn(move || process.run_added_manager(manager));
-                }
-            }
-            previous = topology;
-        }
-    }
-
-    /// Runs a `manager` that the leader has added to this machine, unless a supervisor starts it.
-    /// It would outlive nodes that are [tied to a
-    /// process](crate::cluster::Cluster::tie_nodes_to_process), so those get none.
-    fn run_added_manager(&self, manager: NodeId) {
-        std::thread::sleep(CHECK_PERIOD * 5);
-        if self.cluster.is_local(manager)
-            || std::env::args_os().any(|argument| argument == "--exit-on-eof")
-        {
-            return;
-        }
-        if let Err(error) =
-            self.cluster.processes.spawn_node(manager, &[]).and_then(|mut child| Ok(child.wait()?))
-        {
-            tracing::error!(node = %manager, "{error:#}");
         }
     }
 

@@ -1,7 +1,7 @@
 //! Stops machines, and confirms the stop of remote ones.
 //!
-//! Only a running node can mark its machine as stopped. A machine whose nodes wait for their restart
-//! refuses connections just as a stopped one does, so a refusal alone confirms nothing.
+//! Only a running node can pass a remote request to its supervisor. A machine whose nodes wait for
+//! their restart refuses connections just as a stopped one does, so a refusal alone confirms nothing.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,13 +9,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
+use worldcut_operations::supervisor::{CHECK_PERIOD, MAX_RESTART_DELAY};
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::protocol::admin::AdminReply;
 use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use crate::admin::AdminClient;
-use crate::cluster::supervisor::{CHECK_PERIOD, MAX_RESTART_DELAY};
 use crate::cluster::{Cluster, format_machine};
 
 /// A node that waits for its restart listens again within this time.
@@ -28,7 +28,7 @@ pub(in crate::cluster) struct MachineStop<'a> {
     topology: Arc<Topology>,
     /// The machines to which [`Self::stop_nodes`] applies.
     targets: BTreeSet<MachineIndex>,
-    /// The machines that are not known to have stop markers.
+    /// The machines whose supervisors may still restart a node.
     unconfirmed: BTreeSet<MachineIndex>,
     /// The nodes that have not reacted to a request to stop.
     unreachable: Vec<NodeId>,
@@ -62,7 +62,7 @@ impl<'a> MachineStop<'a> {
                 false => remote.push(node),
             }
         }
-        self.cluster.shut_down_nodes(&local)?;
+        self.cluster.supervisors.stop_nodes(&self.topology, &local)?;
         let replies = self.admin.stop_machines(remote.clone()).await;
         let is_done = |node: &&NodeId| matches!(replies.get(node), Some(Some(AdminReply::Done)));
         for node in remote.iter().filter(is_done).chain(&local) {
