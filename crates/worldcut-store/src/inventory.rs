@@ -8,8 +8,9 @@ use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::inventory::{EpochSet, Fragment, Inventory, StoredHead};
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
 
-use super::Store;
-use super::index::Graph;
+use super::cluster_view::ClusterView;
+use super::index::{Graph, Index};
+use super::writer::Writer;
 
 const MAX_REMEMBERED_GENERATIONS: usize = 1024;
 
@@ -66,14 +67,14 @@ fn collect_fragments(graph: &Graph) -> Vec<Fragment> {
     fragments
 }
 
-impl Store {
-    pub(super) fn build_head(&self) -> StoredHead {
+impl ClusterView {
+    pub(super) fn build_head(&self, index: &Index, writer: &Writer) -> StoredHead {
         let copy = &self.catalog.copy;
         let placement = copy.placement.as_deref();
         let snapshots =
             copy.pins.snapshots.last().copied().into_iter().chain(placement.map(|it| it.base));
         let has_cut = self.get_directive().is_some_and(|it| it.cut > it.complete);
-        let graphs = self.index.graphs.iter().filter(|_| !has_cut);
+        let graphs = index.graphs.iter().filter(|_| !has_cut);
         let open_epochs = graphs.filter_map(|(shard, graph)| {
             let epochs = graph.list_reachable(Epoch::MAX);
             let epochs = EpochSet::from_iter(epochs.take_while(|it| *it > self.watermark.complete));
@@ -84,14 +85,14 @@ impl Store {
             highest_snapshot: snapshots
                 .fold(self.recovery_file.get_record().version.catalog.1, Epoch::max),
             open_epochs: open_epochs.collect(),
-            is_synced: self.unconfirmed.is_empty(),
+            is_synced: writer.unconfirmed.is_empty(),
         }
     }
 
-    pub(super) fn build_inventory(&self) -> Box<Inventory> {
+    pub(super) fn build_inventory(&self, index: &Index, writer: &Writer) -> Box<Inventory> {
         let (copy, watermark) = (&self.catalog.copy, self.watermark);
         let mut snapshots = copy.pins.snapshots.clone();
-        snapshots.extend([watermark.complete, self.synced_watermark.0.complete]);
+        snapshots.extend([watermark.complete, writer.synced_watermark.0.complete]);
         snapshots.extend(copy.placement.as_ref().map(|placement| placement.base));
         let current = copy.placement.iter().filter(|it| it.generation == watermark.generation);
         let record = self.recovery_file.get_record();
@@ -104,7 +105,7 @@ impl Store {
                 .chain(snapshots.iter().map(|epoch| *epoch..=*epoch)),
         );
         let complete = EpochSet::from_iter(known.clone());
-        let graphs = || self.index.graphs.iter().map(|(shard, graph)| (*shard, graph));
+        let graphs = || index.graphs.iter().map(|(shard, graph)| (*shard, graph));
         let ancestors = graphs().flat_map(|(_, graph)| list_complete_ancestors(graph, &complete));
         let epochs = graphs().map(|(shard, it)| (shard, it.list_reachable(Epoch::MAX).collect()));
         let fragments = graphs().map(|(shard, it)| (shard, collect_fragments(it)));

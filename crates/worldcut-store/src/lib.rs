@@ -1,8 +1,15 @@
 //! The store: keeps layers on one disk, serves them, compacts them, and repairs them from peers.
 //!
-//! Writes go through an `appender` into files of `frame`s, and enter the `index` once they are
-//! synced. The `requirements` say which snapshots the catalog needs; garbage collection, the
-//! compaction `policy` and `repair` all compare the index against them.
+//! [`Store`] routes messages and job results among these parts:
+//!
+//! | Type | Job |
+//! |---|---|
+//! | `Archive` | The files, the index of their layers, their damage, and deletions that need a proof |
+//! | `ClusterView` | The leader's directive and placement, and the snapshots that they require |
+//! | `Writer` | Appends servers' blocks, and acknowledges them once they are synced |
+//! | `Streams`, `Repairer` | Serve fetches, and fetch what this store lacks |
+//! | `Maintenance` | Garbage collection, compaction and scrubbing |
+//! | `Pacer` | The rate of all bulk work |
 //!
 //! A layer states a fact that never changes, so no removal is recorded on disk. A layer that
 //! reappears after a restart is correct, and garbage collection drops it again.
@@ -10,14 +17,15 @@
 #![warn(unreachable_pub)]
 
 mod appender;
+mod archive;
 mod authorization;
 mod batching;
 mod catalog_copy;
+mod cluster_view;
 mod compaction;
 mod damage;
 mod deletion;
-mod directives;
-mod disk_errors;
+mod disk_health;
 mod file;
 mod frame;
 mod holes;
@@ -47,7 +55,7 @@ mod tests;
 mod urgency;
 mod usage;
 mod void_epochs;
-mod writes;
+mod writer;
 
 use std::io;
 use std::sync::Arc;
@@ -56,10 +64,8 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use worldcut_protocol::bulk::Budget;
 use worldcut_protocol::disk::Disk;
-use worldcut_protocol::ids::{Epoch, Generation, NodeId};
-use worldcut_protocol::inventory::IdleTick;
+use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::node::{Effects, Node, NodeConfig, Time};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
@@ -69,29 +75,23 @@ use worldcut_protocol::protocol::storage::FetchRequest;
 use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::topology::Topology;
 
-use self::appender::{Appender, Commit};
-use self::authorization::{ImmutableEpochs, PendingWrites};
-use self::batching::Arrivals;
-use self::catalog_copy::CatalogFile;
-use self::compaction::{Compactor, Outcome};
-use self::damage::Damage;
+use self::appender::{Commit, Waiter};
+use self::archive::Archive;
+use self::cluster_view::ClusterView;
+use self::compaction::Outcome;
 use self::deletion::Deletions;
-use self::disk_errors::WriteFailure;
-use self::file::{File, FileKind, FileTable, StoredBlock};
-use self::frame::{Record, Watermark};
-use self::index::Index;
-use self::inventory::Completions;
-use self::log_cache::LogCache;
+use self::file::{File, FileKind};
+use self::maintenance::Maintenance;
 pub use self::reader::ArchiveReader;
 use self::record_retry::{RecordReads, RecordRetry};
-use self::recovery_file::RecoveryFile;
 use self::repair::Repairer;
-use self::reports::Reports;
-use self::requirements::Requirements;
 use self::scan::FileScan;
-use self::scrub::{ScrubStep, Scrubber};
+use self::scrub::ScrubStep;
 use self::startup_scan::StartupScan;
 use self::streams::{ChunkRead, ReadClass, Streams};
+use self::urgency::{Pacer, classify_fetch};
+use self::void_epochs::VoidEpochs;
+use self::writer::Writer;
 
 const STATUS_HEARTBEATS: u64 = 2;
 
@@ -116,64 +116,16 @@ enum Event {
 /// The store's state machine.
 pub struct Store {
     config: NodeConfig,
-    random: Pcg64Mcg,
-    files: FileTable,
-    index: Index,
-    pending_writes: PendingWrites,
-    immutable_epochs: ImmutableEpochs,
-    log: Appender,
-    arrivals: Arrivals,
-    reports: Reports,
-    bulk: Appender,
-    streams: Streams,
-    compactor: Compactor,
-    /// The running jobs that remove files.
-    removal_count: usize,
-    repairer: Repairer,
-    scrubber: Scrubber,
-    damage: Damage,
-    deletions: Deletions,
+    archive: Archive,
+    view: ClusterView,
     record_retry: RecordRetry,
-    /// The bulk budget of the store's machine.
-    budget: Budget,
-    /// When the world last ran with no snapshot open.
-    last_without_open_snapshot: Time,
-    /// When at most one log last waited for compaction.
-    last_without_backlog: Time,
-    recovering_until: Time,
-    log_cache: LogCache,
-    catalog: CatalogFile,
-    recovery_file: RecoveryFile,
-    /// The leader's history lacks snapshots that this store has, so the store takes no part in it.
-    is_diverged: bool,
-    /// See [`StartupScan::unconfirmed`]. They lead every log frame until one succeeds.
-    unconfirmed: Vec<Record>,
-    /// See [`StartupScan::displaced_blocks`]. They keep their files until then.
-    displaced_blocks: Vec<Arc<StoredBlock>>,
-    /// The sender and contents of the newest directive.
-    leader: Option<(NodeId, Directive)>,
-    placement: Option<Arc<Placement>>,
-    requirements: Option<Requirements>,
-    /// The newest generation that a leader has announced.
-    generation: Generation,
-    watermark: Watermark,
-    completions: Completions,
-    /// From the newest directive of the store's own history.
-    idle_tick: IdleTick,
-    /// The newest watermark on disk, and the file that is kept because it holds it.
-    synced_watermark: (Watermark, Option<Arc<File>>),
-    /// The last log frame took longer than the failure timeout, so the next one probably does too.
-    was_log_overdue: bool,
-    /// The last log frame took over `MAX_REPLICA_LAG`.
-    was_log_slow: bool,
-    write_failure: Option<WriteFailure>,
-    /// The first of the read-backs that have failed since the last successful write.
-    read_failure: Option<WriteFailure>,
-    disk_error: Option<String>,
+    writer: Writer,
+    streams: Streams,
+    repairer: Repairer,
+    maintenance: Maintenance,
+    pacer: Pacer,
     heartbeat_count: u64,
     next_heartbeat: Time,
-    is_status_due: bool,
-    is_repair_due: bool,
 }
 
 impl Store {
@@ -184,57 +136,141 @@ impl Store {
     pub fn open(config: NodeConfig, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let scan = StartupScan::read(disk.clone())?;
         let mut random = Pcg64Mcg::seed_from_u64(config.incarnation);
-        let mut log = Appender::new(FileKind::Log, &config, Pcg64Mcg::from_rng(&mut random));
-        if !scan.unconfirmed.is_empty() || !scan.damage.is_empty() {
-            log.enqueue(scan.unconfirmed.clone(), None);
-        }
-        Ok(Self {
-            files: scan.files,
-            index: scan.index,
-            pending_writes: PendingWrites::default(),
-            immutable_epochs: ImmutableEpochs::new(scan.watermark),
-            log,
-            arrivals: Arrivals::default(),
-            reports: Reports::default(),
-            bulk: Appender::new(FileKind::Bulk, &config, Pcg64Mcg::from_rng(&mut random)),
-            streams: Streams::new(random.random(), config.settings.failure.get_timeout()),
-            compactor: Compactor::new(&config.settings.store),
-            removal_count: 0,
-            repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
-            scrubber: Scrubber::new(&config.settings),
-            damage: scan.damage,
-            deletions: Deletions::default(),
+        let StartupScan { files, index, damage, .. } = scan;
+        let mut store = Self {
+            archive: Archive { files, index, damage, deletions: Deletions::default() },
+            view: ClusterView::open(config.id, disk, scan.watermark)?,
             record_retry: RecordRetry::default(),
-            budget: Budget::new(&config.settings.store),
-            last_without_open_snapshot: Time::ZERO,
-            last_without_backlog: Time::ZERO,
-            recovering_until: Time::ZERO,
-            log_cache: LogCache::default(),
-            recovery_file: RecoveryFile::open(disk.clone())?,
-            catalog: CatalogFile::open(disk, scan.watermark.complete > 0)?,
-            is_diverged: false,
-            unconfirmed: scan.unconfirmed,
-            displaced_blocks: scan.displaced_blocks,
-            leader: None,
-            placement: None,
-            requirements: None,
-            generation: scan.watermark.generation,
-            watermark: scan.watermark,
-            completions: Completions::default(),
-            idle_tick: IdleTick::default(),
-            synced_watermark: (scan.watermark, scan.watermark_file),
-            was_log_overdue: false,
-            was_log_slow: false,
-            write_failure: None,
-            read_failure: None,
-            disk_error: None,
+            writer: Writer::new(&config, (scan.watermark, scan.watermark_file), &mut random),
+            streams: Streams::new(random.random(), config.settings.failure.get_timeout()),
+            repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
+            maintenance: Maintenance::new(&config.settings, random),
+            pacer: Pacer::new(&config.settings.store),
             heartbeat_count: 0,
             next_heartbeat: Time::ZERO,
-            is_status_due: false,
-            is_repair_due: false,
             config,
-            random,
-        })
+        };
+        store.writer.confirm_blocks(scan.unconfirmed, scan.displaced_blocks);
+        if !store.archive.damage.is_empty() {
+            store.check_disk_after_damage();
+        }
+        Ok(store)
+    }
+
+    fn handle_directive(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        directive: Directive,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        if self.view.follow_directive(from, directive, effects) {
+            self.view.update_requirements(now, &mut self.archive.index, &mut self.repairer);
+        }
+    }
+
+    fn handle_placement(
+        &mut self,
+        now: Time,
+        new: Arc<Placement>,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let Self { archive, view, writer, repairer, .. } = self;
+        if self.record_retry.must_read_before_adopting(now, &new, view, &archive.damage)
+            || !view.check_placement(&new)
+        {
+            return;
+        }
+        if view.placement.as_ref().is_some_and(|old| old.generation < new.generation) {
+            self.maintenance.yield_to_rollback(now, &mut self.pacer);
+        }
+        for void in VoidEpochs::list_reassigned(view, &new, archive.files.get_last_number()) {
+            tracing::info!(
+                "discarding any layers of epochs {:?}, which change their history",
+                void.epochs
+            );
+            repairer.abort_repairs(now);
+            writer.discard_void_layers(&void);
+            view.catalog.unsynced_markers.push(void.get_marker_name());
+            archive.index.add_void_epochs(void);
+        }
+        let writes = writer.pending_writes.take_authorized(&new);
+        view.adopt_placement(new, effects);
+        view.update_requirements(now, &mut archive.index, repairer);
+        for (server, write) in writes {
+            writer.handle_write(now, (server, write), archive, view, repairer, effects);
+        }
+    }
+
+    fn handle_commit(&mut self, now: Time, commit: Commit, effects: &mut Effects<StoreEvent>) {
+        let Self { archive, view, writer, repairer, .. } = self;
+        let log_file = (commit.file.kind == FileKind::Log).then(|| commit.file.clone());
+        let waiters = writer.finish_frame(now, commit, archive);
+        match (&waiters, log_file) {
+            (Some(waiters), Some(file)) => {
+                self.pacer.record_log_frame(now, writer.health.log_duration, file, effects);
+                writer.report_sync(waiters, &archive.index, view, effects);
+            }
+            (None, None) => repairer.abort_repairs(now),
+            _ => {}
+        }
+        for waiter in waiters.into_iter().flatten() {
+            match waiter {
+                Waiter::Repair { fetch_id } => repairer.finish_repair(fetch_id),
+                waiter => writer.acknowledge_write(waiter, &archive.index, view, effects),
+            }
+        }
+        self.update_disk_error(now);
+    }
+
+    fn handle_compaction(
+        &mut self,
+        now: Time,
+        outcome: Outcome,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        if let Some(error) = &outcome.write_error {
+            self.writer.health.record_write_failure(now, error, 0);
+        }
+        if !outcome.read_errors.is_empty() {
+            self.check_disk_after_damage();
+        }
+        let budget = &mut self.pacer.budget;
+        self.maintenance.finish_compaction(now, outcome, &mut self.archive, &self.view, budget);
+        self.update_disk_error(now);
+        self.start_background_work(now, effects);
+    }
+
+    fn start_background_work(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        let budget = &mut self.pacer.budget;
+        self.maintenance.start_jobs(now, &mut self.archive, &self.view, budget, effects);
+    }
+
+    /// Writes an empty frame, which shows whether the disk can read back what it writes, and saves the
+    /// watermark outside the damaged file.
+    fn check_disk_after_damage(&mut self) {
+        self.writer.log.enqueue(Vec::new(), None);
+        self.view.is_status_due = true;
+    }
+
+    fn handle_verification(&mut self, now: Time, scan: FileScan) {
+        let Self { archive, view, writer, .. } = self;
+        let file = scan.file.clone();
+        // A watermark is only comparable within the history in which it was written.
+        if let Some(watermark) = scan.watermark.filter(|_| !view.catalog.has_changed_history) {
+            view.watermark = view.watermark.max(watermark);
+            view.generation = view.generation.max(watermark.generation);
+            if watermark > writer.synced_watermark.0 {
+                writer.synced_watermark = (watermark, Some(file.clone()));
+            }
+        }
+        let records = archive.damage.finish_verification(now, scan, &mut archive.index);
+        writer.confirm_blocks(records, Vec::new());
+        if file.is_draining.load(Relaxed) && file.has_live_blocks() {
+            // The blocks behind a damaged frame count again only once they have been moved.
+            self.maintenance.compactor.resume_plans();
+        }
+        (view.is_status_due, self.repairer.is_schedule_due) = (true, true);
     }
 
     fn handle_fetch(
@@ -245,55 +281,50 @@ impl Store {
         effects: &mut Effects<StoreEvent>,
     ) {
         // The store may yet learn of the history, so it does not answer that it lacks the snapshot.
-        let snapshot = self.catalog.copy.get_lineage().map(|lineage| lineage.locate(request.to));
+        let snapshot =
+            self.view.catalog.copy.get_lineage().map(|lineage| lineage.locate(request.to));
         if snapshot.is_none_or(|snapshot| snapshot.history != request.history) {
             return;
         }
-        let class = self.classify_fetch(client, request.shard);
+        let class = classify_fetch(client, request.shard, &self.view, &self.repairer);
         if !matches!(class, ReadClass::Paced(_)) {
-            self.yield_to_recovery(now);
+            self.maintenance.yield_to_loads(now, &mut self.pacer);
         }
         let graph = (
-            self.index.get_graph(request.shard),
-            !self.damage.has_unreadable_layers(Some(request.shard)),
+            self.archive.index.get_graph(request.shard),
+            !self.archive.damage.has_unreadable_layers(Some(request.shard)),
         );
         self.streams.handle_request(now, client, request, class, graph, effects);
-    }
-
-    /// Returns the watermark for a new frame.
-    fn get_frame_watermark(&self) -> Watermark {
-        if self.catalog.is_generation_synced() { self.watermark } else { self.synced_watermark.0 }
     }
 
     fn run_heartbeat(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
         self.next_heartbeat = now + self.config.settings.failure.get_heartbeat_period();
         self.heartbeat_count += 1;
-        self.is_status_due |= self.heartbeat_count.is_multiple_of(STATUS_HEARTBEATS);
-        self.is_repair_due = true;
+        self.view.is_status_due |= self.heartbeat_count.is_multiple_of(STATUS_HEARTBEATS);
+        self.repairer.is_schedule_due = true;
         self.streams.expire_streams(now);
-        self.pending_writes.expire_writes(now);
-        self.repairer.expire_base_writes(now, &self.bulk);
-        self.immutable_epochs.advance_time(now, self.watermark);
-        self.start_record_retry(now, effects);
-        if let Some(requirements) = &mut self.requirements {
-            requirements.is_low_on_space = self.files.space.is_low();
+        self.writer.run_heartbeat(now, &self.view);
+        self.repairer.expire_base_writes(now, &self.writer.bulk);
+        self.record_retry.start_attempt(now, &mut self.view, effects);
+        if let Some(requirements) = &mut self.view.requirements {
+            requirements.is_low_on_space = self.archive.files.space.is_low();
             requirements.advance_time(
                 now,
                 Duration::from_millis(self.config.settings.store.merge_delay_ms),
             );
         }
-        self.sweep_shards(now);
-        self.refresh_free_bytes(effects);
-        self.update_urgencies(now);
+        self.maintenance.sweep_shards(now, self.heartbeat_count, &mut self.archive, &self.view);
+        self.archive.refresh_free_bytes(self.heartbeat_count, effects);
+        self.pacer.update_urgencies(now, &self.archive.files, &self.view, &self.repairer);
         self.start_background_work(now, effects);
-        self.check_disk(now);
-        self.catalog.poll(effects);
-        self.remove_unused_files(now, effects);
+        self.update_disk_error(now);
+        self.view.catalog.poll(effects);
+        self.maintenance.remove_unused_files(now, &mut self.archive.files, &self.view, effects);
     }
 
     /// Returns the topology of the newest placement that the store has received.
     pub fn get_topology(&self) -> Option<&Arc<Topology>> {
-        self.placement.as_ref().map(|placement| &placement.topology)
+        self.view.placement.as_ref().map(|placement| &placement.topology)
     }
 }
 
@@ -308,29 +339,36 @@ impl Node for Store {
         effects: &mut Effects<StoreEvent>,
     ) {
         match message {
-            Message::Write(_) | Message::Fetch(_) if self.is_diverged => {}
+            Message::Write(_) | Message::Fetch(_) if self.view.is_diverged => {}
             Message::AdminRequest { request_id, .. } => {
-                let status =
-                    StoreStatus { inventory: Some(self.build_inventory()), ..self.build_status() };
+                let inventory = Some(self.view.build_inventory(&self.archive.index, &self.writer));
+                let status = StoreStatus { inventory, ..self.build_status() };
                 let reply = AdminReply::Store(Box::new(status));
                 effects.send(from, Message::AdminReply { request_id, reply });
             }
-            Message::Write(write) => self.handle_write(now, from, write, effects),
+            Message::Write(write) => {
+                let Self { archive, view, writer, repairer, .. } = self;
+                writer.handle_write(now, (from, write), archive, view, repairer, effects);
+            }
             Message::Fetch(request) => self.handle_fetch(now, from, request, effects),
             Message::BulkReport(report) => {
-                let grant = self.budget.handle_report(now, from, report);
+                let grant = self.pacer.budget.handle_report(now, from, report);
                 effects.sends.extend(grant.map(|grant| (from, Message::BulkGrant(grant))));
             }
             Message::RecoveryRecord(record)
-                if Some(record.history) == self.catalog.get_history() =>
+                if Some(record.history) == self.view.catalog.get_history() =>
             {
-                self.recovery_file.follow_record(&record)
+                self.view.recovery_file.follow_record(&record)
             }
             Message::RepairPlan(plan) => {
                 self.repairer.set_plan(plan, now + self.config.settings.failure.get_timeout());
-                self.is_repair_due = true;
+                self.repairer.is_schedule_due = true;
             }
-            Message::DeletionProof(proof) => self.handle_deletion_proof(now, &proof),
+            Message::DeletionProof(proof) if proof.incarnation == self.config.incarnation => {
+                if let Some(requirements) = self.view.get_current_requirements() {
+                    self.archive.apply_proof(now, &proof, requirements);
+                }
+            }
             Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.repairer.handle_reply(now, from, reply),
             Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
@@ -344,22 +382,34 @@ impl Node for Store {
             Event::Committed(commit) => self.handle_commit(now, commit, effects),
             Event::ChunkRead(read) => {
                 if let Err(error) = self.streams.handle_read(read, effects) {
-                    self.handle_read_error(error);
+                    self.archive.handle_read_error(error);
+                    self.check_disk_after_damage();
                 }
             }
             Event::Compacted(outcome) => self.handle_compaction(now, outcome, effects),
-            Event::Scrubbed(step) => self.handle_scrub_step(&step),
+            Event::Scrubbed(step) => {
+                self.maintenance.scrubber.finish_step(&step, &mut self.pacer.budget);
+                if let Err(fault) = &step.result {
+                    self.archive.handle_scrub_fault(&step.file, fault);
+                    self.check_disk_after_damage();
+                }
+            }
             Event::Verified(scan) => self.handle_verification(now, scan),
             Event::CatalogWritten(result) => {
-                self.is_status_due |= result.is_ok();
-                self.catalog.handle_write(result, effects);
+                self.view.is_status_due |= result.is_ok();
+                self.view.catalog.handle_write(result, effects);
             }
             Event::RecoveryFileWritten(result) => {
-                self.is_status_due |= result.is_ok();
-                self.recovery_file.handle_write(result);
+                self.view.is_status_due |= result.is_ok();
+                self.view.recovery_file.handle_write(result);
             }
-            Event::RecordsRead(reads) => self.handle_record_reads(now, reads),
-            Event::Removed(failed_files) => self.handle_removal(now, failed_files, effects),
+            Event::RecordsRead(reads) => self.record_retry.handle_reads(now, reads, &mut self.view),
+            Event::Removed(failed_files) => {
+                self.maintenance.finish_removal(now, failed_files, &mut self.archive.files);
+                if self.archive.files.space.is_low() {
+                    self.start_background_work(now, effects);
+                }
+            }
             Event::Finished => {}
         }
     }
@@ -369,46 +419,44 @@ impl Node for Store {
     }
 
     fn get_complete_epoch(&self) -> Epoch {
-        self.watermark.complete
+        self.view.watermark.complete
     }
 
     fn poll(&mut self, now: Time, effects: &mut Effects<StoreEvent>) -> Time {
-        self.budget.advance_time(now);
-        self.recovery_file.poll(now >= self.next_heartbeat, effects);
+        self.pacer.budget.advance_time(now);
+        self.view.recovery_file.poll(now >= self.next_heartbeat, effects);
         if now >= self.next_heartbeat {
             self.run_heartbeat(now, effects);
         }
-        let must_read_back = !self.damage.is_empty() || self.read_failure.is_some();
-        self.files.shared.must_read_back.store(must_read_back, Relaxed);
-        self.log.poll(now, self.get_frame_watermark(), &mut self.files, effects);
-        let mut deadline = self.streams.poll(now, &mut self.budget, effects);
-        if std::mem::take(&mut self.is_repair_due)
-            && self.catalog.unsynced_markers.is_empty()
-            && let Some(requirements) = &self.requirements
+        let mut deadline = self.streams.poll(now, &mut self.pacer.budget, effects);
+        if std::mem::take(&mut self.repairer.is_schedule_due)
+            && self.view.catalog.unsynced_markers.is_empty()
+            && let Some(requirements) = &self.view.requirements
         {
             self.repairer.schedule_repairs(
                 now,
-                &self.index,
+                &self.archive.index,
                 requirements,
-                &self.log,
-                self.was_log_slow,
+                &self.writer.log,
+                self.writer.health.is_slow(),
             );
         }
-        let (budget, sends) = (&mut self.budget, &mut effects.sends);
-        deadline =
-            deadline.min(self.repairer.poll(now, budget, &self.files.space, &mut self.bulk, sends));
-        deadline = deadline.min(self.reports.poll(now, self.watermark.complete, effects));
-        if self.unconfirmed.is_empty() {
-            self.bulk.poll(now, self.get_frame_watermark(), &mut self.files, effects);
-            deadline = deadline.min(self.bulk.get_deadline());
-        }
-        self.damage.start_verification(now, effects);
-        if let Some((leader, _)) = self.leader
-            && !self.is_fence_unsaved()
-            && std::mem::take(&mut self.is_status_due)
+        let (budget, sends) = (&mut self.pacer.budget, &mut effects.sends);
+        deadline = deadline.min(self.repairer.poll(
+            now,
+            budget,
+            &self.archive.files.space,
+            &mut self.writer.bulk,
+            sends,
+        ));
+        deadline = deadline.min(self.writer.poll(now, &mut self.archive, &self.view, effects));
+        self.archive.damage.start_verification(now, effects);
+        if let Some((leader, _)) = self.view.leader
+            && !self.view.is_fence_unsaved()
+            && std::mem::take(&mut self.view.is_status_due)
         {
             effects.send(leader, Message::StoreStatus(Box::new(self.build_status())));
         }
-        self.next_heartbeat.min(self.log.get_deadline()).min(deadline)
+        self.next_heartbeat.min(deadline)
     }
 }

@@ -1,39 +1,73 @@
-//! Schedules garbage collection, compaction and scrubbing, and delays them during a recovery.
+//! Schedules garbage collection, compaction, scrubbing and the removal of files.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::RngExt;
-use worldcut_protocol::bulk::Work;
+use rand_pcg::Pcg64Mcg;
+use worldcut_protocol::bulk::{Budget, Work};
 use worldcut_protocol::node::{Effects, JobClass, Time};
-use worldcut_protocol::protocol::store_status::DeletionProof;
+use worldcut_protocol::settings::Settings;
 
-use super::compaction::Outcome;
-use super::file::{File, ReadError};
+use super::archive::Archive;
+use super::cluster_view::ClusterView;
+use super::compaction::{Compactor, Outcome};
+use super::file::{File, FileTable};
 use super::holes::plan_holes;
-use super::scan::FileScan;
-use super::scrub::ScrubStep;
-use super::{Event, Store, StoreEvent};
+use super::scrub::Scrubber;
+use super::urgency::Pacer;
+use super::{Event, StoreEvent};
 
 /// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
 /// takes a share of the shards, so that no call is long.
 const SWEEPS_PER_SEGMENT: u64 = 4;
 
-/// How long a recovery counts as going on after its last sign. Clients resubmit in this time.
-pub(super) const RECOVERY_DURATION: Duration = Duration::from_secs(2);
+/// How long servers count as loading after a rollback or a fetch. Clients resubmit in this time.
+pub(super) const LOADING_DURATION: Duration = Duration::from_secs(2);
 
-impl Store {
-    pub(super) fn start_background_work(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
-        self.scrubber.poll(now, &mut self.budget, &self.files, effects);
-        if self.files.space.is_low() {
+pub(super) struct Maintenance {
+    pub compactor: Compactor,
+    pub scrubber: Scrubber,
+    /// The running jobs that remove files, or the garbage in them.
+    removal_count: usize,
+    /// The number of heartbeats in which garbage collection visits every shard.
+    sweep_heartbeat_count: u64,
+    merge_delay_ms: u64,
+    random: Pcg64Mcg,
+}
+
+impl Maintenance {
+    pub(super) fn new(settings: &Settings, random: Pcg64Mcg) -> Self {
+        let sweep_ms = settings.store.segment_age_ms / SWEEPS_PER_SEGMENT;
+        let heartbeat_ms = settings.failure.get_heartbeat_period().as_millis() as u64;
+        Self {
+            compactor: Compactor::new(&settings.store),
+            scrubber: Scrubber::new(settings),
+            removal_count: 0,
+            sweep_heartbeat_count: (sweep_ms / heartbeat_ms).max(1),
+            merge_delay_ms: settings.store.merge_delay_ms,
+            random,
+        }
+    }
+
+    pub(super) fn start_jobs(
+        &mut self,
+        now: Time,
+        archive: &mut Archive,
+        view: &ClusterView,
+        budget: &mut Budget,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let Archive { files, index, .. } = archive;
+        self.scrubber.poll(now, budget, files, effects);
+        if files.space.is_low() {
             // Successive plans would fill the disk before the files that they have emptied are gone.
-            self.remove_unused_files(now, effects);
+            self.remove_unused_files(now, files, view, effects);
             if self.removal_count > 0 {
                 return;
             }
-            if let Some(punch_holes) = plan_holes(&self.files, &self.index) {
+            if let Some(punch_holes) = plan_holes(files, index) {
                 self.removal_count += 1;
                 return effects.spawn(JobClass::Background, || {
                     punch_holes();
@@ -41,26 +75,25 @@ impl Store {
                 });
             }
         }
-
-        let requirements = self.requirements.as_ref().filter(|it| it.is_current(self.watermark));
-        if let Some(requirements) = requirements.filter(|_| self.catalog.is_generation_synced())
-            && self.compactor.admit_plan(now, requirements, &mut self.files, &mut self.budget)
+        if let Some(requirements) = view.get_current_requirements()
+            && view.catalog.is_generation_synced()
+            && self.compactor.admit_plan(now, requirements, files, budget)
         {
             let variant = self.random.random_range(1..=u64::MAX);
-            self.compactor.start_plan(
-                now,
-                &mut self.index,
-                requirements,
-                &mut self.files,
-                variant,
-                effects,
-            );
+            self.compactor.start_plan(now, index, requirements, files, variant, effects);
         }
     }
 
-    pub(super) fn remove_unused_files(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
-        let unused_files = self.files.take_unused_files(now);
-        self.files.space.set_archive_bytes(self.get_disk_bytes());
+    pub(super) fn remove_unused_files(
+        &mut self,
+        now: Time,
+        files: &mut FileTable,
+        view: &ClusterView,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let unused_files = files.take_unused_files(now);
+        // This must equal `StoreStatus::disk_bytes`, so that the leader agrees on whether space is low.
+        files.space.set_archive_bytes(files.get_disk_bytes() + view.catalog.byte_count);
         if !unused_files.is_empty() {
             self.removal_count += 1;
             effects.spawn(JobClass::Background, move || {
@@ -69,133 +102,68 @@ impl Store {
         }
     }
 
-    pub(super) fn handle_removal(
+    pub(super) fn finish_removal(
         &mut self,
         now: Time,
         failed_files: Vec<Arc<File>>,
-        effects: &mut Effects<StoreEvent>,
+        files: &mut FileTable,
     ) {
         self.removal_count -= 1;
-        self.files.retry_removals(now, failed_files);
-        if self.files.space.is_low() {
-            self.start_background_work(now, effects);
-        }
+        files.retry_removals(now, failed_files);
     }
 
-    pub(super) fn handle_compaction(
+    /// Indexes the output of a compaction, and drops the inputs that it supersedes.
+    pub(super) fn finish_compaction(
         &mut self,
         now: Time,
         outcome: Outcome,
-        effects: &mut Effects<StoreEvent>,
+        archive: &mut Archive,
+        view: &ClusterView,
+        budget: &mut Budget,
     ) {
         self.compactor.handle_outcome(now, &outcome);
         let lengths = outcome.blocks.iter().map(|block| u64::from(block.entry.length));
-        self.budget.charge_bytes(Work::Compaction, lengths.sum());
-        if let Some(error) = &outcome.write_error {
-            self.record_write_failure(now, error, 0);
-        }
-        for error in outcome.read_errors {
-            self.handle_read_error(error);
-        }
-
+        budget.charge_bytes(Work::Compaction, lengths.sum());
+        outcome.read_errors.into_iter().for_each(|error| archive.handle_read_error(error));
         let shards: BTreeSet<_> = outcome.blocks.iter().map(|b| b.entry.key.id.shard).collect();
-        self.index.insert_blocks(now, outcome.blocks);
-        if let Some(requirements) =
-            self.requirements.as_ref().filter(|it| it.is_current(self.watermark))
-        {
-            for shard in shards {
-                self.index
-                    .graphs
-                    .entry(shard)
-                    .and_modify(|graph| requirements.collect_garbage(now, graph));
-            }
-        }
-        self.start_background_work(now, effects);
-    }
-
-    /// Collects garbage in this heartbeat's share of the shards.
-    pub(super) fn sweep_shards(&mut self, now: Time) {
-        let Some(requirements) =
-            self.requirements.as_ref().filter(|it| it.is_current(self.watermark))
-        else {
-            return;
-        };
-        let sweep_ms = self.config.settings.store.segment_age_ms / SWEEPS_PER_SEGMENT;
-        let period = self.config.settings.failure.get_heartbeat_period();
-        let phase_count = (sweep_ms / period.as_millis() as u64).max(1);
-        let phase = self.heartbeat_count % phase_count;
-        let graphs =
-            self.index.graphs.values_mut().skip(phase as usize).step_by(phase_count as usize);
-        graphs.for_each(|graph| requirements.collect_garbage(now, graph));
-        self.damage.record_heads(requirements, &self.index);
-        self.deletions.update_request(now, requirements, &self.index, &self.damage);
-    }
-
-    pub(super) fn handle_deletion_proof(&mut self, now: Time, proof: &DeletionProof) {
-        let requirements = self.requirements.as_ref().filter(|it| it.is_current(self.watermark));
-        if let Some(requirements) = requirements
-            && proof.incarnation == self.config.incarnation
-        {
-            self.deletions.apply_proof(now, proof, requirements, &mut self.index, &mut self.damage);
+        archive.index.insert_blocks(now, outcome.blocks);
+        let Some(requirements) = view.get_current_requirements() else { return };
+        for shard in shards {
+            let graph = archive.index.graphs.entry(shard);
+            graph.and_modify(|graph| requirements.collect_garbage(now, graph));
         }
     }
 
-    pub(super) fn handle_read_error(&mut self, error: ReadError) {
-        self.damage.handle_read_error(error, &mut self.index);
-        self.react_to_damage();
-    }
-
-    pub(super) fn handle_scrub_step(&mut self, step: &ScrubStep) {
-        self.scrubber.finish_step(step, &mut self.budget);
-        if let Err(fault) = &step.result {
-            self.damage.handle_fault(&step.file, fault, &mut self.index);
-            self.react_to_damage();
+    /// Collects garbage in the share of the shards that belongs to heartbeat `heartbeat_count`.
+    pub(super) fn sweep_shards(
+        &self,
+        now: Time,
+        heartbeat_count: u64,
+        archive: &mut Archive,
+        view: &ClusterView,
+    ) {
+        let Some(requirements) = view.get_current_requirements() else { return };
+        let first_index = (heartbeat_count % self.sweep_heartbeat_count) as usize;
+        let graphs = archive.index.graphs.values_mut().skip(first_index);
+        for graph in graphs.step_by(self.sweep_heartbeat_count as usize) {
+            requirements.collect_garbage(now, graph);
         }
-    }
-
-    /// The empty frame shows whether the disk can read back what it writes, and saves the watermark
-    /// outside the damaged file.
-    fn react_to_damage(&mut self) {
-        self.deletions.withdraw_request();
-        self.log.enqueue(Vec::new(), None);
-        self.is_status_due = true;
-    }
-
-    pub(super) fn handle_verification(&mut self, now: Time, scan: FileScan) {
-        // A watermark is only comparable within the history in which it was written.
-        if let Some(watermark) = scan.watermark.filter(|_| !self.catalog.has_changed_history) {
-            self.watermark = self.watermark.max(watermark);
-            self.generation = self.generation.max(watermark.generation);
-            if watermark > self.synced_watermark.0 {
-                self.synced_watermark = (watermark, Some(scan.file.clone()));
-            }
-        }
-        let file = scan.file.clone();
-        let records = self.damage.finish_verification(now, scan, &mut self.index);
-        if file.is_draining.load(Relaxed) && file.has_live_blocks() {
-            // The blocks behind a damaged frame count again only once they have been moved.
-            self.compactor.resume_plans();
-        }
-        if !records.is_empty() {
-            self.unconfirmed.extend(records.iter().cloned());
-            self.log.enqueue(records, None);
-        }
-        (self.is_status_due, self.is_repair_due) = (true, true);
+        archive.request_deletions(now, requirements);
     }
 
     /// Leaves the processors to the clients' backlog. A rollback also makes every closed log old
     /// enough to merge, so each store draws its own delay, or all would compact at once.
-    pub(super) fn yield_to_rollback(&mut self, now: Time) {
-        let jitter_ms = self.random.random_range(0..=self.config.settings.store.merge_delay_ms);
-        self.compactor.pause_until(now + RECOVERY_DURATION + Duration::from_millis(jitter_ms));
-        self.yield_to_recovery(now);
+    pub(super) fn yield_to_rollback(&mut self, now: Time, pacer: &mut Pacer) {
+        let jitter_ms = self.random.random_range(0..=self.merge_delay_ms);
+        self.compactor.pause_until(now + LOADING_DURATION + Duration::from_millis(jitter_ms));
+        self.yield_to_loads(now, pacer);
     }
 
-    /// Lowers the bulk rate to its minimum. Compaction pauses, but only when a recovery begins.
-    pub(super) fn yield_to_recovery(&mut self, now: Time) {
-        if now >= std::mem::replace(&mut self.recovering_until, now + RECOVERY_DURATION) {
-            self.compactor.pause_until(self.recovering_until);
+    /// Lowers the bulk rate to its minimum. Compaction pauses, but only when the loading begins.
+    pub(super) fn yield_to_loads(&mut self, now: Time, pacer: &mut Pacer) {
+        if now >= std::mem::replace(&mut pacer.loading_until, now + LOADING_DURATION) {
+            self.compactor.pause_until(pacer.loading_until);
         }
-        self.budget.reset_rate();
+        pacer.budget.reset_rate();
     }
 }

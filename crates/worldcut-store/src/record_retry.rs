@@ -6,8 +6,10 @@ use worldcut_protocol::node::{Effects, JobClass, Time};
 use worldcut_protocol::placement::Placement;
 
 use super::catalog_copy::CatalogRead;
+use super::cluster_view::ClusterView;
+use super::damage::Damage;
 use super::recovery_file::RecoveryFileRead;
-use super::{Event, Store, StoreEvent};
+use super::{Event, StoreEvent};
 
 /// The delay between two attempts is the time since the start, within these limits.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -34,29 +36,36 @@ impl RecordRetry {
     fn get_uptime(&self, now: Time) -> Duration {
         now - self.start_time.unwrap_or(now)
     }
-}
 
-impl Store {
     /// Returns whether the store should first read its files, which may show that `placement` lacks
     /// a complete snapshot.
-    pub(super) fn must_read_before_adopting(&self, now: Time, placement: &Placement) -> bool {
-        (self.damage.has_unreadable_layers(None) || self.catalog.is_unread())
-            && self.catalog.get_history() != Some(placement.lineage.get_current().id)
-            && self.record_retry.get_uptime(now) < ADOPTION_DELAY
+    pub(super) fn must_read_before_adopting(
+        &self,
+        now: Time,
+        placement: &Placement,
+        view: &ClusterView,
+        damage: &Damage,
+    ) -> bool {
+        (damage.has_unreadable_layers(None) || view.catalog.is_unread())
+            && view.catalog.get_history() != Some(placement.lineage.get_current().id)
+            && self.get_uptime(now) < ADOPTION_DELAY
     }
 
-    pub(super) fn start_record_retry(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
-        self.record_retry.start_time.get_or_insert(now);
+    pub(super) fn start_attempt(
+        &mut self,
+        now: Time,
+        view: &mut ClusterView,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        self.start_time.get_or_insert(now);
         // The leader sends the names again, and a running recovery its directive.
-        self.recovery_file.is_unread &= self.record_retry.get_uptime(now) < ADOPTION_DELAY;
-        let read_catalog = self.catalog.prepare_read();
-        let read_recovery_file = self.recovery_file.prepare_read();
-        if read_catalog.is_none() && read_recovery_file.is_none()
-            || now < self.record_retry.next_attempt_time
-        {
+        view.recovery_file.is_unread &= self.get_uptime(now) < ADOPTION_DELAY;
+        let read_catalog = view.catalog.prepare_read();
+        let read_recovery_file = view.recovery_file.prepare_read();
+        if read_catalog.is_none() && read_recovery_file.is_none() || now < self.next_attempt_time {
             return;
         }
-        self.record_retry.next_attempt_time = Time::MAX;
+        self.next_attempt_time = Time::MAX;
         effects.spawn(JobClass::Urgent, move || {
             let catalog = read_catalog.map(|read| read());
             let recovery_file = read_recovery_file.map(|read| read());
@@ -64,15 +73,15 @@ impl Store {
         });
     }
 
-    pub(super) fn handle_record_reads(&mut self, now: Time, reads: RecordReads) {
-        let delay = self.record_retry.get_uptime(now).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        self.record_retry.next_attempt_time = now + delay;
+    pub(super) fn handle_reads(&mut self, now: Time, reads: RecordReads, view: &mut ClusterView) {
+        let delay = self.get_uptime(now).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        self.next_attempt_time = now + delay;
         if let Some(read) = reads.catalog {
-            self.catalog.handle_read(read);
+            view.catalog.handle_read(read);
         }
         if let Some(read) = reads.recovery_file {
-            self.recovery_file.handle_read(read);
+            view.recovery_file.handle_read(read);
         }
-        self.is_status_due = true;
+        view.is_status_due = true;
     }
 }

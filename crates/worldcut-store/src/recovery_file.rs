@@ -16,8 +16,9 @@ use worldcut_protocol::node::{Effects, JobClass};
 use worldcut_protocol::protocol::control::Directive;
 use worldcut_protocol::protocol::store_status::UNREAD_FILE_ERROR;
 
+use super::cluster_view::ClusterView;
 use super::migration::decode_recovery;
-use super::{Event, Store, StoreEvent};
+use super::{Event, StoreEvent};
 
 const FILE: RecordFile =
     RecordFile { name: "recovery", temporary_name: "recovery.new", version: 3 };
@@ -163,7 +164,7 @@ impl RecoveryFile {
     }
 }
 
-impl Store {
+impl ClusterView {
     /// Returns whether the store must acknowledge no write.
     pub(super) fn is_fenced(&self) -> bool {
         let file = &self.recovery_file;

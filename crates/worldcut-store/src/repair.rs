@@ -98,6 +98,8 @@ pub(super) struct Repairer {
     /// For a target to which no one store has a path, the epoch at which the longest part ends.
     intermediate_epochs: BTreeMap<(Target, ShardId), Epoch>,
     pub fetched_bytes: u64,
+    /// The next poll of the store calls [`Self::schedule_repairs`].
+    pub is_schedule_due: bool,
 }
 
 impl Repairer {
@@ -114,6 +116,7 @@ impl Repairer {
             unavailable_pins: BTreeMap::new(),
             intermediate_epochs: BTreeMap::new(),
             fetched_bytes: 0,
+            is_schedule_due: false,
         }
     }
 
@@ -354,6 +357,7 @@ impl Repairer {
 
     /// Ends a repair whose blocks are all durable.
     pub(super) fn finish_repair(&mut self, fetch_id: u64) {
+        self.is_schedule_due = true;
         self.ended_fetches.extend(self.repairs.remove(&fetch_id).map(|repair| repair.fetch));
     }
 

@@ -2,49 +2,96 @@
 
 use std::collections::BTreeMap;
 
+use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::ShardPlacement;
 use worldcut_protocol::protocol::store_status::{ReplicaState, StoreStatus};
 
 use super::Store;
+use super::disk_health::{JOB_TIMEOUTS, LONG_JOB_TIMEOUTS};
 use super::requirements::has_same_replicas;
 
 impl Store {
-    /// The store and the leader both judge by this whether space is low, and must agree.
-    pub(super) fn get_disk_bytes(&self) -> u64 {
-        self.files.get_disk_bytes() + self.catalog.byte_count
-    }
-
     /// Returns what the store reports to the leader.
     pub fn build_status(&self) -> StoreStatus {
         StoreStatus {
             incarnation: self.config.incarnation,
-            placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
-            newest_known: (self.watermark.generation, self.watermark.complete),
-            synced_generation: self.catalog.get_synced_generation(),
-            highest_synced_pin: self.catalog.highest_synced_pin,
-            synced_record_version: self.recovery_file.synced_version,
-            head: self.build_head(),
-            inventory: self.get_directive().is_none().then(|| self.build_inventory()),
-            disk_bytes: self.get_disk_bytes(),
-            group_usage: self.measure_group_usage(),
+            placement_version: self
+                .view
+                .placement
+                .as_ref()
+                .map_or(0, |placement| placement.version),
+            newest_known: (self.view.watermark.generation, self.view.watermark.complete),
+            synced_generation: self.view.catalog.get_synced_generation(),
+            highest_synced_pin: self.view.catalog.highest_synced_pin,
+            synced_record_version: self.view.recovery_file.synced_version,
+            head: self.view.build_head(&self.archive.index, &self.writer),
+            inventory: self
+                .view
+                .get_directive()
+                .is_none()
+                .then(|| self.view.build_inventory(&self.archive.index, &self.writer)),
+            disk_bytes: self.archive.files.get_disk_bytes() + self.view.catalog.byte_count,
+            group_usage: self
+                .view
+                .placement
+                .as_ref()
+                .map(|it| self.archive.measure_group_usage(it))
+                .unwrap_or_default(),
             replicas: self.build_replica_states(),
-            recent_epoch: self.requirements.as_ref().map_or(0, |it| it.recent),
-            directive_echo: self.leader.map(|(_, it)| (it.term, it.send_time)).unwrap_or_default(),
-            deletion_request: self.deletions.build_request(),
-            free_bytes: self.files.space.get_free_bytes(),
-            written_bytes: self.files.get_written_bytes(),
+            recent_epoch: self.view.requirements.as_ref().map_or(0, |it| it.recent),
+            directive_echo: self
+                .view
+                .leader
+                .map(|(_, it)| (it.term, it.send_time))
+                .unwrap_or_default(),
+            deletion_request: self.archive.deletions.build_request(),
+            free_bytes: self.archive.files.space.get_free_bytes(),
+            written_bytes: self.archive.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,
-            corrupt_block_count: self.damage.corrupt_block_count,
-            has_slow_disk: self.was_log_slow,
-            disk_error: self.disk_error.clone().or_else(|| self.describe_fence()),
-            read_error: (self.catalog.describe_loss())
-                .or_else(|| self.damage.describe_loss(&self.index, self.watermark.complete)),
+            corrupt_block_count: self.archive.damage.corrupt_block_count,
+            has_slow_disk: self.writer.health.is_slow(),
+            disk_error: self.writer.health.error.clone().or_else(|| self.view.describe_fence()),
+            read_error: (self.view.catalog.describe_loss()).or_else(|| {
+                self.archive.damage.describe_loss(&self.archive.index, self.view.watermark.complete)
+            }),
         }
+    }
+
+    pub(super) fn update_disk_error(&mut self, now: Time) {
+        let (timeout, hung_job) =
+            (self.config.settings.failure.get_timeout(), self.describe_hung_job(now));
+        let catalog_error = self.view.catalog.write_error.as_ref();
+        self.view.is_status_due |=
+            self.writer.health.update_error(now, timeout, hung_job, catalog_error);
+    }
+
+    /// A hung disk returns no error, and the leader must not evict the servers that wait for it.
+    fn describe_hung_job(&mut self, now: Time) -> Option<String> {
+        let Self { archive, view, writer, maintenance, streams, .. } = self;
+        let timeout = self.config.settings.failure.get_timeout();
+        if writer.health.log_duration > timeout || writer.log.is_overdue(now, timeout) {
+            return Some(format!("a write is taking longer than failure.timeout_ms ({timeout:?})"));
+        }
+        let measure = |start: Option<Time>| start.map(|time| now - time);
+        let bulk_duration = writer.bulk.is_writing().then(|| writer.bulk.get_frame_duration(now));
+        let jobs = [
+            ("a bulk write", bulk_duration, JOB_TIMEOUTS),
+            ("a write of pins", view.catalog.measure_write_duration(now), JOB_TIMEOUTS),
+            ("a read", measure(streams.get_read_start_time()), JOB_TIMEOUTS),
+            ("a read", measure(maintenance.scrubber.step_start), JOB_TIMEOUTS),
+            ("a read probe", measure(maintenance.scrubber.probe_start), JOB_TIMEOUTS),
+            ("a verification", measure(archive.damage.verification_start), LONG_JOB_TIMEOUTS),
+            ("a compaction", maintenance.compactor.measure_stall(now), LONG_JOB_TIMEOUTS),
+        ];
+        let (job, _, count) =
+            jobs.into_iter().find(|(_, it, count)| *it > Some(timeout * *count))?;
+        Some(format!("{job} is taking longer than {count} times failure.timeout_ms ({timeout:?})"))
     }
 
     /// Reports no group between a change of the groups and the directive that names it.
     fn build_replica_states(&self) -> BTreeMap<u32, ReplicaState> {
-        let (Some(requirements), Some(placement)) = (&self.requirements, &self.placement) else {
+        let (Some(requirements), Some(placement)) = (&self.view.requirements, &self.view.placement)
+        else {
             return BTreeMap::new();
         };
         if !has_same_replicas(&requirements.placement, placement) {
@@ -57,14 +104,15 @@ impl Store {
             groups.filter(|(_, group)| group.list_holders().any(|it| it == self.config.id));
         let mut states =
             BTreeMap::from_iter(groups.map(|(index, _)| (index, without_shards.clone())));
-        let has_unverified_data =
-            !self.damage.is_empty() || self.read_failure.is_some() || !self.unconfirmed.is_empty();
+        let has_unverified_data = !self.archive.damage.is_empty()
+            || !self.writer.health.is_readable()
+            || !self.writer.unconfirmed.is_empty();
         for (shard, ShardPlacement { group, .. }) in
             placement.topology.map.list_shards().zip(&placement.shards)
         {
             let Some(state) = states.get_mut(group) else { continue };
-            let graph = self.index.get_graph(shard);
-            let is_verified = |epoch| self.read_failure.is_none() && graph.is_verified(epoch);
+            let graph = self.archive.index.get_graph(shard);
+            let is_verified = |epoch| self.writer.health.is_readable() && graph.is_verified(epoch);
             let newest_epoch = requirements.find_newest(graph).filter(|it| is_verified(*it));
             state.newest_epoch = state.newest_epoch.min(newest_epoch);
             state.has_unverified_data = has_unverified_data;

@@ -1,17 +1,23 @@
 //! Decides which of a store's bulk work cannot wait for the machine's budget ([`worldcut_protocol::bulk`]).
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use worldcut_protocol::bulk::Work;
+use worldcut_protocol::bulk::{Budget, Work};
 use worldcut_protocol::capacity::CopyClass;
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
-use worldcut_protocol::node::Time;
+use worldcut_protocol::node::{Effects, JobClass, Time};
+use worldcut_protocol::protocol::bulk::Signal;
+use worldcut_protocol::settings::StoreSettings;
 
-use super::Store;
-use super::file::FileKind;
+use super::cluster_view::ClusterView;
+use super::file::{File, FileKind, FileTable};
+use super::log_cache::LogCache;
 use super::policy::count_draining_logs;
+use super::repair::Repairer;
 use super::streams::ReadClass;
+use super::{Event, StoreEvent};
 
 /// When a snapshot has been awaited for this long, it may be waiting for a repair.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -21,71 +27,130 @@ const EXTRA_SEGMENT_COUNT: u64 = 8;
 const LOW_SPACE_URGENCY: f64 = 8.0;
 const UNPACED: f64 = f64::INFINITY;
 
-impl Store {
-    /// Returns how the reads of `shard` for `client` are scheduled.
-    pub(super) fn classify_fetch(&self, client: NodeId, shard: ShardId) -> ReadClass {
-        let placement = self.placement.as_ref().filter(|it| shard.to_index() < it.shards.len());
-        let owner = placement.map(|placement| placement.get_owner(shard, Epoch::MAX));
-        let target = placement.and_then(|it| it.handoff.as_ref()?.targets.get(&shard).copied());
-        let group = placement.map(|placement| placement.shards[shard.to_index()].group);
-        let class = group.map(|index| self.repairer.get_plan().get_class(index, client));
-        match client.role {
-            Role::Server if owner == Some(client) => ReadClass::Awaited,
-            Role::Server if target == Some(client) => ReadClass::Paced(Work::Preload),
-            Role::Server => ReadClass::Failover,
-            Role::Store if class == Some(CopyClass::Quorum) => ReadClass::Awaited,
-            Role::Store => ReadClass::Paced(Work::RepairRead),
-            _ => ReadClass::Paced(Work::ToolRead),
+/// Returns how the reads of `shard` for `client` are scheduled.
+pub(super) fn classify_fetch(
+    client: NodeId,
+    shard: ShardId,
+    view: &ClusterView,
+    repairer: &Repairer,
+) -> ReadClass {
+    let placement = view.placement.as_ref().filter(|it| shard.to_index() < it.shards.len());
+    let owner = placement.map(|placement| placement.get_owner(shard, Epoch::MAX));
+    let target = placement.and_then(|it| it.handoff.as_ref()?.targets.get(&shard).copied());
+    let group = placement.map(|placement| placement.shards[shard.to_index()].group);
+    let class = group.map(|index| repairer.get_plan().get_class(index, client));
+    match client.role {
+        Role::Server if owner == Some(client) => ReadClass::Awaited,
+        Role::Server if target == Some(client) => ReadClass::Paced(Work::Preload),
+        Role::Server => ReadClass::Failover,
+        Role::Store if class == Some(CopyClass::Quorum) => ReadClass::Awaited,
+        Role::Store => ReadClass::Paced(Work::RepairRead),
+        _ => ReadClass::Paced(Work::ToolRead),
+    }
+}
+
+pub(super) struct Pacer {
+    /// The bulk budget of the store's machine.
+    pub budget: Budget,
+    /// Until when servers count as loading their shards, as they do after a rollback.
+    pub loading_until: Time,
+    /// When the world last ran with no snapshot open.
+    last_without_open_snapshot: Time,
+    /// When at most one log last waited for compaction.
+    last_without_backlog: Time,
+    log_lifetime: Duration,
+    segment_bytes: u64,
+    log_cache: LogCache,
+}
+
+impl Pacer {
+    pub(super) fn new(settings: &StoreSettings) -> Self {
+        Self {
+            budget: Budget::new(settings),
+            loading_until: Time::ZERO,
+            last_without_open_snapshot: Time::ZERO,
+            last_without_backlog: Time::ZERO,
+            log_lifetime: Duration::from_millis(settings.segment_age_ms.max(1)),
+            segment_bytes: settings.segment_bytes,
+            log_cache: LogCache::default(),
         }
     }
 
-    pub(super) fn update_urgencies(&mut self, now: Time) {
-        let has_play = self.get_directive().is_some_and(|it| it.is_running && !it.is_idle);
-        if has_play && self.get_directive().is_some_and(|it| it.cut <= it.complete) {
+    /// Records that a frame of the log `file` took `duration` to write and sync.
+    pub(super) fn record_log_frame(
+        &mut self,
+        now: Time,
+        duration: Duration,
+        file: Arc<File>,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        self.budget.record_delay(Signal::Log, duration);
+        if self.log_cache.record_frame(now, duration) && now >= self.loading_until {
+            effects.spawn(JobClass::Urgent, move || {
+                file.disk.release_cache(&file.name);
+                StoreEvent(Event::Finished)
+            });
+        }
+    }
+
+    pub(super) fn update_urgencies(
+        &mut self,
+        now: Time,
+        files: &FileTable,
+        view: &ClusterView,
+        repairer: &Repairer,
+    ) {
+        let has_play = view.get_directive().is_some_and(|it| it.is_running && !it.is_idle);
+        if has_play && view.get_directive().is_some_and(|it| it.cut <= it.complete) {
             self.last_without_open_snapshot = now;
         }
-        let is_stalled = self.requirements.as_ref().is_none_or(|requirements| {
+        let is_stalled = view.requirements.as_ref().is_none_or(|requirements| {
             now >= requirements.last_completion.max(self.last_without_open_snapshot) + STALL_TIMEOUT
         });
         // Loads and the repair of a quorum end the stall, so other copies must not compete with them.
-        let has_awaited_work = now < self.recovering_until || self.repairer.is_restoring_quorum();
+        let has_awaited_work = now < self.loading_until || repairer.is_restoring_quorum();
         for (work, is_unpaced) in [
             (Work::Repair, is_stalled && !has_awaited_work),
             (Work::RepairRead, is_stalled && !has_awaited_work),
-            (Work::Preload, !has_play || self.get_directive().is_some_and(|it| it.is_evacuating)),
+            (Work::Preload, !has_play || view.get_directive().is_some_and(|it| it.is_evacuating)),
             (Work::ToolRead, !has_play),
         ] {
             self.budget.set_urgency(work, if is_unpaced { UNPACED } else { 1.0 });
         }
-        let urgency = self.compute_compaction_urgency(now);
+        let urgency = self.compute_compaction_urgency(now, files, view);
         self.budget.set_urgency(Work::Compaction, urgency);
     }
 
     /// While several logs wait, the minimum rate doubles in each log's lifetime, so it overtakes
     /// any rate of writes. Until then, waiting about doubles disk use at most.
-    fn compute_compaction_urgency(&mut self, now: Time) -> f64 {
-        if self
+    fn compute_compaction_urgency(
+        &mut self,
+        now: Time,
+        files: &FileTable,
+        view: &ClusterView,
+    ) -> f64 {
+        if view
             .requirements
             .as_ref()
-            .is_none_or(|requirements| count_draining_logs(&self.files, requirements) <= 1)
+            .is_none_or(|requirements| count_draining_logs(files, requirements) <= 1)
         {
             self.last_without_backlog = now;
         }
-        if !self.files.space.admits_copy(CopyClass::Redundancy, 0) || self.has_excess_logs() {
+        if !files.space.admits_copy(CopyClass::Redundancy, 0)
+            || has_excess_logs(files, self.segment_bytes)
+        {
             return UNPACED;
         }
-        let log_lifetime = Duration::from_millis(self.config.settings.store.segment_age_ms.max(1));
-        let min_urgency = if self.files.space.is_low() { LOW_SPACE_URGENCY } else { 1.0 };
+        let min_urgency = if files.space.is_low() { LOW_SPACE_URGENCY } else { 1.0 };
         2_f64
-            .powi((now - self.last_without_backlog).div_duration_f64(log_lifetime) as i32)
+            .powi((now - self.last_without_backlog).div_duration_f64(self.log_lifetime) as i32)
             .max(min_urgency)
     }
+}
 
-    fn has_excess_logs(&self) -> bool {
-        let logs = self.files.list_files().filter(|file| file.kind == FileKind::Log);
-        let log_bytes: u64 = logs.map(|file| file.length.load(Relaxed)).sum();
-        let other_bytes = self.files.get_archive_bytes().saturating_sub(log_bytes);
-        let segment_bytes = self.config.settings.store.segment_bytes;
-        log_bytes.saturating_sub(other_bytes) > segment_bytes.saturating_mul(EXTRA_SEGMENT_COUNT)
-    }
+fn has_excess_logs(files: &FileTable, segment_bytes: u64) -> bool {
+    let logs = files.list_files().filter(|file| file.kind == FileKind::Log);
+    let log_bytes: u64 = logs.map(|file| file.length.load(Relaxed)).sum();
+    let other_bytes = files.get_archive_bytes().saturating_sub(log_bytes);
+    log_bytes.saturating_sub(other_bytes) > segment_bytes.saturating_mul(EXTRA_SEGMENT_COUNT)
 }

@@ -5,15 +5,16 @@ use std::collections::BTreeMap;
 use worldcut_protocol::capacity::GroupUsage;
 use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::node::{Effects, JobClass};
+use worldcut_protocol::placement::Placement;
 
-use super::{Event, Store, StoreEvent};
+use super::archive::Archive;
+use super::{Event, StoreEvent};
 
 /// The number of heartbeats between two measurements of the free space on a store without writes.
 const MEASUREMENT_HEARTBEATS: u64 = 20;
 
-impl Store {
-    pub(super) fn measure_group_usage(&self) -> BTreeMap<u32, GroupUsage> {
-        let Some(placement) = &self.placement else { return BTreeMap::new() };
+impl Archive {
+    pub(super) fn measure_group_usage(&self, placement: &Placement) -> BTreeMap<u32, GroupUsage> {
         let stored = self.index.graphs.keys().filter_map(|it| placement.shards.get(it.to_index()));
         let initial = GroupUsage { min_epoch: Epoch::MAX, ..GroupUsage::default() };
         let mut groups = BTreeMap::from_iter(stored.map(|shard| (shard.group, initial)));
@@ -31,10 +32,12 @@ impl Store {
 
     /// Each write measures the free space. An idle store must also notice that its disk was enlarged
     /// or filled.
-    pub(super) fn refresh_free_bytes(&self, effects: &mut Effects<StoreEvent>) {
-        if self.heartbeat_count % MEASUREMENT_HEARTBEATS == 1
-            && self.files.space.expire_measurement()
-        {
+    pub(super) fn refresh_free_bytes(
+        &self,
+        heartbeat_count: u64,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        if heartbeat_count % MEASUREMENT_HEARTBEATS == 1 && self.files.space.expire_measurement() {
             let (space, disk) = (self.files.space.clone(), self.files.disk.clone());
             effects.spawn(JobClass::Background, move || {
                 space.measure_free_bytes(&*disk);

@@ -6,10 +6,9 @@
 use std::ops::Range;
 
 use worldcut_protocol::ids::Epoch;
-use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 
-use super::Store;
+use super::cluster_view::ClusterView;
 use super::frame::Entry;
 
 pub(super) struct VoidEpochs {
@@ -36,28 +35,19 @@ impl VoidEpochs {
             || epochs.contains(&id.to)
             || entry.covers.iter().any(|it| *it.start() < epochs.end && epochs.start <= *it.end())
     }
-}
 
-impl Store {
-    /// Discards the layers that would be taken for another history's once the store has `placement`.
-    pub(super) fn discard_void_layers(&mut self, now: Time, placement: &Placement) {
-        let Some(old) = self.catalog.copy.placement.clone() else { return };
-        if old.get_id().0 == placement.get_id().0 {
-            return;
-        }
-        let highest_epoch = self.watermark.complete.max(old.first_epoch);
-        for epochs in old.lineage.list_reassigned_epochs(highest_epoch, &placement.lineage) {
-            tracing::info!(
-                "discarding any layers of epochs {epochs:?}, which change their history"
-            );
-            let void = VoidEpochs { last_file_number: self.files.get_last_number(), epochs };
-            self.repairer.abort_repairs(now);
-            self.unconfirmed.retain(|record| !void.contains_layer(&record.entry));
-            for appender in [&mut self.log, &mut self.bulk] {
-                appender.discard_records(|entry| void.contains_layer(entry));
-            }
-            self.catalog.unsynced_markers.push(void.get_marker_name());
-            self.index.add_void_epochs(void);
-        }
+    /// Lists the epochs whose layers would be taken for another history's once `view` has `placement`.
+    pub(super) fn list_reassigned(
+        view: &ClusterView,
+        placement: &Placement,
+        last_file_number: u64,
+    ) -> Vec<Self> {
+        let old = view.catalog.copy.placement.as_ref();
+        let Some(old) = old.filter(|old| old.get_id().0 != placement.get_id().0) else {
+            return Vec::new();
+        };
+        let highest_epoch = view.watermark.complete.max(old.first_epoch);
+        let ranges = old.lineage.list_reassigned_epochs(highest_epoch, &placement.lineage);
+        ranges.into_iter().map(|epochs| Self { last_file_number, epochs }).collect()
     }
 }

@@ -7,7 +7,7 @@ use worldcut_protocol::disk::Disk;
 
 use super::SECOND;
 use super::cluster::{Cluster, STORE_COUNT, get_store_id};
-use crate::maintenance::RECOVERY_DURATION;
+use crate::maintenance::LOADING_DURATION;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const MERGE_DELAY: Duration = Duration::from_secs(10);
@@ -51,7 +51,7 @@ fn a_rollback_pauses_compaction_for_a_different_time_on_each_store() {
     let mut cluster = build_cluster_with_closed_log();
     cluster.start_generation(cluster.complete);
     let delays = measure_compaction_delays(&mut cluster, |_| {});
-    let expected = RECOVERY_DURATION..RECOVERY_DURATION + MERGE_DELAY + SECOND;
+    let expected = LOADING_DURATION..LOADING_DURATION + MERGE_DELAY + SECOND;
     assert!(delays.iter().all(|delay| expected.contains(delay)), "{delays:?}");
     let seconds = BTreeSet::from(delays.map(|delay| delay.as_secs()));
     assert!(seconds.len() > 1, "{delays:?}");
@@ -66,7 +66,7 @@ fn a_loading_server_defers_the_compaction_of_its_source_without_starving_it() {
         assert!(cluster.can_restore(&[0], cluster.complete));
     });
     assert!(others.iter().all(|delay| *delay < SECOND), "{others:?}");
-    assert!((RECOVERY_DURATION..RECOVERY_DURATION + SECOND).contains(&source), "{source:?}");
+    assert!((LOADING_DURATION..LOADING_DURATION + SECOND).contains(&source), "{source:?}");
 }
 
 /// Returns a cluster whose spare store has just been assigned about 50 MB.

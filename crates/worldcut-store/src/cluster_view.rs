@@ -1,31 +1,86 @@
-//! Follows the leader's directives and placements, unless they are of another history.
+//! What the store knows of the cluster. It follows the leader's directives and placements, unless they
+//! are of another history.
 
+use std::io;
 use std::sync::Arc;
 
-use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::disk::Disk;
+use worldcut_protocol::ids::{Generation, NodeId};
 use worldcut_protocol::inventory::{IdleTick, Relation};
 use worldcut_protocol::node::{Effects, Time};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::control::Directive;
 use worldcut_protocol::protocol::{FORCED_TERM_STEP, Message};
 
+use super::StoreEvent;
+use super::catalog_copy::CatalogFile;
 use super::frame::Watermark;
+use super::index::Index;
+use super::inventory::Completions;
+use super::recovery_file::RecoveryFile;
+use super::repair::Repairer;
 use super::requirements::{Requirements, has_same_replicas};
-use super::{Store, StoreEvent};
 
 fn get_watermark(directive: &Directive) -> Watermark {
     let Directive { generation, complete, placement_version, .. } = *directive;
     Watermark { generation, complete, placement_version }
 }
 
-impl Store {
-    pub(super) fn handle_directive(
+pub(super) struct ClusterView {
+    store_id: NodeId,
+    /// The sender and contents of the newest directive.
+    pub leader: Option<(NodeId, Directive)>,
+    /// The leader should get a new status.
+    pub is_status_due: bool,
+    pub placement: Option<Arc<Placement>>,
+    pub requirements: Option<Requirements>,
+    /// The newest generation that a leader has announced.
+    pub generation: Generation,
+    pub watermark: Watermark,
+    pub completions: Completions,
+    /// From the newest directive of the store's own history.
+    pub idle_tick: IdleTick,
+    /// The leader's history lacks snapshots that this store has, so the store takes no part in it.
+    pub is_diverged: bool,
+    pub catalog: CatalogFile,
+    pub recovery_file: RecoveryFile,
+}
+
+impl ClusterView {
+    /// Reads what the store has saved on `disk`. `watermark` is the newest one in its frames.
+    pub(super) fn open(
+        store_id: NodeId,
+        disk: Arc<dyn Disk>,
+        watermark: Watermark,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            store_id,
+            leader: None,
+            is_status_due: false,
+            placement: None,
+            requirements: None,
+            generation: watermark.generation,
+            watermark,
+            completions: Completions::default(),
+            idle_tick: IdleTick::default(),
+            is_diverged: false,
+            recovery_file: RecoveryFile::open(disk.clone())?,
+            catalog: CatalogFile::open(disk, watermark.complete > 0)?,
+        })
+    }
+
+    /// Returns the requirements if they are [current](Requirements::is_current).
+    pub(super) fn get_current_requirements(&self) -> Option<&Requirements> {
+        self.requirements.as_ref().filter(|it| it.is_current(self.watermark))
+    }
+
+    /// Returns whether the store has adopted `directive`. [`Self::update_requirements`] must then follow.
+    pub(super) fn follow_directive(
         &mut self,
-        now: Time,
         from: NodeId,
         directive: Directive,
         effects: &mut Effects<StoreEvent>,
-    ) {
+    ) -> bool {
         let get_order = |directive: &Directive| (directive.term, get_watermark(directive));
         let previous = self.leader.map(|(_, directive)| directive);
         let is_outdated = |previous: Directive| match directive.generation {
@@ -37,7 +92,7 @@ impl Store {
             if term >= directive.term + FORCED_TERM_STEP {
                 effects.send(from, Message::Superseded { term });
             }
-            return;
+            return false;
         }
         self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);
         self.leader = Some((from, directive));
@@ -46,17 +101,13 @@ impl Store {
         if let Some(history) = self.catalog.get_history() {
             self.recovery_file.follow_directive(history, &directive);
         }
-        self.update_requirements(now);
+        true
     }
 
-    pub(super) fn handle_placement(
-        &mut self,
-        now: Time,
-        new: Arc<Placement>,
-        effects: &mut Effects<StoreEvent>,
-    ) {
-        if self.must_read_before_adopting(now, &new) || !self.is_covered_by_number(&new) {
-            return;
+    /// Returns whether the store must adopt the placement `new`, and records whether it has diverged.
+    pub(super) fn check_placement(&mut self, new: &Placement) -> bool {
+        if !self.is_covered_by_number(new) {
+            return false;
         }
         let relation = self.catalog.copy.compare(self.watermark.complete, &new.lineage);
         if relation == Relation::Diverged && !std::mem::replace(&mut self.is_diverged, true) {
@@ -64,27 +115,24 @@ impl Store {
             tracing::error!("keeping snapshot {snapshot}, which history {history} does not know");
         }
         let is_newer = self.placement.as_ref().is_none_or(|old| old.version < new.version);
-        // The store's generation cannot go back, so it keeps reporting the history that this is of.
+        // `self.generation` never decreases, and has a meaning only in the history of `self.catalog`.
+        // So the store stays in that history until the other one has reached its generation.
         let is_behind = new.generation < self.generation
             && self.catalog.get_history() != Some(new.lineage.get_current().id);
-        if relation == Relation::Covered && is_newer && !is_behind {
-            self.is_diverged = false;
-            effects.topology = Some(new.topology.clone());
-            if self.placement.as_ref().is_some_and(|old| old.generation < new.generation) {
-                self.yield_to_rollback(now);
-            }
-            self.generation = self.generation.max(new.generation);
-            self.discard_void_layers(now, &new);
-            self.catalog.follow_placement(&new);
-            self.catalog.poll(effects);
-            let writes = self.pending_writes.take_authorized(&new);
-            self.placement = Some(new);
-            self.is_status_due = true;
-            self.update_requirements(now);
-            for (server, write) in writes {
-                self.handle_write(now, server, write, effects);
-            }
-        }
+        relation == Relation::Covered && is_newer && !is_behind
+    }
+
+    /// [`Self::update_requirements`] must follow.
+    pub(super) fn adopt_placement(
+        &mut self,
+        new: Arc<Placement>,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        effects.topology = Some(new.topology.clone());
+        self.generation = self.generation.max(new.generation);
+        self.catalog.follow_placement(&new);
+        self.catalog.poll(effects);
+        (self.placement, self.is_diverged, self.is_status_due) = (Some(new), false, true);
     }
 
     /// A store that has lost its lineage can compare only numbers, and the open end of `placement`'s
@@ -109,7 +157,12 @@ impl Store {
     }
 
     /// Adopts the newest directive, and its requirements if it names the placement that is here.
-    fn update_requirements(&mut self, now: Time) {
+    pub(super) fn update_requirements(
+        &mut self,
+        now: Time,
+        index: &mut Index,
+        repairer: &mut Repairer,
+    ) {
         let Some(directive) = self.get_directive() else { return };
         self.generation = self.generation.max(directive.generation);
         self.watermark = self.watermark.max(get_watermark(&directive));
@@ -130,19 +183,19 @@ impl Store {
                 requirements
             }
             previous => {
-                self.repairer.forget_unavailable_pins();
+                repairer.forget_unavailable_pins();
                 let mut new =
-                    Requirements::new(now, self.config.id, placement.clone(), directive.complete);
+                    Requirements::new(now, self.store_id, placement.clone(), directive.complete);
                 previous.into_iter().for_each(|previous| new.inherit_ages(previous));
                 new
             }
         };
         requirements.placement = placement.clone();
-        self.is_repair_due |= requirements.record_handoff(directive.complete);
+        repairer.is_schedule_due |= requirements.record_handoff(directive.complete);
         requirements.record_complete(now, directive.complete);
         self.completions.record_complete(placement.first_epoch, requirements.complete);
         if is_new {
-            self.index.graphs.values_mut().for_each(|graph| requirements.check_pins(graph));
+            index.graphs.values_mut().for_each(|graph| requirements.check_pins(graph));
         }
         self.requirements = Some(requirements);
     }
