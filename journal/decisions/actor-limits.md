@@ -27,6 +27,8 @@ On a fake clock, in 20 s, with 1 and with 100 connections (`server/ticks/actor_l
 | A limit of 20 frames a second | 690 to 700, with the burst of 296 |
 | A player's actions of 20 ms | 270 to 285 of a possible 1,000 |
 
+On a real cluster with that limit, a client sent 250 actions on each new connection, to three gateways in turn. In one run of 10 s each, it got 16,500 results before the change and 486 after it.
+
 ## Limits
 
 - A rollback, or a migration to a server that has not seen the actor lately, grants a new burst.

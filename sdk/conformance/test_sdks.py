@@ -45,6 +45,13 @@ class Player:
         self._cluster.start_nodes()
         return driver
 
+    def evict_sessions(self) -> None:
+        for index in range(EVICTING_SESSION_COUNT):
+            hello = {"type": "hello", "token": self.token, "session": str(index)}
+            with connect(self._cluster.gateways[1]) as socket:
+                socket.send(json.dumps(hello))
+                assert json.loads(socket.recv(TIMEOUT_S))["type"] == "sync"
+
     def submit_payments(self, driver: Driver, count: int) -> list[int]:
         """Pipelines payments of 1 gold, and waits for their provisional results."""
         action_ids = [
@@ -266,10 +273,7 @@ def test_an_evicted_session_is_never_resubmitted(cluster: Cluster, player: Playe
     with cluster.pause_snapshots():
         action_ids = player.submit_payments(driver, 1)
         cluster.kill_nodes("gateway-0")
-    for index in range(EVICTING_SESSION_COUNT):
-        with connect(cluster.gateways[1]) as socket:
-            socket.send(json.dumps({"type": "hello", "token": player.token, "session": str(index)}))
-            assert json.loads(socket.recv(TIMEOUT_S))["type"] == "sync"
+    player.evict_sessions()
     cluster.start_nodes()
     assert list_statuses(driver, action_ids) == ["unknown"]
     assert driver.inspect_gold() == gold - 1
