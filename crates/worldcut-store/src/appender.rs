@@ -41,6 +41,14 @@ pub(super) enum Waiter {
 }
 
 impl Waiter {
+    /// Returns what the retransmissions of one write have in common.
+    fn get_write_key(&self) -> Option<(NodeId, Generation, u64, &[LayerId])> {
+        let Self::Writer { node, generation, write_id, ended_layers, .. } = self else {
+            return None;
+        };
+        Some((*node, *generation, *write_id, ended_layers))
+    }
+
     pub(super) fn list_ended_layers(&self) -> &[LayerId] {
         match self {
             Self::Writer { ended_layers, .. } => ended_layers,
@@ -185,6 +193,12 @@ impl Appender {
     ) {
         self.due_time = self.due_time.min(due_time);
         records.retain(|record| self.pending.insert((record.entry.key, record.entry.index)));
+        if records.is_empty()
+            && let key @ Some(_) = waiter.as_ref().and_then(Waiter::get_write_key)
+            && self.queue.iter().flat_map(|write| &write.waiter).any(|it| it.get_write_key() == key)
+        {
+            return;
+        }
         let block_bytes: usize = records.iter().map(|record| record.bytes.len()).sum();
         let byte_count = block_bytes + WRITE_OVERHEAD_BYTES;
         self.queue_bytes += byte_count;

@@ -80,7 +80,7 @@ pub(super) struct Cluster {
     processes: Vec<Option<Process>>,
     messages: Vec<(NodeId, NodeId, Message)>,
     /// Messages to the driver from the last step.
-    inbox: Vec<(NodeId, Message)>,
+    pub inbox: Vec<(NodeId, Message)>,
     next_id: u64,
 }
 
@@ -227,7 +227,7 @@ impl Cluster {
         self.placement.first_epoch.max(self.complete + 1)
     }
 
-    fn run_step(&mut self) {
+    pub(super) fn run_step(&mut self) {
         self.now += STEP;
         self.inbox.clear();
         if self.now.as_millis().is_multiple_of(20) {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use worldcut_protocol::disk::Disk;
 use worldcut_protocol::node::JobClass;
+use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
+use worldcut_protocol::protocol::storage::Write;
 use worldcut_protocol::replicas::Requirement;
 
 use super::cluster::{Cluster, get_store_id};
@@ -352,4 +354,28 @@ fn known_issue_a_disk_whose_writes_often_fail_is_reported_continuously() {
         assert!(has_error || !has_reported, "one successful write has ended the report");
         has_reported |= has_error && cluster.complete > 150;
     }
+}
+
+#[test]
+fn a_write_that_is_retransmitted_while_the_disk_hangs_is_queued_once() {
+    let mut cluster = build_cluster_without_scrubbing();
+    cluster.hung_jobs = Some((0, JobClass::Urgent));
+    let write = Write {
+        history: cluster.placement.lineage.get_current().id,
+        generation: cluster.placement.generation,
+        write_id: u64::MAX,
+        blocks: cluster.build_snapshot(false),
+    };
+    for _ in 0..100 {
+        cluster.post_message(0, Message::Write(write.clone()));
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.hung_jobs = None;
+    let mut reply_count = 0;
+    for _ in 0..400 {
+        cluster.run_step();
+        reply_count +=
+            cluster.inbox.iter().filter(|it| matches!(it.1, Message::Written(_))).count();
+    }
+    assert_eq!(reply_count, 2, "one for the frame that hung, and one for the queue");
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use worldcut_protocol::settings::StoreSettings;
 
 use super::cluster::{Cluster, get_store_id};
@@ -227,6 +228,39 @@ fn transient_read_errors_in_an_oversized_file_do_not_fill_a_store() {
     cluster.run_for(90 * SECOND);
     let disk_error = cluster.get_status(0).disk_error;
     assert_eq!(disk_error, None, "the store stays full after the read errors");
+}
+
+#[test]
+fn intermittent_read_faults_on_every_store_fill_none_that_is_low_on_space() {
+    for seed in 0..4 {
+        let mut cluster = build_cluster_with_small_disk(seed, 2, Cluster::new(1).settings);
+        let base_bytes = cluster.get_status(0).disk_bytes;
+        cluster
+            .disks
+            .iter()
+            .for_each(|it| it.set_capacity(SHARED_RESERVE_BYTES + base_bytes * 14 / 10));
+        for _ in 0..2_000 {
+            for disk in &cluster.disks {
+                let range = 0..if cluster.random.random_bool(0.3) { u64::MAX } else { 0 };
+                if seed % 2 == 0 {
+                    disk.set_unreadable("", range)
+                } else {
+                    disk.set_misreads(range, 0x55)
+                }
+            }
+            cluster.run_step();
+        }
+        for disk in &cluster.disks {
+            disk.set_unreadable("", 0..0);
+            disk.set_misreads(0..0, 0);
+        }
+        cluster.run_for(5 * SECOND);
+        cluster.complete_snapshots(3);
+        cluster.assert_replicas_converge();
+        let statuses = [0, 1, 2].map(|store| cluster.get_status(store));
+        assert!(statuses.iter().all(|it| it.disk_error.is_none()), "seed {seed}: {statuses:?}");
+        assert!(statuses.iter().any(|it| it.corrupt_block_count > 0), "seed {seed} met no fault");
+    }
 }
 
 #[test]
