@@ -8,6 +8,7 @@ use worldcut_protocol::ids::{Incarnation, NodeId, ShardId};
 
 use super::handoff_links::GroupLink;
 use super::observations::LeaderContext;
+use super::planner::shards::MemoryPlan;
 use super::starvation::list_starved_servers;
 
 /// Servers measure their load about once a second.
@@ -64,9 +65,39 @@ pub(super) struct Balancer {
 }
 
 impl Balancer {
-    /// Returns the shards to move and their targets, if there are any. The load of the servers in
+    /// Returns a target for each shard that must leave its server and is not moving yet, as far as
+    /// there are any. No move needs one of `failed_links`.
+    pub(super) fn plan_evacuation(
+        &mut self,
+        context: LeaderContext,
+        failed_links: &BTreeSet<GroupLink>,
+    ) -> BTreeMap<ShardId, NodeId> {
+        let LeaderContext { catalog, placement, rounds, .. } = context;
+        let is_leaving = |it: &NodeId| !catalog.is_assignable(*it) && rounds.is_essential(*it);
+        if failed_links.is_empty() && !placement.members.keys().any(is_leaving) {
+            return BTreeMap::new();
+        }
+        let mut layout = self.build_layout(context, failed_links);
+        layout.empty_leaving_servers();
+        layout.moves
+    }
+
+    fn build_layout<'a>(
+        &mut self,
+        context: LeaderContext<'a>,
+        failed_links: &BTreeSet<GroupLink>,
+    ) -> Layout<'a> {
+        let mut layout = Layout::new(context, failed_links);
+        self.incompatible_servers.retain(|id, it| context.health.get_incarnation(*id) == Some(*it));
+        for (id, server) in &mut layout.servers {
+            server.is_target &= !self.incompatible_servers.contains_key(id);
+        }
+        layout
+    }
+
+    /// Returns the moves that refill or offload servers, if there are any. The load of the servers in
     /// `splitting` is about to change, so it is no reason for a move. No move needs one of `failed_links`.
-    pub(super) fn plan_moves(
+    pub(super) fn plan_balancing(
         &mut self,
         context: LeaderContext,
         splitting: &BTreeSet<NodeId>,
@@ -74,17 +105,11 @@ impl Balancer {
     ) -> Option<BTreeMap<ShardId, NodeId>> {
         let LeaderContext { health, catalog, placement, rounds, .. } = context;
         let is_sample_due = health.clock >= self.next_sample_time;
-        let is_misplaced =
-            |server: &NodeId| catalog.is_assignable(*server) != rounds.is_essential(*server);
-        if !is_sample_due && !placement.members.keys().any(is_misplaced) {
+        let is_empty = |it: &NodeId| catalog.is_assignable(*it) && !rounds.is_essential(*it);
+        if !is_sample_due && !placement.members.keys().any(is_empty) {
             return None;
         }
-        let mut layout = Layout::new(context, failed_links);
-        self.incompatible_servers.retain(|id, it| health.get_incarnation(*id) == Some(*it));
-        for (id, server) in &mut layout.servers {
-            server.is_target &= !self.incompatible_servers.contains_key(id);
-        }
-        layout.empty_leaving_servers();
+        let mut layout = self.build_layout(context, failed_links);
         layout.fill_servers();
         if is_sample_due {
             self.next_sample_time = health.clock + SAMPLE_PERIOD;
@@ -117,6 +142,23 @@ impl Balancer {
     }
 }
 
+/// Lists the servers that would keep a shard for lack of memory elsewhere, if `servers` were emptied
+/// together with those that are leaving already.
+pub(super) fn list_unevacuable_servers(
+    context: LeaderContext,
+    servers: &[NodeId],
+) -> BTreeSet<NodeId> {
+    let mut layout = Layout::new(context, &BTreeSet::new());
+    for (id, server) in &mut layout.servers {
+        server.is_leaving |= servers.contains(id);
+        server.is_target = !server.is_leaving;
+    }
+    layout.empty_leaving_servers();
+    let has_target = layout.list_targets().next().is_some();
+    let is_stuck = |it: &Server| has_target && it.is_leaving && !it.shards.is_empty();
+    layout.servers.iter().filter(|(_, server)| is_stuck(server)).map(|(id, _)| *id).collect()
+}
+
 #[derive(Default)]
 struct Server {
     /// The shards that it owns and that are not planned to move.
@@ -125,11 +167,19 @@ struct Server {
     shard_count: usize,
     weights: Weights,
     is_leaving: bool,
+    is_on_probation: bool,
     is_target: bool,
 }
 
-/// The assignment of shards, with the moves planned so far.
-struct Layout {
+impl Server {
+    fn count_incoming_shards(&self) -> usize {
+        self.shard_count - self.shards.len()
+    }
+}
+
+/// The assignment of shards, with the moves that are under way or planned so far.
+struct Layout<'a> {
+    memory: MemoryPlan<'a>,
     servers: BTreeMap<NodeId, Server>,
     /// Indexed by shard.
     weights: Vec<Weights>,
@@ -142,8 +192,8 @@ struct Layout {
     moves: BTreeMap<ShardId, NodeId>,
 }
 
-impl Layout {
-    fn new(context: LeaderContext, failed_links: &BTreeSet<GroupLink>) -> Self {
+impl<'a> Layout<'a> {
+    fn new(context: LeaderContext<'a>, failed_links: &BTreeSet<GroupLink>) -> Self {
         let LeaderContext { placement, health, .. } = context;
         let mut measured = vec![None; placement.shards.len()];
         let (mut servers, starved) = (BTreeMap::new(), list_starved_servers(context));
@@ -163,11 +213,17 @@ impl Layout {
                 && (context.rounds.is_essential(id) || health.get_uptime(id) > health.timeout / 2);
             servers.insert(
                 id,
-                Server { is_leaving, is_target: !is_leaving && is_stable, ..Server::default() },
+                Server {
+                    is_leaving,
+                    is_on_probation: context.catalog.is_on_probation(id),
+                    is_target: !is_leaving && is_stable,
+                    ..Server::default()
+                },
             );
         }
         let map = &placement.topology.map;
         let mut layout = Self {
+            memory: MemoryPlan::with_handoffs(placement, health),
             servers,
             weights: measured.iter().map(|weights| weights.unwrap_or_default()).collect(),
             initial_servers: map.list_shards().map(|shard| map.get_initial_server(shard)).collect(),
@@ -177,8 +233,12 @@ impl Layout {
             is_measured: measured.iter().all(Option::is_some),
             moves: BTreeMap::new(),
         };
+        let targets = BTreeMap::from_iter(placement.list_moves());
         for (shard, placed) in map.list_shards().zip(&placement.shards) {
-            layout.add_shard(placed.server, shard).shards.push(shard);
+            match targets.get(&shard) {
+                Some(target) => _ = layout.add_shard(*target, shard),
+                None => layout.add_shard(placed.server, shard).shards.push(shard),
+            }
         }
         layout.medians = [0, 1].map(|index| {
             // Empty servers would pull the median to 0, and every other one would seem overloaded.
@@ -198,7 +258,14 @@ impl Layout {
         server
     }
 
-    fn move_shard(&mut self, shard: ShardId, source: NodeId, target: NodeId) {
+    /// Returns false if none of the ranked `targets` has the memory for `shard`.
+    fn move_shard<Rank: Ord>(
+        &mut self,
+        shard: ShardId,
+        source: NodeId,
+        targets: impl IntoIterator<Item = (Rank, NodeId)>,
+    ) -> bool {
+        let Some(target) = self.memory.place_shard(shard, targets) else { return false };
         let (server, weights) =
             (self.servers.entry(source).or_default(), self.weights[shard.to_index()]);
         server.shards.retain(|other| *other != shard);
@@ -206,6 +273,7 @@ impl Layout {
         server.weights = [0, 1].map(|index| server.weights[index] - weights[index]);
         self.add_shard(target, shard);
         self.moves.insert(shard, target);
+        true
     }
 
     fn list_targets(&self) -> impl Iterator<Item = (NodeId, &Server)> {
@@ -216,6 +284,10 @@ impl Layout {
         !self.failed_links.contains(&(target, self.groups[shard.to_index()]))
     }
 
+    fn can_take_shard(&self, target: NodeId, shard: ShardId) -> bool {
+        self.can_reach_stores(target, shard) && self.memory.has_memory(shard, target)
+    }
+
     /// Also moves the shards whose stores their server is about to be unable to write to.
     fn empty_leaving_servers(&mut self) {
         let shards = self.servers.iter().flat_map(|(id, server)| {
@@ -224,9 +296,12 @@ impl Layout {
         });
         for (shard, source) in shards.collect::<Vec<_>>() {
             let targets = self.list_targets().filter(|(id, _)| self.can_reach_stores(*id, shard));
-            let target = targets.min_by_key(|(_, server)| server.shard_count);
-            let Some((target, _)) = target else { continue };
-            self.move_shard(shard, source, target);
+            // Every snapshot waits for a slow server, so as many targets as possible load in parallel.
+            let is_urgent = self.servers[&source].is_on_probation;
+            let targets = Vec::from_iter(targets.map(|(id, server)| {
+                ((is_urgent.then(|| server.count_incoming_shards()), server.shard_count), id)
+            }));
+            self.move_shard(shard, source, targets);
         }
     }
 
@@ -256,7 +331,7 @@ impl Layout {
                 let has_share =
                     self.servers[target].shard_count as f64 >= mean_count.floor().max(1.0);
                 let choice = (!has_share).then(|| self.choose_shard_for(*target)).flatten();
-                choice.map(|(shard, source)| self.move_shard(shard, source, *target)).is_some()
+                choice.is_some_and(|(shard, source)| self.move_shard(shard, source, [(0, *target)]))
             });
         }
     }
@@ -266,7 +341,7 @@ impl Layout {
         let sources = self.servers.iter().filter(|(_, server)| server.shard_count >= min_count);
         let shards = sources
             .flat_map(|(id, server)| server.shards.iter().map(move |shard| (*shard, *id, server)))
-            .filter(|(shard, ..)| self.can_reach_stores(target, *shard));
+            .filter(|(shard, ..)| self.can_take_shard(target, *shard));
         let best = shards.max_by_key(|(shard, id, server)| {
             let initial_server = self.initial_servers[shard.to_index()];
             (initial_server == target, server.shard_count, initial_server != *id)
@@ -295,9 +370,8 @@ impl Layout {
     fn offload_server(&mut self, source: NodeId, metric: Metric) {
         while self.servers[&source].weights[metric as usize] > self.get_limit(metric, TARGET_RATIO)
             && let Some((shard, target)) = self.choose_offload_move(source, metric)
-        {
-            self.move_shard(shard, source, target);
-        }
+            && self.move_shard(shard, source, [(0, target)])
+        {}
     }
 
     /// Chooses the move that leaves the lowest peak load on `source` and the least loaded target.
@@ -309,14 +383,14 @@ impl Layout {
         let (target, target_server) = self
             .list_targets()
             .filter(|(_, server)| server.weights[busy] <= max_busy)
-            .filter(|(id, _)| shards.iter().any(|shard| self.can_reach_stores(*id, *shard)))
+            .filter(|(id, _)| shards.iter().any(|shard| self.can_take_shard(*id, *shard)))
             .min_by(|(_, a), (_, b)| a.weights[index].total_cmp(&b.weights[index]))?;
         let (source_load, target_load) =
             (self.servers[&source].weights[index], target_server.weights[index]);
         let is_allowed = |shard: &&ShardId| {
             let target_busy = target_server.weights[busy] + self.weights[shard.to_index()][busy];
             (index == busy || target_busy <= self.get_overload_limit(Metric::BusyFraction))
-                && self.can_reach_stores(target, **shard)
+                && self.can_take_shard(target, **shard)
         };
         let peaks = shards.iter().filter(is_allowed).map(|shard| {
             let weight = self.weights[shard.to_index()][index];

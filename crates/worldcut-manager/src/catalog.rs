@@ -308,11 +308,11 @@ impl Catalog {
     }
 
     fn list_pinned(&self) -> BTreeSet<Epoch> {
-        let handoff = self.placement.as_ref().and_then(|placement| placement.handoff.as_ref());
+        let handoffs = self.placement.iter().flat_map(|placement| placement.list_handoffs());
         let restored = Some(self.newest.id).filter(|id| *id < self.highest_epoch);
-        let preload = handoff.map(|handoff| handoff.preload);
+        let preloads = handoffs.map(|handoff| handoff.preload);
         let fallback = self.fallback.as_ref().map(|info| info.id);
-        self.kept.keys().copied().chain(preload).chain(restored).chain(fallback).collect()
+        self.kept.keys().copied().chain(preloads).chain(restored).chain(fallback).collect()
     }
 
     fn prune_owners(&mut self, pinned: &BTreeSet<Epoch>) {
@@ -396,9 +396,12 @@ impl Catalog {
 
     /// Returns whether `server` may be given shards.
     pub(super) fn is_assignable(&self, server: NodeId) -> bool {
-        !self.drained.contains(&server)
-            && !self.is_departing(server)
-            && !self.is_on_probation(server)
+        self.is_in_service(server) && !self.is_on_probation(server)
+    }
+
+    /// Returns whether `server` should have shards, unless it is on probation.
+    pub(super) fn is_in_service(&self, server: NodeId) -> bool {
+        !self.drained.contains(&server) && !self.is_departing(server)
     }
 }
 

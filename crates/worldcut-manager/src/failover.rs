@@ -16,7 +16,10 @@ use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 use worldcut_protocol::timeouts::SUSPICION_DIVISOR;
 
 use super::catalog::Catalog;
+use super::health::Health;
 use super::observations::LeaderContext;
+use super::planner::shards::MemoryPlan;
+use super::probation::count_servers_in_service;
 use super::starvation::list_starved_servers;
 use super::{Event, join_names};
 
@@ -91,10 +94,18 @@ pub(super) fn choose_targets(
     next.members.retain(|server, _| !suspects.contains(server));
     let survivors = next.members.keys().copied().collect();
     let avoided = avoided | &list_starved_servers(context);
-    assign_lost_shards(&mut next, &survivors, previous, &avoided, context.catalog);
+    // A shard that fits nowhere keeps its suspected owner, and is not preloaded.
+    _ = assign_lost_shards(
+        &mut next,
+        &survivors,
+        previous,
+        &avoided,
+        context.catalog,
+        context.health,
+    );
     let shards =
         next.topology.map.list_shards().zip(next.shards.iter().zip(&context.placement.shards));
-    let moved = shards.filter(|(_, (_, old))| suspects.contains(&old.server));
+    let moved = shards.filter(|(_, (new, old))| new.server != old.server);
     moved.map(|(shard, (new, _))| (shard, new.server)).collect()
 }
 
@@ -102,61 +113,88 @@ pub(super) fn choose_targets(
 /// their replicas. If most shards are lost, that gains nothing, and restarted owners keep theirs.
 ///
 /// `survivors` are those of `placement.members` that keep their state. The `avoided` ones come last.
+/// The error describes the shards for which no member has the memory.
 pub(super) fn assign_lost_shards(
     placement: &mut Placement,
     survivors: &BTreeSet<NodeId>,
     preloaded: &Targets,
     avoided: &BTreeSet<NodeId>,
     catalog: &Catalog,
-) {
+    health: &Health,
+) -> Result<(), String> {
     let Placement { topology, members, shards, groups, .. } = placement;
     let is_survivor = |shard: &&ShardPlacement| survivors.contains(&shard.server);
     let keeps_owners = 2 * shards.iter().filter(is_survivor).count() < shards.len();
+    // A probation ends if it leaves under half of the servers, so it does not count here either.
+    let assignable_count = members.keys().filter(|it| catalog.is_assignable(**it)).count();
+    let needs_probationers = 2 * assignable_count < count_servers_in_service(topology, catalog);
+    let is_eligible =
+        |it: NodeId| catalog.is_assignable(it) || needs_probationers && catalog.is_in_service(it);
+    let mut memory = MemoryPlan::new(topology, health);
     // The number of shards that each candidate has been assigned here, and that it kept.
     let mut counts: BTreeMap<_, _> = members.keys().map(|server| (*server, (0, 0))).collect();
     let (mut machine_counts, mut unassigned) = (BTreeMap::<_, usize>::new(), Vec::new());
     for (id, shard) in topology.map.list_shards().zip(shards) {
-        let is_usable = |it: &&NodeId| {
-            survivors.contains(it) && catalog.is_assignable(**it) && !avoided.contains(it)
-        };
-        if survivors.contains(&shard.server) || keeps_owners && members.contains_key(&shard.server)
+        let is_usable =
+            |it: &&NodeId| survivors.contains(it) && is_eligible(**it) && !avoided.contains(it);
+        let is_restarted_owner = keeps_owners && members.contains_key(&shard.server);
+        if survivors.contains(&shard.server)
+            || is_restarted_owner && memory.place_shard(id, [((), shard.server)]).is_some()
         {
             counts.entry(shard.server).or_default().1 += 1;
         } else if let Some(target) = preloaded.get(&id).filter(is_usable) {
+            memory.reserve_memory(id, *target);
             counts.entry(*target).or_default().0 += 1;
             *machine_counts.entry(topology.get_machine(*target)).or_default() += 1;
             shard.server = *target;
         } else {
-            unassigned.push(shard);
+            unassigned.push((id, shard));
         }
     }
     // A shard that must cross the network goes to a machine that neither supplies others nor runs
-    // the recovery.
-    let sources = unassigned.iter().flat_map(|shard| groups[shard.group as usize].stores.clone());
+    // the rollback.
+    let sources = unassigned.iter().flat_map(|(_, it)| groups[it.group as usize].stores.clone());
     let busy_nodes = sources.chain(topology.list_nodes(Role::Manager));
     let busy_machines = BTreeSet::from_iter(busy_nodes.map(|node| topology.get_machine(node)));
-    for shard in unassigned {
+    // Small shards must not take the only machine that has the memory for a much larger one.
+    unassigned.sort_by_key(|(id, _)| health.shard_sizes.get_memory_bytes(*id).leading_zeros());
+    let mut unplaced = Vec::new();
+    for (id, shard) in unassigned {
         let stores = &groups[shard.group as usize].stores;
         let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();
-        let best = counts.iter_mut().min_by_key(|(server, (assigned_count, kept_count))| {
-            let machine = topology.get_machine(**server);
+        let candidates = counts.iter().map(|(server, (assigned_count, kept_count))| {
+            let machine = topology.get_machine(*server);
             let machine_count = machine_counts.get(&machine).copied().unwrap_or(0);
             // A server that has just restarted may crash again, so it gets shards by handoff.
             let is_new = !keeps_owners && !survivors.contains(server);
-            let load = (*assigned_count, machine_count);
-            (
-                !catalog.is_assignable(**server),
+            let rank = (
+                !is_eligible(*server),
                 avoided.contains(server),
                 is_new,
-                load,
+                (*assigned_count, machine_count),
                 !machines.contains(&machine),
                 *kept_count,
                 busy_machines.contains(&machine),
-            )
+            );
+            (rank, *server)
         });
-        let (server, (assigned_count, _)) = best.expect("a generation has a member");
-        *assigned_count += 1;
-        *machine_counts.entry(topology.get_machine(*server)).or_default() += 1;
-        shard.server = *server;
+        let Some(server) = memory.place_shard(id, candidates) else {
+            unplaced.push(id);
+            continue;
+        };
+        counts.entry(server).or_default().0 += 1;
+        *machine_counts.entry(topology.get_machine(server)).or_default() += 1;
+        shard.server = server;
     }
+    if unplaced.is_empty() {
+        return Ok(());
+    }
+    unplaced.sort();
+    let sizes = unplaced.iter().map(|shard| health.shard_sizes.get_memory_bytes(*shard));
+    Err(format!(
+        "no server has the memory for shards {}, which need {} MiB: start the missing servers, or \
+         free memory",
+        join_names(&unplaced),
+        sizes.fold(0, u64::saturating_add).div_ceil(1 << 20)
+    ))
 }

@@ -134,6 +134,7 @@ pub(crate) fn build_initial_placement(topology: &Arc<Topology>, settings: &Setti
         shards,
         groups,
         handoff: None,
+        later_handoffs: Vec::new(),
         pinned: BTreeSet::new(),
         quarantined: BTreeSet::new(),
     }
@@ -227,6 +228,7 @@ pub(super) fn build_next_generation(
         first_epoch: compute_first_epoch(catalog.highest_epoch, old.first_epoch),
         members: member_plan.list_members(context.health, old.version + 1),
         handoff: None,
+        later_handoffs: Vec::new(),
         ..old.clone()
     };
     for shard in old.topology.map.list_shards() {
@@ -241,7 +243,9 @@ pub(super) fn build_next_generation(
         preloaded,
         &(avoided | &list_starved_servers(context)),
         catalog,
-    );
+        context.health,
+    )
+    .map_err(StartError::Blocked)?;
     Ok(next)
 }
 

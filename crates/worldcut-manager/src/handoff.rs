@@ -1,5 +1,10 @@
-//! Takes one [`Handoff`] at a time through its steps. The balancer chooses the moves.
+//! Takes each [`Handoff`] through its steps. The balancer chooses the moves.
+//!
+//! An *evacuation* moves shards that must leave their server. It starts at once, beside any others,
+//! and cancels the moves that only balance. Those start only while no handoff is in progress.
+//! Handoffs preload concurrently, and take their last cuts in the order in which they become ready.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -8,16 +13,17 @@ use worldcut_protocol::placement::Handoff;
 use worldcut_protocol::protocol::admin::INCOMPATIBLE_BUILD;
 use worldcut_protocol::protocol::control::ServerStatus;
 
-use super::balancer::Balancer;
+use super::balancer::{Balancer, list_unevacuable_servers};
 use super::catalog::{Change, edit_placement};
-use super::handoff_links::HandoffLinks;
+use super::handoff_links::{HandoffLinks, MoveStep};
 use super::join_names;
 use super::observations::LeaderContext;
+use super::planner::shards::MemoryPlan;
 
 /// A preload that takes this many failure timeouts is cancelled, so that others can proceed.
 const PRELOAD_TIMEOUTS: u32 = 150;
 
-/// One handoff brings a server about this many bytes at most, and the rest follows after
+/// A balancing handoff brings a server about this many bytes at most, and the rest follows after
 /// [`BATCH_PAUSE`]. A moving shard is in memory twice, and its source's allocator returns the pages
 /// only after some seconds (`journal/decisions/restore.md`).
 const MAX_BATCH_BYTES: u64 = 512 << 20;
@@ -27,162 +33,270 @@ const BATCH_PAUSE: Duration = Duration::from_secs(5);
 /// first preload a newer snapshot, for as long as each such pass halves the backlog.
 const MAX_BACKLOG_EPOCHS: u64 = 16;
 
+/// Each handoff pins a snapshot on every store.
+const MAX_HANDOFF_COUNT: usize = 16;
+
+/// The target of each shard.
+type Moves = BTreeMap<ShardId, NodeId>;
+
+/// What this leader has seen of a shard's preload.
+#[derive(Clone, Copy)]
+struct PreloadProgress {
+    start_time: Duration,
+    /// The epochs that the last pass had to catch up on, unless it was the first.
+    backlog: Option<u64>,
+}
+
 #[derive(Default)]
 pub(super) struct Handoffs {
     balancer: Balancer,
-    /// The planned moves that have not started, and the generation for which they were planned.
-    queue: BTreeMap<ShardId, NodeId>,
+    pub links: HandoffLinks,
+    /// The generation for which `evacuation` and `queue` were planned.
     generation: Generation,
+    /// The evacuation whose links are being verified.
+    evacuation: Moves,
+    /// The balancing moves that have not started.
+    queue: Moves,
     /// A batch has been taken from `queue`.
     is_queue_started: bool,
-    pub links: HandoffLinks,
     /// When a handoff was last in progress.
     active_time: Duration,
-    start_time: Duration,
-    /// The epochs that the last pass of the preload had to catch up on, unless it was the first.
-    backlog: Option<u64>,
+    preloads: BTreeMap<ShardId, PreloadProgress>,
 }
 
 impl Handoffs {
     /// Every member has reported this leader's term, and none is lost. See
-    /// [`Balancer::plan_moves`] for `splitting`.
+    /// [`Balancer::plan_balancing`] for `splitting`.
     pub(super) fn plan_changes(
         &mut self,
         context: LeaderContext,
         splitting: &BTreeSet<NodeId>,
     ) -> Option<Vec<Change>> {
-        if context.placement.handoff.is_some() {
-            self.active_time = context.health.clock;
-        }
+        self.follow_placement(context);
         let change = match &context.placement.handoff {
-            None => self.start_handoff(context, splitting),
-            Some(handoff @ Handoff { last_epoch: None, .. }) => {
-                self.finish_preload(context, handoff)
-            }
             Some(handoff @ Handoff { last_epoch: Some(last), .. }) => {
                 finish_handoff(context, handoff, *last)
             }
+            _ => (self.cancel_failed_moves(context))
+                .or_else(|| self.start_evacuation(context))
+                .or_else(|| self.finish_preload(context))
+                .or_else(|| self.start_balancing(context, splitting)),
         };
         change.map(|change| vec![change])
     }
 
-    fn start_handoff(
+    /// Describes why shards that must leave their servers cannot.
+    pub(super) fn list_warnings(&self, context: LeaderContext) -> BTreeSet<String> {
+        let mut warnings = self.links.list_warnings(context);
+        if context.placement.shards.iter().any(|it| !context.catalog.is_assignable(it.server)) {
+            let servers = list_unevacuable_servers(context, &[]);
+            warnings.extend((!servers.is_empty()).then(|| {
+                format!(
+                    "not emptied because the other servers lack memory: {}",
+                    join_names(servers)
+                )
+            }));
+        }
+        warnings
+    }
+
+    /// Drops the planned moves that are no longer possible, and the progress of those that have ended.
+    fn follow_placement(&mut self, context: LeaderContext) {
+        let LeaderContext { placement, catalog, health, .. } = context;
+        let generation = std::mem::replace(&mut self.generation, placement.generation);
+        for moves in [&mut self.evacuation, &mut self.queue] {
+            moves.retain(|shard, target| {
+                generation == placement.generation
+                    && placement.members.contains_key(target)
+                    && catalog.is_assignable(*target)
+                    && !self.links.has_failed(context, *shard, *target)
+            });
+        }
+        self.evacuation.retain(|shard, _| self.links.must_move(context, *shard));
+        if placement.handoff.is_some() {
+            self.active_time = health.clock;
+        }
+        let new = PreloadProgress { start_time: health.clock, backlog: None };
+        let shards = placement.list_moves().map(|(shard, _)| shard);
+        self.preloads = shards.map(|it| (it, *self.preloads.get(&it).unwrap_or(&new))).collect();
+    }
+
+    fn cancel_failed_moves(&mut self, context: LeaderContext) -> Option<Change> {
+        let mut moves = context.placement.list_moves();
+        let reason = moves.find_map(|(shard, it)| self.find_move_failure(context, shard, it))?;
+        tracing::warn!("cancelling a handoff, since {reason}");
+        self.queue.clear();
+        Some(edit_placement(context.placement, |next| {
+            next.retain_moves(|shard, it| self.find_move_failure(context, shard, it).is_none());
+        }))
+    }
+
+    /// Returns why the preload of `shard` on `target` cannot lead to a move, if it cannot.
+    fn find_move_failure(
+        &mut self,
+        context: LeaderContext,
+        shard: ShardId,
+        target: NodeId,
+    ) -> Option<String> {
+        let LeaderContext { placement, catalog, health, rounds, .. } = context;
+        // The ban of an owner would cost a rollback, so it only stops being a target.
+        if let Some(status) = health.get_member_status(placement, target)
+            && let Some(error) = &status.load_error
+            && error.starts_with(INCOMPATIBLE_BUILD)
+            && rounds.is_essential(target)
+        {
+            self.balancer.incompatible_servers.insert(target, status.incarnation);
+            Some(format!("{target} cannot take shards: {error}"))
+        } else if self.links.has_failed(context, shard, target) {
+            Some(format!("{target} cannot reach the stores of shard {shard}"))
+        } else if !catalog.is_assignable(target) {
+            Some(format!("{target} is being emptied"))
+        } else {
+            let duration = health.clock - self.preloads[&shard].start_time;
+            (duration > health.timeout * PRELOAD_TIMEOUTS)
+                .then(|| format!("{target} has not taken shard {shard} within {duration:.0?}"))
+        }
+    }
+
+    fn start_evacuation(&mut self, context: LeaderContext) -> Option<Change> {
+        let placement = context.placement;
+        if !has_snapshot(context) || placement.list_handoffs().count() >= MAX_HANDOFF_COUNT {
+            return None;
+        }
+        // A balancing move takes bandwidth and memory, so the plan must not count on it.
+        let mut urgent = Cow::Borrowed(placement);
+        if placement.list_moves().any(|(shard, _)| !self.links.must_move(context, shard)) {
+            urgent.to_mut().retain_moves(|shard, _| self.links.must_move(context, shard));
+        }
+        if self.evacuation.is_empty() {
+            let context = LeaderContext { placement: &urgent, ..context };
+            self.evacuation = self.balancer.plan_evacuation(context, self.links.get_failed_links());
+        }
+        if self.evacuation.is_empty() && urgent.handoff.is_none() {
+            return None;
+        }
+        self.queue.clear();
+        if let Cow::Owned(urgent) = urgent {
+            tracing::info!("cancelling the balancing moves, since an evacuation is due");
+            return Some(edit_placement(&urgent, |_| {}));
+        }
+        if self.evacuation.is_empty()
+            || !self.links.verify_moves(context, MoveStep::Preload, &self.evacuation)
+        {
+            return None;
+        }
+        Some(start_handoff(context, std::mem::take(&mut self.evacuation)))
+    }
+
+    fn start_balancing(
         &mut self,
         context: LeaderContext,
         splitting: &BTreeSet<NodeId>,
     ) -> Option<Change> {
-        let preload = context.catalog.newest.id;
-        // A full snapshot takes minutes. Only the moves off a server that must be emptied go ahead.
-        let is_leaving = |server: &NodeId| {
-            !context.catalog.is_assignable(*server) && context.rounds.is_essential(*server)
-        };
-        let is_deferred = context.catalog.get_rewrite_id().is_some()
-            && !context.placement.members.keys().any(is_leaving);
-        if preload < context.placement.first_epoch || is_deferred {
+        // A move would make a full snapshot rewrite the shard again.
+        if context.placement.handoff.is_some()
+            || !self.evacuation.is_empty()
+            || !has_snapshot(context)
+            || context.catalog.get_rewrite_id().is_some()
+        {
             return None;
         }
-        let LeaderContext { placement, catalog, health, .. } = context;
-        self.queue.retain(|shard, target| {
-            self.generation == placement.generation
-                && placement.members.contains_key(target)
-                && catalog.is_assignable(*target)
-                && !self.links.has_failed(context, *shard, *target)
-        });
         if self.queue.is_empty() {
             let failed_links = self.links.get_failed_links();
-            self.queue = self.balancer.plan_moves(context, splitting, failed_links)?;
-            (self.generation, self.is_queue_started) = (placement.generation, false);
+            self.queue = self.balancer.plan_balancing(context, splitting, failed_links)?;
+            self.is_queue_started = false;
         }
-        if self.is_queue_started && health.clock < self.active_time + BATCH_PAUSE
-            || !self.links.verify_moves(context, &self.queue)
+        if self.is_queue_started && context.health.clock < self.active_time + BATCH_PAUSE
+            || !self.links.verify_moves(context, MoveStep::Preload, &self.queue)
         {
             return None;
         }
         self.is_queue_started = true;
         let targets = self.take_batch(context);
-        let servers = join_names(targets.values().collect::<BTreeSet<_>>());
-        tracing::info!(
-            "preloading snapshot {preload} to move {} shards to {servers}",
-            targets.len()
-        );
-        (self.start_time, self.backlog) = (context.health.clock, None);
-        let handoff = Handoff { targets, preload, last_epoch: None };
-        Some(edit_placement(context.placement, |next| next.handoff = Some(handoff)))
+        (!targets.is_empty()).then(|| start_handoff(context, targets))
     }
 
-    /// Takes moves from the queue: at least one for each target.
-    fn take_batch(&mut self, context: LeaderContext) -> BTreeMap<ShardId, NodeId> {
-        let get_bytes = |shard: ShardId| {
-            let owner =
-                context.health.servers.get(&context.placement.shards[shard.to_index()].server)?;
-            let mut loads = owner.load.as_ref()?.shards.iter();
-            loads.find(|load| load.shard == shard).map(|load| load.live_bytes)
-        };
+    /// Takes at least one move for each target from the queue, and drops those that no longer fit.
+    fn take_batch(&mut self, LeaderContext { placement, health, .. }: LeaderContext) -> Moves {
         let mut bytes_by_target = BTreeMap::<NodeId, u64>::new();
         let batch = self.queue.extract_if(.., |shard, target| {
             let is_first = !bytes_by_target.contains_key(target);
             let byte_count = bytes_by_target.entry(*target).or_default();
-            *byte_count += get_bytes(*shard).unwrap_or(0);
+            *byte_count = byte_count.saturating_add(health.shard_sizes.get_memory_bytes(*shard));
             is_first || *byte_count <= MAX_BATCH_BYTES
         });
-        batch.collect()
+        let mut memory = MemoryPlan::new(&placement.topology, health);
+        batch.filter(|(shard, it)| memory.place_shard(*shard, [((), *it)]).is_some()).collect()
     }
 
-    fn finish_preload(&mut self, context: LeaderContext, handoff: &Handoff) -> Option<Change> {
-        let LeaderContext { placement, health, rounds, .. } = context;
-        // The ban of an owner would cost a rollback, so it only stops being a target.
-        for target in handoff.targets.values().filter(|it| rounds.is_essential(**it)) {
-            let Some(status) = health.get_member_status(placement, *target) else { continue };
-            if let Some(error) = &status.load_error
-                && error.starts_with(INCOMPATIBLE_BUILD)
-            {
-                tracing::warn!("cancelling a handoff, since {target} cannot take shards: {error}");
-                self.balancer.incompatible_servers.insert(*target, status.incarnation);
-                self.queue.clear();
-                return Some(edit_placement(placement, |next| next.handoff = None));
-            }
+    /// Advances the oldest handoff whose targets have preloaded, or whose snapshot is unavailable.
+    fn finish_preload(&mut self, context: LeaderContext) -> Option<Change> {
+        let LeaderContext { placement, catalog, rounds, .. } = context;
+        placement.handoff.as_ref()?;
+        let mut handoffs = Vec::from_iter(placement.list_handoffs().cloned());
+        let unavailable = context.get_replicas().list_unavailable_snapshots();
+        let is_lost =
+            |it: &Handoff| it.preload < catalog.newest.id && unavailable.contains(&it.preload);
+        if let Some(index) = handoffs.iter().position(is_lost) {
+            let preload = handoffs.remove(index).preload;
+            tracing::warn!("cancelling a handoff, since no store can supply snapshot {preload}");
+            return Some(edit_placement(placement, |next| next.set_handoffs(handoffs)));
         }
-        if handoff.targets.iter().any(|(shard, it)| self.links.has_failed(context, *shard, *it)) {
-            tracing::warn!("cancelling a handoff whose targets cannot reach their stores");
-            self.queue.clear();
-            return Some(edit_placement(placement, |next| next.handoff = None));
-        }
-        if health.clock > self.start_time + health.timeout * PRELOAD_TIMEOUTS
-            || !handoff.targets.values().all(|target| context.catalog.is_assignable(*target))
-            || context.catalog.newest.id > handoff.preload
-                && context.get_replicas().list_unavailable_snapshots().contains(&handoff.preload)
-        {
-            tracing::warn!(
-                "cancelling a handoff whose targets have not preloaded, or are being emptied"
-            );
-            return Some(edit_placement(placement, |next| next.handoff = None));
-        }
-        // The moved shards stop from the last epoch until its snapshot completes, and the loss of a
-        // target then needs a rollback. So every group must be writable and every member responsive,
-        // except those that are known to be slow.
-        let is_ready = rounds.is_cut_known
-            && check_targets(context, handoff, |status| {
-                status.is_preloaded && status.placement_version == placement.version
-            })
-            && (0..placement.groups.len())
-                .all(|index| context.get_replicas().has_write_quorum(index as u32))
-            && placement.members.keys().all(|server| {
-                health.is_responsive(*server) || context.catalog.is_on_probation(*server)
-            });
-        if !is_ready {
+        let index = handoffs.iter().position(|handoff| is_preloaded(context, handoff))?;
+        if !can_stop_shards(context) {
             return None;
         }
-        let mut handoff = handoff.clone();
-        let backlog = context.catalog.newest.id - handoff.preload;
-        if backlog > MAX_BACKLOG_EPOCHS && self.backlog.is_none_or(|last| 2 * backlog <= last) {
-            (handoff.preload, self.backlog) = (context.catalog.newest.id, Some(backlog));
-        } else if self.links.verify_moves(context, &handoff.targets) {
+        let handoff = &mut handoffs[index];
+        let backlog = catalog.newest.id - handoff.preload;
+        let progress = self.preloads.get_mut(handoff.targets.keys().next()?)?;
+        if backlog > MAX_BACKLOG_EPOCHS && progress.backlog.is_none_or(|last| 2 * backlog <= last) {
+            (handoff.preload, progress.backlog) = (catalog.newest.id, Some(backlog));
+        } else if self.links.verify_moves(context, MoveStep::LastCut, &handoff.targets) {
             handoff.last_epoch = Some(rounds.cut + 1);
+            handoffs[..=index].rotate_right(1);
         } else {
             return None;
         }
-        Some(edit_placement(placement, |next| next.handoff = Some(handoff)))
+        Some(edit_placement(placement, |next| next.set_handoffs(handoffs)))
     }
+}
+
+/// Returns whether this generation has a snapshot that targets could preload.
+fn has_snapshot(context: LeaderContext) -> bool {
+    context.catalog.newest.id >= context.placement.first_epoch
+}
+
+fn start_handoff(context: LeaderContext, targets: Moves) -> Change {
+    let preload = context.catalog.newest.id;
+    let servers = join_names(targets.values().collect::<BTreeSet<_>>());
+    tracing::info!("preloading snapshot {preload} to move {} shards to {servers}", targets.len());
+    let handoff = Handoff { targets, preload, last_epoch: None };
+    let handoffs = context.placement.list_handoffs().cloned().chain([handoff]);
+    edit_placement(context.placement, |next| next.set_handoffs(handoffs))
+}
+
+fn is_preloaded(LeaderContext { placement, health, .. }: LeaderContext, handoff: &Handoff) -> bool {
+    handoff.targets.iter().all(|(shard, target)| {
+        health.get_member_status(placement, *target).is_some_and(|status| {
+            status.placement_version == placement.version
+                && (status.is_preloaded || status.preloaded_shards.contains(shard))
+        })
+    })
+}
+
+/// The moved shards stop from the last epoch until its snapshot completes, and the loss of a target
+/// then needs a rollback. So every group must be writable and every member responsive, except those
+/// that are known to be slow, and those that have been emptied and may be shutting down.
+fn can_stop_shards(context: LeaderContext) -> bool {
+    let LeaderContext { placement, catalog, health, rounds, .. } = context;
+    rounds.is_cut_known
+        && (0..placement.groups.len())
+            .all(|index| context.get_replicas().has_write_quorum(index as u32))
+        && placement.members.keys().all(|&server| {
+            health.is_responsive(server)
+                || catalog.is_on_probation(server)
+                || !catalog.is_assignable(server) && !rounds.is_essential(server)
+        })
 }
 
 fn finish_handoff(context: LeaderContext, handoff: &Handoff, last_epoch: Epoch) -> Option<Change> {
@@ -194,7 +308,7 @@ fn finish_handoff(context: LeaderContext, handoff: &Handoff, last_epoch: Epoch) 
             for (shard, target) in &handoff.targets {
                 next.shards[shard.to_index()].server = *target;
             }
-            next.handoff = None;
+            next.retain_moves(|shard, _| !handoff.targets.contains_key(&shard));
         })
     })
 }

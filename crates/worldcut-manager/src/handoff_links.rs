@@ -55,9 +55,16 @@ impl PendingLinks {
     }
 }
 
+/// The steps of a handoff before which its links are verified.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum MoveStep {
+    Preload,
+    LastCut,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
-    Handoff,
+    Handoff(MoveStep),
     Retirement { group: u32 },
 }
 
@@ -99,10 +106,11 @@ impl HandoffLinks {
     pub(super) fn verify_moves(
         &mut self,
         context: LeaderContext,
+        step: MoveStep,
         moves: &BTreeMap<ShardId, NodeId>,
     ) -> bool {
         let links = moves.iter().map(|(shard, target)| get_link(context, *shard, *target));
-        self.verify_links(context, Subject::Handoff, links.collect())
+        self.verify_links(context, Subject::Handoff(step), links.collect())
     }
 
     /// Like [`Self::verify_moves`], for the links of the servers of `group` without `store`. The
@@ -122,8 +130,7 @@ impl HandoffLinks {
         if self.retirements.insert(group, retirement.clone()) != Some(retirement) {
             self.checks.remove(&subject);
         }
-        let targets = placement.handoff.iter().flat_map(|handoff| &handoff.targets);
-        let targets = targets.map(|(shard, target)| get_link(context, *shard, *target));
+        let targets = placement.list_moves().map(|(shard, it)| get_link(context, shard, it));
         let links = placement.shards.iter().map(|shard| (shard.server, shard.group)).chain(targets);
         let links = BTreeSet::from_iter(links.filter(|it| it.1 == group && health.is_up(it.0)));
         links.is_disjoint(&self.failed.links) && self.verify_links(context, subject, links)
@@ -161,26 +168,29 @@ impl HandoffLinks {
         self.failed.links.contains(&get_link(context, shard, target))
     }
 
+    /// Returns whether the owner of `shard` is being emptied, or is about to lose its stores.
+    pub(super) fn must_move(&self, context: LeaderContext, shard: ShardId) -> bool {
+        let owner = context.placement.shards[shard.to_index()].server;
+        !context.catalog.is_assignable(owner) || self.has_failed(context, shard, owner)
+    }
+
     /// Returns whether a handoff may have been waiting for `probe`.
     pub(super) fn handle_probe(&mut self, probe: &Probe) -> bool {
         self.failed.probes.handle_probe(probe);
-        let is_counted = |links: &Self| {
-            let check = links.checks.get(&Subject::Handoff);
-            check.is_some_and(|it| it.pending.probes.has_reached(probe.server, probe.peer))
+        let count_checks = |links: &Self| {
+            let checks = links.checks.range(..=Subject::Handoff(MoveStep::LastCut));
+            checks.filter(|(_, it)| it.pending.probes.has_reached(probe.server, probe.peer)).count()
         };
-        let was_counted = is_counted(self);
+        let old_count = count_checks(self);
         self.checks.values_mut().for_each(|check| check.pending.probes.handle_probe(probe));
-        !was_counted && is_counted(self)
+        count_checks(self) > old_count
     }
 
     /// Describes the failed links to the groups of shards that wait to leave their server.
     pub(super) fn list_warnings(&self, context: LeaderContext) -> BTreeSet<String> {
-        let shards = context.placement.shards.iter();
-        let waiting = shards.filter(|it| {
-            !context.catalog.is_assignable(it.server)
-                || self.failed.links.contains(&(it.server, it.group))
-        });
-        let groups = BTreeSet::from_iter(waiting.map(|shard| shard.group));
+        let shards = context.placement.topology.map.list_shards().zip(&context.placement.shards);
+        let waiting = shards.filter(|(shard, _)| self.must_move(context, *shard));
+        let groups = BTreeSet::from_iter(waiting.map(|(_, shard)| shard.group));
         let links = self.failed.links.iter().filter(|(_, group)| groups.contains(group));
         links.map(|link| self.describe_failure(context, *link)).collect()
     }

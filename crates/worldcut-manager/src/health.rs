@@ -14,6 +14,7 @@ use worldcut_protocol::settings::{FailureSettings, HEARTBEAT_PERIOD};
 use worldcut_protocol::timeouts::{MAX_CONTROL_SILENCE, MIN_TAKEOVER_TIMEOUT};
 use worldcut_protocol::topology::Topology;
 
+use super::planner::shards::ShardSizes;
 use super::starvation::{MIN_STALL_DURATION, Stalls};
 
 /// The most that the clock advances at once. A longer gap was a pause of the leader itself.
@@ -80,6 +81,7 @@ pub(super) struct Health {
     /// The members that have reported a fatal handler. A core dump may delay an exit by seconds.
     pub aborting_members: BTreeMap<NodeId, Member>,
     pub servers: BTreeMap<NodeId, ServerRecord>,
+    pub shard_sizes: ShardSizes,
     pub stores: BTreeMap<NodeId, StoreRecord>,
     pub gateways: BTreeMap<NodeId, GatewayStatus>,
 }
@@ -105,6 +107,7 @@ impl Health {
             last_new_server_time: Duration::ZERO,
             aborting_members: BTreeMap::new(),
             servers: BTreeMap::new(),
+            shard_sizes: ShardSizes::default(),
             stores: BTreeMap::new(),
             gateways: BTreeMap::new(),
         }
@@ -190,6 +193,7 @@ impl Health {
             None => self.last_new_server_time = self.clock,
         }
         if let Some(load) = status.load.take() {
+            self.shard_sizes.record_load(&load);
             record.load = Some(load);
         }
         let incarnation = status.incarnation;

@@ -37,9 +37,8 @@ impl<'a> LeaderContext<'a> {
 
     /// Returns whether `server` owns a shard or is about to.
     pub(super) fn is_in_use(&self, server: NodeId) -> bool {
-        let mut targets =
-            self.placement.handoff.iter().flat_map(|handoff| handoff.targets.values());
-        self.rounds.is_essential(server) || targets.any(|target| *target == server)
+        self.rounds.is_essential(server)
+            || self.placement.list_moves().any(|(_, target)| target == server)
     }
 }
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, Role, ShardId};
 use worldcut_protocol::node::{Effects, Time};
+use worldcut_protocol::topology::Topology;
 
+use super::balancer::list_unevacuable_servers;
 use super::catalog::{Catalog, Change};
 use super::join_names;
 use super::lateness::Lateness;
@@ -24,12 +26,9 @@ pub(super) const REPEAT_WINDOW_MS: u64 = 10 * 60 * 1000;
 const MACHINES_PER_SLOW_MACHINE: usize = 8;
 
 /// The mean share of their time for which the remaining servers may be busy when a probation for
-/// slowness starts, and at which it ends early.
+/// slowness starts, and at which any probation ends early.
 const MAX_BUSY_FRACTION: f32 = 0.8;
 const SATURATED_BUSY_FRACTION: f32 = 0.95;
-
-/// The memory that a server is assumed to need for each live byte of a shard that it loads.
-const MEMORY_PER_LIVE_BYTE: u64 = 2;
 
 /// After this long on a server that is on time, a shard was not the cause of its last server's lateness.
 const SETTLING_TIME: Duration = Duration::from_secs(15);
@@ -95,8 +94,9 @@ impl Probations {
                 self.lateness.clamp_share(*machine);
             }
         }
-        let has_capacity = active.clone().next().is_none()
-            || has_capacity_without(context, &[], SATURATED_BUSY_FRACTION);
+        let mut ending_causes = BTreeSet::from_iter(active.clone().map(|(_, it)| it.cause));
+        ending_causes
+            .retain(|it| !has_capacity_without(context, &[], *it, SATURATED_BUSY_FRACTION));
         for (&server, probation) in active {
             // The servers of a machine return together, so that one handoff refills them all.
             let machine = context.placement.topology.get_machine(server);
@@ -106,7 +106,7 @@ impl Probations {
             let recovery_time = recovery_time.copied().unwrap_or(health.clock);
             self.recovery_times.insert(server, recovery_time);
             let is_removed = !context.placement.topology.nodes.contains_key(&server);
-            let is_needed = probation.cause == Cause::Slowness && !has_capacity;
+            let is_needed = ending_causes.contains(&probation.cause) && health.is_up(server);
             if is_removed || is_needed || health.clock >= recovery_time + probation.get_duration() {
                 tracing::info!("the probation of {server} has ended");
                 let end_unix_time_ms = Some(context.unix_time_ms);
@@ -156,10 +156,10 @@ impl Probations {
         } else if machines.len() > topology.machines.len().div_ceil(MACHINES_PER_SLOW_MACHINE) {
             Some("the limit of machines on probation is reached")
         } else if context.health.is_timeout_extended()
-            || !has_capacity_without(context, servers, MAX_BUSY_FRACTION)
+            || !has_capacity_without(context, servers, Cause::Slowness, MAX_BUSY_FRACTION)
         {
             Some("the other servers lack capacity")
-        } else if !has_memory_without(context, servers) {
+        } else if !list_unevacuable_servers(context, servers).is_empty() {
             Some("the other servers lack memory")
         } else if self.suspects.values().any(is_involved) {
             Some("the delay has followed shards from another server")
@@ -250,10 +250,17 @@ fn list_failing_servers(context: LeaderContext) -> Vec<NodeId> {
     last.lost_servers.iter().copied().filter(is_failing).collect()
 }
 
-/// Returns whether most servers would remain in use, with time to spare.
+/// Counts the servers that should have shards, whether or not they are up or on probation.
+pub(super) fn count_servers_in_service(topology: &Topology, catalog: &Catalog) -> usize {
+    topology.list_nodes(Role::Server).filter(|server| catalog.is_in_service(*server)).count()
+}
+
+/// Returns whether enough servers would remain in use for a probation with `cause`, with time to
+/// spare. A failing server costs rollbacks, so half of them are enough then. A slow one needs more.
 fn has_capacity_without(
     context: LeaderContext,
     servers: &[NodeId],
+    cause: Cause,
     max_busy_fraction: f32,
 ) -> bool {
     let LeaderContext { placement, catalog, health, .. } = context;
@@ -263,28 +270,9 @@ fn has_capacity_without(
     // A slow server's own measurement includes the time for which it did not run.
     let count = remaining.count();
     let mean_busy = loads.map(|load| load.busy_fraction).sum::<f32>() / count as f32;
-    2 * count > placement.topology.list_nodes(Role::Server).count()
+    let server_count = count_servers_in_service(&placement.topology, catalog);
+    2 * count >= server_count + usize::from(cause == Cause::Slowness)
         && mean_busy * (count + servers.len()) as f32 <= max_busy_fraction * count as f32
-}
-
-/// Returns whether each other machine has the memory for its servers' shares of the shards of `servers`.
-fn has_memory_without(context: LeaderContext, servers: &[NodeId]) -> bool {
-    let LeaderContext { placement, catalog, health, .. } = context;
-    let loads = servers.iter().filter_map(|server| health.servers.get(server)?.load.as_ref());
-    let sizes = loads.flat_map(|load| &load.shards).map(|shard| shard.live_bytes);
-    let (total_bytes, max_bytes) = (sizes.clone().sum::<u64>(), sizes.max().unwrap_or(0));
-    let mut server_counts = BTreeMap::<_, u64>::new();
-    let members = placement.members.keys();
-    for server in members.filter(|it| catalog.is_assignable(**it) && !servers.contains(it)) {
-        *server_counts.entry(placement.topology.get_machine(*server)).or_default() += 1;
-    }
-    // A shard is not divided, so one server may get a whole one more than the mean.
-    let share_bytes = total_bytes / server_counts.values().sum::<u64>().max(1) + max_bytes;
-    health.gateways.iter().all(|(gateway, status)| {
-        let server_count = server_counts.get(&placement.topology.get_machine(*gateway));
-        let live_bytes = total_bytes.min(share_bytes * server_count.unwrap_or(&0));
-        status.available_memory_bytes.is_none_or(|it| it >= live_bytes * MEMORY_PER_LIVE_BYTE)
-    })
 }
 
 /// Returns the `repeat_count` of a probation of `server` that would start now.

@@ -171,7 +171,9 @@ pub(super) fn plan_generation(
         &Targets::new(),
         &BTreeSet::new(),
         &updated_catalog,
-    );
+        health,
+    )
+    .map_err(StartError::Blocked)?;
     let description = match cause {
         Cause::Fork => format!("an operator chose history {}", branch.get_id()),
         _ => observed
@@ -243,7 +245,12 @@ fn build_placement(
     cause: Cause,
 ) -> Placement {
     let health = &observed.health;
-    let mut next = Placement { base: branch.snapshot, handoff: None, ..branch.placement.clone() };
+    let mut next = Placement {
+        base: branch.snapshot,
+        handoff: None,
+        later_handoffs: Vec::new(),
+        ..branch.placement.clone()
+    };
     next.topology = update_addresses(&next.topology, observed.get_topology());
     if branch.snapshot != catalog.newest.id || cause == Cause::Fork {
         // The data may be on other stores, so none discards anything until the groups are whole.

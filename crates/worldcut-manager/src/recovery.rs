@@ -261,8 +261,6 @@ fn update_members(context: LeaderContext, member_plan: &MemberPlan) -> Option<Ch
     member_plan.joining.iter().for_each(|server| tracing::info!("admitting {server}"));
     Some(edit_placement(context.placement, |next| {
         next.members = member_plan.list_members(context.health, next.version);
-        next.handoff.take_if(|handoff| {
-            handoff.targets.values().any(|target| member_plan.lost.contains_key(target))
-        });
+        next.retain_moves(|_, target| !member_plan.lost.contains_key(&target));
     }))
 }

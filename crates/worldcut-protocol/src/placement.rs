@@ -30,8 +30,11 @@ pub struct Placement {
     /// Indexed by shard.
     pub shards: Vec<ShardPlacement>,
     pub groups: Vec<ReplicaGroup>,
-    /// The shard moves in progress. They end when they finish or the generation changes.
+    /// The first handoff in progress. Handoffs end when they finish or the generation changes.
     pub handoff: Option<Handoff>,
+    /// The others, which move other shards and have no [`Handoff::last_epoch`] yet.
+    #[serde(default)]
+    pub later_handoffs: Vec<Handoff>,
     /// Complete snapshots that stores keep beside the newest one: retained snapshots, those being
     /// read, and [`Handoff::preload`]. A snapshot is only ever pinned while it is the newest.
     pub pinned: BTreeSet<Epoch>,
@@ -127,6 +130,34 @@ impl Placement {
         let handoff = handoff.filter(|handoff| handoff.last_epoch.is_some_and(|last| epoch > last));
         let target = handoff.and_then(|handoff| handoff.targets.get(&shard));
         target.copied().unwrap_or(self.shards[shard.to_index()].server)
+    }
+
+    pub fn list_handoffs(&self) -> impl Iterator<Item = &Handoff> {
+        self.handoff.iter().chain(&self.later_handoffs)
+    }
+
+    /// Only the first of `handoffs` may have a last epoch. Those without a move are left out.
+    pub fn set_handoffs(&mut self, handoffs: impl IntoIterator<Item = Handoff>) {
+        let mut handoffs = handoffs.into_iter().filter(|handoff| !handoff.targets.is_empty());
+        (self.handoff, self.later_handoffs) = (handoffs.next(), handoffs.collect());
+    }
+
+    /// Returns the handoff that moves `shard`, and its target.
+    pub fn find_move(&self, shard: ShardId) -> Option<(&Handoff, NodeId)> {
+        self.list_handoffs().find_map(|handoff| Some((handoff, *handoff.targets.get(&shard)?)))
+    }
+
+    /// Lists each shard that a handoff moves, with its target.
+    pub fn list_moves(&self) -> impl Iterator<Item = (ShardId, NodeId)> {
+        self.list_handoffs().flat_map(|it| &it.targets).map(|(shard, target)| (*shard, *target))
+    }
+
+    pub fn retain_moves(&mut self, mut is_kept: impl FnMut(ShardId, NodeId) -> bool) {
+        let mut handoffs = Vec::from_iter(self.list_handoffs().cloned());
+        for handoff in &mut handoffs {
+            handoff.targets.retain(|shard, target| is_kept(*shard, *target));
+        }
+        self.set_handoffs(handoffs);
     }
 
     pub fn get_group(&self, shard: ShardId) -> &ReplicaGroup {

@@ -12,6 +12,8 @@ pub struct Statistics {
     /// The histories that followed the first, in the final lineage.
     pub history_count: u64,
     pub handoff_count: u64,
+    /// The handoffs that finished while another was preloading.
+    pub concurrent_handoff_count: u64,
     pub snapshot_count: u64,
     /// This and the next three are sums over all complete snapshots.
     pub in_flight_count: u64,
@@ -34,6 +36,7 @@ impl Statistics {
         self.rollback_count += other.rollback_count;
         self.history_count += other.history_count;
         self.handoff_count += other.handoff_count;
+        self.concurrent_handoff_count += other.concurrent_handoff_count;
         self.snapshot_count += other.snapshot_count;
         self.in_flight_count += other.in_flight_count;
         self.migrating_object_count += other.migrating_object_count;

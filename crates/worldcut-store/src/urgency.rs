@@ -36,7 +36,7 @@ pub(super) fn classify_fetch(
 ) -> ReadClass {
     let placement = view.placement.as_ref().filter(|it| shard.to_index() < it.shards.len());
     let owner = placement.map(|placement| placement.get_owner(shard, Epoch::MAX));
-    let target = placement.and_then(|it| it.handoff.as_ref()?.targets.get(&shard).copied());
+    let target = placement.and_then(|it| it.find_move(shard)).map(|(_, target)| target);
     let group = placement.map(|placement| placement.shards[shard.to_index()].group);
     let class = group.map(|index| repairer.get_plan().get_class(index, client));
     match client.role {

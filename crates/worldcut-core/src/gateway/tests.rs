@@ -103,6 +103,7 @@ impl Fixture {
             shards: shards.map(|server| ShardPlacement { server, group: 0 }).collect(),
             groups: Vec::new(),
             handoff: None,
+            later_handoffs: Vec::new(),
             pinned: Default::default(),
             quarantined: Default::default(),
         }

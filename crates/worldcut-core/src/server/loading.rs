@@ -308,8 +308,7 @@ impl Server {
         for (shard, mut loader) in std::mem::take(&mut self.loaders) {
             let is_owned = self.executor.owns_shard(shard);
             // A handoff's target stays at the preload until the source's last snapshot is complete.
-            let handoff =
-                placement.handoff.as_ref().filter(|handoff| handoff.targets.contains_key(&shard));
+            let handoff = placement.find_move(shard).map(|(handoff, _)| handoff);
             let last = handoff.map_or(Some(placement.base), |handoff| handoff.last_epoch);
             let last = last.filter(|last| is_owned && *last <= self.executor.complete);
             let goal = last.unwrap_or(loader.origin);

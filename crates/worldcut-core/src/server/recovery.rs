@@ -132,8 +132,8 @@ impl Server {
     pub(super) fn reconcile_shards(&mut self, placement: &Placement, effects: &mut Effects) {
         let (own_id, preload) = (self.config.id, self.run.preload.clone());
         // The snapshot from which this server would load `shard`, if it is to have it at all.
-        let get_origin = |shard: ShardId| match &placement.handoff {
-            Some(handoff) if handoff.targets.get(&shard) == Some(&own_id) => Some(handoff.preload),
+        let get_origin = |shard: ShardId| match placement.find_move(shard) {
+            Some((handoff, target)) if target == own_id => Some(handoff.preload),
             _ if placement.shards[shard.to_index()].server == own_id => Some(placement.base),
             _ => preload.as_ref().and_then(|(it, _)| it.shards.contains(&shard).then_some(it.base)),
         };

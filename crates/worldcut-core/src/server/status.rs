@@ -160,6 +160,7 @@ impl Server {
         let build = self.game.get_build();
         let is_superseded = self.follower.is_superseded(self.placement.as_deref());
         let placement = self.placement.as_deref().filter(|_| !is_superseded);
+        let preloaded = self.loaders.iter().filter(|(_, loader)| loader.is_ready());
         ServerStatus {
             incarnation: self.config.incarnation,
             sequence: self.reporter.sequence,
@@ -172,6 +173,7 @@ impl Server {
             is_loaded: self.run.is_member && self.is_loaded(),
             is_preloaded: self.run.is_member
                 && self.loaders.values().all(|loader| loader.is_ready()),
+            preloaded_shards: preloaded.map(|(shard, _)| *shard).collect(),
             missing_shards,
             spare_shards: self.list_spare_shards(),
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),

@@ -72,7 +72,7 @@ impl Leader {
             AdminRequest::GetStatus => {
                 let mut status = status::build_status(now, observed, recovery, raft_node);
                 if let Some(context) = observed.get_context(&raft_node.catalog) {
-                    status.warnings.extend(self.handoffs.links.list_warnings(context));
+                    status.warnings.extend(self.handoffs.list_warnings(context));
                 }
                 self.identity.report_foreign_peers(now, &mut status);
                 if let Some(context) = observed.get_context(&raft_node.catalog) {

@@ -13,8 +13,6 @@ use crate::groups::REPLICA_COUNT;
 use crate::join_names;
 use crate::observations::LeaderContext;
 
-const MEMORY_PER_LIVE_BYTE: u64 = 2;
-
 /// Returns a warning if some groups lack a replica for which no working store has the space.
 pub(crate) fn describe_space_shortage(context: LeaderContext) -> Option<String> {
     let LeaderContext { placement, catalog, health, .. } = context;
@@ -185,7 +183,7 @@ fn measure_zones(context: LeaderContext, voters: &[NodeId]) -> BTreeMap<u32, Zon
     for server in topology.list_nodes(Role::Server).filter(|server| health.is_up(*server)) {
         let shards = health.servers[&server].load.iter().flat_map(|load| &load.shards);
         zones.entry(get_rack(server)).or_default().shard_memory_bytes +=
-            shards.map(|shard| shard.live_bytes * MEMORY_PER_LIVE_BYTE).sum::<u64>();
+            shards.map(|shard| health.shard_sizes.get_memory_bytes(shard.shard)).sum::<u64>();
         server_machines
             .extend(topology.get_machine(server).filter(|_| catalog.is_assignable(server)));
     }

@@ -7,6 +7,7 @@ mod rebalance;
 mod release;
 mod repair;
 mod repair_plans;
+pub(crate) mod shards;
 mod store_history;
 mod stores;
 mod usage;

@@ -69,8 +69,8 @@ pub(super) struct Cluster {
 impl Cluster {
     /// Returns a stopped cluster with two machines in each rack and four shards on each server.
     pub(super) fn new(seed: u64, machine_count: u32, server_count: u32) -> Self {
-        let machines =
-            (0..machine_count).map(|index| Machine { host: String::new(), rack: index / 2 });
+        let machines = (0..machine_count)
+            .map(|index| Machine { host: format!("host-{index}"), rack: index / 2 });
         let topology = Topology::new(machines.collect(), WorldMap::new(server_count, 4), |_| 0);
         let mut settings = Settings::default();
         settings.manager.max_log_bytes = 2_000;

@@ -1,7 +1,8 @@
-//! What keeps a slow machine from being emptied.
+//! The limits of memory and capacity on probations, drains, refills and failovers.
 
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
 
 use super::{Cluster, SECOND, to_server};
 
@@ -27,4 +28,68 @@ fn a_slow_machine_is_emptied_only_if_the_others_have_the_memory() {
         cluster.run_for(15 * SECOND);
         assert_eq!(cluster.count_shards(to_server(3)), expected_count);
     }
+}
+
+/// Reports that `machine` has the memory for `shard_count` more shards, whatever it loads.
+fn set_spare_memory(cluster: &mut Cluster, machine: u32, shard_count: u64) {
+    let edit = move |message: &mut Message| {
+        if let Message::GatewayStatus(status) = message {
+            status.available_memory_bytes = Some(shard_count * SHARD_BYTES * 13 / 10);
+        }
+    };
+    cluster.status_edits.insert(NodeId::new(Role::Gateway, machine), Box::new(edit));
+}
+
+/// Returns one machine for each of `spare_counts`, with one server of four large shards.
+fn launch_with_spare_memory(spare_counts: [u64; 4]) -> Cluster {
+    let mut cluster = Cluster::launch(4, 4);
+    for (index, shard_count) in (0..).zip(spare_counts) {
+        cluster.edit_server_status(to_server(index), |status| {
+            let shards = status.load.iter_mut().flat_map(|load| &mut load.shards);
+            shards.for_each(|shard| shard.live_bytes = SHARD_BYTES);
+        });
+        set_spare_memory(&mut cluster, index, shard_count);
+    }
+    cluster.run_for(2 * SECOND);
+    cluster
+}
+
+fn list_shard_counts(cluster: &Cluster) -> [usize; 4] {
+    [0, 1, 2, 3].map(|index| cluster.count_shards(to_server(index)))
+}
+
+#[test]
+fn a_failover_gives_each_machine_only_the_shards_that_fit() {
+    let mut cluster = launch_with_spare_memory([0, 1, 3, 0]);
+    cluster.kill_node(to_server(3));
+    cluster.run_until(5 * SECOND, |cluster| cluster.count_shards(to_server(3)) == 0);
+    assert_eq!(list_shard_counts(&cluster), [4, 5, 7, 0]);
+}
+
+#[test]
+fn a_failover_that_fits_nowhere_waits_for_memory_and_says_so() {
+    let mut cluster = launch_with_spare_memory([1, 1, 1, 0]);
+    cluster.kill_node(to_server(3));
+    cluster.run_for(3 * SECOND);
+    cluster.expect_blocked("no server has the memory for shards 15, which need 1280 MiB");
+    set_spare_memory(&mut cluster, 0, 2);
+    cluster.expect_progress(2 * SECOND);
+    assert_eq!(list_shard_counts(&cluster), [6, 5, 5, 0]);
+}
+
+#[test]
+fn a_drain_and_a_refill_wait_for_memory() {
+    let (mut cluster, server) = (launch_with_spare_memory([0; 4]), to_server(3));
+    cluster.ask_managers(1_000, &AdminRequest::DrainServer { server });
+    cluster.run_for(3 * SECOND);
+    assert_eq!(list_shard_counts(&cluster), [4; 4]);
+    let expected = "not emptied because the other servers lack memory: server-3";
+    assert!(cluster.get_status().warnings.contains(&expected.to_string()));
+    set_spare_memory(&mut cluster, 1, 4);
+    cluster.run_until(2 * SECOND, |cluster| cluster.count_shards(server) == 0);
+    cluster.run_request(AdminRequest::UndrainServer { server });
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_shard_counts(&cluster), [4, 8, 4, 0]);
+    set_spare_memory(&mut cluster, 3, 4);
+    cluster.run_until(30 * SECOND, |cluster| list_shard_counts(cluster) == [4; 4]);
 }

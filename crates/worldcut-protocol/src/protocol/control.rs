@@ -94,6 +94,9 @@ pub struct ServerStatus {
     pub is_loaded: bool,
     /// Every shard that this placement's handoff, or a [`Preload`], moves here has been preloaded.
     pub is_preloaded: bool,
+    /// Those of them that have been preloaded so far.
+    #[serde(default)]
+    pub preloaded_shards: Vec<ShardId>,
     /// Shards that the server must load and that no store can supply.
     pub missing_shards: Vec<ShardId>,
     /// Other servers' shards that this one has in memory at the generation's base.

@@ -43,6 +43,7 @@ fn build_placement(topology: &Arc<Topology>) -> Placement {
         shards: shards.collect(),
         groups: groups.collect(),
         handoff: None,
+        later_handoffs: Vec::new(),
         pinned: BTreeSet::new(),
         quarantined: BTreeSet::new(),
     }

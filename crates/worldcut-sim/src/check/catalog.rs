@@ -146,12 +146,15 @@ impl Catalog {
         (history.cause == Cause::Fork && has_snapshot).then_some(epochs)
     }
 
-    /// Returns the number of handoffs that finished without a rollback.
-    pub fn count_handoffs(&self) -> u64 {
+    /// Returns the number of handoffs that finished without a rollback, while at least
+    /// `min_concurrency` were in progress.
+    pub fn count_handoffs(&self, min_concurrency: usize) -> u64 {
         let pairs = self.placements.values().zip(self.placements.values().skip(1));
         let is_handoff = |(old, new): &(&Arc<Placement>, &Arc<Placement>)| {
             let mut shards = old.shards.iter().zip(&new.shards);
-            old.generation == new.generation && shards.any(|(old, new)| old.server != new.server)
+            old.generation == new.generation
+                && old.later_handoffs.len() + 1 >= min_concurrency
+                && shards.any(|(old, new)| old.server != new.server)
         };
         pairs.filter(is_handoff).count() as u64
     }

@@ -110,6 +110,7 @@ impl Cluster {
             shards: vec![ShardPlacement { server: DRIVER, group: 0 }; shard_count],
             groups: vec![ReplicaGroup { stores, retiring: Vec::new() }],
             handoff: None,
+            later_handoffs: Vec::new(),
             pinned: BTreeSet::new(),
         };
         let mut random = Pcg64Mcg::seed_from_u64(seed);

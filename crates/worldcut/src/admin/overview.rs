@@ -132,7 +132,7 @@ fn list_zones(view: &ClusterStatus, placement: &Placement) -> Vec<Zone> {
         let server = placement.shards[shard.to_index()].server;
         let loads = view.nodes.get(&server).and_then(|node| node.server.as_ref());
         let load = loads.and_then(|loads| loads.shards.iter().find(|load| load.shard == shard));
-        let target = placement.handoff.as_ref().and_then(|handoff| handoff.targets.get(&shard));
+        let target = placement.find_move(shard).map(|(_, target)| target);
         Zone {
             column: (origin.x / ZONE_SIZE) as u32,
             row: (origin.y / ZONE_SIZE) as u32,

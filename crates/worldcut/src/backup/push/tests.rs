@@ -63,6 +63,7 @@ async fn a_restored_cluster_continues_its_own_copy_of_a_recovered_snapshot() -> 
             shards: Vec::new(),
             groups: Vec::new(),
             handoff: None,
+            later_handoffs: Vec::new(),
             pinned: BTreeSet::new(),
             quarantined: BTreeSet::new(),
         };

@@ -1,0 +1,122 @@
+//! Several servers that must be emptied at once, and the moves that they compete with.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_sim::{Congestion, Fault, FaultKind, Plan, Simulation, StopMode};
+
+use crate::support::*;
+
+fn start_servers(server_count: u32) -> Result<Simulation> {
+    let plan = Plan { machine_count: server_count, server_count, ..Plan::without_faults(3) };
+    start_loaded_cluster(Plan { shards_per_server: 2, mean_action_gap: milliseconds(100), ..plan })
+}
+
+fn count_shards(simulation: &Simulation, server: NodeId) -> usize {
+    simulation.get_placement().shards.iter().filter(|shard| shard.server == server).count()
+}
+
+/// Keeps every preload of the shards that `server` has in `placement` from finishing.
+fn stall_preloads(simulation: &mut Simulation, placement: Placement, server: NodeId) {
+    let shards = placement.shards;
+    simulation.hold_messages(move |from, _, message| {
+        matches!(message, Message::Fetch(it) if shards[it.shard.to_index()].server == server)
+            && from.role == Role::Server
+    });
+}
+
+/// Returns how long it took.
+fn wait_until_empty(simulation: &mut Simulation, server: NodeId) -> Result<Duration> {
+    let start_time = simulation.get_time();
+    simulation.run_until("the server is empty", |it| count_shards(it, server) == 0)?;
+    Ok(simulation.get_time() - start_time)
+}
+
+#[test]
+fn a_probation_preempts_a_refill_and_empties_the_machine_within_two_seconds() -> Result {
+    let mut simulation = start_servers(5)?;
+    let refilled = SERVERS[0];
+    let initial = simulation.get_placement().clone();
+    force_rollback(&mut simulation, refilled)?;
+    wait_for_completion(&mut simulation)?;
+    stall_preloads(&mut simulation, initial, refilled);
+    simulation.run_until("the refill starts", |it| it.get_placement().handoff.is_some())?;
+    let mut servers = simulation.get_placement().members.keys().copied();
+    let slow = servers.rfind(|it| count_shards(&simulation, *it) == 2).expect("two got no shard");
+    let (senders, receivers, delay) = (vec![slow], list_all_nodes(&simulation), milliseconds(150));
+    let congestion = Congestion { senders, receivers, delay, ..Congestion::default() };
+    simulation.inject_fault(Fault::Congestion(congestion), milliseconds(6_000));
+    while !simulation.get_status()?.warnings.iter().any(|it| it.contains("on probation")) {
+        assert!(simulation.get_time() < milliseconds(10_000), "the slow server was not detected");
+        simulation.run_for(milliseconds(20))?;
+    }
+    assert!(wait_until_empty(&mut simulation, slow)? < milliseconds(2_000));
+    simulation.release_messages();
+    simulation.run_until("the refill ends", |it| count_shards(it, refilled) > 0)?;
+    assert_eq!(simulation.finish()?.rollback_count, 1);
+    Ok(())
+}
+
+#[test]
+fn a_later_drain_overtakes_one_whose_preload_is_slow_also_after_an_election() -> Result {
+    for has_election in [false, true] {
+        let mut simulation = start_servers(4)?;
+        let slow = NodeId::new(Role::Server, 3);
+        let initial = simulation.get_placement().clone();
+        stall_preloads(&mut simulation, initial, slow);
+        simulation.send_admin_request(AdminRequest::DrainServer { server: slow });
+        simulation.run_for(milliseconds(500))?;
+        let leader = simulation.get_status()?.leader;
+        simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[2] });
+        simulation
+            .run_until("both preload", |it| it.get_placement().list_handoffs().count() == 2)?;
+        if has_election {
+            simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), milliseconds(500));
+        }
+        assert!(wait_until_empty(&mut simulation, SERVERS[2])? < milliseconds(2_000));
+        assert_eq!(count_shards(&simulation, slow), 2);
+        assert_eq!(simulation.finish()?.rollback_count, 0);
+        assert_eq!([0, 1].map(|index| count_shards(&simulation, SERVERS[index])), [4, 4]);
+    }
+    Ok(())
+}
+
+#[test]
+fn every_promise_holds_while_many_handoffs_overlap() {
+    use FaultKind::{Crash, Drain, Pause, Restore, SlowJobs, Snapshot};
+    let weights =
+        [(Drain, 16), (SlowJobs, 24), (Pause, 4), (Snapshot, 4), (Restore, 2), (Crash, 2)];
+    let total = run_seeds(0..30, |seed| Plan {
+        server_count: 8,
+        load_duration: milliseconds(1_000),
+        mean_fault_gap: milliseconds(60),
+        fault_weights: weights.into(),
+        ..focus_faults(seed, &[])
+    });
+    assert!(total.concurrent_handoff_count >= 10, "{total:?}");
+}
+
+#[test]
+fn probations_for_crashes_never_leave_the_world_on_under_half_of_the_servers() -> Result {
+    let mut simulation = start_servers(8)?;
+    let list_servers = |indices: Range<u32>| indices.map(|it| NodeId::new(Role::Server, it));
+    for (indices, is_refilled) in [(1..4, true), (4..8, true), (1..4, false), (4..8, false)] {
+        let generation = simulation.get_placement().generation;
+        let crash = Fault::Stop(list_servers(indices).collect(), StopMode::Crash);
+        simulation.inject_fault(crash, milliseconds(500));
+        simulation.run_until("a rollback", |it| it.get_placement().generation > generation)?;
+        for _ in 0..2 {
+            let counts = Vec::from_iter(list_servers(0..8).map(|it| count_shards(&simulation, it)));
+            assert!(counts.iter().all(|count| *count <= 7), "{counts:?}");
+            simulation.run_for(milliseconds(2_000))?;
+        }
+        simulation.run_until("every server has shards", |simulation| {
+            !is_refilled || list_servers(0..8).all(|it| count_shards(simulation, it) > 0)
+        })?;
+    }
+    simulation.finish().map(drop)
+}
