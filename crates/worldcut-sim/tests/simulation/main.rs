@@ -28,3 +28,4 @@ mod slowness;
 mod splits;
 mod starvation;
 mod support;
+mod zones;
