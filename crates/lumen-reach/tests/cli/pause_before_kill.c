@@ -9,7 +9,7 @@
 #include <unistd.h>
 
 static void pause_before_request(const void *buffer, size_t length) {
-    static const char request[] = "{\"Replace\":{\"nodes\":[{\"role\":\"Server\"";
+    static const char request[] = "{\"Replace\":{\"nodes\":[{\"role\":\"server\"";
     if (memmem(buffer, length, request, strlen(request))) {
         raise(SIGSTOP);
     }

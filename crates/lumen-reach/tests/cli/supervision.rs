@@ -139,3 +139,16 @@ fn a_supervisor_starts_an_added_server_with_the_binary_of_a_rolling_patch() {
     wait_until(|| get_build(added.as_str().unwrap()).is_string());
     assert_eq!(get_build(added.as_str().unwrap()), get_build("server-1"));
 }
+
+#[test]
+fn a_start_reports_the_error_of_a_node_that_fails_after_it_has_its_lock() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=3");
+    let (nodes, gateway) = (Cluster::open(cluster.get_directory()).unwrap(), "gateway-0");
+    cluster.run_command("node stop gateway-0");
+    wait_until(|| cluster.get_node(gateway)["responsive"] == false);
+    let port = nodes.get_topology().nodes[&gateway.parse().unwrap()].port;
+    let _listener = TcpListener::bind(("127.0.0.1", port)).unwrap();
+    for command in ["node start gateway-0", "up --detach"] {
+        cluster.expect_error(command, "gateway-0 failed");
+    }
+}

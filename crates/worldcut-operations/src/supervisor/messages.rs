@@ -1,6 +1,5 @@
 //! What commands and nodes ask of the supervisor on their host.
 
-use std::collections::BTreeMap;
 use std::ffi::OsString;
 
 use serde::{Deserialize, Serialize};
@@ -65,5 +64,5 @@ pub struct SupervisorState {
     /// successor would lose nothing.
     pub is_passive: bool,
     /// The last error of each node that has had one since a request last started it.
-    pub failures: BTreeMap<NodeId, String>,
+    pub failures: Vec<(NodeId, String)>,
 }
