@@ -128,7 +128,11 @@ impl Catalog {
     /// Returns the snapshots that stores must keep.
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|it| self.list_pins(it));
-        let adopted = self.get_placement().and_then(|it| self.recovered_cuts.get(&it.base));
+        // A restore pins the adopted epoch that it replaces. A fallback gives it up.
+        let adopted = self.get_placement().and_then(|placement| {
+            let mut cuts = self.recovered_cuts.iter();
+            cuts.rfind(|cut| **cut == placement.base || placement.pinned.contains(cut))
+        });
         let newest = self.snapshots.keys().next_back().max(adopted).copied();
         let head = newest.map(|newest| match self.find_given_up_epochs() {
             Some(given_up) if given_up.contains(&newest) => given_up.start - 1,
