@@ -145,7 +145,21 @@ impl Plan {
             disasters: draw_disasters(random),
             hashes_messages: false,
         };
-        if random.draw_bool(0.3) { plan.draw_routers(random) } else { plan }
+        let plan = if random.draw_bool(0.3) { plan.draw_routers(random) } else { plan };
+        plan.draw_storage_faults()
+    }
+
+    fn draw_storage_faults(mut self) -> Self {
+        let random = &mut Random::new(self.seed, Stream::StoragePlan);
+        if random.draw_bool(0.4) {
+            self.fault_weights.extend(draw_weights(&FaultKind::STORAGE, 0.6, random));
+        }
+        for disaster in [Disaster::LaggingCatalog, Disaster::StorageOutage] {
+            if random.draw_bool(0.08) {
+                self.disasters.insert(random.draw_index(self.disasters.len() + 1), disaster);
+            }
+        }
+        self
     }
 
     /// Routers form one row on up to 12 machines, so a few plans have more.

@@ -16,6 +16,7 @@ pub(crate) enum Stream {
     Workload,
     MachineLosses,
     Disasters,
+    StoragePlan,
 }
 
 pub(crate) struct Random(Pcg64Mcg);
