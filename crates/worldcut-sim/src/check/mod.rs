@@ -30,7 +30,7 @@ use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
+use worldcut_protocol::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS};
 use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::replicas::Requirement;
 
@@ -181,7 +181,9 @@ impl Checker {
                     self.catalog.get_newest_cut(),
                     cluster.get_time(),
                 );
-                if directive.complete > self.catalog.get_newest_epoch() {
+                if directive.complete > self.catalog.get_newest_epoch()
+                    && !self.precedes_first_placement(directive)
+                {
                     self.check_snapshot(directive.complete, cluster)?;
                 }
             }
@@ -221,6 +223,16 @@ impl Checker {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Returns whether `directive` names the base of a history whose placement no node has been sent
+    /// yet. Only that placement says whether the base is complete or adopted, so it is checked then.
+    fn precedes_first_placement(&self, directive: &Directive) -> bool {
+        self.catalog.get_placement().is_some_and(|known| {
+            directive.cut == 0
+                && directive.generation > known.generation
+                && known.lineage.find_history(directive.history).is_none()
+        })
     }
 
     /// Fails unless the disks have every pin. A scenario calls it before it replaces disks, so that
