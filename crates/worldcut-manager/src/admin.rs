@@ -27,7 +27,7 @@ use super::catalog::{
     Catalog, Change, KeptSnapshot, Operation, RequestKey, RequestStage, RetentionReason,
     SnapshotRequest, edit_placement,
 };
-use super::leader::RecordSender;
+use super::leader::CheckpointSender;
 use super::observations::{LeaderContext, Observations};
 use super::orders::count_rewrites;
 use super::recovery::Recovery;
@@ -144,7 +144,7 @@ impl Admin {
         catalog: &Catalog,
         recovery: &Recovery,
         retention: &mut Retention,
-        record_sender: &mut RecordSender,
+        checkpoint_sender: &mut CheckpointSender,
         effects: &mut Effects<Event>,
     ) -> Option<Vec<Change>> {
         self.are_completions_paused &= !self.waiting.is_empty();
@@ -160,7 +160,7 @@ impl Admin {
             context,
             recovery,
             retention,
-            record_sender,
+            checkpoint_sender,
             blocked_reason: &blocked_reason,
             claimed_zones: BTreeSet::new(),
             are_completions_paused: false,
@@ -215,7 +215,7 @@ struct Evaluator<'a> {
     context: LeaderContext<'a>,
     recovery: &'a Recovery,
     retention: &'a mut Retention,
-    record_sender: &'a mut RecordSender,
+    checkpoint_sender: &'a mut CheckpointSender,
     blocked_reason: &'a Option<String>,
     /// The zones of the requests evaluated so far. Two for one zone could undo each other forever.
     claimed_zones: BTreeSet<ShardId>,

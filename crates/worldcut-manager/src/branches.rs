@@ -3,19 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use worldcut_protocol::codec::tagged;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role, ShardId, Tick};
-use worldcut_protocol::inventory::{
-    EpochSet, Inventory, RecoveryRecord, Relation, can_join_fragments,
-};
+use worldcut_protocol::inventory::{CheckpointVersion, Inventory, Relation, can_join_fragments};
 use worldcut_protocol::lineage::{
     Cause, History, HistoryId, Lineage, MAX_EPOCH_LAG, MIN_SKIPPED_EPOCH_COUNT,
 };
 use worldcut_protocol::placement::{Pins, Placement};
-use worldcut_protocol::protocol::admin::{RecoveryChoice, SnapshotInfo};
+use worldcut_protocol::protocol::admin::RecoveryChoice;
 use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::topology::Topology;
 
+use super::catalog::{Catalog, KeptSnapshot};
 use super::join_names;
 
 /// The newest known state of one history.
@@ -37,6 +37,10 @@ impl Branch {
 
     pub(super) fn get_id(&self) -> HistoryId {
         self.placement.lineage.get_current().id
+    }
+
+    fn is_below_quorum(&self, store_count: usize) -> bool {
+        self.placement.groups.iter().all(|group| store_count < group.get_quorum())
     }
 
     fn is_covered_by(&self, other: &Self) -> bool {
@@ -82,8 +86,8 @@ pub(super) struct Branches<'a> {
     highest_epochs: BTreeMap<NodeId, Epoch>,
     /// The stores in `inventories` that have layers of each shard.
     holders: BTreeMap<ShardId, Vec<NodeId>>,
-    /// The epochs that the catalog knows to be complete, and its lineage.
-    pub catalog_epochs: (EpochSet, Lineage),
+    /// The stores' checkpoints, and the managers' own catalog.
+    pub catalogs: BTreeMap<CheckpointVersion, Catalog>,
     /// The branches that no other accounts for. There is at least one.
     pub branches: Vec<Branch>,
     defects: Defects,
@@ -131,13 +135,19 @@ impl<'a> Branches<'a> {
         // An empty catalog is no alternative to what a store has.
         let is_empty = |it: &Branch| it.generation == 0 && !inventories.is_empty();
         histories.retain(|_, branch| !is_empty(branch));
+        let checkpoints =
+            inventories.values().map(|it| (it.checkpoint.version, &it.checkpoint.catalog));
+        let checkpoints =
+            BTreeMap::from_iter(checkpoints.filter(|(_, bytes)| !bytes.is_empty())).into_iter();
+        let catalogs =
+            checkpoints.filter_map(|(version, bytes)| Some((version, tagged::decode(bytes).ok()?)));
         let mut result = Self {
             inventories,
             topology,
             witnesses,
             highest_epochs,
             holders,
-            catalog_epochs: Default::default(),
+            catalogs: catalogs.collect(),
             branches: Vec::new(),
             defects,
         };
@@ -183,15 +193,16 @@ impl<'a> Branches<'a> {
 
     /// Returns whether a node knows that no rollback has abandoned `epoch` of `branch`.
     fn is_known_complete(&self, branch: &Branch, epoch: Epoch) -> bool {
-        let (placement, (catalog_epochs, catalog_lineage)) =
-            (&branch.placement, &self.catalog_epochs);
+        let placement = &branch.placement;
         let is_known_to = |(store, inventory): (&NodeId, &&Inventory)| {
             inventory.complete_epochs.contains(epoch) && !self.is_foreign(*store, branch, epoch)
         };
         placement.generation == branch.generation && epoch >= placement.first_epoch
             || self.inventories.iter().any(is_known_to)
-            || catalog_epochs.contains(epoch)
-                && catalog_lineage.locate(epoch) == placement.lineage.locate(epoch)
+            || self.catalogs.values().flat_map(Catalog::list_completions).any(|it| {
+                (it.first_epoch..=it.last.epoch).contains(&epoch)
+                    && it.last.history == placement.lineage.locate(epoch).history
+            })
     }
 
     /// Returns the newest whole snapshot from which `branch` descends, or else one that it retains.
@@ -259,49 +270,52 @@ impl<'a> Branches<'a> {
     /// cluster directory drops a store only after its data has moved. The directory may also be older
     /// than its highest store, so that one needs a record of its removal.
     pub(super) fn is_removed(&self, branch: &Branch, store: NodeId) -> bool {
-        let is_departing = |record: &RecoveryRecord| record.departing_stores.contains(&store);
+        let is_departing = |(_, catalog): (_, &Catalog)| {
+            catalog.removals.iter().any(|it| it.nodes.contains_key(&store))
+        };
         !self.topology.nodes.contains_key(&store)
             && (self.topology.list_nodes(Role::Store).any(|other| other > store)
-                || self.find_record(branch).is_some_and(is_departing))
+                || self.find_catalog(branch).is_some_and(is_departing))
             && branch.placement.groups.iter().all(|group| !group.stores.contains(&store))
     }
 
-    /// Returns the newest record that a store has of the history of `branch`, or of an earlier one.
-    pub(super) fn find_record(&self, branch: &Branch) -> Option<&RecoveryRecord> {
-        let records = self.inventories.values().map(|inventory| &*inventory.record);
-        let records = records.filter(|record| {
-            record.version.sequence > 0
-                && branch.placement.lineage.find_history(record.history).is_some()
-        });
-        records.max_by_key(|record| record.version)
+    /// Returns the newest catalog of the history of `branch`, or else of an earlier one.
+    pub(super) fn find_catalog(&self, branch: &Branch) -> Option<(CheckpointVersion, &Catalog)> {
+        let mut histories = branch.placement.lineage.list_histories().iter().rev();
+        let newest = histories
+            .find_map(|history| self.catalogs.iter().rfind(|(it, _)| it.history == history.id));
+        newest.map(|(version, catalog)| (*version, catalog))
     }
 
-    /// Returns the name and time of retained snapshot `id`, if a store has them.
-    pub(super) fn find_snapshot_info(&self, id: Epoch) -> Option<&SnapshotInfo> {
-        let mut snapshots = self.inventories.values().flat_map(|it| &it.record.snapshots);
-        snapshots.find(|info| info.id == id && info.is_retained)
+    /// Returns the entry for snapshot `id` with the strongest reason that any catalog has.
+    pub(super) fn find_kept_snapshot(&self, id: Epoch) -> Option<&KeptSnapshot> {
+        self.catalogs.values().filter_map(|it| it.kept.get(&id)).max_by_key(|it| it.retention)
     }
 
-    /// Returns the pins of `branch` that a store knows to be only for readers. That is final, since
-    /// only the start of another history retains such a snapshot.
-    pub(super) fn collect_unretained_pins(
-        &self,
-        branch: &Branch,
-    ) -> BTreeMap<Epoch, &SnapshotInfo> {
-        let records = self.inventories.values().map(|inventory| &inventory.record);
-        let snapshots =
-            records.filter(|it| it.history == branch.get_id()).flat_map(|it| &it.snapshots);
-        let unretained =
-            snapshots.filter(|it| !it.is_retained && branch.pins.snapshots.contains(&it.id));
-        unretained.map(|info| (info.id, info)).collect()
+    /// Fails if the stores that cannot read their checkpoints may be the only ones with the newest.
+    pub(super) fn check_checkpoints(&self, branch: &Branch) -> Result<(), String> {
+        let unread = self.inventories.iter().filter(|(_, it)| it.is_checkpoint_unread);
+        let unread = BTreeSet::from_iter(unread.map(|(store, _)| *store));
+        let missing = &unread | &BTreeSet::from_iter(self.list_unproven_stores(branch));
+        if unread.is_empty() || branch.is_below_quorum(missing.len()) {
+            return Ok(());
+        }
+        Err(format!(
+            "{} cannot read the file `recovery`, which may have the last copy of the snapshots' names \
+             and the operators' changes; repair it, or give those up with \
+             `manager recover --accept-data-loss`",
+            join_names(unread)
+        ))
     }
 
-    /// Returns the highest idle tick that a store has for the snapshot of `branch`, or 0.
+    /// Returns the highest idle tick that a node has for the snapshot of `branch`, or 0.
     pub(super) fn find_idle_tick(&self, branch: &Branch) -> Tick {
         let ticks = self.inventories.values().map(|inventory| inventory.idle_tick);
         let ticks =
             ticks.filter(|it| (it.history, it.snapshot) == (branch.get_id(), branch.snapshot));
-        ticks.map(|it| it.tick).max().unwrap_or(0)
+        let saved =
+            self.find_catalog(branch).filter(|(version, _)| version.snapshot == branch.snapshot);
+        ticks.map(|it| it.tick).fold(saved.map_or(0, |(_, catalog)| catalog.idle_tick), Tick::max)
     }
 
     /// Returns the only branch, if enough stores have reported to prove that none has a newer
@@ -312,7 +326,7 @@ impl<'a> Branches<'a> {
     pub(super) fn find_proven(&self) -> Result<&Branch, String> {
         let branch = self.find_branch(None)?;
         let missing = self.list_unproven_stores(branch);
-        if branch.placement.groups.iter().all(|group| missing.len() < group.get_quorum())
+        if branch.is_below_quorum(missing.len())
             || self.defects.contains(Defect::RecoverWithoutProof)
         {
             return Ok(branch);

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, Tick};
+use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{RollbackInfo, SnapshotInfo};
 use worldcut_protocol::topology::{Hosts, MachineIndex, Topology};
@@ -21,6 +22,7 @@ use super::result_expiry::{remove_expired_results, remove_unretained_result};
 /// About five seconds at the default interval, in which a tool can still name a snapshot.
 const MAX_RECENT_SNAPSHOTS: usize = 320;
 const MAX_ROLLBACKS: usize = 128;
+const MAX_COMPLETIONS: usize = 1024;
 
 pub(super) const SUPERSEDED_RESTORE: &str =
     "another restore or a recovery has superseded this restore before it finished";
@@ -92,6 +94,21 @@ pub(super) struct OperationRecord {
     pub sequence: u64,
 }
 
+/// The epochs of one generation that no rollback has abandoned.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Completion {
+    pub first_epoch: Epoch,
+    pub last: SnapshotRef,
+}
+
+impl Completion {
+    /// Returns `None` if snapshot `last` precedes the generation of `placement`.
+    pub(super) fn new(placement: &Placement, last: Epoch) -> Option<Self> {
+        let (first_epoch, last) = (placement.first_epoch, placement.lineage.locate(last));
+        (first_epoch <= last.epoch).then_some(Self { first_epoch, last })
+    }
+}
+
 /// An audit failure, or an inconsistency that a server reported.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Fault {
@@ -140,6 +157,8 @@ pub(super) enum Change {
     /// Drains a server, and adds it to [`Catalog::restart_drains`].
     DrainForRestart(NodeId),
     SetRestartLease(Option<MachineIndex>),
+    /// See [`Catalog::with_checkpoint`].
+    AdoptCheckpoint(Box<Catalog>),
     /// Sets [`Catalog::fallback`].
     SetFallback(SnapshotInfo),
     /// See [`super::result_expiry`].
@@ -163,6 +182,8 @@ pub(super) struct Catalog {
     pub completed_count: u64,
     pub recent_snapshots: VecDeque<SnapshotInfo>,
     pub rollbacks: VecDeque<RollbackInfo>,
+    /// Those of the generations that have ended, oldest first.
+    pub completions: VecDeque<Completion>,
     pub fault: Option<Fault>,
     pub kept: BTreeMap<Epoch, KeptSnapshot>,
     /// Each shard's server, in the snapshots from the key up to the next key.
@@ -180,6 +201,8 @@ pub(super) struct Catalog {
     pub(super) operations: VecDeque<OperationRecord>,
     pub next_operation_sequence: u64,
     pub last_rewrite_id: u64,
+    /// Counts the changes for which [`Catalog::needs_checkpoint`] holds.
+    pub checkpoint_revision: u64,
     /// `manager recover` has forced this catalog, which may lack the lost managers' last entries.
     /// The next placement starts a generation that accounts for them.
     pub needs_reconstruction: bool,
@@ -203,6 +226,7 @@ impl Catalog {
     pub(super) fn apply_changes(&mut self, changes: Vec<Change>) {
         let version = self.get_placement_version();
         for change in changes {
+            self.checkpoint_revision += u64::from(self.needs_checkpoint(&change));
             self.apply_change(change);
         }
         let pinned = self.list_pinned();
@@ -223,7 +247,16 @@ impl Catalog {
                 self.set_newest(info);
             }
             Change::SetBase(info) => self.set_newest(info),
+            Change::AdoptCheckpoint(checkpoint) => {
+                *self = std::mem::take(self).with_checkpoint(*checkpoint)
+            }
             Change::SetPlacement(placement) => {
+                if let Some(old) =
+                    self.placement.as_ref().filter(|it| it.generation != placement.generation)
+                    && let Some(completion) = Completion::new(old, self.highest_epoch)
+                {
+                    push_bounded(&mut self.completions, completion, MAX_COMPLETIONS);
+                }
                 self.placement = Some(Arc::from(placement));
                 (self.needs_reconstruction, self.is_forked) = (false, false);
                 self.forked_branch = None;
@@ -333,9 +366,11 @@ impl Catalog {
         self.placement.as_ref().map_or(0, |placement| placement.generation)
     }
 
-    /// Returns a value that only grows along a history and its descendants.
-    pub(super) fn get_version(&self) -> (Generation, Epoch, u64) {
-        (self.get_generation(), self.newest.id, self.get_placement_version())
+    /// Lists `completions`, and that of the current generation.
+    pub(super) fn list_completions(&self) -> impl Iterator<Item = Completion> {
+        let current =
+            self.placement.as_ref().and_then(|it| Completion::new(it, self.highest_epoch));
+        self.completions.iter().copied().chain(current)
     }
 
     /// Returns a kept snapshot or the newest one.
@@ -419,7 +454,7 @@ pub(super) fn record_fork(placement: Option<Arc<Placement>>) -> Vec<Change> {
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, max_length: usize) {
-    if queue.len() == max_length {
+    while queue.len() >= max_length {
         queue.pop_front();
     }
     queue.push_back(value);

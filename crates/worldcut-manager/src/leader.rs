@@ -1,7 +1,7 @@
 //! The leader's loop: reads status messages, chooses the next proposal, and announces the result.
 
+mod checkpoint_sender;
 mod proposals;
-mod record_sender;
 mod requests;
 mod statuses;
 
@@ -15,7 +15,7 @@ use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState};
 use worldcut_protocol::protocol::control::Directive;
 use worldcut_protocol::protocol::probe::Probe;
 
-pub(super) use self::record_sender::RecordSender;
+pub(super) use self::checkpoint_sender::CheckpointSender;
 use super::admin::Admin;
 use super::broadcast::Broadcaster;
 use super::catalog::{Catalog, RequestKey};
@@ -74,7 +74,7 @@ pub(super) struct Leader {
     standbys: Standbys,
     retention: Retention,
     result_expiry: ResultExpiry,
-    record_sender: RecordSender,
+    checkpoint_sender: CheckpointSender,
     admin: Admin,
     unconfirmed_requests: ConfirmationQueue<(RequestKey, AdminRequest)>,
     queries: Queries,
@@ -145,7 +145,7 @@ impl Leader {
             standbys: Standbys::default(),
             retention: Retention::default(),
             result_expiry: ResultExpiry::default(),
-            record_sender: RecordSender::default(),
+            checkpoint_sender: CheckpointSender::default(),
             admin: Admin::default(),
             unconfirmed_requests: ConfirmationQueue::default(),
             queries: Queries::default(),
@@ -355,11 +355,11 @@ impl Leader {
         }
         deadline =
             deadline.min(self.broadcaster.poll(now, directive, placement, &self.observed, effects));
-        // A store ignores a record that arrives before the placement of its history.
+        // A store ignores a checkpoint that arrives before the placement of its history.
         if let Some(context) = self.observed.get_context(&raft_node.catalog)
             && is_authoritative
         {
-            self.record_sender.poll(now, context, effects);
+            self.checkpoint_sender.poll(now, context, effects);
         }
         deadline
     }

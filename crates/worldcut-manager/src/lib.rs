@@ -16,6 +16,7 @@
 //! | `cold_start` | Finds the snapshots that a catalog from old disks lacks. |
 //! | `histories` | Begins a history at a cold start, a restore or a recovery. |
 //! | `branches`, `reconstruction` | Continue from the stores when the catalog is lost or forked. |
+//! | `checkpoint` | Defines the copy of the catalog that the stores keep. |
 //! | `identity` | Gives the world its id, and lists the nodes of other worlds. |
 //! | `quarantine` | Lists the handlers that must not run. |
 //! | `failover`, `store_links` | Chooses the servers that load a lost server's shards. |
@@ -40,8 +41,8 @@ mod branches;
 mod broadcast;
 mod builds;
 mod catalog;
+mod checkpoint;
 mod cold_start;
-mod completions;
 mod confirmations;
 mod consensus;
 mod deletion_proofs;
@@ -106,13 +107,14 @@ use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 
 use self::addresses::Addresses;
+pub use self::checkpoint::list_complete_epochs;
 use self::consensus::Consensus;
 pub use self::consensus::read_voter_sets;
 #[cfg(test)]
 pub(crate) use self::generations::build_initial_placement;
 use self::leader::Leader;
 pub use self::queries::compute_max_query_delay;
-pub use self::reconstruction::check_recovery;
+pub use self::reconstruction::procedure;
 pub use self::sequential_allocator::SequentialAllocator;
 pub use self::standbys::NodeAllocator;
 

@@ -1,24 +1,27 @@
-//! Starts the generation that follows `manager recover`, or an operator's choice between forks.
+//! Catalog reconstruction: starts the generation that follows `manager recover`, or an operator's choice
+//! between forks. The stores' layers determine its base, and their checkpoint the rest of the catalog.
 
+mod adoption;
 mod discovery;
+pub mod procedure;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use worldcut_protocol::defect::Defects;
-use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role};
-use worldcut_protocol::inventory::{RecoveryRecord, Relation};
-use worldcut_protocol::lineage::{Cause, Lineage};
+use worldcut_protocol::ids::{Generation, NodeId, Role};
+use worldcut_protocol::inventory::Relation;
+use worldcut_protocol::lineage::Cause;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::settings::Settings;
 use worldcut_protocol::topology::Topology;
 
+use self::adoption::build_catalog;
 use self::discovery::plan_topology_extension;
 use super::branches::{Branch, Branches};
-use super::catalog::{Catalog, Change, KeptSnapshot, Operation, RetentionReason};
-use super::completions::list_completions;
+use super::catalog::{Catalog, Change, Operation, RetentionReason};
 use super::failover::{Targets, assign_lost_shards};
 use super::generations::{
     StartError, build_initial_placement, list_live_servers, start_generation,
@@ -26,10 +29,9 @@ use super::generations::{
 use super::health::Health;
 use super::join_names;
 use super::observations::Observations;
-use super::retention::stop_retaining;
 use super::topology_change::compute_recovered_target;
 
-/// A recovery skips this many generations and placement versions, in case the lost managers used
+/// A reconstruction skips this many generations and placement versions, in case the lost managers used
 /// some that no surviving node has seen.
 const SKIPPED_GENERATIONS: Generation = 16;
 const SKIPPED_VERSIONS: u64 = 1 << 20;
@@ -37,12 +39,12 @@ const SKIPPED_VERSIONS: u64 = 1 << 20;
 const UNKNOWN_ORDER: &str =
     "a recovery has ended this request; `snapshot list` shows whether its snapshot exists";
 
-/// Says whether the stores alone would let a recovery finish. A tool asks this first, because
+/// Says whether the stores alone would let a reconstruction finish. A tool asks this first, because
 /// forcing a quorum overwrites the logs of managers that return later.
 ///
 /// # Errors
 /// With what may be lost, or with the branches among which an operator must choose.
-pub fn check_recovery(
+fn check_stores(
     topology: &Arc<Topology>,
     settings: &Settings,
     statuses: &BTreeMap<NodeId, StoreStatus>,
@@ -70,18 +72,13 @@ fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branch
         stores.map(|(store, record)| (*store, &record.status)),
         config.defects,
     );
-    if let Some(placement) = &catalog.placement {
-        let (completions, lineage) = (list_completions(catalog), placement.lineage.clone());
-        let ended = completions.iter().filter_map(|completion| completion.get_epochs(&lineage));
-        let recent = catalog.recent_snapshots.iter().map(|info| info.id);
-        let recent = recent.chain(catalog.rollbacks.iter().map(|it| it.base)).map(|id| id..=id);
-        let current = placement.first_epoch..=catalog.newest.id;
-        branches.catalog_epochs = (ended.chain(recent).chain([current]).collect(), lineage);
+    if catalog.get_generation() > 0 {
+        branches.catalogs.insert(catalog.get_version(), catalog.clone());
     }
     branches
 }
 
-/// Says whether `choice` may let the leader's recovery finish, once it has queried every store.
+/// Says whether `choice` may let the leader's reconstruction finish, once it has queried every store.
 pub(super) fn check_choice(
     observed: &Observations,
     catalog: &Catalog,
@@ -95,6 +92,18 @@ pub(super) fn check_choice(
 }
 
 fn select_branch(
+    branches: &Branches,
+    choice: Option<RecoveryChoice>,
+    is_forked: bool,
+) -> Result<(Branch, Cause), String> {
+    let (branch, cause) = select_snapshot(branches, choice, is_forked)?;
+    if !choice.is_some_and(|choice| choice.accepts_data_loss) {
+        branches.check_checkpoints(&branch)?;
+    }
+    Ok((branch, cause))
+}
+
+fn select_snapshot(
     branches: &Branches,
     choice: Option<RecoveryChoice>,
     is_forked: bool,
@@ -157,14 +166,10 @@ pub(super) fn plan_generation(
     let stores = next.topology.list_nodes(Role::Store);
     let removed = stores.filter(|it| !health.is_up(*it) && branches.is_removed(branch, *it));
     let removed_machines = removed.filter_map(|store| next.topology.get_machine(store)).collect();
-    let record =
-        branches.find_record(branch).filter(|it| it.version.catalog >= catalog.get_version());
-    let mut changes = plan_drains(catalog, record, &next);
+    let mut updated_catalog = build_catalog(catalog, &branches, branch, &next);
     let settings = &observed.config.settings.manager;
-    let target = compute_recovered_target(catalog, &next.topology, &removed_machines, settings);
-    changes.push(Change::SetTargetTopology(target));
-    let mut updated_catalog = catalog.clone();
-    updated_catalog.apply_changes(changes.clone());
+    updated_catalog.target_topology =
+        compute_recovered_target(&updated_catalog, &next.topology, &removed_machines, settings);
     assign_lost_shards(
         &mut next,
         &BTreeSet::new(),
@@ -181,7 +186,7 @@ pub(super) fn plan_generation(
             .clone()
             .unwrap_or("an operator ran `manager recover`, or a newer catalog has returned".into()),
     };
-    let adoptions = adopt_snapshots(catalog, &branches, branch, &next.lineage, cause);
+    let mut changes = vec![Change::AdoptCheckpoint(Box::new(updated_catalog))];
     changes.extend(start_generation(
         catalog,
         observed.unix_time_ms,
@@ -197,43 +202,14 @@ pub(super) fn plan_generation(
         ..Default::default()
     })));
     // The lost managers may have finished these orders with a snapshot that the catalog lacks.
-    let named = catalog
+    let retained = catalog
         .list_snapshot_requests()
-        .filter(|(_, it)| it.name.is_some() && id != catalog.newest.id);
+        .filter(|(_, it)| it.retention == Some(RetentionReason::Manual) && id != catalog.newest.id);
     changes.extend(
-        named.map(|(key, _)| Change::SetOperation(key, Operation::Failed(UNKNOWN_ORDER.into()))),
+        retained.map(|(key, _)| Change::SetOperation(key, Operation::Failed(UNKNOWN_ORDER.into()))),
     );
-    // A base ends the idle tick, which still holds if the base is the same.
-    let catalog_tick = if id == catalog.newest.id { catalog.idle_tick } else { 0 };
-    let idle_tick = Some(catalog_tick.max(branches.find_idle_tick(branch))).filter(|it| *it > 0);
-    changes.extend(idle_tick.map(Change::SetIdleTick));
-    changes.extend(adoptions);
+    changes.push(Change::SetIdleTick(branches.find_idle_tick(branch)));
     Ok(changes)
-}
-
-/// Adopts the drains of `record`, which is not older than `catalog`. Without one, it ends those that
-/// the placement `next` shows to be outdated.
-fn plan_drains(
-    catalog: &Catalog,
-    record: Option<&RecoveryRecord>,
-    next: &Placement,
-) -> Vec<Change> {
-    let has_gained_shard = |server: NodeId| {
-        let known_shards = catalog.placement.iter().flat_map(|placement| &placement.shards);
-        known_shards
-            .zip(&next.shards)
-            .any(|(old, new)| old.server != server && new.server == server)
-    };
-    let is_drained = |server: NodeId| match record {
-        Some(record) if record.drained.contains(&server) => {
-            next.topology.nodes.contains_key(&server)
-        }
-        Some(_) if !catalog.restart_drains.contains(&server) => false,
-        _ => catalog.drained.contains(&server) && !has_gained_shard(server),
-    };
-    let servers = catalog.drained.iter().chain(record.iter().flat_map(|record| &record.drained));
-    let changed = servers.filter(|it| is_drained(**it) != catalog.drained.contains(it));
-    changed.map(|&server| Change::SetDrained { server, is_drained: is_drained(server) }).collect()
 }
 
 /// Returns the placement that continues `branch`, without its members.
@@ -288,7 +264,8 @@ fn build_placement(
     if cause == Cause::Recovery {
         next.lineage.set_end(branch.get_id(), Some((branch.generation, branch.snapshot)));
     }
-    observed.leader_id.begin_history(&mut next, catalog, cause);
+    let id_source = branches.catalogs.values().max_by_key(|it| it.id_count).unwrap_or(catalog);
+    observed.leader_id.begin_history(&mut next, id_source, cause);
     next
 }
 
@@ -314,77 +291,6 @@ fn list_absent_branches<'a>(health: &'a Health, chosen: &Branch) -> Vec<&'a Plac
         copy.placement.as_deref().filter(|_| relation == Relation::Diverged)
     });
     placements.collect()
-}
-
-/// Keeps the snapshots that `chosen` had pinned, and of each branch that is given up the last one
-/// and the pinned ones that are whole. Only an operator removes those that the catalog lacks.
-/// A snapshot is not kept if the new `lineage` gives its epoch, or an ancestor's, to another history.
-fn adopt_snapshots(
-    catalog: &Catalog,
-    branches: &Branches,
-    chosen: &Branch,
-    lineage: &Lineage,
-    cause: Cause,
-) -> Vec<Change> {
-    let keep = |prefix: &str, id: Epoch| {
-        let known = catalog.find_snapshot(id).or(branches.find_snapshot_info(id));
-        let mut info = known.cloned().unwrap_or(SnapshotInfo { id, ..Default::default() });
-        let saved_name = branches.find_snapshot_info(id).and_then(|it| it.name.clone());
-        info.name = info.name.or(saved_name).or_else(|| Some(format!("{prefix}-{id}")));
-        Change::Keep(KeptSnapshot { info, retention: RetentionReason::Manual })
-    };
-    // The stores that are left of a branch may know of a pin for which they lack layers.
-    let end = chosen.placement.first_epoch.max(chosen.snapshot + 1);
-    let pins = BTreeSet::from_iter(chosen.pins.snapshots.range(..end).copied());
-    let is_void = |id: Epoch, old: &Placement| !old.lineage.is_located_equally(id, lineage);
-    let is_released = |id: &&Epoch| {
-        !pins.contains(id)
-            && (cause == Cause::Recovery || catalog.placement.iter().any(|it| is_void(**id, it)))
-    };
-    let released = catalog.kept.keys().filter(is_released).map(|id| Change::Release(*id));
-    // The records of a fork's branches have no order.
-    let record = branches.find_record(chosen).filter(|_| cause == Cause::Recovery);
-    let is_deleted = |id: Epoch| record.is_some_and(|record| proves_deletion(record, catalog, id));
-    let deleted = catalog.kept.iter().filter(|(id, kept)| {
-        kept.retention == RetentionReason::Manual && pins.contains(id) && is_deleted(**id)
-    });
-    // An operator may since have retained a snapshot that the catalog keeps only for a while.
-    let lacks_hold = |id: Epoch| {
-        catalog.kept.get(&id).is_none_or(|kept| {
-            kept.retention < RetentionReason::Manual
-                && branches.find_snapshot_info(id).is_some()
-                && !is_deleted(id)
-        })
-    };
-    // Another branch of a fork may have retained them.
-    let unretained = match cause {
-        Cause::Recovery => branches.collect_unretained_pins(chosen),
-        _ => BTreeMap::new(),
-    };
-    let unknown = pins.iter().filter(|id| lacks_hold(**id) && !unretained.contains_key(id));
-    let others = branches.branches.iter().filter(|branch| branch.get_id() != chosen.get_id());
-    let abandoned = others.flat_map(|branch| {
-        let is_unknown = |id: &Epoch| lacks_hold(*id) && !pins.contains(id);
-        let last = Some(branch.snapshot).filter(|id| *id != chosen.snapshot);
-        let ids = branch.pins.snapshots.iter().copied().filter(is_unknown).chain(last);
-        ids.filter(|id| branches.is_whole(branch, *id) && !is_void(*id, &branch.placement))
-    });
-    released
-        .chain(deleted.map(|(_, kept)| stop_retaining(&kept.info)))
-        .chain(unretained.values().map(|info| stop_retaining(info)))
-        .chain(unknown.map(|id| keep("recovered", *id)))
-        .chain(abandoned.map(|id| keep("abandoned", id)))
-        .collect()
-}
-
-/// Returns whether `record` lacks snapshot `id`, although it is later than any hold of an operator
-/// that `catalog` has on it. Only the newest snapshot can get that hold without a new version.
-fn proves_deletion(record: &RecoveryRecord, catalog: &Catalog, id: Epoch) -> bool {
-    let has_ended = catalog.placement.as_ref().is_some_and(|it| {
-        it.get_id().0 != record.history && it.lineage.find_history(record.history).is_some()
-    });
-    let is_later = (record.version.catalog, catalog.newest.id) > (catalog.get_version(), id);
-    is_later && !has_ended && record.snapshots.iter().all(|it| it.id != id || !it.is_retained)
 }
 
 #[cfg(test)]

@@ -1,17 +1,17 @@
 //! What a store knows of the catalog. It outlives the managers' logs, and exposes a stale one.
 
+mod checkpoint;
 mod epoch_set;
 mod fragments;
-mod recovery_record;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::checkpoint::{Checkpoint, CheckpointVersion};
 pub use self::epoch_set::EpochSet;
 pub use self::fragments::{Fragment, REPAIR_ORIGIN_COUNT, can_join_fragments};
-pub use self::recovery_record::{Completion, RecordVersion, RecoveryRecord};
 use crate::ids::{Epoch, Generation, ShardId, Tick};
 use crate::lineage::{Cause, HistoryId, Lineage};
 use crate::placement::{Pins, Placement};
@@ -26,7 +26,9 @@ pub struct Inventory {
     pub fragments: BTreeMap<ShardId, Vec<Fragment>>,
     /// The snapshots that the store knows to be complete, with their ancestors. It may lack them.
     pub complete_epochs: EpochSet,
-    pub record: Arc<RecoveryRecord>,
+    pub checkpoint: Arc<Checkpoint>,
+    /// The `recovery` file cannot be read, so `checkpoint` is empty and proves nothing.
+    pub is_checkpoint_unread: bool,
     pub idle_tick: IdleTick,
 }
 
@@ -43,8 +45,8 @@ pub struct StoredHead {
     pub is_synced: bool,
 }
 
-/// In `history`, `snapshot` lacks no change up to `tick`. A store has this only in memory, since it
-/// writes nothing for an idle world.
+/// In `history`, `snapshot` lacks no change up to `tick`. A store has this only in memory. The
+/// tick in its checkpoint is up to a minute older.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdleTick {
     pub history: HistoryId,

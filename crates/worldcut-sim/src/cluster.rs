@@ -196,6 +196,10 @@ impl Cluster {
         }
     }
 
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.slots[&node].process.is_some()
+    }
+
     /// Returns whether `node` will never start again.
     pub fn is_lost(&self, node: NodeId) -> bool {
         self.slots[&node].start_time == Time::MAX

@@ -7,7 +7,6 @@ use std::time::Duration;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::topology::Topology;
 
 use crate::cluster::Cluster;
@@ -22,11 +21,11 @@ pub type RequestId = u64;
 pub(crate) struct Operator {
     pub pending: BTreeMap<RequestId, AdminRequest>,
     pub replies: BTreeMap<RequestId, AdminReply>,
-    /// The answers to [`Self::poll_stores`].
-    pub store_statuses: BTreeMap<NodeId, StoreStatus>,
+    /// The answers to [`Self::poll_nodes`].
+    pub poll_replies: BTreeMap<NodeId, AdminReply>,
     last_request_id: RequestId,
-    /// The id of the requests to stores.
-    store_query_id: RequestId,
+    /// The id of the requests of [`Self::poll_nodes`].
+    poll_id: RequestId,
 }
 
 impl Operator {
@@ -58,17 +57,17 @@ impl Operator {
         self.pending.clear();
     }
 
-    /// Forgets the stores' answers, and ignores those that are in transit.
-    pub fn start_store_query(&mut self) {
+    /// Forgets the answers to the last poll, and ignores those that are in transit.
+    pub fn start_poll(&mut self) {
         self.last_request_id += 1;
-        self.store_query_id = self.last_request_id;
-        self.store_statuses.clear();
+        self.poll_id = self.last_request_id;
+        self.poll_replies.clear();
     }
 
-    pub fn poll_stores(&self, cluster: &mut Cluster) {
-        for store in cluster.topology.clone().list_nodes(Role::Store) {
-            let (request_id, request) = (self.store_query_id, AdminRequest::GetStatus);
-            cluster.send_message(OPERATOR, store, Message::AdminRequest { request_id, request });
+    pub fn poll_nodes(&self, nodes: &[NodeId], cluster: &mut Cluster) {
+        for node in nodes.iter().filter(|node| !self.poll_replies.contains_key(node)) {
+            let (request_id, request) = (self.poll_id, AdminRequest::GetStatus);
+            cluster.send_message(OPERATOR, *node, Message::AdminRequest { request_id, request });
         }
     }
 
@@ -76,9 +75,7 @@ impl Operator {
     pub fn handle_message(&mut self, from: NodeId, message: Message, cluster: &mut Cluster) {
         let Message::AdminReply { request_id, reply } = message else { return };
         match (self.pending.get(&request_id), &reply) {
-            (_, AdminReply::Store(status)) if request_id == self.store_query_id => {
-                return drop(self.store_statuses.insert(from, *status.clone()));
-            }
+            _ if request_id == self.poll_id => return drop(self.poll_replies.insert(from, reply)),
             (None, _) | (_, AdminReply::NotLeader { .. } | AdminReply::Pending { .. }) => return,
             (Some(AdminRequest::SetTopology { topology, .. }), AdminReply::Done) => {
                 cluster.set_topology(Arc::clone(topology));

@@ -24,6 +24,8 @@ pub(super) struct CatalogFile {
     pub byte_count: u64,
     /// The store has adopted another history than that of the file that it found at its start.
     pub has_changed_history: bool,
+    /// The same, and the earlier history was known.
+    pub has_left_history: bool,
     /// The names of the `VoidEpochs` markers that must be durable before the file has `copy`.
     pub unsynced_markers: Vec<String>,
     loss: Option<Loss>,
@@ -82,6 +84,7 @@ impl CatalogFile {
             copy: CatalogCopy::default(),
             byte_count: 0,
             has_changed_history: false,
+            has_left_history: false,
             unsynced_markers: Vec::new(),
             loss: None,
             write_error: None,
@@ -162,6 +165,7 @@ impl CatalogFile {
                     || old.quarantined != placement.quarantined
             });
         self.has_changed_history |= !is_same_history;
+        self.has_left_history |= !is_same_history && self.get_history().is_some();
         (self.copy, self.loss) = (copy, None);
     }
 

@@ -1,4 +1,4 @@
-//! Tells a recovery which epochs the store has, and which of them no rollback has abandoned.
+//! Tells the leader which epochs the store has, and which of them no rollback has abandoned.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -83,7 +83,7 @@ impl ClusterView {
         StoredHead {
             placement: placement.map(|it| (it.get_id().0, it.generation, it.version)),
             highest_snapshot: snapshots
-                .fold(self.recovery_file.get_record().version.catalog.1, Epoch::max),
+                .fold(self.recovery_file.get_checkpoint().version.snapshot, Epoch::max),
             open_epochs: open_epochs.collect(),
             is_synced: writer.unconfirmed.is_empty(),
         }
@@ -95,12 +95,9 @@ impl ClusterView {
         snapshots.extend([watermark.complete, writer.synced_watermark.0.complete]);
         snapshots.extend(copy.placement.as_ref().map(|placement| placement.base));
         let current = copy.placement.iter().filter(|it| it.generation == watermark.generation);
-        let record = self.recovery_file.get_record();
-        let recorded =
-            record.completions.iter().filter_map(|it| it.get_epochs(copy.get_lineage()?));
+
         let known = Vec::from_iter(
             (self.completions.0.iter().map(|(first, last)| *first..=*last))
-                .chain(recorded)
                 .chain(current.map(|placement| placement.first_epoch..=watermark.complete))
                 .chain(snapshots.iter().map(|epoch| *epoch..=*epoch)),
         );
@@ -114,7 +111,8 @@ impl ClusterView {
             epochs: epochs.collect(),
             fragments: fragments.filter(|(_, fragments)| !fragments.is_empty()).collect(),
             complete_epochs: ancestors.chain(known).collect(),
-            record,
+            checkpoint: self.recovery_file.get_checkpoint().clone(),
+            is_checkpoint_unread: self.recovery_file.is_unread,
             idle_tick: self.idle_tick,
         })
     }

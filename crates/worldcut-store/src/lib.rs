@@ -355,10 +355,11 @@ impl Node for Store {
                 let grant = self.pacer.budget.handle_report(now, from, report);
                 effects.sends.extend(grant.map(|grant| (from, Message::BulkGrant(grant))));
             }
-            Message::RecoveryRecord(record)
-                if Some(record.history) == self.view.catalog.get_history() =>
+            Message::Checkpoint(checkpoint)
+                if Some(checkpoint.version.history) == self.view.catalog.get_history() =>
             {
-                self.view.recovery_file.follow_record(&record)
+                let may_lose_fence = self.record_retry.may_lose_fence(now, &self.view);
+                self.view.recovery_file.follow_checkpoint(checkpoint, may_lose_fence);
             }
             Message::RepairPlan(plan) => {
                 self.repairer.set_plan(plan, now + self.config.settings.failure.get_timeout());

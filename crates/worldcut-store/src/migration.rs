@@ -2,13 +2,16 @@
 //!
 //! These types are frozen. See [`worldcut_protocol::migration`].
 
+use std::collections::BTreeMap;
 use std::io;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::codec::tagged;
+use worldcut_protocol::codec::{DecodeError, Slice, tagged};
 use worldcut_protocol::disk::decode_record;
-use worldcut_protocol::migration::{NodeId, Placement, SnapshotInfo, SnapshotRef, convert};
+use worldcut_protocol::migration::{
+    KeptSnapshot, NodeId, Placement, RetentionReason, SnapshotInfo, SnapshotRef, convert,
+};
 
 #[derive(Serialize, Deserialize)]
 struct Pins {
@@ -22,27 +25,43 @@ struct PinsFile {
     placement: Option<Placement>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct RecoveryFile {
-    fence: Option<(u64, u64)>,
-    record: RecoveryRecord,
-}
-
+/// What `recovery` had in place of a checkpoint. It converts to a catalog.
 #[derive(Default, Serialize, Deserialize)]
 struct RecoveryRecord {
+    #[serde(skip_serializing)]
     history: u64,
-    version: RecordVersion,
+    /// The catalog's generation, snapshot and placement version, a term, and a counter.
+    #[serde(skip_serializing)]
+    version: (u32, u64, u64, u64, u64),
+    #[serde(skip_serializing)]
     snapshots: Vec<SnapshotInfo>,
     drained: Vec<NodeId>,
-    departing_stores: Vec<NodeId>,
+    #[serde(skip_serializing)]
+    _departing_stores: Vec<NodeId>,
     completions: Vec<Completion>,
+    #[serde(skip_deserializing)]
+    kept: BTreeMap<u64, KeptSnapshot>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct RecordVersion {
-    catalog: (u32, u64, u64),
-    term: u64,
-    sequence: u64,
+#[derive(Serialize)]
+struct RecoveryFile<'a> {
+    fence: Option<(u64, u64)>,
+    checkpoint: Checkpoint<'a>,
+}
+
+#[derive(Serialize)]
+struct Checkpoint<'a> {
+    version: CheckpointVersion,
+    catalog: Slice<'a>,
+}
+
+#[derive(Serialize)]
+struct CheckpointVersion {
+    history: u64,
+    generation: u32,
+    snapshot: u64,
+    placement_version: u64,
+    revision: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,13 +90,26 @@ pub(crate) fn decode_recovery<T: DeserializeOwned>(
 ) -> io::Result<Option<T>> {
     let result = match version {
         1 => decode_record(&mut records)?.map(|(fence, snapshots)| {
-            convert(&RecoveryFile {
-                fence,
-                record: RecoveryRecord { snapshots, ..Default::default() },
-            })
+            convert_record(fence, RecoveryRecord { snapshots, ..Default::default() })
         }),
-        2 => decode_record::<RecoveryFile>(&mut records)?.as_ref().map(convert),
+        2 => decode_record(&mut records)?.map(|(fence, record)| convert_record(fence, record)),
         _ => decode_record(&mut records)?.map(tagged::decode),
     };
     result.transpose().map_err(io::Error::other)
+}
+
+fn convert_record<T: DeserializeOwned>(
+    fence: Option<(u64, u64)>,
+    mut record: RecoveryRecord,
+) -> Result<T, DecodeError> {
+    for info in std::mem::take(&mut record.snapshots) {
+        let retention =
+            if info.is_retained { RetentionReason::Manual } else { RetentionReason::Reading };
+        record.kept.insert(info.id, KeptSnapshot { info, retention });
+    }
+    let (history, (generation, snapshot, placement_version, ..)) = (record.history, record.version);
+    let version =
+        CheckpointVersion { history, generation, snapshot, placement_version, revision: 0 };
+    let catalog = tagged::encode(&record);
+    convert(&RecoveryFile { fence, checkpoint: Checkpoint { version, catalog: Slice(&catalog) } })
 }

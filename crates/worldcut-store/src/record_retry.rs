@@ -15,7 +15,7 @@ use super::{Event, StoreEvent};
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
 /// How long a store with unread files stays out of a new history, of which they may prove a fork.
-/// It also stays fenced for this long if it cannot read its fence.
+/// It also stays fenced for at least this long if it cannot read its fence.
 pub(super) const ADOPTION_DELAY: Duration = Duration::from_secs(30);
 
 /// The outcome of one attempt.
@@ -35,6 +35,12 @@ pub(super) struct RecordRetry {
 impl RecordRetry {
     fn get_uptime(&self, now: Time) -> Duration {
         now - self.start_time.unwrap_or(now)
+    }
+
+    /// Returns whether a running leader's checkpoint may replace an unread `recovery` file. Its fence
+    /// holds only in one history, and a reconstruction that still runs repeats its directive.
+    pub(super) fn may_lose_fence(&self, now: Time, view: &ClusterView) -> bool {
+        view.catalog.has_left_history || self.get_uptime(now) >= ADOPTION_DELAY
     }
 
     /// Returns whether the store should first read its files, which may show that `placement` lacks
@@ -58,8 +64,6 @@ impl RecordRetry {
         effects: &mut Effects<StoreEvent>,
     ) {
         self.start_time.get_or_insert(now);
-        // The leader sends the names again, and a running recovery its directive.
-        view.recovery_file.is_unread &= self.get_uptime(now) < ADOPTION_DELAY;
         let read_catalog = view.catalog.prepare_read();
         let read_recovery_file = view.recovery_file.prepare_read();
         if read_catalog.is_none() && read_recovery_file.is_none() || now < self.next_attempt_time {

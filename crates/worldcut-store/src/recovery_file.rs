@@ -1,6 +1,6 @@
-//! What a store saves for `manager recover` beside its placement: a fence, and a [`RecoveryRecord`].
+//! What a store saves for `manager recover` beside its placement: a fence, and a [`Checkpoint`].
 //!
-//! A recovery continues from the inventories that stores report to it. If the old leader still ran
+//! A reconstruction continues from the inventories that stores report to it. If the old leader still ran
 //! and completed a snapshot afterwards, that would be lost. So a store saves the term of a leader
 //! that asks for its inventory before it answers, and then acknowledges no write of the same history
 //! until a leader of at least that term directs it.
@@ -10,11 +10,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::disk::{Disk, RecordFile};
-use worldcut_protocol::inventory::{RecordVersion, RecoveryRecord};
+use worldcut_protocol::inventory::{Checkpoint, CheckpointVersion};
 use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::node::{Effects, JobClass};
 use worldcut_protocol::protocol::control::Directive;
-use worldcut_protocol::protocol::store_status::UNREAD_FILE_ERROR;
 
 use super::cluster_view::ClusterView;
 use super::migration::decode_recovery;
@@ -22,13 +21,12 @@ use super::{Event, StoreEvent};
 
 const FILE: RecordFile =
     RecordFile { name: "recovery", temporary_name: "recovery.new", version: 3 };
-const MAX_COMPLETION_COUNT: usize = 1024;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Contents {
     /// The fenced history, and the lowest term that may continue it.
     fence: Option<(HistoryId, u64)>,
-    record: Arc<RecoveryRecord>,
+    checkpoint: Arc<Checkpoint>,
 }
 
 pub(super) struct RecoveryFile {
@@ -36,12 +34,12 @@ pub(super) struct RecoveryFile {
     contents: Contents,
     is_dirty: bool,
     is_writing: bool,
-    /// The record's version in the last write that has started, and in the last that has succeeded.
-    writing_version: RecordVersion,
-    pub synced_version: RecordVersion,
+    /// The checkpoint's version in the last write that has started, and in the last that has succeeded.
+    writing_version: CheckpointVersion,
+    pub synced_version: CheckpointVersion,
     /// The last write failed. The next heartbeat repeats it.
     has_failed: bool,
-    /// Reads of the file have failed, so it may hold a fence, and is not replaced.
+    /// Reads of the file have failed, so it may hold a fence and the newest checkpoint.
     pub is_unread: bool,
 }
 
@@ -55,15 +53,6 @@ fn read_contents(disk: &dyn Disk) -> io::Result<Option<Contents>> {
         return if is_listed { Err(io::Error::other("it fails its checksum")) } else { Ok(None) };
     };
     decode_recovery(version, &records)
-}
-
-/// Returns `new` with the completions that only `old` has. A catalog lists only its last rollbacks.
-fn merge_records(old: &RecoveryRecord, new: &RecoveryRecord) -> Arc<RecoveryRecord> {
-    let mut completions = [&old.completions[..], &new.completions].concat();
-    completions.sort_by_key(|it| (it.last.epoch, it.first_epoch));
-    completions.dedup_by_key(|it| it.last);
-    completions.drain(..completions.len().saturating_sub(MAX_COMPLETION_COUNT));
-    Arc::new(RecoveryRecord { completions, ..new.clone() })
 }
 
 impl RecoveryFile {
@@ -82,8 +71,8 @@ impl RecoveryFile {
             contents,
             is_dirty: false,
             is_writing: false,
-            writing_version: RecordVersion::default(),
-            synced_version: RecordVersion::default(),
+            writing_version: CheckpointVersion::default(),
+            synced_version: CheckpointVersion::default(),
             has_failed: false,
             is_unread,
         })
@@ -95,30 +84,27 @@ impl RecoveryFile {
         self.is_unread.then_some(move || RecoveryFileRead(read_contents(&*disk)))
     }
 
-    /// What leaders have sent since the start is newer than the file, except for a fence's term.
     pub(super) fn handle_read(&mut self, RecoveryFileRead(read): RecoveryFileRead) {
         let Ok(saved) = read.map(Option::unwrap_or_default) else { return };
         self.is_unread = false;
         let fences = saved.fence.into_iter().chain(self.contents.fence);
         self.contents.fence = fences.max_by_key(|(_, term)| *term);
-        self.contents.record = match self.contents.record == Arc::default() {
-            true => saved.record,
-            false => merge_records(&saved.record, &self.contents.record),
-        };
+        self.contents.checkpoint = saved.checkpoint;
     }
 
-    pub(super) fn get_record(&self) -> Arc<RecoveryRecord> {
-        self.contents.record.clone()
+    pub(super) fn get_checkpoint(&self) -> &Arc<Checkpoint> {
+        &self.contents.checkpoint
     }
 
-    /// Adopts `record`, which is of the store's history, unless it is older than the saved one.
-    pub(super) fn follow_record(&mut self, record: &RecoveryRecord) {
-        let old = &self.contents.record;
-        if old.history != record.history || old.version < record.version {
-            (self.contents.record, self.is_dirty) = (merge_records(old, record), true);
+    /// Adopts `checkpoint`, which is of the store's history, unless the saved one includes it. It
+    /// replaces an unread file only if that `may_lose_fence`.
+    pub(super) fn follow_checkpoint(&mut self, checkpoint: Arc<Checkpoint>, may_lose_fence: bool) {
+        self.is_unread &= !may_lose_fence;
+        if !self.is_unread && !self.contents.checkpoint.version.includes(checkpoint.version) {
+            self.contents.checkpoint = checkpoint;
         }
-        // A file that an earlier process renamed may not be durable yet.
-        self.is_dirty |= self.writing_version != self.contents.record.version;
+        // A file that an earlier process renamed may not be durable yet, so it is written again too.
+        self.is_dirty |= self.writing_version != self.contents.checkpoint.version;
     }
 
     fn get_fence_term(&self, history: Option<HistoryId>) -> Option<u64> {
@@ -146,7 +132,7 @@ impl RecoveryFile {
             && (is_heartbeat || !self.has_failed)
         {
             (self.is_dirty, self.is_writing) = (false, true);
-            self.writing_version = self.contents.record.version;
+            self.writing_version = self.contents.checkpoint.version;
             let (disk, bytes) = (self.disk.clone(), FILE.encode_tagged(&self.contents));
             effects.spawn(JobClass::Urgent, move || {
                 StoreEvent(Event::RecoveryFileWritten(FILE.replace(&*disk, &bytes)))
@@ -184,7 +170,7 @@ impl ClusterView {
     /// Describes a fence against the current leader, which should then replace this store.
     pub(super) fn describe_fence(&self) -> Option<String> {
         if self.recovery_file.is_unread {
-            return Some(UNREAD_FILE_ERROR.into());
+            return Some(format!("cannot read {}", FILE.name));
         }
         let directive = self.get_directive().filter(|_| self.is_fenced())?;
         Some(format!("a `manager recover` has fenced the leader of term {}", directive.term))

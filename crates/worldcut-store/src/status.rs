@@ -23,7 +23,7 @@ impl Store {
             newest_known: (self.view.watermark.generation, self.view.watermark.complete),
             synced_generation: self.view.catalog.get_synced_generation(),
             highest_synced_pin: self.view.catalog.highest_synced_pin,
-            synced_record_version: self.view.recovery_file.synced_version,
+            synced_checkpoint_version: self.view.recovery_file.synced_version,
             head: self.view.build_head(&self.archive.index, &self.writer),
             inventory: self
                 .view

@@ -124,24 +124,21 @@ fn a_recovery_waits_for_misread_recovery_files_and_keeps_snapshot_names() {
 }
 
 #[test]
-fn a_store_that_falls_silent_during_the_wait_for_records_stops_a_recovery() {
+fn a_silent_store_stops_a_recovery_that_would_give_up_its_checkpoint() {
     let (cluster, _) = start_with_invalid_recovery_files();
     let nodes = Cluster::open(cluster.get_directory()).unwrap();
     let store = "store-1".parse().unwrap();
-    std::thread::scope(|scope| {
-        let command = "manager recover --accept-data-loss";
-        scope.spawn(|| cluster.expect_error(command, "store-1 is running"));
-        std::thread::sleep(std::time::Duration::from_secs(12));
-        nodes.signal_node(store, Signal::STOP).unwrap();
-    });
+    nodes.signal_node(store, Signal::STOP).unwrap();
+    cluster.expect_error("manager recover --accept-data-loss", "store-1 is running");
     nodes.signal_node(store, Signal::CONT).unwrap();
-    cluster.run_command("manager recover");
+    cluster.run_command("manager recover --accept-data-loss");
 }
 
 #[test]
 fn a_recovery_keeps_the_snapshots_if_every_recovery_file_is_damaged() {
     let (cluster, id) = start_with_invalid_recovery_files();
-    cluster.run_command("manager recover");
+    cluster.expect_error("manager recover", "cannot read the file `recovery`");
+    cluster.run_command("manager recover --accept-data-loss");
     let snapshots = cluster.run_json("snapshot list").to_string();
     assert!(snapshots.contains(&format!("\"recovered-{id}\"")), "{snapshots}");
     cluster.run_command("snapshot create");

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use worldcut_protocol::inventory::RecordVersion;
+use worldcut_protocol::inventory::CheckpointVersion;
 use worldcut_protocol::placement::ReplicaGroup;
 use worldcut_protocol::protocol::admin::{AdminReply, SnapshotInfo};
 use worldcut_protocol::protocol::store_status::StoreStatus;
@@ -19,8 +19,8 @@ const SYNCING: Step = Step::Wait { finished_steps: 0, total_steps: 1 };
 
 #[derive(Clone, Copy)]
 pub(super) struct RetentionSync {
-    /// Every record from this version on has the request's change.
-    record_version: RecordVersion,
+    /// Every checkpoint from this version on has the request's change.
+    checkpoint_version: CheckpointVersion,
     start_time: Duration,
 }
 
@@ -36,16 +36,21 @@ fn has_synced_quorum(context: LeaderContext, is_synced: impl Fn(&StoreStatus) ->
 
 impl Evaluator<'_> {
     fn start_sync(&mut self, waiting: &mut WaitingRequest) -> RetentionSync {
+        // Versions are comparable only within one history.
+        let history = self.context.placement.get_id().0;
+        waiting.retention_sync.take_if(|it| it.checkpoint_version.history != history);
         *waiting.retention_sync.get_or_insert_with(|| RetentionSync {
-            record_version: self.record_sender.update_record(self.context),
+            checkpoint_version: self.checkpoint_sender.update_checkpoint(self.context),
             start_time: self.context.health.clock,
         })
     }
 
     pub(super) fn report_deletion(&mut self, waiting: &mut WaitingRequest) -> Step {
-        let RetentionSync { record_version, start_time } = self.start_sync(waiting);
+        let RetentionSync { checkpoint_version, start_time } = self.start_sync(waiting);
         let is_finished = self.context.health.clock >= start_time + DELETION_SYNC_TIMEOUT
-            || has_synced_quorum(self.context, |it| it.synced_record_version >= record_version);
+            || has_synced_quorum(self.context, |it| {
+                it.synced_checkpoint_version.includes(checkpoint_version)
+            });
         if is_finished { Step::Reply(AdminReply::Done) } else { SYNCING }
     }
 
@@ -59,9 +64,10 @@ impl Evaluator<'_> {
         if !info.is_retained || !self.context.catalog.kept.contains_key(&id) {
             return Ok(reply);
         }
-        let RetentionSync { record_version, start_time } = self.start_sync(waiting);
+        let RetentionSync { checkpoint_version, start_time } = self.start_sync(waiting);
         let is_synced = |status: &StoreStatus| {
-            status.highest_synced_pin >= id && status.synced_record_version >= record_version
+            status.highest_synced_pin >= id
+                && status.synced_checkpoint_version.includes(checkpoint_version)
         };
         if has_synced_quorum(self.context, is_synced) {
             Ok(reply)

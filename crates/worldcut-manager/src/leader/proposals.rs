@@ -59,7 +59,7 @@ impl Leader {
                 catalog,
                 &self.recovery,
                 &mut self.retention,
-                &mut self.record_sender,
+                &mut self.checkpoint_sender,
                 effects,
             )
         })

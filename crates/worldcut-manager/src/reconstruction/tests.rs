@@ -2,12 +2,14 @@
 
 use std::ops::RangeInclusive;
 
+use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::inventory::{Fragment, Inventory};
-use worldcut_protocol::lineage::{History, HistoryId};
+use worldcut_protocol::lineage::{History, HistoryId, Lineage};
 use worldcut_protocol::topology::{Machine, WorldMap};
 
 use super::*;
 use crate::branches::check_restore_record;
+use crate::catalog::KeptSnapshot;
 use crate::histories::LeaderId;
 
 fn build_topology() -> Arc<Topology> {
@@ -33,7 +35,7 @@ fn build_status(epoch: Epoch, has_placement: bool) -> StoreStatus {
 fn check_statuses(statuses: Vec<StoreStatus>) -> Result<(), String> {
     let topology = build_topology();
     let statuses = topology.list_nodes(Role::Store).zip(statuses).collect();
-    check_recovery(&topology, &Settings::default(), &statuses, None)
+    check_stores(&topology, &Settings::default(), &statuses, None)
 }
 
 #[test]
@@ -72,8 +74,14 @@ fn a_store_that_was_added_while_the_running_ones_were_down_counts_as_silent() {
     let machines = (0..4).map(|rack| Machine { host: format!("host-{rack}"), rack });
     let grown = Arc::new(Topology::new(machines.collect(), WorldMap::new(3, 1), |_| 0));
     let statuses = grown.list_nodes(Role::Store).zip(vec![build_status(9, true); 2]).collect();
-    let result = check_recovery(&grown, &Settings::default(), &statuses, None);
+    let result = check_stores(&grown, &Settings::default(), &statuses, None);
     assert!(result.as_ref().is_err_and(|it| it.contains("store-2, store-3")), "{result:?}");
+}
+
+fn set_checkpoint(status: &mut StoreStatus, history: u64, catalog: &Catalog) {
+    let mut checkpoint = catalog.build_checkpoint();
+    checkpoint.version.history = HistoryId(history);
+    status.inventory.as_mut().unwrap().checkpoint = checkpoint.into();
 }
 
 /// The last placement of the removal of `machine` has reached no store, and another store is down.
@@ -82,17 +90,23 @@ fn recover_after_removal(machine: u32, is_recorded: bool) -> Result<(), String> 
     let mut topology = Topology::new(machines.collect(), WorldMap::new(3, 1), |_| 0);
     let stores = Vec::from_iter(topology.list_nodes(Role::Store).filter(|it| it.index != machine));
     let mut status = build_status(9, true);
-    let Inventory { catalog_copy, record, .. } = &mut **status.inventory.as_mut().unwrap();
-    let record = Arc::make_mut(record);
-    (record.history, record.version.sequence) = (HistoryId(7), 1);
-    record.departing_stores.extend(is_recorded.then_some(NodeId::new(Role::Store, machine)));
+    if is_recorded {
+        let mut removed = topology.clone();
+        removed.nodes.retain(|_, address| address.machine == machine);
+        set_checkpoint(
+            &mut status,
+            7,
+            &Catalog { removals: vec![removed.into()], ..Default::default() },
+        );
+    }
+    let catalog_copy = &mut status.inventory.as_mut().unwrap().catalog_copy;
     let placement = Arc::make_mut(catalog_copy.placement.as_mut().unwrap());
     placement.topology = Arc::new(topology.clone());
     placement.groups.iter_mut().for_each(|group| group.stores.clone_from(&stores));
     topology.machines.remove(&machine);
     topology.nodes.retain(|_, address| address.machine != machine);
     let statuses = stores[..2].iter().map(|store| (*store, status.clone())).collect();
-    check_recovery(&Arc::new(topology), &Settings::default(), &statuses, None)
+    check_stores(&Arc::new(topology), &Settings::default(), &statuses, None)
 }
 
 #[test]
@@ -181,9 +195,9 @@ fn the_chosen_branch_keeps_the_epochs_that_an_abandoned_one_has_also_used() {
         );
         let void_epochs = chosen.placement.lineage.list_reassigned_epochs(150, &lineage);
         assert!(void_epochs.iter().all(|it| it.end <= 100 || it.start > 150), "{epochs:?}");
-        let changes =
-            adopt_snapshots(&Catalog::default(), &branches, &chosen, &lineage, Cause::Fork);
-        assert_eq!(changes.len(), usize::from(is_retained), "{epochs:?}");
+        let next = Placement { lineage, ..chosen.placement.clone() };
+        let kept = build_catalog(&Catalog::default(), &branches, &chosen, &next).kept;
+        assert_eq!(kept.len(), usize::from(is_retained), "{epochs:?}");
     }
 }
 
@@ -209,72 +223,54 @@ fn a_snapshot_is_whole_if_one_store_has_the_layer_that_another_has_lost() {
     }
 }
 
-/// Returns the entry of a pinned snapshot after a recovery from a catalog that has it under `hold`.
-/// With `saved_name`, the stores record that an operator has retained it. That record is from the
-/// time of snapshot `record_epoch`, and the catalog from that of the pinned one.
-fn recover_pinned_snapshot(
-    retention: Option<RetentionReason>,
-    saved_name: Option<&str>,
-    record_epoch: Epoch,
-) -> Option<KeptSnapshot> {
-    let info = SnapshotInfo { id: 9, is_retained: true, ..Default::default() };
-    let (topology, mut statuses) = (build_topology(), [build_status(9, true)]);
-    let record = Arc::make_mut(&mut statuses[0].inventory.as_mut().unwrap().record);
-    (record.history, record.version.sequence) = (HistoryId(7), 1);
-    record.version.catalog.1 = record_epoch;
-    record
-        .snapshots
-        .extend(saved_name.map(|it| SnapshotInfo { name: Some(it.into()), ..info.clone() }));
-    let branches = build_branches(&topology, &statuses);
-    let mut chosen = branches.find_chosen(RecoveryChoice::from_history(HistoryId(7))).unwrap();
+/// Returns a catalog of history 7 whose newest snapshot is `newest`, and which keeps snapshot 9.
+fn build_keeping_catalog(newest: Epoch, retention: RetentionReason, name: Option<&str>) -> Catalog {
+    let info = SnapshotInfo { id: 9, name: name.map(Into::into), ..Default::default() };
+    Catalog {
+        placement: build_status(9, true).inventory.unwrap().catalog_copy.placement,
+        newest: SnapshotInfo { id: newest, ..Default::default() },
+        kept: [(9, KeptSnapshot { info, retention })].into(),
+        ..Default::default()
+    }
+}
+
+/// Returns the entry of snapshot 9, which is pinned, after a reconstruction from `catalog` and one store.
+fn reconstruct_pin(catalog: &Catalog, status: StoreStatus) -> KeptSnapshot {
+    let (topology, statuses) = (build_topology(), [status]);
+    let mut branches = build_branches(&topology, &statuses);
+    branches.catalogs.insert(catalog.get_version(), catalog.clone());
+    let mut chosen = branches.branches[0].clone();
     chosen.pins.snapshots.insert(9);
-    let (mut catalog, lineage) = (Catalog::default(), &chosen.placement.lineage);
-    catalog.newest = info.clone();
-    catalog.kept.extend(retention.map(|retention| (9, KeptSnapshot { info, retention })));
-    catalog.apply_changes(adopt_snapshots(&catalog, &branches, &chosen, lineage, Cause::Recovery));
-    catalog.kept.remove(&9)
+    build_catalog(catalog, &branches, &chosen, &chosen.placement).kept.remove(&9).unwrap()
 }
 
 #[test]
-fn a_snapshot_that_an_operator_has_retained_replaces_a_weaker_hold_of_an_outdated_catalog() {
-    for retention in [RetentionReason::Reading, RetentionReason::Automatic] {
-        for (name, expected) in
-            [(None, retention), (Some("before-restore-of-2"), RetentionReason::Manual)]
-        {
-            let kept = recover_pinned_snapshot(Some(retention), name, 10).unwrap();
-            assert_eq!((kept.retention, kept.info.name.as_deref()), (expected, name));
+fn the_newer_of_the_catalog_and_the_checkpoint_decides_why_a_snapshot_is_kept() {
+    use RetentionReason::{Automatic, Manual, Reading};
+    let entries = [(Reading, None), (Automatic, None), (Manual, Some("before-restore-of-2"))];
+    for (own, saved) in entries.into_iter().flat_map(|own| entries.map(|saved| (own, saved))) {
+        for (checkpoint_epoch, expected) in [(8, own), (9, own), (10, saved)] {
+            let mut status = build_status(9, true);
+            set_checkpoint(
+                &mut status,
+                7,
+                &build_keeping_catalog(checkpoint_epoch, saved.0, saved.1),
+            );
+            let kept = reconstruct_pin(&build_keeping_catalog(9, own.0, own.1), status);
+            assert_eq!((kept.retention, kept.info.name.as_deref()), expected);
         }
     }
 }
 
 #[test]
-fn a_recovery_does_not_retain_a_deleted_snapshot_that_a_reader_pins() {
-    for (record_epoch, expected) in
-        [(8, RetentionReason::Manual), (9, RetentionReason::Manual), (10, RetentionReason::Reading)]
-    {
-        let kept =
-            recover_pinned_snapshot(Some(RetentionReason::Manual), None, record_epoch).unwrap();
-        assert_eq!(kept.retention, expected, "record_epoch={record_epoch}");
+fn a_readers_pin_is_retained_only_if_a_history_after_the_checkpoint_may_have_retained_it() {
+    for (history, expected) in [(2, RetentionReason::Reading), (7, RetentionReason::Manual)] {
+        let mut status = build_branch_status(2, 100..=150);
+        set_checkpoint(
+            &mut status,
+            history,
+            &build_keeping_catalog(9, RetentionReason::Reading, None),
+        );
+        assert_eq!(reconstruct_pin(&Catalog::default(), status).retention, expected);
     }
-}
-
-/// Returns the hold of a pin of history 2 that a record of `record_history` lists as not retained.
-fn recover_unretained_pin(record_history: u64, cause: Cause) -> RetentionReason {
-    let (topology, mut statuses) = (build_topology(), [build_branch_status(2, 100..=150)]);
-    let record = Arc::make_mut(&mut statuses[0].inventory.as_mut().unwrap().record);
-    (record.history, record.version.sequence) = (HistoryId(record_history), 1);
-    record.snapshots.push(SnapshotInfo { id: 9, ..Default::default() });
-    let branches = build_branches(&topology, &statuses);
-    let mut chosen = branches.find_chosen(RecoveryChoice::from_history(HistoryId(2))).unwrap();
-    chosen.pins.snapshots.insert(9);
-    let (mut catalog, lineage) = (Catalog::default(), &chosen.placement.lineage);
-    catalog.apply_changes(adopt_snapshots(&catalog, &branches, &chosen, lineage, cause));
-    catalog.kept[&9].retention
-}
-
-#[test]
-fn a_recovery_retains_a_readers_pin_only_if_another_history_may_have_retained_it() {
-    assert_eq!(recover_unretained_pin(2, Cause::Recovery), RetentionReason::Reading);
-    assert_eq!(recover_unretained_pin(7, Cause::Recovery), RetentionReason::Manual);
-    assert_eq!(recover_unretained_pin(2, Cause::Fork), RetentionReason::Manual);
 }

@@ -469,7 +469,7 @@ fn a_retained_snapshot_is_confirmed_only_if_two_stores_have_synced_its_pin_and_i
         for store in (0..unsynced_count).map(to_store) {
             cluster.edit_store_status(store, move |status| match is_pin_unsynced {
                 true => status.highest_synced_pin = 0,
-                false => status.synced_record_version = Default::default(),
+                false => status.synced_checkpoint_version = Default::default(),
             });
         }
         let request =

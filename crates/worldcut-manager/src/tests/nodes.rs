@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use worldcut_protocol::audit::Audit;
 use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, Role, ShardId};
-use worldcut_protocol::inventory::{CatalogCopy, Inventory, RecordVersion};
+use worldcut_protocol::inventory::{CatalogCopy, Checkpoint, Inventory};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::control::{
@@ -28,7 +28,7 @@ pub(super) struct FakeNode {
     pub totals: BTreeMap<Epoch, BatchTotal>,
     pub split_orders: Vec<SplitOrder>,
     pub deletion_proofs: Vec<DeletionProof>,
-    record_version: RecordVersion,
+    checkpoint: Arc<Checkpoint>,
     /// A store keeps this across restarts.
     pub newest_known: (Generation, Epoch),
 }
@@ -43,7 +43,7 @@ impl FakeNode {
         Self {
             split_orders: Vec::new(),
             deletion_proofs: Vec::new(),
-            record_version: RecordVersion::default(),
+            checkpoint: Arc::default(),
             id,
             incarnation,
             sequence: 0,
@@ -86,10 +86,14 @@ impl FakeNode {
             }
             Message::DeletionProof(proof) => self.deletion_proofs.push(*proof),
             Message::SplitOrder(fenced) => self.split_orders.push(fenced.order),
-            Message::RecoveryRecord(record)
-                if self.placement.as_ref().is_some_and(|it| it.get_id().0 == record.history) =>
+            Message::Checkpoint(checkpoint)
+                if self
+                    .placement
+                    .as_ref()
+                    .is_some_and(|it| it.get_id().0 == checkpoint.version.history)
+                    && !self.checkpoint.version.includes(checkpoint.version) =>
             {
-                self.record_version = self.record_version.max(record.version)
+                self.checkpoint = checkpoint
             }
             _ => {}
         }
@@ -119,7 +123,7 @@ impl FakeNode {
                     highest_synced_pin: (self.placement.as_ref())
                         .and_then(|it| it.pinned.last().copied())
                         .unwrap_or(0),
-                    synced_record_version: self.record_version,
+                    synced_checkpoint_version: self.checkpoint.version,
                     inventory: Some(Box::new(Inventory {
                         catalog_copy: CatalogCopy {
                             pins: self
@@ -129,6 +133,7 @@ impl FakeNode {
                                 .unwrap_or_default(),
                             placement: self.placement.clone(),
                         },
+                        checkpoint: self.checkpoint.clone(),
                         ..Inventory::default()
                     })),
                     replicas: held.map(|(index, _)| (index, replica.clone())).collect(),

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
-use crate::inventory::RecoveryRecord;
+use crate::inventory::Checkpoint;
 use crate::placement::Placement;
 
 /// Nodes with different protocol versions refuse each other's connections.
@@ -108,7 +108,7 @@ pub enum Message {
     /// with `AdminReply::Suspended`. Its router keeps running.
     SuspendClients { request_id: u64, duration: std::time::Duration },
     /// Leader to a store.
-    RecoveryRecord(Arc<RecoveryRecord>),
+    Checkpoint(Arc<Checkpoint>),
     /// Store to a leader whose directive it ignores, since it follows a forced leader of `term`.
     Superseded { term: u64 },
     /// Manager to any node's driver: the `transport.mode` and `transport.relay_count` of most nodes.
@@ -142,7 +142,7 @@ impl Message {
             Self::Directive(_)
                 | Self::Placement(_)
                 | Self::Preload(_)
-                | Self::RecoveryRecord(_)
+                | Self::Checkpoint(_)
                 | Self::RepairPlan(_)
                 | Self::ServerStatus(_)
                 | Self::BatchTotal(_)

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::capacity::{GroupUsage, is_low_on_space};
 use crate::ids::{Epoch, Generation, Incarnation, NodeId};
-use crate::inventory::{Inventory, RecordVersion, StoredHead};
+use crate::inventory::{CheckpointVersion, Inventory, StoredHead};
 use crate::lineage::HistoryId;
 use crate::node::Time;
 
@@ -22,7 +22,7 @@ pub struct StoreStatus {
     /// The highest snapshot that the placement on the store's disk pins, or 0.
     pub highest_synced_pin: Epoch,
     /// The version of the last recovery record that this process has synced.
-    pub synced_record_version: RecordVersion,
+    pub synced_checkpoint_version: CheckpointVersion,
     pub head: StoredHead,
     /// Present unless the directive is of the store's history.
     pub inventory: Option<Box<Inventory>>,
@@ -53,14 +53,7 @@ pub struct StoreStatus {
     pub read_error: Option<String>,
 }
 
-pub const UNREAD_FILE_ERROR: &str = "cannot read recovery";
-
 impl StoreStatus {
-    /// Returns whether the store still retries the read of its `recovery` file.
-    pub fn has_unread_record(&self) -> bool {
-        self.disk_error.as_deref() == Some(UNREAD_FILE_ERROR)
-    }
-
     /// Returns whether the archive fills over two thirds of the space that it could have.
     pub fn is_low_on_space(&self) -> bool {
         self.free_bytes.is_some_and(|free_bytes| is_low_on_space(free_bytes, self.disk_bytes))

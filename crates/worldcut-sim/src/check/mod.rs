@@ -193,9 +193,11 @@ impl Checker {
                 AdminReply::Status(status) => self.causes.check_rollbacks(&status.rollbacks)?,
                 _ => {}
             },
-            Message::RecoveryRecord(record) => {
-                let epochs = record.completions.iter().map(|it| it.first_epoch..=it.last.epoch);
-                self.catalog.check_complete_epochs(from, &epochs.collect())?;
+            Message::Checkpoint(checkpoint) => {
+                self.catalog.check_complete_epochs(
+                    from,
+                    &worldcut_manager::list_complete_epochs(checkpoint),
+                )?;
             }
             Message::StoreStatus(status) => {
                 if let Some(inventory) = &status.inventory {

@@ -3,6 +3,7 @@
 
 mod lagging_catalog;
 mod procedures;
+mod recover_command;
 
 use std::time::Duration;
 

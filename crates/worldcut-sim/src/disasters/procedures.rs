@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_manager::check_recovery;
 use worldcut_protocol::archive::Block;
 use worldcut_protocol::disk::MemoryDisk;
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role};
@@ -21,9 +20,6 @@ use crate::simulation::Simulation;
 const DOWNTIME: Duration = Duration::from_secs(86_400);
 /// After this time, clients have received every frame of the gateways that stopped.
 const FRAME_LIFETIME: Duration = Duration::from_millis(200);
-const STORE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The command's own timeout, which applies while a store reports a file that a fault has removed.
-const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Every disk of a cluster at one instant.
 #[derive(Clone)]
@@ -136,41 +132,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// Forces a quorum of `survivors`, as `manager recover` does, and stops the other managers.
-    /// The inner error is the command's refusal.
-    pub fn recover_managers(
-        &mut self,
-        survivors: &[NodeId],
-        choice: Option<RecoveryChoice>,
-    ) -> Result<Result<(), String>, Violation> {
-        let topology = Arc::clone(&self.cluster.topology);
-        let start_time = self.get_time();
-        let mut damaged_stores = Vec::from_iter(topology.list_nodes(Role::Store));
-        let lost_files = &self.checker.lost_files;
-        damaged_stores.retain(|it| lost_files.find_unrepaired_file(*it, &self.cluster).is_some());
-        self.operator.start_store_query();
-        while let Err(reason) = {
-            let statuses = &self.operator.store_statuses;
-            check_recovery(&topology, &self.plan.settings, statuses, choice)
-        } {
-            let has_error = self.operator.store_statuses.iter().any(|(store, status)| {
-                status.read_error.is_some() && damaged_stores.contains(store)
-            });
-            let timeout = if has_error { READ_ERROR_TIMEOUT } else { STORE_TIMEOUT };
-            if self.get_time() > start_time + timeout {
-                return Ok(Err(reason));
-            }
-            self.operator.poll_stores(&mut self.cluster);
-            self.run_for(Duration::from_millis(50))?;
-        }
-        self.force_quorum(survivors);
-        if let Some(choice) = choice {
-            return self.finish_recovery(choice);
-        }
-        Ok(Ok(()))
-    }
-
-    /// The second half of [`Self::recover_managers`], without asking the stores.
+    /// Forces a quorum of `survivors` without asking the stores, and stops the other managers.
     pub fn force_quorum(&mut self, survivors: &[NodeId]) {
         self.power_off(&Vec::from_iter(self.cluster.topology.list_nodes(Role::Manager)));
         self.start_forced_managers(survivors);

@@ -1,5 +1,6 @@
 //! Recoveries, forks, restores and backups.
 
+mod checkpoints;
 pub mod cold_starts;
 mod data_loss;
 mod idle_time;

@@ -17,17 +17,17 @@ fn check_idle_time(lost_managers: &[NodeId], restarted_stores: &[NodeId]) {
     simulation.power_off(&[&MANAGERS[..], restarted_stores].concat());
     simulation.power_on(restarted_stores, milliseconds(100));
     simulation.replace_disks(lost_managers, None);
-    check_recovered_tick(simulation);
+    check_recovered_tick(simulation, 570..630);
 }
 
-fn check_recovered_tick(mut simulation: Simulation) {
+fn check_recovered_tick(mut simulation: Simulation, expected: std::ops::Range<u64>) {
     assert_eq!(simulation.recover_managers(&MANAGERS, None).unwrap(), Ok(()));
     simulation
         .run_until("the world resumes", |it| it.get_newest_snapshot().generation > 1)
         .unwrap();
     let shard_count = simulation.get_placement().shards.len() as u64;
     let tick = simulation.get_newest_snapshot().tick_sum / shard_count;
-    assert!((570..630).contains(&tick), "the world resumed at tick {tick} after 30 s");
+    assert!(expected.contains(&tick), "the world resumed at tick {tick}, not in {expected:?}");
 }
 
 #[test]
@@ -53,11 +53,15 @@ fn an_idle_world_keeps_its_time_after_an_outdated_leader_has_directed_the_stores
     simulation.power_on(&MANAGERS, milliseconds(100));
     simulation.run_for(milliseconds(5_000)).unwrap();
     simulation.power_off(&MANAGERS);
-    check_recovered_tick(simulation);
+    check_recovered_tick(simulation, 570..630);
 }
 
 #[test]
-#[should_panic(expected = "the world resumed at tick")]
-fn known_issue_an_idle_world_keeps_its_time_without_any_catalog_if_every_store_restarts() {
-    check_idle_time(&MANAGERS, &STORES);
+fn an_idle_world_loses_under_a_minute_without_any_catalog_if_every_store_restarts() {
+    for (idle_time_ms, expected) in [(61_500, 1_200..1_260), (170_000, 2_400..3_430)] {
+        let mut simulation = start_idle_world();
+        simulation.run_for(milliseconds(idle_time_ms)).unwrap();
+        super::lose_catalog(&mut simulation, &[]);
+        check_recovered_tick(simulation, expected);
+    }
 }

@@ -82,7 +82,7 @@ fn a_recovery_takes_the_drains_of_the_catalog_or_the_stores_whichever_is_newer()
         simulation.run_for(milliseconds(300))?;
         let images = simulation.copy_disks();
         simulation.hold_messages(move |_, _, message| {
-            is_catalog_newer && matches!(message, Message::RecoveryRecord(_))
+            is_catalog_newer && matches!(message, Message::Checkpoint(_))
         });
         run_request(&mut simulation, AdminRequest::UndrainServer { server: SERVERS[0] })?;
         run_request(&mut simulation, AdminRequest::DrainServer { server: SERVERS[1] })?;

@@ -42,7 +42,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         | Message::Placement(_)
         | Message::Preload(_)
         | Message::DeletionProof(_)
-        | Message::RecoveryRecord(_)
+        | Message::Checkpoint(_)
         | Message::RepairPlan(_)
         | Message::Routing(_)
         | Message::SplitOrder(_)
