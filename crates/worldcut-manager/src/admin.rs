@@ -31,6 +31,7 @@ use super::leader::CheckpointSender;
 use super::observations::{LeaderContext, Observations};
 use super::orders::count_rewrites;
 use super::recovery::Recovery;
+use super::result_expiry::check_sequence;
 use super::retention::{self, Retention};
 use super::splitter::{self, Progress};
 use super::status::find_blocked_reason;
@@ -63,6 +64,8 @@ type StepResult = Result<Step, String>;
 struct WaitingRequest {
     key: RequestKey,
     request: AdminRequest,
+    /// See [`AdminRequest::Once`].
+    sequence: Option<u64>,
     repeat_time: Duration,
     finished_steps: u64,
     total_steps: u64,
@@ -109,9 +112,17 @@ impl Admin {
         if self.waiting.len() == MAX_WAITING_REQUESTS {
             return Some(AdminReply::Pending { finished_steps: 0, total_steps: 1 });
         }
+        let (sequence, request) = match request {
+            AdminRequest::Once { request, .. } if !request.must_run_once() => {
+                return Some(AdminReply::Failed(format!("{request:?} is not valid in `Once`")));
+            }
+            AdminRequest::Once { sequence, request } => (Some(sequence), *request),
+            request => (None, request),
+        };
         self.waiting.push(WaitingRequest {
             key,
             request,
+            sequence,
             repeat_time: clock,
             finished_steps: 0,
             total_steps: 1,
@@ -230,14 +241,48 @@ struct Evaluator<'a> {
 impl<'a> Evaluator<'a> {
     fn evaluate_request(&mut self, waiting: &mut WaitingRequest) -> StepResult {
         let (key, catalog) = (waiting.key, self.context.catalog);
-        if let Some(operation) = catalog.find_operation(key) {
-            return self.report_operation(waiting, operation);
+        let operation = catalog.find_operation(key);
+        match (operation, waiting.sequence) {
+            (Some(Operation::Applied), _) | (None, None) => {}
+            (Some(operation), _) => return self.report_operation(waiting, operation),
+            (None, Some(sequence)) => check_sequence(catalog, sequence)?,
         }
+        let record = |operation| Step::Propose(vec![Change::SetOperation(key, operation)]);
+        let superseded = || Operation::Failed("a later command has asked for the opposite".into());
         if waiting.is_superseded {
-            let failure = Operation::Failed("a later command has asked for the opposite".into());
-            return Ok(Step::Propose(vec![Change::SetOperation(key, failure)]));
+            return Ok(record(superseded()));
         }
+        // These requests describe a state. Without a record, a repeat would undo a later command.
+        let is_drain = matches!(
+            waiting.request,
+            AdminRequest::DrainServer { .. }
+                | AdminRequest::DrainForRestart { .. }
+                | AdminRequest::UndrainServer { .. }
+                | AdminRequest::UndrainAfterRestart { .. }
+        );
+        let is_split = matches!(
+            waiting.request,
+            AdminRequest::SplitZone { .. } | AdminRequest::MergeZone { .. }
+        );
+        let changes_drain =
+            |it: &Change| matches!(it, Change::SetDrained { .. } | Change::DrainForRestart(_));
+        Ok(match self.plan_request(waiting)? {
+            Step::Propose(mut changes) if is_drain && changes.iter().any(changes_drain) => {
+                changes.push(Change::SetOperation(key, Operation::Applied));
+                if operation.is_none() { Step::Propose(changes) } else { record(superseded()) }
+            }
+            Step::Reply(AdminReply::Done) if is_split => record(Operation::Done),
+            step => step,
+        })
+    }
+
+    fn plan_request(&mut self, waiting: &mut WaitingRequest) -> StepResult {
+        let (key, catalog) = (waiting.key, self.context.catalog);
         match &waiting.request {
+            AdminRequest::GetSequence => {
+                Ok(Step::Reply(AdminReply::Sequence(catalog.next_operation_sequence)))
+            }
+            AdminRequest::Once { .. } => unreachable!("`add_request` unwraps it"),
             AdminRequest::CreateSnapshot { is_full, is_retained, name } => {
                 let retention = (*is_retained || name.is_some()).then_some(RetentionReason::Manual);
                 let next_rewrite_id = catalog.last_rewrite_id + 1;
@@ -314,7 +359,7 @@ impl<'a> Evaluator<'a> {
             Operation::Done if matches!(waiting.request, AdminRequest::DeleteSnapshot { .. }) => {
                 Ok(self.report_deletion(waiting))
             }
-            Operation::Done => Ok(Step::Reply(AdminReply::Done)),
+            Operation::Applied | Operation::Done => Ok(Step::Reply(AdminReply::Done)),
             Operation::Failed(message) => Err(message.clone()),
             Operation::Removal(removed) => self.report_removal(removed),
             Operation::Pending(order) => {

@@ -79,6 +79,8 @@ pub(super) enum RequestStage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Operation {
     Pending(SnapshotRequest),
+    /// A drain or an undrain has changed the catalog, and must not do so again.
+    Applied,
     Created(SnapshotInfo),
     Done,
     Failed(String),
@@ -200,6 +202,8 @@ pub(super) struct Catalog {
     /// In order of [`OperationRecord::sequence`].
     pub(super) operations: VecDeque<OperationRecord>,
     pub next_operation_sequence: u64,
+    /// `operations` may lack a result whose sequence number is below this.
+    pub first_known_sequence: u64,
     pub last_rewrite_id: u64,
     /// Counts the changes for which [`Catalog::needs_checkpoint`] holds.
     pub checkpoint_revision: u64,

@@ -1,10 +1,12 @@
 //! Removes the results of admin requests from the catalog once no tool repeats them.
 //!
-//! A request without its result would be executed again. The catalog has no clock, so the leader
+//! A repeat fails once its result may have expired. The catalog has no clock, so the leader
 //! notes the next sequence number, and expires the earlier results [`EXPIRY_PERIOD`] later.
 
 use std::collections::VecDeque;
 use std::time::Duration;
+
+use worldcut_protocol::ids::Generation;
 
 use super::catalog::{Catalog, Change, Operation, OperationRecord};
 use super::observations::LeaderContext;
@@ -16,9 +18,14 @@ const MIN_RESULT_COUNT: usize = 256;
 /// The result of a snapshot that is not retained expires after this many later operations. Any machine
 /// may request those at any rate, and a second execution equals a periodic snapshot.
 const MAX_LATER_OPERATION_COUNT: usize = 2048;
+/// Bounds the number of operations between two catalog reconstructions.
+const SEQUENCE_BITS: u32 = 40;
 
 fn is_result(record: &OperationRecord) -> bool {
-    matches!(record.operation, Operation::Created(_) | Operation::Done | Operation::Failed(_))
+    matches!(
+        record.operation,
+        Operation::Applied | Operation::Created(_) | Operation::Done | Operation::Failed(_)
+    )
 }
 
 /// Returns the sequence number of the newest result below `end_sequence` that may expire.
@@ -27,10 +34,27 @@ fn find_last_expired(catalog: &Catalog, end_sequence: u64) -> Option<u64> {
     results.skip(MIN_RESULT_COUNT).map(|record| record.sequence).find(|it| *it < end_sequence)
 }
 
+/// Fails if `catalog` may lack the result of a request that was first sent at `sequence`.
+pub(super) fn check_sequence(catalog: &Catalog, sequence: u64) -> Result<(), String> {
+    if (catalog.first_known_sequence..=catalog.next_operation_sequence).contains(&sequence) {
+        return Ok(());
+    }
+    Err("the command may already have taken effect, but its result has expired or was lost with \
+         the catalog; check `status` and `snapshot list` before you repeat it"
+        .into())
+}
+
+/// Makes [`check_sequence`] reject every sequence number that a catalog before `generation` gave out.
+pub(super) fn skip_sequences(catalog: &mut Catalog, generation: Generation) {
+    let sequence = u64::from(generation) << SEQUENCE_BITS;
+    (catalog.first_known_sequence, catalog.next_operation_sequence) = (sequence, sequence);
+}
+
 /// Applies [`Change::ExpireResults`].
 pub(super) fn remove_expired_results(catalog: &mut Catalog, end_sequence: u64) {
     if let Some(last) = find_last_expired(catalog, end_sequence) {
         catalog.operations.retain(|record| record.sequence > last || !is_result(record));
+        catalog.first_known_sequence = catalog.first_known_sequence.max(last + 1);
     }
 }
 

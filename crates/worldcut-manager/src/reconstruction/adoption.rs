@@ -9,6 +9,7 @@ use worldcut_protocol::protocol::admin::SnapshotInfo;
 
 use crate::branches::{Branch, Branches};
 use crate::catalog::{Catalog, Completion, KeptSnapshot, RetentionReason};
+use crate::result_expiry::skip_sequences;
 
 /// Returns the managers' `catalog` with the state of `chosen`, which placement `next` continues.
 pub(super) fn build_catalog(
@@ -19,6 +20,8 @@ pub(super) fn build_catalog(
 ) -> Catalog {
     let checkpoint = branches.find_catalog(chosen).map(|(_, catalog)| catalog.clone());
     let mut result = catalog.clone().with_checkpoint(checkpoint.unwrap_or_default());
+    // The lost managers may have executed any request.
+    skip_sequences(&mut result, next.generation);
     result.kept = collect_pinned(branches, chosen);
     for (id, kept) in collect_abandoned(catalog, branches, chosen, &next.lineage) {
         if result.kept.get(&id).is_none_or(|own| own.retention < kept.retention) {

@@ -41,11 +41,17 @@ pub const RECOVERY_IN_PROGRESS: &str = "`manager recover` waits for nodes, to re
 pub const TOPOLOGY_CHANGED: &str = "the topology has changed since it was read; try again";
 
 /// A tool repeats a request, with the same id, until it has a reply other than `Pending` or
-/// `NotLeader`. A repeat has no second effect, even at a new leader.
+/// `NotLeader`. A repeat has no second effect while the catalog has its result, even at a new
+/// leader. With [`AdminRequest::Once`] it never has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminRequest {
     /// Answered by `Status`.
     GetStatus,
+    /// Answered by `Sequence`.
+    GetSequence,
+    /// Like `request`, but fails if the catalog may have lost its result. `sequence` is the answer to a
+    /// `GetSequence` that preceded the first attempt.
+    Once { sequence: u64, request: Box<AdminRequest> },
     /// Answered by `Topology`, by any manager, for a tool that lacks the leader's address. The driver
     /// of any other node answers with `Routing`, so this also shows whether a node runs.
     GetTopology,
@@ -106,6 +112,27 @@ pub enum AdminRequest {
     StopMachine,
 }
 
+impl AdminRequest {
+    /// Returns whether a late second execution could do harm, so that tools send it in [`Self::Once`].
+    pub fn must_run_once(&self) -> bool {
+        !matches!(
+            self,
+            Self::GetStatus
+                | Self::GetSequence
+                | Self::Once { .. }
+                | Self::GetTopology
+                | Self::CreateSnapshot { is_retained: false, name: None, .. }
+                | Self::ListSnapshots
+                | Self::PinSnapshot { .. }
+                | Self::ReportHandler(_)
+                | Self::FinishRecovery(_)
+                | Self::AwaitRestore { .. }
+                | Self::ListRemovedNodes
+                | Self::RestartLease { .. }
+        )
+    }
+}
+
 /// At most one machine has the restart lease. `UndrainServer` for its servers waits until it ends.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum LeaseAction {
@@ -146,6 +173,8 @@ pub enum AdminReply {
     Failed(String),
     Done,
     Status(#[serde(with = "crate::codec::tagged::positional")] Box<ClusterStatus>),
+    /// The result of every later request gets at least this sequence number.
+    Sequence(u64),
     Topology(Arc<Topology>),
     /// A store's answer to any request. It has the inventory.
     Store(Box<StoreStatus>),

@@ -147,6 +147,7 @@ impl Checker {
 
     pub fn record_request(&mut self, request: &AdminRequest) {
         match request {
+            AdminRequest::Once { request, .. } => self.record_request(request),
             AdminRequest::RestoreSnapshot { .. } => self.causes.record_restore(),
             AdminRequest::RestoreSnapshotOnce { id } => self.causes.record_restore_once(*id),
             AdminRequest::FinishRecovery(choice) => {

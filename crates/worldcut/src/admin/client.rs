@@ -353,6 +353,18 @@ impl AdminClient {
 
     /// Returns the leader's final reply.
     pub(super) async fn send_request(&self, request: AdminRequest) -> Result<AdminReply> {
+        if !request.must_run_once() {
+            return self.repeat_request(request).await;
+        }
+        match self.repeat_request(AdminRequest::GetSequence).await? {
+            AdminReply::Sequence(sequence) => {
+                self.repeat_request(AdminRequest::Once { sequence, request: request.into() }).await
+            }
+            reply => Err(describe_unexpected(reply)),
+        }
+    }
+
+    async fn repeat_request(&self, request: AdminRequest) -> Result<AdminReply> {
         let mut mailbox = self.connection.open_mailbox();
         let mut answered_at = Instant::now();
         let (mut max_finished_steps, mut step_start) = (0, Instant::now());

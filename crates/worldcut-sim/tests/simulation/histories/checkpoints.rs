@@ -133,3 +133,23 @@ fn the_command_changes_nothing_beside_a_quorum_whose_leader_it_may_not_reach() -
     assert_eq!(simulation.get_history(), history);
     Ok(())
 }
+
+#[test]
+fn a_suspended_restore_is_not_executed_again_after_a_reconstruction() -> Result {
+    let (mut simulation, snapshots) = start_with_snapshots()?;
+    for _ in 0..2 {
+        let reply = run_request(&mut simulation, AdminRequest::GetSequence)?;
+        let AdminReply::Sequence(sequence) = reply else { panic!("unexpected {reply:?}") };
+        let request = AdminRequest::RestoreSnapshot { id: snapshots[1].id }.into();
+        let restore = AdminRequest::Once { sequence, request };
+        assert!(matches!(run_request(&mut simulation, restore.clone())?, AdminReply::Snapshot(_)));
+        lose_catalog(&mut simulation, &[]);
+        assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+        wait_for_completion(&mut simulation)?;
+        let history = simulation.get_history();
+        let reply = format!("{:?}", run_request(&mut simulation, restore)?);
+        assert!(reply.contains("may already have taken effect"), "{reply}");
+        assert_eq!(simulation.get_history(), history);
+    }
+    Ok(())
+}

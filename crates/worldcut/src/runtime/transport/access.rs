@@ -69,12 +69,14 @@ pub(super) fn may_request(
     topology: &Topology,
 ) -> bool {
     let request = match message {
+        Message::AdminRequest { request: AdminRequest::Once { request, .. }, .. } => request,
         Message::AdminRequest { request, .. } => request,
         Message::Stop => return is_own_node(certificate, receiver, topology),
         _ => return matches!(message, Message::Fetch(_)),
     };
     match request {
         AdminRequest::GetStatus
+        | AdminRequest::GetSequence
         | AdminRequest::GetTopology
         | AdminRequest::ListSnapshots
         | AdminRequest::AwaitRestore { .. }
