@@ -268,7 +268,7 @@ impl Appender {
         max_length: u64,
         effects: &mut Effects<StoreEvent>,
     ) {
-        // A start ignores all that follows a damaged frame, and compaction empties only closed files.
+        // A startup scan ignores all that follows a damaged frame, and compaction empties only closed files.
         let finished = self.current.take_if(|current| {
             now >= current.deadline
                 || current.file.is_damaged()

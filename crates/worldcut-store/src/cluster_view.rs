@@ -96,7 +96,7 @@ impl ClusterView {
         }
         self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);
         self.leader = Some((from, directive));
-        // A recovery may choose any epoch of the inventory, so none is merged or dropped meanwhile.
+        // A catalog reconstruction may choose any epoch of the inventory, so none is merged or dropped.
         self.requirements.take_if(|_| directive.generation == 0);
         if let Some(history) = self.catalog.get_history() {
             self.recovery_file.follow_directive(history, &directive);

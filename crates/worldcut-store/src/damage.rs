@@ -175,13 +175,15 @@ impl Damage {
             .filter(|it| now >= it.next_verification && !it.file.is_open.load(Relaxed));
         let Some(damaged) = due_files.min_by_key(|it| it.next_verification) else { return };
         (self.verification_start, damaged.next_verification) = (Some(now), Time::MAX);
-        let file = damaged.file.clone();
+        let (file, is_first) = (damaged.file.clone(), damaged.verification_delay.is_zero());
         let bad_offsets = BTreeSet::from_iter(damaged.bad_blocks.keys().copied());
         effects.spawn(JobClass::Urgent, move || {
             // The page cache would repeat the wrong bytes of an earlier read.
             file.disk.release_cache(&file.name);
             let scan = FileScan::read(&file, &bad_offsets);
-            file.set_damage_marker(!scan.is_intact());
+            if is_first || scan.is_intact() {
+                file.set_damage_marker(!scan.is_intact());
+            }
             StoreEvent(Event::Verified(scan))
         });
     }

@@ -165,7 +165,7 @@ impl File {
             Vec::from_iter(files.iter().map(|it| it.remove_entry(&it.get_sync_marker_name())));
         if let Some(Err(error)) = files.first().map(|file| file.disk.sync_directory()) {
             tracing::warn!(%error, "cannot sync the removal of sync markers");
-            // A full disk must still free space. At worst, a start then reports a loss until it is whole.
+            // A full disk must still free space. At worst, the next startup scan then reports damage.
             if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
                 return files;
             }

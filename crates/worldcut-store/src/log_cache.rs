@@ -1,7 +1,7 @@
 //! Decides when the log leaves the page cache.
 //!
 //! Growing the cache can take longer than the sync (`journal/decisions/archive.md`), so a slow log releases
-//! its pages. Otherwise it stays cached, for compaction and above all for a recovery.
+//! its pages. Otherwise it stays cached, for compaction and above all for a rollback.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-# A store that is low on space deletes intact layers after long misreads at its start (open)
+# A store that is low on space deletes intact layers after long misreads at its start
 
 **Found by** an independent model tester of the stores.
 
@@ -10,3 +10,6 @@ With free disks, or a fault of 20 s, nothing was lost.
 **Not tried**, for lack of time: to keep that protection while no other store of the group is whole.
 
 **Test.** None yet.
+
+**Fixed later** by [one damage state](../../decisions/store-damage.md): those layers now go only with the leader's proof. The test is
+`a_store_that_is_low_on_space_keeps_its_layers_however_long_it_misreads_from_its_start`.

@@ -1,4 +1,4 @@
-# Transient read errors in an oversized file fill a store (open)
+# Transient read errors in an oversized file fill a store
 
 **Found by** an independent model tester of disk faults.
 
@@ -12,3 +12,5 @@ No holes are punched in a damaged file, so the copied blocks are not freed.
 would omit the ranges of a damaged one. Clearing the mark requires a verification of the whole file, and the removal of `FILE.damaged`.
 
 **Test.** `known_issue_transient_read_errors_in_an_oversized_file_do_not_fill_a_store`.
+
+**Fixed later** by [one damage state](../../decisions/store-damage.md): a verification clears the mark, and a damaged file drains only if it fits.

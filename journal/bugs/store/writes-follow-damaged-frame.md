@@ -30,3 +30,5 @@ Reporting the groups as not whole was not tried: the leader uses that report to 
 
 `known_issue_a_group_is_not_whole_while_its_blocks_follow_a_damaged_frame` reads the store's status as soon as scrubbing has found the damage, and then restarts the store.
 The status lists whole groups, but the restarted store cannot supply the newest snapshot.
+
+**Fixed later** by [one damage state](../../decisions/store-damage.md): those blocks count toward no status or acknowledgement.

@@ -472,7 +472,7 @@ impl Cluster {
         })
     }
 
-    /// Asserts that each assigned store becomes whole, and alone supplies every kept snapshot.
+    /// Asserts that each assigned store gets in sync, and alone supplies every kept snapshot.
     pub(super) fn assert_replicas_converge(&mut self) {
         self.run_for(Duration::from_secs(4));
         for store in self.list_assigned_stores() {

@@ -157,7 +157,7 @@ fn a_hung_compaction_is_a_disk_error_until_it_ends() {
 }
 
 #[test]
-fn a_store_whose_reads_fail_reports_a_disk_error_and_no_whole_group_until_they_succeed() {
+fn a_store_whose_reads_fail_reports_a_disk_error_and_no_group_in_sync_until_they_succeed() {
     for has_wrong_bytes in [false, true] {
         let mut cluster = build_cluster_without_scrubbing();
         let set_failing_reads = |cluster: &Cluster, range| match has_wrong_bytes {

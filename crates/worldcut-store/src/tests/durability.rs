@@ -89,7 +89,7 @@ fn a_replica_that_trails_the_quorum_briefly_fetches_nothing() {
 }
 
 #[test]
-fn a_whole_replica_reports_that_it_lacks_the_newest_snapshot() {
+fn a_replica_in_sync_reports_that_it_lacks_the_newest_snapshot() {
     let mut cluster = build_cluster(1, 2);
     cluster.run_for(SECOND);
     let blocks = cluster.build_snapshot(false);
@@ -220,7 +220,7 @@ fn a_group_is_not_in_sync_while_its_blocks_follow_a_damaged_frame() {
     cluster.start_store(0);
     assert!(
         in_sync_groups.is_empty() || cluster.can_restore(&[0], cluster.complete),
-        "the store reported whole groups that a restart loses: {in_sync_groups:?}"
+        "the store reported groups in sync that a restart loses: {in_sync_groups:?}"
     );
 }
 

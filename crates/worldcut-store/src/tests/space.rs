@@ -231,6 +231,21 @@ fn transient_read_errors_in_an_oversized_file_do_not_fill_a_store() {
 }
 
 #[test]
+fn an_oversized_file_with_a_damaged_frame_fills_no_disk_and_is_moved_once_there_is_space() {
+    let mut cluster = build_cluster_with_small_disk(1, 2, Cluster::new(1).settings);
+    let base_bytes = cluster.get_status(0).disk_bytes;
+    cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES + base_bytes * 14 / 10);
+    cluster.complete_snapshots(1);
+    let name = cluster.list_file_names(0).into_iter().find(|name| name.ends_with(".bulk"));
+    cluster.disks[0].corrupt_byte(&name.unwrap(), 0);
+    cluster.run_for(60 * SECOND);
+    assert!(cluster.list_in_sync_groups(0).is_empty() && measure_free_reserves(&cluster) > 1.0);
+    cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES + base_bytes * 3);
+    cluster.run_for(15 * SECOND);
+    cluster.assert_replicas_converge();
+}
+
+#[test]
 fn intermittent_read_faults_on_every_store_fill_none_that_is_low_on_space() {
     for seed in 0..4 {
         let mut cluster = build_cluster_with_small_disk(seed, 2, Cluster::new(1).settings);
