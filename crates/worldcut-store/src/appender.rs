@@ -94,6 +94,8 @@ pub(super) struct Appender {
     /// The blocks that are queued or being written.
     pending: BTreeSet<(LayerKey, u32)>,
     is_writing: bool,
+    /// The size of the last frame that has started.
+    frame_bytes: usize,
     write_start_time: Time,
     /// The earliest time by which a queued write must start.
     due_time: Time,
@@ -121,6 +123,7 @@ impl Appender {
             queue_bytes: 0,
             pending: BTreeSet::new(),
             is_writing: false,
+            frame_bytes: 0,
             write_start_time: Time::ZERO,
             due_time: Time::MAX,
             resume_time: Time::ZERO,
@@ -131,8 +134,9 @@ impl Appender {
         self.queue_bytes >= MAX_QUEUE_BYTES
     }
 
-    pub(super) fn get_queue_bytes(&self) -> usize {
-        self.queue_bytes
+    /// Returns the size of the queue and of the frame that is being written.
+    pub(super) fn get_pending_bytes(&self) -> usize {
+        self.queue_bytes + if self.is_writing { self.frame_bytes } else { 0 }
     }
 
     pub(super) fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
@@ -243,7 +247,7 @@ impl Appender {
         if self.queue.is_empty() {
             self.due_time = Time::MAX;
         }
-        (self.is_writing, self.write_start_time) = (true, now);
+        (self.is_writing, self.write_start_time, self.frame_bytes) = (true, now, frame_bytes);
         let current = self.current.get_or_insert_with(|| {
             // Closing a log starts a compaction. Replicas get the same writes, so without jitter
             // they would all compact at once, and the quorum could not hide it.

@@ -319,7 +319,7 @@ impl Repairer {
                             self.unavailable_pins.remove(&(pin, repair.shard));
                         }
                         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
-                        let pending_bytes = (bulk.get_queue_bytes() + byte_count) as u64;
+                        let pending_bytes = (bulk.get_pending_bytes() + byte_count) as u64;
                         if !repair.is_catch_up && !space.admits_copy(repair.class, pending_bytes) {
                             refused_ids.push(*fetch_id);
                             break;

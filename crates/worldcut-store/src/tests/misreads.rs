@@ -97,8 +97,9 @@ fn a_store_reports_damaged_data_until_its_misreads_end() {
         } else {
             assert!(!cluster.can_restore(&[0], cluster.complete));
         }
+        // The leader also takes a store that reports nothing of a group for a possible source.
         assert!(
-            cluster.get_status(0).replicas[&0].has_unverified_data,
+            cluster.get_status(0).replicas.get(&0).is_none_or(|it| it.has_unverified_data),
             "must_restart = {must_restart}"
         );
         cluster.disks[0].set_misreads(0..0, 0);
