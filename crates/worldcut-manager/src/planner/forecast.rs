@@ -17,15 +17,19 @@ use crate::observations::LeaderContext;
 pub(crate) fn describe_space_shortage(context: LeaderContext) -> Option<String> {
     let LeaderContext { placement, catalog, health, .. } = context;
     let is_candidate = |store: &NodeId| health.is_writable(*store) && !catalog.is_departing(*store);
-    let (usage, group_size) = (DiskUsage::measure(context), get_group_size(context));
+    let group_size = get_group_size(context);
+    let groups = placement.groups.iter().enumerate().filter(|(_, group)| {
+        group.stores.iter().filter(|store| is_candidate(store)).count() < group_size
+    });
+    let mut groups = groups.peekable();
+    let usage = groups.peek().map(|_| DiskUsage::measure(context))?;
     let candidates = Vec::from_iter(usage.stores.iter().filter(|(store, _)| is_candidate(store)));
     let (mut indices, mut classes) = (Vec::new(), BTreeSet::new());
-    for (index, group) in placement.groups.iter().enumerate() {
+    for (index, group) in groups {
         let writable_count = group.stores.iter().filter(|it| health.is_writable(**it)).count();
         let class = get_copy_class(context, &usage.drained_stores, group, writable_count);
         let mut others = candidates.iter().filter(|it| !group.stores.contains(it.0)).peekable();
-        if group.stores.iter().filter(|store| is_candidate(store)).count() < group_size
-            && others.peek().is_some()
+        if others.peek().is_some()
             && !others.any(|it| it.1.can_start_copy(class, usage.get_missing_bytes(index, *it.0)))
         {
             indices.push(index);
@@ -183,7 +187,7 @@ fn measure_zones(context: LeaderContext, voters: &[NodeId]) -> BTreeMap<u32, Zon
     for server in topology.list_nodes(Role::Server).filter(|server| health.is_up(*server)) {
         let shards = health.servers[&server].load.iter().flat_map(|load| &load.shards);
         zones.entry(get_rack(server)).or_default().shard_memory_bytes +=
-            shards.map(|shard| health.shard_sizes.get_memory_bytes(shard.shard)).sum::<u64>();
+            shards.map(|load| health.shard_sizes.get_memory_bytes(load.shard)).sum::<u64>();
         server_machines
             .extend(topology.get_machine(server).filter(|_| catalog.is_assignable(server)));
     }

@@ -11,6 +11,9 @@ use crate::groups::REPLICA_COUNT;
 
 /// With fewer groups for each machine, machines share the groups of one ring.
 const MIN_SCATTERED_GROUP_COUNT: usize = 3;
+/// They also share them if the total would exceed this, since each group costs the leader time in every
+/// snapshot. In so large a cluster, a group of the ring is already a small part of the world.
+const MAX_SCATTERED_GROUP_COUNT: usize = 512;
 
 /// Returns the groups, and the placements of shards whose owners are `servers`. The shards of each
 /// machine are divided among up to `groups_per_machine` groups. More groups spread the load and the
@@ -42,12 +45,13 @@ pub(crate) fn build_initial_layout(
             shard_sets.entry((rank, position)).or_default().push(*shard_index);
         }
     }
-    let is_scattered = spread >= MIN_SCATTERED_GROUP_COUNT;
+    let is_scattered =
+        spread >= MIN_SCATTERED_GROUP_COUNT && shard_sets.len() <= MAX_SCATTERED_GROUP_COUNT;
     let mut shards =
         Vec::from_iter(servers.iter().map(|&server| ShardPlacement { server, group: 0 }));
     for (set_index, ((rank, position), shard_indices)) in shard_sets.iter().enumerate() {
-        // The machine's store is the first of one group of the ring, and the last of another.
-        let ring_index = (position + ring.len() - rank * (REPLICA_COUNT - 1)) % ring.len();
+        let ring_index =
+            (*position as isize + get_ring_offset(*rank)).rem_euclid(ring.len() as isize) as usize;
         let group_index = if is_scattered { set_index } else { ring_index };
         shard_indices.iter().for_each(|index| shards[*index].group = group_index as u32);
     }
@@ -69,6 +73,13 @@ pub(crate) fn build_initial_layout(
 /// Without this limit, the only store of a rack would be in every group.
 pub(super) fn get_max_group_count(mean_count: usize) -> usize {
     mean_count + (mean_count / 3).max(1)
+}
+
+/// Returns where a machine's group number `rank` starts in the ring, relative to its own store.
+/// The first two groups contain that store, which saves network traffic; no other store is in two.
+fn get_ring_offset(rank: usize) -> isize {
+    let distance = (rank / 2 * REPLICA_COUNT) as isize;
+    if rank.is_multiple_of(2) { distance } else { 1 - REPLICA_COUNT as isize - distance }
 }
 
 fn list_domains(topology: &Topology, ring: &[(MachineIndex, NodeId)]) -> Vec<FailureDomains> {
@@ -149,6 +160,17 @@ mod tests {
         assert_eq!(BTreeSet::from_iter(shards.iter().map(|it| (it.server, it.group))).len(), 252);
         for shard in shards {
             assert_eq!(groups[shard.group as usize].stores[0].index, shard.server.index % 63);
+        }
+    }
+
+    #[test]
+    fn in_a_ring_of_250_machines_the_shards_of_each_are_spread_over_eleven_stores() {
+        let (groups, shards) = build_layout(250, 10, 250);
+        let own_shards = shards.iter().filter(|shard| shard.server.index == 5);
+        let stores = own_shards.flat_map(|shard| &groups[shard.group as usize].stores);
+        assert_eq!(BTreeSet::from_iter(stores).len(), 11);
+        for index in 0..250 {
+            assert_eq!(shards.iter().filter(|shard| shard.group == index).count(), 8);
         }
     }
 

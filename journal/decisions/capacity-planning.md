@@ -1,0 +1,38 @@
+# Planning replicas against capacity
+
+## The problem
+
+On 63 hosts with half-full disks, one machine and then a zone of 21 were cut off. Nearly every shard still had two replicas, yet saving stopped for good.
+Free space was only a preference of the leader, and it ignored the copies that the same plan had assigned, so six stores got 51 of the 63 replacements.
+A copy could use the same space as a delta. A store that filled was then replaced in all its groups, which filled the next ones.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Who enforces a limit | The leader; the store; both | Both. The leader's sizes are estimates and up to 200 ms old. A store alone can refuse a copy, but cannot send it elsewhere, and the deltas of a stopped copy keep arriving. |
+| The limit of third replicas | 66%, where periodic snapshots start to go; 80%; 89%, as for deltas | 80%. Half-full disks reach 75% without a zone, so 66% would leave a third of the groups at two replicas to save old snapshots. |
+| A third replica that does not fit | Keep the dead member; a group of two stores | Both occur: the dead member stays until it has a successor, and a cancelled copy leaves two. The quorum is two in either case. |
+| A full store | Replace it everywhere; move as few groups as possible | Enough to reach two thirds. It counts as failed after two minutes, since a file that was written on a larger disk may be impossible to compact. |
+| How a store learns a copy's class | Infer it from stalled snapshots; a field of the placement; an advisory message | A message. A stall unpaced all copies at once, and a change of groups restarted its 2 s timer. The class changes too often for Raft. |
+| Whether a zone's risk is a warning | In `warnings`; a field of its own | Its own field. A cluster with two racks would otherwise never be free of warnings. |
+
+## What the first design missed
+
+- **Release waited for a snapshot, and the snapshot for the release.** A retiring store was forgotten only after a later snapshot had completed, which full disks prevent.
+  Stores now report the lowest and highest reachable epoch of each group. A low store is released once a quorum has reached its highest, so no open snapshot loses a copy that it has counted.
+- **With every disk full, every copy had the quorum's class,** since no member could write, and so none was cancelled. A copy is now optional whenever two other members have the data.
+- **Growth after a repair.** Third replicas that fitted can leave too little space an hour later. Above 83%, a store gives up those beyond its share.
+- **The first simulator disks wrote 1 MB/s,** below the bulk budget's minimum, so the scenarios failed before any fault. That exposed [duplicate bases](../bugs/store/repair-duplicates-first-bases.md).
+
+## Results
+
+Nine simulated machines lost a zone and a machine in either order, 0 to 24 s apart, on disks that were 46 to 64% full. In 40 seeds each loss cost one rollback, no disk filled,
+and no other pause of saving filled a window of 750 ms. In the committed seeds the next snapshot completed 1.9 to 2.4 s after a loss, with groups of 400 kB.
+
+On real processes, nine stores that were 62% full kept saving without a rack, and 14 changes of groups filled no disk.
+
+## Costs
+
+Half-full disks pass two thirds during a zone's outage, so the oldest periodic snapshots are removed. A store above 80% repairs no retained snapshot unless a quorum lacks the newest one.
+A full snapshot that does not fit waits instead of filling the disks.

@@ -1,0 +1,57 @@
+# Many targets for a lost store's repair
+
+## The problem
+
+With one group for each machine, a store was in three groups and shared them with four neighbors. On 63 hosts with 8 GB each, a lost store held 12 GB:
+three targets copied 4 GB each at about 20 MB/s, and a minute later a quarter was done. More machines did not help.
+
+## The roofline at that size
+
+Repair starts 10 s after the loss. These are computed from the 20 MB/s that the bulk budget allowed there, and from the default cap of 64 MiB/s.
+
+| Layout | Targets; sources | Largest share | At 20 MB/s | At 64 MiB/s |
+|---|---|---|---|---|
+| One ring | 3; 4 | 4 GB | 210 s | 70 s |
+| **Four groups for each machine** | 12; 11 to 24 | 1 GB | 60 s | 25 s |
+| Every other store of the zone | 20; 42 | 0.6 GB | 40 s | 19 s |
+
+So the target of 60 s has no margin at the old rate. That rate may have been the sources', which now supply less each. It was not measured at full size.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Split a group when it loses a store | Not built. Open snapshots count replicas by group, so a report for the smaller group would count for shards that have left it. |
+| One group for each shard | Not built. A server would make eight times the writes. |
+| Four times the groups, on the same ring | Not built. Four sources would still supply everything. |
+| **Groups of its own for each machine, with scattered members** | Chosen. A machine's shards were already divided among four groups, so no server writes more, and each group now has the local store. |
+
+Members are chosen greedily: another rack, the fewest groups, then the fewest shared groups. Trying four candidates for the second member balanced no better in a model.
+Without racks, separating both the thirds of the host list and its residues modulo 3 gave stores 10 to 16 groups at 13 machines, so the residues count only if 3 divides the machines.
+Applying those assumed zones to repairs would send all groups of a store to one target at 12 machines, so repairs ignore them.
+
+## Measurements
+
+Real processes on tmpfs, on one busy machine. The previous release alternated with a development build of this change.
+
+| | Before | After |
+|---|---|---|
+| Three replicas again: one of 18 stores of 72 MiB is killed, with repair capped at 1 MiB/s | 34.0 / 32.4 / 33.4 s | 15.9 / 16.0 / 16.4 s |
+| Saving again: a rack and a further store of 12 are killed, with 384 MiB each and syncs of 15 ms | 6.3 / 9.4 / 6.6 s | 3.3 / 4.1 / 2.9 s |
+
+The first row includes the wait of 10 s, and the second the failure timeout of 2 s. The second also has the quorum's priority and its frames of 8 MiB; they were not timed apart.
+At full size, a group that is down to one replica must copy 1 GB: 10 s at 100 MB/s, and twice that where a source or a target has two such groups.
+
+`worldcut-sim scale`, one run each, with the other changes between the two builds:
+
+| Machines | Median round, ms | Leader's cores | Leader's longest step, ms |
+|---|---|---|---|
+| 63, before and after | 34.2; 34.2 | 0.38; 0.42 | 2.6; 6.3 |
+| 500, before and with 2,000 groups | 51; 67 | 0.49; 0.76 | 12; 48 |
+
+I had expected groups to be free for the leader. Because of the second row, a cluster that would get over 512 keeps the ring.
+
+## Costs
+
+Of 63 stores, up to 24 instead of 4 share a group with a given one. Two simultaneous losses are therefore up to six times as likely to stop saving, for a quarter of the copy.
+Four times as many triples of disks hold all replicas of some shard. `store.groups_per_machine=1` keeps the ring. An existing world keeps its groups until it is restored from a backup.
