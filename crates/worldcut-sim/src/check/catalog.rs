@@ -128,17 +128,25 @@ impl Catalog {
     /// Returns the snapshots that stores must keep.
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|it| self.list_pins(it));
-        // A restore pins the adopted epoch that it replaces. A fallback gives it up.
-        let adopted = self.get_placement().and_then(|placement| {
-            let mut cuts = self.recovered_cuts.iter();
-            cuts.rfind(|cut| **cut == placement.base || placement.pinned.contains(cut))
-        });
+        let adopted = self.get_placement().and_then(|it| self.recovered_cuts.get(&it.base));
         let newest = self.snapshots.keys().next_back().max(adopted).copied();
+        let newest = newest.filter(|epoch| !self.is_adoption_restored_after(*epoch));
         let head = newest.map(|newest| match self.find_given_up_epochs() {
             Some(given_up) if given_up.contains(&newest) => given_up.start - 1,
             _ => newest,
         });
         pinned.chain(head).collect()
+    }
+
+    /// Returns whether an epoch after `epoch` was adopted, and a restore has then replaced and pinned
+    /// it. From then on the operator's pins alone say what is kept.
+    fn is_adoption_restored_after(&self, epoch: Epoch) -> bool {
+        self.recovered_cuts.range(epoch + 1..).any(|cut| {
+            self.generations.range(cut..).any(|(_, placement)| {
+                placement.lineage.get_current().cause == Cause::Restore
+                    && placement.pinned.contains(cut)
+            })
+        })
     }
 
     /// Returns the epochs between the current history and its base, if an operator has given up a
