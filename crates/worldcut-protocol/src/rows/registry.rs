@@ -148,10 +148,23 @@ mod tests {
 
     #[test]
     fn the_keys_of_released_formats_keep_their_numbers() {
-        let list_keys =
-            |tag| Vec::from_iter(FIXED_KEYS.iter().filter(|key| key.tag == tag).map(|key| key.key));
         assert_eq!(tag::ENGINE_TAGS[..16], Vec::from_iter(0..16));
-        assert_eq!(list_keys(tag::LEGACY), [0, 1, 2, 3, 4, 8, 9, 20, 21]);
-        assert_eq!(list_keys(tag::BUILD), [0, 1, 2, 3]);
+        for (RowKey { tag, key }, expected) in [
+            (RowKey::LOCATION, (9, 0)),
+            (RowKey::ARRIVAL, (9, 1)),
+            (RowKey::HANDLED_TICK, (9, 2)),
+            (RowKey::TOMBSTONE, (9, 3)),
+            (RowKey::UNFINISHED_TICK, (9, 4)),
+            (RowKey::CHECK_COUNT, (9, 8)),
+            (RowKey::MOVED_FROM, (9, 9)),
+            (RowKey::SKIPPED_TICKS, (9, 20)),
+            (RowKey::SYSTEM_NAMES, (9, 21)),
+            (RowKey::BUILD, (13, 0)),
+            (RowKey::LAYOUTS, (13, 1)),
+            (RowKey::SIGNATURES, (13, 2)),
+            (RowKey::SAMPLES, (13, 3)),
+        ] {
+            assert_eq!((tag, key), expected);
+        }
     }
 }

@@ -287,6 +287,14 @@ fn a_patch_is_refused_only_if_the_cut_had_to_separate_the_closures_that_it_chang
 }
 
 #[test]
+#[should_panic(expected = "of [3, 2, 1, 0] after")]
+fn known_issue_a_patch_may_reorder_closures_that_the_cut_had_to_separate() {
+    let add_closure =
+        |game: &mut Game, index, recorder| game.add_system(create_system(index, 300_000, recorder));
+    (0..20).for_each(|step_count| _ = check_patch(add_closure, &[3, 2, 1, 0], step_count));
+}
+
+#[test]
 fn a_resumed_tick_reports_the_ticks_that_were_skipped_before_it() {
     for step_count in 0..40 {
         let recorder = Arc::new(Recorder::default());
