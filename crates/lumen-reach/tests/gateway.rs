@@ -332,12 +332,13 @@ async fn a_reconnect_delivers_more_results_than_a_socket_may_queue() {
     let world = World::start().await;
     let mut socket = world.log_in(get_character(0)).await;
     let mut byte_count = 0;
+    // The last batch must stay below the limit of 32 MiB, in which each result counts 1 KiB more.
     while byte_count < 28 << 20 {
         let kind = if socket.next_seq < 2_000 { "loot" } else { "inspect" };
-        for _ in 0..50 {
+        for _ in 0..10 {
             socket.submit_action(json!({"kind": kind})).await;
         }
-        for _ in 0..50 {
+        for _ in 0..10 {
             byte_count += socket.receive_frame("result").await.to_string().len();
         }
     }
