@@ -183,6 +183,9 @@ impl Session {
         }
         let cluster = context.cluster;
         self.timer.expire();
+        if self.timer.get_timeout_count() > 0 {
+            self.window.as_mut().map(Window::raise_limit);
+        }
         self.destination_attempt_count = self.destination_attempt_count.saturating_sub(1);
         if cluster.is_leader_silent() {
             self.timer.reset_timeout_count();

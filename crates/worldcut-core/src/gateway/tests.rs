@@ -392,6 +392,15 @@ fn a_migration_repeats_few_pipelined_actions_and_results_widen_the_window_again(
 }
 
 #[test]
+fn actions_that_stay_pending_after_a_migration_do_not_block_later_ones() {
+    let mut fixture = Fixture::with_actions(20);
+    fixture.deliver_event(1, 5, 1, EventKind::Moved);
+    assert_eq!(fixture.take_requests().len(), window::MIN_IN_FLIGHT_LIMIT);
+    fixture.advance_time(200);
+    assert_eq!(fixture.take_requests().len(), 20);
+}
+
+#[test]
 fn a_repeated_seq_only_repeats_its_result_and_a_gap_is_malformed() {
     let mut fixture = Fixture::with_actions(1);
     fixture.submit_action(1, 1, 0);

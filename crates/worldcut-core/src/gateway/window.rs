@@ -185,6 +185,12 @@ impl Window {
         self.in_flight_limit = MIN_IN_FLIGHT_LIMIT;
     }
 
+    /// After a timeout, no migration is rejecting requests. The unanswered actions may be waiting for
+    /// quarantined continuations, and must not keep later ones from starting.
+    pub(super) fn raise_limit(&mut self) {
+        self.in_flight_limit = MAX_IN_FLIGHT_COUNT.min(self.in_flight_limit * 8);
+    }
+
     /// Makes every unanswered action due for sending again.
     pub(super) fn rewind(&mut self) {
         (self.send_seq, self.in_flight_count) = (self.unanswered_seq, 0);
