@@ -151,12 +151,10 @@ fn a_component_above_the_size_of_a_client_frame_is_repaired() {
         TestCluster::start(&format!("{sizes} --set world.payload_sigma=0 --set world.objects=40"));
     let [character, _] = cluster.find_characters();
     let (id, before) = (get_id(&character), cluster.run_json("snapshot create")["id"].take());
-    // The game cannot decode its payload blob, so the history lists it as stored.
-    let history = cluster.run_json(&format!("snapshot history {id} --since {before}"));
-    let row = &history[0]["object"]["payload"][0];
-    assert!(row["base64"].as_str().unwrap().len() > 100_000);
-    cluster.run_command(&format!(
-        "repair component {id} --tag {} --from-snapshot {before}",
-        row["tag"]
-    ));
+    let export = cluster.run_command(&format!("snapshot export {before}"));
+    let mut records = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let record = records.find(|record| record["id"] == id).unwrap();
+    let is_large = |row: &&Value| row["base64"].as_str().unwrap().len() > 100_000;
+    let tag = &record["payload"].as_array().unwrap().iter().find(is_large).unwrap()["tag"];
+    cluster.run_command(&format!("repair component {id} --tag {tag} --from-snapshot {before}"));
 }
