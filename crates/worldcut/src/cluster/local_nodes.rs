@@ -1,5 +1,7 @@
 //! Starts and stops the nodes of this host, through their supervisors.
 
+mod resolution;
+
 use std::io::ErrorKind;
 use std::net::TcpListener;
 
@@ -41,6 +43,9 @@ impl Cluster {
             self.check_node_exists(*node)?;
             let NodeAddress { machine, port, .. } = topology.nodes[node];
             let host = topology.machines[&machine].host.as_str();
+            if let Some(peer) = topology.machines.values().find(|peer| peer.host != host) {
+                resolution::check_resolution(host, &peer.host)?;
+            }
             if !self.has_local_node(machine)
                 && let Err(error) = TcpListener::bind((host, port))
                 && matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::AddrNotAvailable)
