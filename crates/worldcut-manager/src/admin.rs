@@ -360,6 +360,9 @@ impl<'a> Evaluator<'a> {
                 Ok(self.report_deletion(waiting))
             }
             Operation::Applied | Operation::Done => Ok(Step::Reply(AdminReply::Done)),
+            Operation::Conflict(conflict) => {
+                Ok(Step::Reply(AdminReply::Conflict(conflict.clone())))
+            }
             Operation::Failed(message) => Err(message.clone()),
             Operation::Removal(removed) => self.report_removal(removed),
             Operation::Pending(order) => {

@@ -6,8 +6,7 @@
 use std::collections::BTreeMap;
 
 use worldcut_protocol::ids::{NodeId, Role};
-use worldcut_protocol::protocol::admin::INCOMPATIBLE_BUILD;
-use worldcut_protocol::protocol::control::ServerStatus;
+use worldcut_protocol::protocol::control::{LoadFailure, ServerStatus};
 
 use super::health::{Health, ServerRecord};
 use super::links::Statuses;
@@ -97,7 +96,7 @@ pub(super) fn list_incompatible_servers<'a>(
     context: LeaderContext,
     members: &Statuses<'a>,
     excluded: impl Iterator<Item = &'a ServerStatus>,
-) -> BTreeMap<NodeId, &'a str> {
+) -> BTreeMap<NodeId, &'a LoadFailure> {
     let errors = BTreeMap::from_iter(
         members
             .iter()
@@ -122,8 +121,11 @@ fn find_build_error<'a>(
     context: LeaderContext,
     server: NodeId,
     status: &'a ServerStatus,
-) -> Option<&'a str> {
+) -> Option<&'a LoadFailure> {
     let is_loading = (!status.is_loaded || !context.rounds.is_essential(server))
         && status.generation == context.placement.generation;
-    status.load_error.as_deref().filter(|error| is_loading && error.starts_with(INCOMPATIBLE_BUILD))
+    status
+        .load_error
+        .as_ref()
+        .filter(|error| is_loading && matches!(error, LoadFailure::IncompatibleBuild { .. }))
 }

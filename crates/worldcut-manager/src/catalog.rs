@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, Tick};
 use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::placement::Placement;
-use worldcut_protocol::protocol::admin::{RollbackInfo, SnapshotInfo};
+use worldcut_protocol::protocol::admin::{Conflict, RollbackInfo, SnapshotInfo};
 use worldcut_protocol::topology::{Hosts, MachineIndex, Topology};
 
 use super::probation_record::Probation;
@@ -84,6 +84,7 @@ pub(super) enum Operation {
     Created(SnapshotInfo),
     Done,
     Failed(String),
+    Conflict(Conflict),
     /// A change of the topology that removes these machines and nodes.
     Removal(Arc<Topology>),
 }

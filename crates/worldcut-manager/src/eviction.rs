@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::protocol::Lane;
-use worldcut_protocol::protocol::control::ServerStatus;
+use worldcut_protocol::protocol::control::{LoadFailure, ServerStatus};
 use worldcut_protocol::protocol::probe::{Probe, ProbePath};
 use worldcut_protocol::timeouts::{SEAL_TIMEOUTS, SERVER_STALL_TIMEOUTS};
 
@@ -264,7 +264,7 @@ impl Evictions {
         &self,
         context: LeaderContext<'a>,
         statuses: &Statuses<'a>,
-    ) -> BTreeMap<NodeId, &'a str> {
+    ) -> BTreeMap<NodeId, &'a LoadFailure> {
         let health = context.health;
         let excluded = health.servers.iter().filter(|(server, _)| {
             !self.bans.contains_key(server)

@@ -9,7 +9,7 @@ use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::lineage::{Cause, HistoryId, Lineage};
 use worldcut_protocol::origin::Origin;
 use worldcut_protocol::placement::{Member, Placement};
-use worldcut_protocol::protocol::admin::{ABANDONED_BY_ROLLBACK, RollbackInfo};
+use worldcut_protocol::protocol::admin::{Conflict, RollbackInfo};
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::settings::Settings;
@@ -303,10 +303,10 @@ pub(super) fn start_generation(
 ) -> Vec<Change> {
     let (generation, base) = (placement.generation, placement.base);
     tracing::warn!("starting generation {generation} from snapshot {base}: {cause}");
-    let failure = format!("{ABANDONED_BY_ROLLBACK}: {cause}");
+    let failure = Conflict::Rollback { cause: cause.clone() };
     let abandoned = catalog.list_snapshot_requests().filter(|(_, order)| order.is_full);
     let mut changes: Vec<_> = abandoned
-        .map(|(key, _)| Change::SetOperation(key, Operation::Failed(failure.clone())))
+        .map(|(key, _)| Change::SetOperation(key, Operation::Conflict(failure.clone())))
         .collect();
     let is_new_base = base != catalog.newest.id;
     let superseded =

@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, ShardId};
 use worldcut_protocol::placement::Handoff;
-use worldcut_protocol::protocol::admin::INCOMPATIBLE_BUILD;
-use worldcut_protocol::protocol::control::ServerStatus;
+use worldcut_protocol::protocol::control::{LoadFailure, ServerStatus};
 
 use super::balancer::{Balancer, list_unevacuable_servers};
 use super::catalog::{Change, edit_placement};
@@ -142,7 +141,7 @@ impl Handoffs {
         // The ban of an owner would cost a rollback, so it only stops being a target.
         if let Some(status) = health.get_member_status(placement, target)
             && let Some(error) = &status.load_error
-            && error.starts_with(INCOMPATIBLE_BUILD)
+            && matches!(error, LoadFailure::IncompatibleBuild { .. })
             && rounds.is_essential(target)
         {
             self.balancer.incompatible_servers.insert(target, status.incarnation);

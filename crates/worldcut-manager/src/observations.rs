@@ -42,6 +42,18 @@ impl<'a> LeaderContext<'a> {
     }
 }
 
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Staleness {
+    /// With a description of what a node knows and the catalog lacks.
+    #[error("{0}")]
+    LostEntries(String),
+    #[error(
+        "most stores follow the leader that a `manager recover` has forced; if that has stopped, run \
+         `manager recover` again, or restart the stores, servers and gateways"
+    )]
+    Superseded,
+}
+
 /// What the leader knows beside the catalog.
 pub(super) struct Observations {
     pub config: NodeConfig,
@@ -53,7 +65,7 @@ pub(super) struct Observations {
     pub snapshot_age: SnapshotAge,
     /// Why the catalog cannot be the newest one, and when that showed. Either this leader has been
     /// replaced or the managers have lost entries; in both cases it decides nothing more.
-    pub staleness: Option<(String, Duration)>,
+    pub staleness: Option<(Staleness, Duration)>,
     /// A store has proved a fork, and the catalog has not recorded that yet.
     pub has_found_fork: bool,
     /// That store's placement, unless it has lost it.

@@ -24,7 +24,11 @@ const SEQUENCE_BITS: u32 = 40;
 fn is_result(record: &OperationRecord) -> bool {
     matches!(
         record.operation,
-        Operation::Applied | Operation::Created(_) | Operation::Done | Operation::Failed(_)
+        Operation::Applied
+            | Operation::Created(_)
+            | Operation::Done
+            | Operation::Failed(_)
+            | Operation::Conflict(_)
     )
 }
 

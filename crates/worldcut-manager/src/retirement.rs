@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::placement::ReplicaGroup;
-use worldcut_protocol::protocol::admin::REMOVAL_IS_WAITING;
 use worldcut_protocol::replicas::{Requirement, StoreStatuses};
 
 use super::groups::REPLACEMENT_TIMEOUTS;
@@ -130,7 +129,7 @@ pub(super) fn describe_waiting_removal(context: LeaderContext) -> Option<String>
         let snapshots = BTreeSet::from_iter(snapshots);
         (!snapshots.is_empty()).then(|| {
             format!(
-                "{REMOVAL_IS_WAITING} {store} until it can read snapshots {}, of which it may have \
+                "cannot finish removing {store} until it can read snapshots {}, of which it may have \
                  the last copy; to give them up, run `snapshot delete`",
                 join_names(snapshots)
             )

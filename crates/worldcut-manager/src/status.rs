@@ -6,9 +6,8 @@ use std::time::Duration;
 use worldcut_protocol::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::ReplicaGroup;
-use worldcut_protocol::protocol::admin::{
-    ClusterState, ClusterStatus, NodeStatus, RECOVERY_IN_PROGRESS,
-};
+use worldcut_protocol::protocol::admin::{BlockedCause, ClusterState, ClusterStatus, NodeStatus};
+use worldcut_protocol::protocol::control::LoadFailure;
 use worldcut_protocol::replicas::Requirement;
 
 use super::catalog::Catalog;
@@ -72,10 +71,16 @@ pub(super) fn build_status(
     let newest = &catalog.newest;
     let state = get_state(observed, recovery, catalog);
     let running = observed.get_context(catalog).filter(|_| state == ClusterState::Running);
+    let removing = observed.get_context(catalog).filter(|_| catalog.target_topology.is_some());
     ClusterStatus {
         state,
         is_catalog_stale: observed.staleness.is_some()
             && find_blocked_reason(observed, recovery, catalog).is_some(),
+        removal_obstacle: removing.and_then(|context| {
+            super::retirement::describe_waiting_removal(context)
+                .or_else(|| topology_change::describe_waiting_removal(context))
+                .or_else(|| super::planner::describe_space_shortage(context))
+        }),
         is_recovery_pending: recovery.awaits_choice(observed, catalog),
         leader: observed.config.id,
         zone_loss: running.map(|context| {
@@ -137,12 +142,13 @@ pub(super) fn get_state(
             && !recovery.is_pending()
             && !has_loss()
     });
-    match find_blocked_reason(observed, recovery, catalog) {
-        Some(reason) => ClusterState::Blocked { reason },
+    match find_blockage(observed, recovery, catalog) {
+        Some((cause, reason)) => ClusterState::Blocked { cause, reason },
         // Its generation and newest snapshot may be older than the world's.
-        None if catalog.needs_reconstruction => {
-            ClusterState::Blocked { reason: RECOVERY_IN_PROGRESS.into() }
-        }
+        None if catalog.needs_reconstruction => ClusterState::Blocked {
+            cause: BlockedCause::Reconstruction,
+            reason: "`manager recover` waits for nodes, to rebuild the catalog".into(),
+        },
         None if is_running && observed.is_authoritative(catalog) => ClusterState::Running,
         None if catalog.highest_epoch == 0 => ClusterState::Starting,
         None => ClusterState::Recovering,
@@ -155,18 +161,28 @@ pub(super) fn find_blocked_reason(
     recovery: &Recovery,
     catalog: &Catalog,
 ) -> Option<String> {
-    if let Some((reason, since)) = &observed.staleness {
-        return (observed.health.clock > *since + STALENESS_DELAY).then(|| reason.clone());
+    find_blockage(observed, recovery, catalog).map(|(_, reason)| reason)
+}
+
+fn find_blockage(
+    observed: &Observations,
+    recovery: &Recovery,
+    catalog: &Catalog,
+) -> Option<(BlockedCause, String)> {
+    if let Some((staleness, since)) = &observed.staleness {
+        return (observed.health.clock > *since + STALENESS_DELAY)
+            .then(|| (BlockedCause::Other, staleness.to_string()));
     }
     if let Some(StartError::Blocked(reason)) = &recovery.start_error {
-        return Some(reason.clone());
+        return Some((BlockedCause::Other, reason.clone()));
     }
     if let Some(fault) = catalog.get_halting_fault() {
-        return Some(format!(
+        let reason = format!(
             "an inconsistency has recurred ({}); restart every server with a corrected build, or \
              run `snapshot restore`",
             fault.description
-        ));
+        );
+        return Some((BlockedCause::Other, reason));
     }
     let context @ LeaderContext { placement, health, rounds, .. } =
         observed.get_context(catalog)?;
@@ -180,7 +196,11 @@ pub(super) fn find_blocked_reason(
     let mut loading = statuses.clone().filter(|(_, status)| !status.is_loaded);
     if let Some((server, error)) = loading.find_map(|(id, it)| Some((id, it.load_error.as_ref()?)))
     {
-        return Some(format!("{error} (reported by {server})"));
+        let cause = match error {
+            LoadFailure::IncompatibleBuild { .. } => BlockedCause::IncompatibleBuild,
+            LoadFailure::Import { .. } => BlockedCause::Other,
+        };
+        return Some((cause, format!("{error} (reported by {server})")));
     }
     let shards: BTreeSet<_> = statuses.flat_map(|(_, status)| &status.missing_shards).collect();
     let can_record = |group: &ReplicaGroup| {
@@ -190,15 +210,17 @@ pub(super) fn find_blocked_reason(
     let is_waiting = !rounds.is_running && !rounds.is_recorded && health.clock > health.timeout;
     if shards.is_empty() && is_waiting && !placement.groups.iter().any(can_record) {
         let generation = placement.generation;
-        return Some(format!("too few stores can record generation {generation}; start another"));
+        let reason = format!("too few stores can record generation {generation}; start another");
+        return Some((BlockedCause::Other, reason));
     }
     let holders = shards.iter().flat_map(|shard| placement.get_group(**shard).list_holders());
     let holders = join_names(holders.collect::<BTreeSet<_>>());
     (!shards.is_empty()).then(|| {
         let (shards, id) = (join_names(shards), catalog.newest.id);
-        format!(
+        let reason = format!(
             "no store can supply shards {shards} of snapshot {id}; their replicas are on {holders}"
-        )
+        );
+        (BlockedCause::Other, reason)
     })
 }
 

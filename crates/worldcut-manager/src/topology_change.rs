@@ -6,7 +6,7 @@ use std::sync::Arc;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::node::Effects;
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::{REMOVAL_IS_WAITING, TOPOLOGY_CHANGED};
+use worldcut_protocol::protocol::admin::Conflict;
 use worldcut_protocol::settings::{ManagerSettings, VOTER_COUNTS};
 use worldcut_protocol::topology::{MachineIndex, Topology};
 
@@ -26,7 +26,7 @@ pub(super) fn plan_topology_change(
     let current = &placement.topology;
     let old_target = catalog.target_topology.as_ref().unwrap_or(current);
     if expected != current && expected != old_target {
-        return Err(TOPOLOGY_CHANGED.into());
+        return Ok(vec![Change::SetOperation(key, Operation::Conflict(Conflict::TopologyChanged))]);
     }
     let departing = Topology::clone(current).difference(old_target);
     let target = new.clone().difference(&departing);
@@ -92,7 +92,7 @@ pub(super) fn describe_waiting_removal(
     (working.len() < REPLICA_COUNT && !failed.is_empty() && !departing.is_empty()).then(|| {
         let verb = if failed.len() == 1 { "works" } else { "work" };
         format!(
-            "{REMOVAL_IS_WAITING} {} until {} {verb} or a machine is added: only {} working \
+            "cannot finish removing {} until {} {verb} or a machine is added: only {} working \
              replicas would remain",
             join_names(departing),
             join_names(failed),

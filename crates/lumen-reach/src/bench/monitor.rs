@@ -288,6 +288,7 @@ mod tests {
             completed_count: 2,
             is_catalog_stale: false,
             is_recovery_pending: false,
+            removal_obstacle: None,
             snapshot_interval_ms: 0,
             expected_voter_count: 3,
             is_idle: false,

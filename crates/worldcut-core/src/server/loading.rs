@@ -9,7 +9,7 @@ use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::lineage::Cause;
 use worldcut_protocol::node::{JobClass, Time};
 use worldcut_protocol::placement::Placement;
-use worldcut_protocol::protocol::admin::INCOMPATIBLE_BUILD;
+use worldcut_protocol::protocol::control::LoadFailure;
 use worldcut_protocol::protocol::storage::FetchReply;
 
 use super::cut::OwnedShard;
@@ -40,7 +40,7 @@ pub(super) struct Loader {
     failure_count: usize,
     retry_at: Time,
     /// The last failure, if no other replica can repair it.
-    pub blockage: Option<String>,
+    pub blockage: Option<LoadFailure>,
 }
 
 struct Download {
@@ -275,12 +275,10 @@ impl Server {
                         tracing::error!(%shard, cause, "cannot load a shard from the archive");
                         None
                     }
-                    LoadError::Origin(cause) => {
-                        Some(format!("cannot import shard {shard}: {cause}"))
-                    }
+                    LoadError::Origin(cause) => Some(LoadFailure::Import { shard, cause }),
                     LoadError::Incompatible(cause) => {
                         retry_at = Time::MAX;
-                        Some(format!("{INCOMPATIBLE_BUILD}: shard {shard} has {cause}"))
+                        Some(LoadFailure::IncompatibleBuild { shard, cause })
                     }
                 };
                 blockage.iter().for_each(|blockage| tracing::error!("{blockage}"));

@@ -12,13 +12,10 @@ use worldcut_protocol::protocol::store_status::StoreStatus;
 use super::Leader;
 use crate::catalog::Catalog;
 use crate::generations::is_generation_recorded;
-use crate::observations::Observations;
+use crate::observations::{Observations, Staleness};
 use crate::recovery::{self};
 use crate::rounds::Rounds;
 use crate::status::is_catalog_unverified;
-
-const SUPERSEDED_REASON: &str = "most stores follow the leader that a `manager recover` has forced; if \
-    that has stopped, run `manager recover` again, or restart the stores, servers and gateways";
 
 /// After this many failure timeouts with under two other stores, a world needs even a store that it
 /// can use only after a recovery. An operator can then finish that with `--accept-data-loss`.
@@ -127,7 +124,7 @@ impl Leader {
 
     /// Returns whether the catalog is behind a node, although this leader still has its quorum.
     pub(super) fn has_lost_entries(&self, now: Time) -> bool {
-        self.observed.staleness.as_ref().is_some_and(|(reason, _)| reason != SUPERSEDED_REASON)
+        self.observed.staleness.as_ref().is_some_and(|(reason, _)| *reason != Staleness::Superseded)
             && !is_catalog_unverified(&self.observed, now - self.start_time)
     }
 
@@ -158,10 +155,10 @@ impl Leader {
         if !stores.is_empty()
             && 2 * stores.len() > observed.get_topology().list_nodes(Role::Store).count()
         {
-            let staleness = || (SUPERSEDED_REASON.into(), observed.health.clock);
+            let staleness = || (Staleness::Superseded, observed.health.clock);
             observed.staleness.get_or_insert_with(staleness);
         } else {
-            observed.staleness.take_if(|(reason, _)| reason == SUPERSEDED_REASON);
+            observed.staleness.take_if(|(reason, _)| *reason == Staleness::Superseded);
         }
     }
 
@@ -198,7 +195,8 @@ impl Leader {
                 known.0, known.1, known.2
             );
             tracing::warn!("{reason}");
-            self.observed.staleness = Some((reason, self.observed.health.clock));
+            self.observed.staleness =
+                Some((Staleness::LostEntries(reason), self.observed.health.clock));
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use worldcut_protocol::capacity::CopyClass;
 use worldcut_protocol::failure_domains::has_racks;
 use worldcut_protocol::ids::{NodeId, Role};
-use worldcut_protocol::protocol::admin::{REMOVAL_IS_WAITING, ZoneLossForecast};
+use worldcut_protocol::protocol::admin::ZoneLossForecast;
 
 use super::stores::get_group_size;
 use super::usage::{DiskUsage, get_copy_class};
@@ -37,9 +37,9 @@ pub(crate) fn describe_space_shortage(context: LeaderContext) -> Option<String> 
         }
     }
     let effect = match classes.first()? {
-        CopyClass::Quorum => "snapshots wait for disk space".into(),
-        CopyClass::Evacuation => format!("{REMOVAL_IS_WAITING} a machine"),
-        CopyClass::Redundancy => "some shards stay at two replicas".into(),
+        CopyClass::Quorum => "snapshots wait for disk space",
+        CopyClass::Evacuation => "cannot finish removing a machine",
+        CopyClass::Redundancy => "some shards stay at two replicas",
     };
     let byte_count = indices.iter().map(|index| usage.get_group_bytes(*index)).sum();
     Some(format!(

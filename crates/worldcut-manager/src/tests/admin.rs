@@ -28,7 +28,12 @@ fn expect_snapshot(reply: AdminReply) -> SnapshotInfo {
 
 #[track_caller]
 fn expect_failure(reply: AdminReply, text: &str) {
-    assert!(matches!(&reply, AdminReply::Failed(message) if message.contains(text)), "{reply:?}");
+    let message = match reply {
+        AdminReply::Failed(message) => message,
+        AdminReply::Conflict(conflict) => conflict.to_string(),
+        reply => panic!("unexpected {reply:?}"),
+    };
+    assert!(message.contains(text), "{message}");
 }
 
 fn list_retained(cluster: &mut Cluster) -> Vec<SnapshotInfo> {

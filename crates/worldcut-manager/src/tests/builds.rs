@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use worldcut_protocol::ids::ShardId;
-use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState, INCOMPATIBLE_BUILD};
+use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState};
 
 use super::{Cluster, SECOND, to_server};
 
@@ -17,7 +17,7 @@ fn launch_with_incompatible_owner() -> Cluster {
     cluster.run_for(SECOND / 5);
     cluster.edit_server_status(to_server(0), |status| {
         (status.program_hash, status.is_loaded) = (Some(2), false);
-        status.load_error = Some(INCOMPATIBLE_BUILD.into());
+        status.load_error = Some(super::build_incompatibility());
         status.missing_shards = vec![ShardId(0)];
     });
     cluster
@@ -42,7 +42,7 @@ fn the_status_says_why_an_incompatible_owner_is_banned() {
     cluster.run_for(SECOND);
     let mut warnings = cluster.get_status().warnings;
     warnings.retain(|warning| warning.contains("is banned"));
-    let cause = format!("server-0 cannot take shards: {INCOMPATIBLE_BUILD}");
+    let cause = format!("server-0 cannot take shards: {}", super::build_incompatibility());
     assert_eq!(warnings, [format!("server-0 is banned for now: {cause}")]);
 }
 
@@ -120,7 +120,7 @@ fn the_other_half_of_the_servers_replaces_a_build_that_cannot_read_the_world() {
     for index in 0..2 {
         cluster.edit_server_status(to_server(index), |status| {
             (status.program_hash, status.type_hash) = (Some(2), Some(2));
-            (status.is_loaded, status.load_error) = (false, Some(INCOMPATIBLE_BUILD.into()));
+            (status.is_loaded, status.load_error) = (false, Some(super::build_incompatibility()));
         });
     }
     cluster.start_all();
@@ -148,7 +148,7 @@ fn an_empty_server_that_cannot_read_its_preload_holds_up_no_drain() {
     cluster.edit_server_status(to_server(3), |status| {
         status.program_hash = Some(2);
         if std::mem::take(&mut status.is_preloaded) {
-            status.load_error = Some(INCOMPATIBLE_BUILD.into());
+            status.load_error = Some(super::build_incompatibility());
         }
     });
     cluster.start_node(to_server(3));
@@ -165,7 +165,7 @@ fn an_owner_that_cannot_read_its_preload_holds_up_no_drain() {
     cluster.edit_server_status(to_server(3), |status| {
         (status.program_hash, status.type_hash) = (Some(2), Some(1));
         if std::mem::take(&mut status.is_preloaded) {
-            status.load_error = Some(INCOMPATIBLE_BUILD.into());
+            status.load_error = Some(super::build_incompatibility());
         }
     });
     cluster.run_for(5 * SECOND);

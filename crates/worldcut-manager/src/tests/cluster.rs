@@ -334,7 +334,7 @@ impl Cluster {
         let reasons = replies.iter().filter_map(|reply| match reply {
             AdminReply::NotLeader { reason, .. } => Some(reason),
             AdminReply::Status(status) => match &status.state {
-                ClusterState::Blocked { reason } => Some(reason),
+                ClusterState::Blocked { reason, .. } => Some(reason),
                 state => panic!("the cluster is {state:?}"),
             },
             _ => None,

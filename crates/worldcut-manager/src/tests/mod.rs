@@ -25,6 +25,7 @@ mod store_links;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::control::LoadFailure;
 
 use self::cluster::Cluster;
 
@@ -40,4 +41,11 @@ const fn to_server(index: u32) -> NodeId {
 
 const fn to_store(index: u32) -> NodeId {
     NodeId::new(Role::Store, index)
+}
+
+fn build_incompatibility() -> LoadFailure {
+    LoadFailure::IncompatibleBuild {
+        shard: Default::default(),
+        cause: "an unknown component".into(),
+    }
 }

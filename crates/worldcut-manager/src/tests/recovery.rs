@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, Role, ShardId};
-use worldcut_protocol::protocol::admin::{ClusterState, INCOMPATIBLE_BUILD};
+use worldcut_protocol::protocol::admin::ClusterState;
+use worldcut_protocol::protocol::control::INCOMPATIBLE_BUILD;
 
 use super::{Cluster, SECOND, to_server, to_store};
 
@@ -331,7 +332,7 @@ fn owners_with_an_incompatible_build_are_removed_unless_most_members_have_it() {
                 status.program_hash = Some((index < incompatible_count).into());
                 if index == 0 {
                     (status.is_loaded, status.load_error) =
-                        (false, Some(INCOMPATIBLE_BUILD.into()));
+                        (false, Some(super::build_incompatibility()));
                 }
             });
         }

@@ -19,26 +19,11 @@ use crate::settings::TransportMode;
 use crate::split::ZoneLoad;
 use crate::topology::{MachineIndex, Topology};
 
-/// Starts the failure of a full snapshot that a rollback interrupted.
-pub const ABANDONED_BY_ROLLBACK: &str = "the full snapshot was abandoned by a rollback";
-
 /// Starts the cause of a restore's rollback.
 pub const OPERATOR_RESTORED: &str = "an operator restored snapshot";
 
 /// Starts the cause of a rollback that lets servers write shards that no store has.
 pub const SHARDS_NEED_REWRITE: &str = "the stores have lost shards that need a rewrite";
-
-/// Starts the reason of a cluster that is blocked because a server's game is the wrong one.
-pub const INCOMPATIBLE_BUILD: &str = "the build cannot read the stored world";
-
-/// Starts the warning about a removal that waits for a store which does not work.
-pub const REMOVAL_IS_WAITING: &str = "cannot finish removing";
-
-/// The reason of [`ClusterState::Blocked`] during a recovery that has found no obstacle.
-pub const RECOVERY_IN_PROGRESS: &str = "`manager recover` waits for nodes, to rebuild the catalog";
-
-/// The failure of a `SetTopology` that has lost to another change, and has had no effect.
-pub const TOPOLOGY_CHANGED: &str = "the topology has changed since it was read; try again";
 
 /// A tool repeats a request, with the same id, until it has a reply other than `Pending` or
 /// `NotLeader`. A repeat has no second effect while the catalog has its result, even at a new
@@ -171,6 +156,7 @@ pub enum AdminReply {
         total_steps: u64,
     },
     Failed(String),
+    Conflict(Conflict),
     Done,
     Status(#[serde(with = "crate::codec::tagged::positional")] Box<ClusterStatus>),
     /// The result of every later request gets at least this sequence number.
@@ -202,6 +188,26 @@ pub enum AdminReply {
     },
 }
 
+/// A failure after which a new request with the same purpose may succeed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Conflict {
+    /// A `SetTopology` has lost to another change, and has had no effect.
+    #[error("the topology has changed since it was read; try again")]
+    TopologyChanged,
+    #[error("the full snapshot was abandoned by a rollback: {cause}")]
+    Rollback { cause: String },
+}
+
+/// The reasons for [`ClusterState::Blocked`] that tools treat differently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlockedCause {
+    /// A server's game cannot read the stored world.
+    IncompatibleBuild,
+    /// A catalog reconstruction is in progress, and has found no obstacle.
+    Reconstruction,
+    Other,
+}
+
 /// Identifies a period in which one process of a gateway has served no client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspension {
@@ -214,7 +220,7 @@ pub enum ClusterState {
     Starting,
     Running,
     Recovering,
-    Blocked { reason: String },
+    Blocked { cause: BlockedCause, reason: String },
 }
 
 /// The worst effects that the loss of any one rack would have.
@@ -275,6 +281,8 @@ pub struct ClusterStatus {
     pub handlers: Vec<HandlerUsage>,
     /// The nodes that last reported each certificate, which the leader's driver fills in.
     pub certificates: BTreeMap<CertificateInfo, Vec<NodeId>>,
+    /// Why the removal of a store cannot finish. It is also among the `warnings`.
+    pub removal_obstacle: Option<String>,
     /// Conditions that need an operator, such as a failing disk or a missing replica.
     pub warnings: Vec<String>,
 }

@@ -102,7 +102,7 @@ pub struct ServerStatus {
     /// Other servers' shards that this one has in memory at the generation's base.
     pub spare_shards: Vec<ShardId>,
     /// Why the server cannot load a shard, if the stores are not the cause.
-    pub load_error: Option<String>,
+    pub load_error: Option<LoadFailure>,
     /// See `worldcut_core::compatibility::Build`.
     pub program_hash: Option<u64>,
     pub type_hash: Option<u64>,
@@ -153,6 +153,17 @@ pub struct ServerStatus {
     pub has_new_build: bool,
     /// Present about twice a second.
     pub load: Option<ServerLoad>,
+}
+
+/// Starts each description of a build that cannot read the stored values.
+pub const INCOMPATIBLE_BUILD: &str = "the build cannot read the stored world";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum LoadFailure {
+    #[error("{INCOMPATIBLE_BUILD}: shard {shard} has {cause}")]
+    IncompatibleBuild { shard: ShardId, cause: String },
+    #[error("cannot import shard {shard}: {cause}")]
+    Import { shard: ShardId, cause: String },
 }
 
 /// How many batches of one color a server sent to each other server.

@@ -167,7 +167,7 @@ impl Simulation {
     /// that has saved nothing either, and the status offers only the other.
     pub fn resolve_fork_of_recoveries(&mut self) -> Result<(), Violation> {
         self.run_for(Duration::from_secs(1))?;
-        let ClusterState::Blocked { reason } = self.get_status()?.state else { return Ok(()) };
+        let ClusterState::Blocked { reason, .. } = self.get_status()?.state else { return Ok(()) };
         if !reason.contains("forked") {
             return Ok(());
         }

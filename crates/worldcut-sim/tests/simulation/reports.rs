@@ -161,7 +161,7 @@ fn a_full_snapshot_that_a_crash_interrupts_is_never_loaded() -> Result {
 
     force_rollback(&mut simulation, SERVERS[0])?;
     assert_eq!(simulation.get_placement().base, base);
-    assert!(matches!(simulation.wait_for_reply(request)?, AdminReply::Failed(_)));
+    assert!(matches!(simulation.wait_for_reply(request)?, AdminReply::Conflict(_)));
     assert_eq!(simulation.finish()?.lost_action_count, 1);
     Ok(())
 }

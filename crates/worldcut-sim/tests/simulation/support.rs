@@ -130,7 +130,7 @@ pub fn has_progress(simulation: &mut Simulation, duration: Duration) -> Result<b
 
 pub fn get_blocked_reason(simulation: &mut Simulation) -> Result<String> {
     match simulation.get_status()?.state {
-        ClusterState::Blocked { reason } => Ok(reason),
+        ClusterState::Blocked { reason, .. } => Ok(reason),
         state => panic!("expected a blocked cluster, found {state:?}"),
     }
 }

@@ -11,8 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{
-    AdminReply, AdminRequest, ClusterState, ClusterStatus, REMOVAL_IS_WAITING, RecoveryChoice,
-    SnapshotInfo, Suspension,
+    AdminReply, AdminRequest, ClusterState, ClusterStatus, RecoveryChoice, SnapshotInfo, Suspension,
 };
 use worldcut_protocol::protocol::trust::Trust;
 use worldcut_protocol::quarantine::HandlerReport;
@@ -196,7 +195,7 @@ impl AdminClient {
         loop {
             sleep(REMOVAL_WARNING_PERIOD).await;
             let Ok(status) = self.get_status().await else { continue };
-            let warning = status.warnings.into_iter().find(|it| it.starts_with(REMOVAL_IS_WAITING));
+            let warning = status.removal_obstacle;
             if warning != last_warning {
                 last_warning = warning.inspect(|warning| tracing::warn!("{warning}"));
             }
@@ -342,7 +341,7 @@ impl AdminClient {
         loop {
             sleep(STATUS_PERIOD).await;
             match self.get_status().await?.state {
-                ClusterState::Blocked { reason } => ensure!(
+                ClusterState::Blocked { reason, .. } => ensure!(
                     unblocked_at.elapsed() < self.timeout,
                     "the cluster is blocked: {reason}"
                 ),
@@ -416,6 +415,7 @@ impl AdminClient {
                         );
                     }
                     AdminReply::Failed(cause) => bail!(Rejection(cause)),
+                    AdminReply::Conflict(conflict) => bail!(conflict),
                     reply => return Ok(reply),
                 }
             }

@@ -18,7 +18,7 @@ use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use worldcut_protocol::ids::{NodeId, Role};
-use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus};
+use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus, Conflict};
 
 use super::client::Rejection;
 use super::overview::Overview;
@@ -95,7 +95,7 @@ impl ApiError {
 
 impl From<anyhow::Error> for ApiError {
     fn from(error: anyhow::Error) -> Self {
-        let status = match error.is::<Rejection>() {
+        let status = match error.is::<Rejection>() || error.is::<Conflict>() {
             true => StatusCode::CONFLICT,
             false => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -11,7 +11,7 @@ use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus};
 pub(crate) fn require_placement(status: &ClusterStatus) -> Result<Arc<Placement>> {
     match (&status.placement, &status.state) {
         (Some(placement), _) => Ok(Arc::clone(placement)),
-        (None, ClusterState::Blocked { reason }) => bail!("the cluster is blocked: {reason}"),
+        (None, ClusterState::Blocked { reason, .. }) => bail!("the cluster is blocked: {reason}"),
         (None, _) => bail!("the world has not been created yet"),
     }
 }

@@ -95,7 +95,7 @@ async fn list_readable_snapshots(admin: &AdminClient) -> Result<Vec<SnapshotInfo
     let mut snapshots = admin.list_snapshots().await?;
     // The stores may have snapshots that the catalog does not list.
     let status = admin.get_status().await?;
-    if let ClusterState::Blocked { reason } = &status.state {
+    if let ClusterState::Blocked { reason, .. } = &status.state {
         ensure!(!status.is_catalog_stale, "the cluster is blocked: {reason}");
     }
     if snapshots.is_empty() && status.is_recovery_pending {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use worldcut_operations::supervisor::SupervisorOptions;
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
-use worldcut_protocol::protocol::admin::INCOMPATIBLE_BUILD;
+use worldcut_protocol::protocol::admin::BlockedCause;
 use worldcut_protocol::protocol::trust::CertificateRole;
 use worldcut_protocol::topology::MachineIndex;
 
@@ -187,7 +187,7 @@ async fn run_detached(
     if let Some(id) = restore {
         restore_once(cluster, &admin, id).await?;
     }
-    if let Readiness::Blocked { reason } = wait_for_world(cluster, &admin, up).await? {
+    if let Readiness::Blocked { reason, .. } = wait_for_world(cluster, &admin, up).await? {
         // The operator may be starting the machines one after another.
         let is_awaiting_others = match up.machine {
             Some(machine) => cluster.is_other_machine_down(&admin, machine).await,
@@ -245,7 +245,7 @@ pub async fn run_foreground(
         loop {
             match wait_for_world(cluster, &admin, up).await {
                 Ok(Readiness::Running(_)) => break,
-                Ok(Readiness::Blocked { reason }) => {
+                Ok(Readiness::Blocked { reason, .. }) => {
                     tracing::warn!("the cluster is blocked: {reason}")
                 }
                 Err(error) if error.is::<IncompatibleBuild>() => return Err(error),
@@ -283,8 +283,7 @@ async fn wait_for_world(
 ) -> Result<Readiness> {
     let admin = admin.with_progress(start_progress("loading shards"));
     let readiness = cluster.wait_for_readiness(&admin, cluster.compute_poll_period()).await?;
-    if let Readiness::Blocked { reason } = &readiness
-        && reason.starts_with(INCOMPATIBLE_BUILD)
+    if let Readiness::Blocked { cause: BlockedCause::IncompatibleBuild, reason } = &readiness
         && !is_excluded(cluster, &admin, up).await?
     {
         // No handler has run, so the game's data is as the previous build left it.

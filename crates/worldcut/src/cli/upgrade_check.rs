@@ -13,7 +13,8 @@ use worldcut_core::api::Game;
 use worldcut_core::compatibility::CompatibilityReport;
 use worldcut_protocol::archive::ShardImage;
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
-use worldcut_protocol::protocol::admin::{AdminReply, INCOMPATIBLE_BUILD};
+use worldcut_protocol::protocol::admin::AdminReply;
+use worldcut_protocol::protocol::control::INCOMPATIBLE_BUILD;
 use worldcut_store::ArchiveReader;
 
 use super::output::start_progress;

@@ -8,9 +8,7 @@ use tokio::time::sleep;
 use worldcut_manager::compute_max_query_delay;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::names::join_names;
-use worldcut_protocol::protocol::admin::{
-    ClusterState, ClusterStatus, INCOMPATIBLE_BUILD, RECOVERY_IN_PROGRESS,
-};
+use worldcut_protocol::protocol::admin::{BlockedCause, ClusterState, ClusterStatus};
 use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use super::Cluster;
@@ -39,6 +37,7 @@ pub(crate) enum Readiness {
     Running(Arc<Topology>),
     /// The world cannot run until a node returns or an operator acts.
     Blocked {
+        cause: BlockedCause,
         /// What the cluster waits for.
         reason: String,
     },
@@ -55,7 +54,7 @@ impl Cluster {
             .await?
         {
             Readiness::Running(_) => Ok(()),
-            Readiness::Blocked { reason } => bail!("the cluster is blocked: {reason}"),
+            Readiness::Blocked { reason, .. } => bail!("the cluster is blocked: {reason}"),
         }
     }
 
@@ -79,16 +78,20 @@ impl Cluster {
                 Ok(status) => self.follow_start(status, admin)?,
                 Err(error) => Some(format!("{error:#}")),
             };
+            let cause = match status.as_ref().map(|status| &status.state) {
+                Ok(ClusterState::Blocked { cause, .. }) => *cause,
+                _ => BlockedCause::Other,
+            };
             match blocking_reason {
-                Some(reason)
-                    if reason == RECOVERY_IN_PROGRESS
+                Some(_)
+                    if cause == BlockedCause::Reconstruction
                         && unblocked_at.elapsed() < RECOVERY_TIMEOUT => {}
                 Some(reason)
                     if unblocked_at.elapsed() > blocked_timeout
-                        || reason.starts_with(INCOMPATIBLE_BUILD) =>
+                        || cause == BlockedCause::IncompatibleBuild =>
                 {
                     let reason = self.append_foreign_peers(&reason, status.as_ref().ok());
-                    return Ok(Readiness::Blocked { reason });
+                    return Ok(Readiness::Blocked { cause, reason });
                 }
                 Some(_) => {}
                 None => unblocked_at = Instant::now(),
@@ -133,7 +136,7 @@ impl Cluster {
         admin.progress.set_length(self.get_topology().map.get_shard_count() as u64);
         admin.progress.set_position(count_reported_shards(status) as u64);
         Ok(match (&status.state, &status.placement) {
-            (ClusterState::Blocked { reason }, _) => Some(reason.clone()),
+            (ClusterState::Blocked { reason, .. }, _) => Some(reason.clone()),
             (_, None) => {
                 let down = status.nodes.iter().filter(|(_, node)| !node.is_up).map(|(id, _)| *id);
                 Some(format!("the world is not created yet; down: {}", join_names(down)))

@@ -11,7 +11,7 @@ use worldcut_manager::NodeAllocator;
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::placement::Placement;
-use worldcut_protocol::protocol::admin::TOPOLOGY_CHANGED;
+use worldcut_protocol::protocol::admin::Conflict;
 use worldcut_protocol::protocol::trust::CertificateRole;
 use worldcut_protocol::topology::{Machine, MachineIndex, NodeAddress, Topology};
 
@@ -125,7 +125,7 @@ impl Cluster {
             let value = edit(&mut known)?;
             match admin.set_topology(old, Arc::new(known.difference(&removed))).await {
                 Ok(()) => return self.refresh_topology(admin).await.map(|_| value),
-                Err(error) if error.to_string() == TOPOLOGY_CHANGED => sleep(POLL_PERIOD).await,
+                Err(error) if error.is::<Conflict>() => sleep(POLL_PERIOD).await,
                 Err(error) => return Err(error),
             }
         }

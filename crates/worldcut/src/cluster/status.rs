@@ -194,7 +194,7 @@ impl Cluster {
             Ok(ClusterState::Starting) => (State::Starting, None),
             Ok(ClusterState::Running) if !has_lost_member => (State::Running, None),
             Ok(ClusterState::Running | ClusterState::Recovering) => (State::Recovering, None),
-            Ok(ClusterState::Blocked { reason }) => (State::Blocked, Some(reason.clone())),
+            Ok(ClusterState::Blocked { reason, .. }) => (State::Blocked, Some(reason.clone())),
             Err(error) => (State::Blocked, Some(format!("{error:#}"))),
         };
         let list_nodes = |role| {

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use tokio::sync::SetOnce;
 use worldcut_protocol::ids::{NodeId, Role};
-use worldcut_protocol::protocol::admin::ABANDONED_BY_ROLLBACK;
+use worldcut_protocol::protocol::admin::Conflict;
 
 use self::injector::{Injector, is_termination};
 use super::Plan;
@@ -265,7 +265,7 @@ impl<'a> EventRunner<'a> {
             .any(|(other, _)| find_restored_event(workload, other).ok() == Some(Some(index)));
         let snapshot = loop {
             match self.plan.retain_snapshot(&format!("event-{index}"), true).await {
-                Err(error) if !format!("{error:#}").contains(ABANDONED_BY_ROLLBACK) => {
+                Err(error) if !error.is::<Conflict>() => {
                     return Err(error);
                 }
                 Err(_) if is_restored => {}

@@ -3,6 +3,7 @@
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::protocol::control::LoadFailure;
 use worldcut_protocol::protocol::store_status::{ReplicaState, StoreStatus};
 
 use super::{build_create_request, expect_failure, expect_snapshot, list_named};
@@ -248,7 +249,10 @@ fn a_restore_of_a_blocked_world_frees_no_shard_of_a_snapshot_that_can_still_be_s
     let id = create_named(&mut cluster, "old");
     lose_newest_snapshot(&mut cluster, &[1], &[id]);
     cluster.edit_server_status(to_server(0), |status| {
-        (status.is_loaded, status.load_error) = (false, Some("cannot import shard 0".into()));
+        (status.is_loaded, status.load_error) = (
+            false,
+            Some(LoadFailure::Import { shard: Default::default(), cause: "timed out".into() }),
+        );
     });
     cluster.run_for(SECOND);
     cluster.expect_blocked("cannot import");

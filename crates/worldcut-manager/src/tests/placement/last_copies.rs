@@ -1,6 +1,5 @@
 //! The removal of a store that may have the last copy of a snapshot.
 
-use worldcut_protocol::protocol::admin::REMOVAL_IS_WAITING;
 use worldcut_protocol::protocol::store_status::{ReplicaState, StoreStatus};
 
 use crate::tests::{Cluster, SECOND, to_store};
@@ -37,9 +36,9 @@ fn is_removed(cluster: &Cluster) -> bool {
 
 fn assert_removal_waits(cluster: &mut Cluster) {
     assert!(!is_removed(cluster));
-    let expected = format!("{REMOVAL_IS_WAITING} store-0 until it can read snapshots 2,");
+    let expected = "cannot finish removing store-0 until it can read snapshots 2,";
     let warnings = cluster.get_status().warnings;
-    assert!(warnings.iter().any(|warning| warning.starts_with(&expected)), "{warnings:?}");
+    assert!(warnings.iter().any(|warning| warning.starts_with(expected)), "{warnings:?}");
 }
 
 #[test]
