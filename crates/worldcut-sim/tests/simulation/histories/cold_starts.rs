@@ -99,8 +99,8 @@ fn a_catalog_that_lacks_a_saved_placement_blocks_until_it_is_reconstructed() -> 
 }
 
 /// Returns a cluster whose cold start has adopted an epoch that only store 0 has, and the last
-/// complete snapshot. That store is off, and no node has read the epoch.
-fn lose_only_copy_of_base(plan: Plan) -> Result<(Simulation, Epoch)> {
+/// complete snapshot. No node can read the epoch.
+fn adopt_single_copy(plan: Plan) -> Result<(Simulation, Epoch)> {
     let mut simulation = start_cluster(plan)?;
     pay_durably(&mut simulation, 0)?;
     let complete = simulation.get_newest_snapshot().epoch;
@@ -114,6 +114,22 @@ fn lose_only_copy_of_base(plan: Plan) -> Result<(Simulation, Epoch)> {
     simulation.power_off(&simulation.list_nodes());
     start_without(&mut simulation, &[]);
     simulation.run_until("the open epoch is adopted", |it| it.get_placement().base > complete)?;
+    Ok((simulation, complete))
+}
+
+#[test]
+fn a_restore_that_replaces_an_adopted_epoch_retains_the_last_complete_snapshot() -> Result {
+    let (mut simulation, complete) = adopt_single_copy(build_manual_plan())?;
+    let id = *simulation.get_placement().pinned.first().expect("the first snapshot is retained");
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Write(_)));
+    simulation.send_admin_request(AdminRequest::RestoreSnapshot { id });
+    simulation.run_until("the restore begins", |it| it.get_placement().base == id)?;
+    assert!(id < complete && simulation.get_placement().pinned.contains(&complete));
+    Ok(())
+}
+
+fn lose_only_copy_of_base(plan: Plan) -> Result<(Simulation, Epoch)> {
+    let (mut simulation, complete) = adopt_single_copy(plan)?;
     simulation.power_off(&STORES[..1]);
     simulation.discard_messages();
     Ok((simulation, complete))
