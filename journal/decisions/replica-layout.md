@@ -48,6 +48,7 @@ At full size, a group that is down to one replica must copy 1 GB: 10 s at 100 MB
 |---|---|---|---|
 | 63, before and after | 34.2; 34.2 | 0.38; 0.42 | 2.6; 6.3 |
 | 500, before and with 2,000 groups | 51; 67 | 0.49; 0.76 | 12; 48 |
+| 500, before and with the ring again | 50; 51 | 0.46; 0.46 | 11; 14 |
 
 I had expected groups to be free for the leader. Because of the second row, a cluster that would get over 512 keeps the ring.
 
