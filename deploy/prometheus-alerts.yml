@@ -22,6 +22,11 @@ groups:
         expr: min by (job) (worldcut_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: { severity: ticket }
         annotations: { summary: "A certificate has {{ $value | humanizeDuration }} left. `worldcut status` names it." }
+      - alert: WorldcutNotSaving
+        expr: max by (job, cause, action) (worldcut_not_saving) == 1
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "The world is not saving ({{ $labels.cause }}): {{ $labels.action }}. `worldcut status` names the nodes." }
       # An idle world takes no snapshots. Raise the age if snapshot.interval_ms is above 10 s.
       - alert: WorldcutSnapshotsStalled
         expr: max by (job) (worldcut_snapshot_age_seconds unless worldcut_idle == 1) > 30

@@ -16,6 +16,7 @@ use worldcut_protocol::topology::Topology;
 
 use super::planner::shards::ShardSizes;
 use super::starvation::{MIN_STALL_DURATION, Stalls};
+use super::tick_rate::TickRate;
 
 /// The most that the clock advances at once. A longer gap was a pause of the leader itself.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(100);
@@ -48,6 +49,7 @@ pub(super) struct ServerRecord {
     pub status: ServerStatus,
     pub load: Option<ServerLoad>,
     pub stalls: Stalls,
+    pub tick_rate: TickRate,
     /// Incarnations have no order, so a delayed status is recognized by having been replaced.
     retired: VecDeque<Incarnation>,
 }
@@ -194,6 +196,7 @@ impl Health {
         }
         if let Some(load) = status.load.take() {
             self.shard_sizes.record_load(&load);
+            record.tick_rate.record_load(&load);
             record.load = Some(load);
         }
         let incarnation = status.incarnation;

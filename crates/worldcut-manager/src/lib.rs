@@ -77,6 +77,7 @@ mod result_expiry;
 mod retention;
 mod retirement;
 mod rounds;
+mod save_stall;
 mod self_test;
 mod sequential_allocator;
 mod slow_disks;
@@ -88,6 +89,7 @@ mod status;
 mod store_links;
 #[cfg(test)]
 mod tests;
+mod tick_rate;
 mod tickets;
 mod topology_change;
 mod trace;

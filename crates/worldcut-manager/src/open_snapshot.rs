@@ -97,6 +97,17 @@ impl OpenSnapshot {
         }
     }
 
+    /// Lists the owners that have not finished the earliest step that any has left.
+    pub(super) fn list_awaited_owners(&self) -> BTreeSet<NodeId> {
+        let get_steps = |owner: &NodeId| {
+            let part = &self.parts[owner.index as usize];
+            (part.needs_audit, part.unsynced_group_count > 0)
+        };
+        let owners = self.ownership.owners.iter();
+        let max_steps = owners.clone().map(get_steps).max();
+        owners.filter(|owner| Some(get_steps(owner)) == max_steps).copied().collect()
+    }
+
     pub(super) fn list_timelines(&self) -> Vec<PartTimeline> {
         Vec::from_iter(self.ownership.owners.iter().map(|&owner| {
             let part = &self.parts[owner.index as usize];

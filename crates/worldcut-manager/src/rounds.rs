@@ -358,6 +358,19 @@ impl Rounds {
             .or(self.is_fully_saved().then_some(self.complete))
     }
 
+    /// Returns when the cut of the next snapshot was due, and the servers for which that snapshot waits.
+    pub(super) fn find_awaited_servers(
+        &self,
+        interval: Duration,
+    ) -> Option<(Time, BTreeSet<NodeId>)> {
+        if let Some(oldest) = self.open.values().next() {
+            return Some((oldest.cut_time, oldest.list_awaited_owners()));
+        }
+        let servers = &self.unloaded | &self.unnotified;
+        let due_time = self.last_cut_time?.saturating_add(interval);
+        (self.has_changes && !servers.is_empty()).then_some((due_time, servers))
+    }
+
     /// Returns the snapshot to commit as complete, if there is one.
     pub(super) fn take_audited(&mut self) -> Option<SnapshotInfo> {
         self.audited.take().filter(|info| info.id > self.complete && self.fault.is_none())

@@ -72,8 +72,10 @@ pub(super) fn build_status(
     let state = get_state(observed, recovery, catalog);
     let running = observed.get_context(catalog).filter(|_| state == ClusterState::Running);
     let removing = observed.get_context(catalog).filter(|_| catalog.target_topology.is_some());
+    warnings.extend(running.and_then(describe_low_tick_rate));
     ClusterStatus {
         state,
+        save_stall: running.and_then(|context| super::save_stall::find_save_stall(now, context)),
         is_catalog_stale: observed.staleness.is_some()
             && find_blocked_reason(observed, recovery, catalog).is_some(),
         removal_obstacle: removing.and_then(|context| {
@@ -270,6 +272,19 @@ fn list_node_warnings(
         warnings.extend(retention::describe_excess(*node, store, settings));
     }
     warnings
+}
+
+fn describe_low_tick_rate(LeaderContext { health, rounds, .. }: LeaderContext) -> Option<String> {
+    let servers =
+        health.servers.iter().filter(|(id, _)| health.is_up(**id) && rounds.is_essential(**id));
+    let rates =
+        BTreeMap::from_iter(servers.filter_map(|(id, it)| Some((id, it.tick_rate.low_rate?))));
+    let min_rate = rates.values().copied().reduce(f64::min)?;
+    Some(format!(
+        "the tick rate of {} is low, down to {min_rate:.0} ticks/s; find the costly handlers with \
+         `handler list`, or add servers",
+        join_names(rates.keys())
+    ))
 }
 
 fn list_archive_warnings(context: LeaderContext) -> Vec<String> {

@@ -278,6 +278,7 @@ mod tests {
     /// Returns a status in which snapshots 7 and 9 have completed.
     fn create_status() -> ClusterStatus {
         ClusterStatus {
+            save_stall: None,
             certificates: Default::default(),
             state: ClusterState::Running,
             leader: NodeId::new(Role::Manager, 0),

@@ -18,6 +18,7 @@ mod quarantine;
 mod reads;
 mod recovery;
 mod rounds;
+mod save_stalls;
 mod silences;
 mod splits;
 mod store_links;

@@ -241,6 +241,8 @@ pub struct ZoneLossForecast {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub state: ClusterState,
+    /// Present while the world runs and a snapshot is overdue.
+    pub save_stall: Option<super::save_stall::SaveStall>,
     /// The cluster is blocked because every manager has lost entries, so `manager recover` applies.
     pub is_catalog_stale: bool,
     /// The managers have a quorum, and the next generation starts from what the stores hold.

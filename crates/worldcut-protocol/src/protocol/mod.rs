@@ -6,6 +6,7 @@ pub mod control;
 pub mod difference;
 pub mod marker;
 pub mod probe;
+pub mod save_stall;
 pub mod session;
 pub mod storage;
 pub mod store_status;

@@ -18,6 +18,7 @@ mod quarantines;
 mod reads;
 mod regressions;
 mod reports;
+mod rewrites;
 mod rounds;
 mod routers;
 mod rules;

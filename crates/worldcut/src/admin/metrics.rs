@@ -162,6 +162,7 @@ impl Collector for Scrape {
         }
         let Some(status) = led else { return Ok(()) };
         encode_state(&mut encoder, &status.state)?;
+        encode_save_stall(&mut encoder, status)?;
         encode_tick_gaps(&mut encoder, status)?;
         encode_trace(&mut encoder, status)?;
         for Metric(name, metric_type, help, get_value) in CLUSTER_METRICS {
@@ -209,6 +210,14 @@ fn encode_state(encoder: &mut DescriptorEncoder, state: &ClusterState) -> fmt::R
         metric.encode_family(&[("state", name)])?.encode_gauge(&u32::from(is_current))?;
     }
     Ok(())
+}
+
+fn encode_save_stall(encoder: &mut DescriptorEncoder, status: &ClusterStatus) -> fmt::Result {
+    let help = "Present while the world runs and a snapshot is overdue";
+    let mut metric = encoder.encode_descriptor("not_saving", help, None, Gauge)?;
+    let Some(stall) = &status.save_stall else { return Ok(()) };
+    let labels = [("cause", stall.cause.get_name()), ("action", stall.cause.get_action())];
+    metric.encode_family(&labels)?.encode_gauge(&1_u32)
 }
 
 fn encode_trace(encoder: &mut DescriptorEncoder, status: &ClusterStatus) -> fmt::Result {

@@ -38,7 +38,12 @@ pub enum State {
 pub struct Status {
     /// Whether the world runs.
     pub state: State,
-    /// Why it does not run, if that is known.
+    /// Whether the world runs and no snapshot is overdue.
+    pub saving: bool,
+    /// Why a running world is not saving, as a fixed name such as `disks_full`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stall_cause: Option<&'static str>,
+    /// Why it does not run or save, and what to do, if that is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// The world's random id, in hexadecimal; null until the world is created.
@@ -190,9 +195,12 @@ impl Cluster {
         let has_lost_member = placement.is_some_and(|placement| {
             reports().any(|(node, report)| !report.up && placement.members.contains_key(node))
         });
+        let stall = status.and_then(|it| it.save_stall.as_ref()).filter(|_| !has_lost_member);
         let (state, reason) = match answer.map(|status| &status.state) {
             Ok(ClusterState::Starting) => (State::Starting, None),
-            Ok(ClusterState::Running) if !has_lost_member => (State::Running, None),
+            Ok(ClusterState::Running) if !has_lost_member => {
+                (State::Running, stall.map(ToString::to_string))
+            }
             Ok(ClusterState::Running | ClusterState::Recovering) => (State::Recovering, None),
             Ok(ClusterState::Blocked { reason, .. }) => (State::Blocked, Some(reason.clone())),
             Err(error) => (State::Blocked, Some(format!("{error:#}"))),
@@ -208,6 +216,8 @@ impl Cluster {
             list_nodes(Role::Gateway).map(|node| self.format_gateway_url(&topology, node));
         Ok(Status {
             state,
+            saving: state == State::Running && stall.is_none(),
+            stall_cause: stall.map(|stall| stall.cause.get_name()),
             reason: reason.map(|reason| self.append_foreign_peers(&reason, status)),
             world: self.get_world_id().map(|world| world.to_string()),
             generation: placement.map_or(0, |placement| placement.generation),

@@ -11,6 +11,7 @@ const STALL_DELAY_MS = 1500;
 export function classifyState(view) {
   const { state, reason, nodes, milliseconds_since_snapshot: ageMs } = view.status;
   if (state !== "running") return [state, state === "blocked" ? "bad" : "warning", reason];
+  if (view.status.stall_cause) return ["not saving", "bad", reason];
   // The time in which the world was idle is no delay.
   const unsavedMs = Math.min(ageMs, view.time - (view.lastIdleTime ?? -Infinity));
   const lacksQuorum = view.replica_groups.some((group) => group.intact_count < group.quorum);
