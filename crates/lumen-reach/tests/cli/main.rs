@@ -15,6 +15,7 @@ mod membership;
 mod monitoring;
 mod object_history;
 mod repair;
+mod replicas;
 mod restarts;
 mod routing;
 mod services;

@@ -296,10 +296,15 @@ pub(super) enum MachineCommand {
         #[arg(long, default_value = "2m")]
         timeout: humantime::Duration,
     },
-    /// Move every shard off a machine's servers, so that it can stop without a rollback
+    /// Move every shard off a machine, and keep two replicas of each snapshot on undrained ones
     Drain {
         #[arg(value_parser = parse_machine)]
         name: MachineIndex,
+    },
+    /// Check that machines can be destroyed with their disks; fail with the causes if not
+    SafeToDestroy {
+        #[arg(required = true, value_name = "NAME", value_delimiter = ',', value_parser = parse_machine)]
+        names: Vec<MachineIndex>,
     },
     /// Let a machine's servers take shards again
     Undrain {

@@ -3,6 +3,7 @@
 mod arguments;
 mod backup;
 mod credentials;
+mod drains;
 mod handlers;
 mod history;
 mod inspect;

@@ -15,7 +15,7 @@ use super::arguments::{
     AdminCommand, MachineCommand, ManagerCommand, ServerCommand, TokenArguments,
 };
 use super::output::{format_table, print_result, start_progress};
-use super::{Options, handlers, inspect, repair, snapshots, zones};
+use super::{Options, drains, handlers, inspect, repair, snapshots, zones};
 use crate::admin::AdminClient;
 use crate::cluster::{Cluster, NodeDetails, NodeReport, Status, format_machine};
 
@@ -167,7 +167,7 @@ async fn run_server_command(
             print_result(options, value, format!("Added {server} on {machine}."))
         }
         ServerCommand::Drain { name } => {
-            admin.with_progress(start_progress("moving shards")).drain_server(name).await?;
+            drains::drain_server(cluster, admin, name).await?;
             print_result(options, json!({"name": name.to_string()}), format!("Drained {name}."))
         }
         ServerCommand::Undrain { name } => {
@@ -221,11 +221,12 @@ async fn run_machine_command(
             cluster.restart_machine(&admin, name, *timeout).await?;
             (name, "Restarted".to_owned())
         }
+        MachineCommand::SafeToDestroy { names } => {
+            return drains::check_destruction(cluster, admin, options, names.into_iter().collect())
+                .await;
+        }
         MachineCommand::Drain { name } => {
-            cluster.refresh_topology(admin).await?;
-            cluster
-                .drain_machine(&admin.with_progress(start_progress("moving shards")), name)
-                .await?;
+            drains::drain_machine(cluster, admin, name).await?;
             (name, "Drained".to_owned())
         }
         MachineCommand::Undrain { name } => {
@@ -282,6 +283,7 @@ pub(super) async fn print_summary(
 
 fn format_summary(status: &Status) -> String {
     let state = format!("{:?}", status.state).to_lowercase();
+    let state = if status.stall_cause.is_some() { format!("{state}, NOT SAVING") } else { state };
     let mut lines = vec![("state", state)];
     lines.extend(status.reason.clone().map(|reason| ("reason", reason)));
     if let Some(age_ms) = status.milliseconds_since_snapshot {

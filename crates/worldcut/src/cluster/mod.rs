@@ -9,6 +9,7 @@ mod config;
 pub(crate) mod config_file;
 mod config_keys;
 mod creation;
+pub(crate) mod destruction;
 mod directory;
 mod engine_version;
 mod handlers;

@@ -1,0 +1,112 @@
+//! Decides from the leader's status whether machines can be destroyed with their disks.
+
+use std::collections::BTreeSet;
+
+use serde::Serialize;
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::names::join_names;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus};
+use worldcut_protocol::replicas::{Replicas, Requirement};
+use worldcut_protocol::topology::MachineIndex;
+
+/// What destroying the machines would lose or stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum RiskKind {
+    /// The world is not running, so what it needs is unknown.
+    State,
+    /// No replica of some snapshot would remain.
+    Snapshots,
+    /// Only one replica of some snapshot would remain.
+    Replicas,
+    Shards,
+    Managers,
+    Gateways,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Risk {
+    pub kind: RiskKind,
+    pub cause: String,
+    pub action: &'static str,
+}
+
+const MOVE_REPLICAS: &str =
+    "start the stores that are down, and run `machine drain` or `machine remove` for each machine";
+
+/// Lists the reasons not to destroy `machines`, worst first. `retained_ids` are the retained snapshots.
+pub(crate) fn list_destruction_risks(
+    status: &ClusterStatus,
+    retained_ids: &BTreeSet<Epoch>,
+    machines: &BTreeSet<MachineIndex>,
+) -> Vec<Risk> {
+    let replicas = status.get_replicas().filter(|_| status.state == ClusterState::Running);
+    let Some(replicas @ Replicas { placement, .. }) = replicas else {
+        let cause = "the world is not running, so it may need any node".into();
+        return vec![Risk { kind: RiskKind::State, cause, action: "see `status`" }];
+    };
+    let is_kept =
+        |node| !placement.topology.get_machine(node).is_some_and(|it| machines.contains(&it));
+    let is_available = |node: &NodeId| {
+        is_kept(*node) && status.nodes.get(node).is_some_and(|it| it.is_responsive())
+    };
+    let mut risks = list_replica_risks(replicas, retained_ids, is_kept, is_available);
+    risks.extend(find_shard_risk(placement, is_kept));
+    let voter_count = status.voters.iter().filter(|voter| is_available(voter)).count();
+    if 2 * voter_count <= status.voters.len() {
+        risks.push(Risk {
+            kind: RiskKind::Managers,
+            cause: format!(
+                "{voter_count} of the {} voting managers would remain, which is no quorum",
+                status.voters.len()
+            ),
+            action: "run `machine remove` or `machine replace` for the machines with a voter",
+        });
+    }
+    if !placement.topology.list_nodes(Role::Gateway).any(|gateway| is_available(&gateway)) {
+        let cause = "no running gateway would remain".into();
+        risks.push(Risk { kind: RiskKind::Gateways, cause, action: "run `machine add`" });
+    }
+    risks
+}
+
+fn list_replica_risks(
+    replicas @ Replicas { placement, .. }: Replicas,
+    retained_ids: &BTreeSet<Epoch>,
+    is_kept: impl Fn(NodeId) -> bool,
+    is_available: impl Fn(&NodeId) -> bool,
+) -> Vec<Risk> {
+    let mut groups = BTreeSet::from_iter(placement.shards.iter().map(|shard| shard.group));
+    groups.retain(|group| !placement.groups[*group as usize].list_holders().all(&is_kept));
+    let count_remaining = |requirement| {
+        let counts = groups
+            .iter()
+            .map(|group| replicas.list_replicas(*group, requirement).filter(&is_available).count());
+        counts.min()
+    };
+    let retained = retained_ids.intersection(&placement.pinned);
+    let retained = retained.map(|id| (id.to_string(), count_remaining(Requirement::Snapshot(*id))));
+    let newest = ("the newest".to_owned(), count_remaining(Requirement::Recent));
+    let counts = Vec::from_iter(retained.chain([newest]));
+    let store_count = placement.topology.list_nodes(Role::Store).filter(|it| is_kept(*it)).count();
+    let cases = [(RiskKind::Snapshots, "no replica"), (RiskKind::Replicas, "only one replica")];
+    let cases = cases.into_iter().enumerate().take(store_count.max(1));
+    Vec::from_iter(cases.filter_map(|(replica_count, (kind, remainder))| {
+        let names = counts.iter().filter(|(_, count)| *count == Some(replica_count));
+        let names = Vec::from_iter(names.map(|(name, _)| name.as_str())).join(", ");
+        let cause = format!("{remainder} would remain of these snapshots: {names}");
+        (!names.is_empty()).then_some(Risk { kind, cause, action: MOVE_REPLICAS })
+    }))
+}
+
+fn find_shard_risk(placement: &Placement, is_kept: impl Fn(NodeId) -> bool) -> Option<Risk> {
+    let targets = placement.handoff.iter().flat_map(|handoff| handoff.targets.values().copied());
+    let servers = placement.shards.iter().map(|shard| shard.server).chain(targets);
+    let servers = BTreeSet::from_iter(servers.filter(|server| !is_kept(*server)));
+    (!servers.is_empty()).then(|| Risk {
+        kind: RiskKind::Shards,
+        cause: format!("the world would roll back, since shards run on {}", join_names(servers)),
+        action: "run `machine drain` for each machine",
+    })
+}
