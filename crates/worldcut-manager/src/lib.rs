@@ -80,7 +80,6 @@ mod rounds;
 mod save_stall;
 mod self_test;
 mod sequential_allocator;
-mod slow_disks;
 mod snapshot_age;
 mod splitter;
 mod standbys;

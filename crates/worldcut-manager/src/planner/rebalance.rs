@@ -109,6 +109,7 @@ impl ReplicaPlanner<'_> {
     fn has_ample_space(&self, index: usize, store: NodeId) -> bool {
         let byte_count = self.usage.get_missing_bytes(index, store);
         !self.stores[&store].is_avoided
+            && !self.history.error_times.contains_key(&store)
             && self.usage.stores[&store].get_projected_percent(byte_count) < LOW_SPACE_PERCENT
     }
 
@@ -135,13 +136,13 @@ impl ReplicaPlanner<'_> {
         })
     }
 
-    /// Lists the one or two stores of a group that have had slow disks for long, if the rest are fast.
-    /// Otherwise the cause is probably an overload, which a further copy would make worse.
+    /// Lists the members of a group whose disks are clearly worse than another member's. If all are
+    /// degraded, the cause is probably an overload, which a further copy would make worse.
     fn list_lagging_stores(&self, index: usize) -> Vec<NodeId> {
-        let stores = self.list_members(index, |store| self.stores[&store].reports_slow_disk);
-        let is_replaceable = stores.len() < crate::groups::REPLICA_COUNT
-            && stores.iter().all(|store| self.history.slow_disk_stores.contains(store));
-        if is_replaceable { stores } else { Vec::new() }
+        let (scores, members) = (&self.history.disk_scores, &self.groups[index].stores);
+        self.list_members(index, |store| {
+            members.iter().any(|it| scores.is_clearly_better(*it, store))
+        })
     }
 
     /// Chooses a successor for a lagging store of a group, unless the group would lose a rack.
@@ -151,6 +152,7 @@ impl ReplicaPlanner<'_> {
             self.choose_store(index, &others, CLASS).filter(|store| {
                 move_counts.are_idle(&[lagging])
                     && !self.stores[store].reports_slow_disk
+                    && self.history.disk_scores.is_clearly_better(*store, lagging)
                     && self.has_ample_space(index, *store)
                     && self.find_displaced_store(index, *store) == lagging
             })

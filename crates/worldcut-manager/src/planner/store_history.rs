@@ -6,9 +6,9 @@ use std::time::Duration;
 use worldcut_protocol::capacity::CopyClass;
 use worldcut_protocol::ids::NodeId;
 
+use super::disk_scores::DiskScores;
 use super::usage::DiskUsage;
 use crate::health::Health;
-use crate::slow_disks::SlowDisks;
 
 /// How long a store whose disk has filled gets no replica that another store could keep.
 const FULL_STORE_BACKOFF: Duration = Duration::from_mins(10);
@@ -31,10 +31,9 @@ pub(crate) struct StoreHistory {
     pub(super) overcommit_times: BTreeMap<NodeId, Duration>,
     /// The stores whose unfinished copies must be cancelled, because they do not fit.
     pub(super) overcommitted_stores: BTreeSet<NodeId>,
-    pub(super) slow_disk_stores: BTreeSet<NodeId>,
+    pub(super) disk_scores: DiskScores,
     /// Since when the unfinished copies of each store have exceeded the limit of the lowest class.
     excess_start_times: BTreeMap<NodeId, Duration>,
-    slow_disks: SlowDisks,
 }
 
 impl StoreHistory {
@@ -67,7 +66,13 @@ impl StoreHistory {
                 }
             }
         }
-        self.slow_disks.record_statuses(health);
-        self.slow_disk_stores = self.slow_disks.list_stores();
+        self.disk_scores.update_scores(health, |store| {
+            let is_full = self
+                .full_times
+                .get(&store)
+                .is_some_and(|time| clock < *time + ERROR_CLEARING_DELAY);
+            health.stores[&store].status.has_slow_disk
+                || self.error_times.contains_key(&store) && !is_full
+        });
     }
 }

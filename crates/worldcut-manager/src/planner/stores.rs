@@ -65,7 +65,7 @@ impl<'a> ReplicaPlanner<'a> {
                 has_manager: manager_machines.contains(&machine),
                 is_candidate: health.is_writable(store) && !catalog.is_departing(store),
                 is_avoided: history.full_times.contains_key(&store)
-                    || history.slow_disk_stores.contains(&store)
+                    || history.disk_scores.is_degraded(store)
                     || usage.drained_stores.contains(store),
                 has_recent_error: history.error_times.contains_key(&store),
                 is_on_slow_machine: is_on_slow_machine(catalog, store),
@@ -141,7 +141,7 @@ impl<'a> ReplicaPlanner<'a> {
                 !info.is_candidate,
                 drained.contains(*store) || !drained.lacks_quorum(&group, others),
                 self.shares_rack(*store, members),
-                self.history.slow_disk_stores.contains(store),
+                self.history.disk_scores.is_degraded(*store),
                 info.is_on_slow_machine,
                 info.is_candidate.then_some(info.group_count),
             )

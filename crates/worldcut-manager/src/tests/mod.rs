@@ -7,6 +7,7 @@ mod builds;
 mod cluster;
 mod consensus;
 mod deletion_proofs;
+mod disk_scores;
 mod drains;
 mod format;
 mod health;
