@@ -9,12 +9,10 @@ use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::node::Effects;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
-use worldcut_protocol::replicas::Requirement;
 
 use super::Event;
 use super::catalog::{Change, edit_placement};
 use super::handoff_links::HandoffLinks;
-use super::lost_chains::is_chain_lost;
 use super::observations::LeaderContext;
 use super::planner::{ReplicaPlanner, StoreHistory, may_release_for_space};
 use super::retirement::Retirement;
@@ -29,14 +27,9 @@ pub(super) const REPLACEMENT_TIMEOUTS: u32 = 5;
 pub(super) struct GroupMaintenance {
     last_change_time: Duration,
     next_reconciliation_time: Duration,
-    /// Until when the last reconciliation vouches that a quorum of every group has all its snapshots.
-    pub replicated_until: Duration,
     history: StoreHistory,
     /// No later snapshot can have counted a store that the last change retired.
     last_affected_epoch: Option<Epoch>,
-    /// Must be cut whatever the interval, and in an idle world too, since only a write tells servers
-    /// that the stores have lost their shards.
-    pub awaited_epoch: Epoch,
 }
 
 impl GroupMaintenance {
@@ -55,15 +48,10 @@ impl GroupMaintenance {
             *self.last_affected_epoch.get_or_insert(context.rounds.cut + MAX_OPEN_SNAPSHOTS);
         // This delay lets every server learn of the last change.
         let is_settled = health.clock > self.last_change_time + health.timeout;
-        let is_replicated = is_replicated(context);
-        self.replicated_until = health.clock + health.timeout / 2 * u32::from(is_replicated);
         let mut planner = ReplicaPlanner::new(context, &mut self.history);
         planner.plan_repairs();
         for (index, group) in context.placement.groups.iter().enumerate() {
             planner.restore_fast_quorum(index);
-            if is_settled && !has_open_snapshot(context) && is_chain_lost(context, index) {
-                self.awaited_epoch = context.rounds.cut + 1;
-            }
             if is_settled && planner.groups[index] == *group {
                 shrink_group(&mut planner, index, last_affected_epoch, links);
             }
@@ -82,20 +70,6 @@ impl GroupMaintenance {
         (self.last_change_time, self.last_affected_epoch) = (health.clock, None);
         Some(vec![edit_placement(context.placement, |next| next.groups = groups)])
     }
-}
-
-fn has_open_snapshot(LeaderContext { placement, catalog, rounds, .. }: LeaderContext) -> bool {
-    rounds.cut > catalog.newest.id.max(placement.first_epoch - 1)
-}
-
-/// Returns whether a quorum of every group is known to have all its snapshots.
-fn is_replicated(context: LeaderContext) -> bool {
-    let replicas = context.get_replicas();
-    (0..).zip(&context.placement.groups).all(|(index, group)| {
-        let stores = replicas.list_replicas(index, Requirement::Recent);
-        let states = stores.filter_map(|store| replicas.get_state(store, index));
-        states.filter(|state| state.missing_pins.is_empty()).count() >= group.get_quorum()
-    })
 }
 
 /// Once the remaining stores are in sync, retires a surplus store or forgets the retiring ones.

@@ -335,8 +335,7 @@ impl Leader {
             raft_node,
             effects,
         );
-        let is_replicated = self.observed.health.clock < self.groups.replicated_until;
-        let directive = build_directive(now, self.term, rounds, &raft_node.catalog, is_replicated);
+        let directive = build_directive(now, self.term, rounds, &raft_node.catalog);
         if now >= self.next_state_time {
             let state =
                 super::status::get_state(&self.observed, &self.recovery, &raft_node.catalog);
@@ -368,7 +367,7 @@ impl Leader {
     fn cut_if_due(&mut self, now: Time) -> Time {
         let Some(rounds) = &mut self.observed.rounds else { return Time::MAX };
         let interval = Duration::from_millis(self.observed.config.settings.snapshot.interval_ms);
-        let awaited_epoch = self.admin.awaited_epoch.max(self.groups.awaited_epoch);
+        let awaited_epoch = self.admin.awaited_epoch;
         match rounds.get_next_cut_time(interval, self.requested_epoch.max(awaited_epoch)) {
             Some(time) if time <= now => {
                 rounds.announce_cut(now);
@@ -386,7 +385,6 @@ fn build_directive(
     term: u64,
     rounds: Option<&Rounds>,
     catalog: &Catalog,
-    is_replicated: bool,
 ) -> Directive {
     let Some(rounds) = rounds else { return Directive { term, send_time, ..Directive::default() } };
     let placement = &rounds.placement;
@@ -408,7 +406,7 @@ fn build_directive(
         rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
         is_evacuating: (catalog.probations.keys())
             .any(|server| catalog.is_on_probation(*server) && rounds.is_essential(*server)),
-        is_underreplicated: !is_replicated,
+
         send_time,
     }
 }

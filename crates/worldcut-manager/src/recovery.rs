@@ -37,7 +37,7 @@ pub(super) struct Recovery {
     pub evictions: Evictions,
     pub preloads: Preloads,
     pub quarantine: Quarantine,
-    lost_chains: LostChains,
+    pub lost_chains: LostChains,
     store_links: StoreLinks,
     /// Present while a new generation is due, whatever the cause and the error.
     exit_check: Option<ExitCheck>,

@@ -290,6 +290,7 @@ impl Node for Server {
             Message::BatchTotal(total) => self.handle_batch_total(total),
             Message::Marker(marker) => self.handle_marker(&marker),
             Message::Preload(preload) => self.handle_preload(now, preload, effects),
+            Message::ChainVerdict(verdict) => self.handle_chain_verdict(now, &verdict),
             Message::SplitOrder(order) => self.handle_split_order(&order),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
             Message::SessionRequests(requests) => self.handle_requests(from, requests, effects),

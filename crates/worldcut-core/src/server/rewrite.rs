@@ -1,5 +1,5 @@
-//! Writes shards as new bases: for a new world, for `snapshot create --full`, and when the stores
-//! have lost their chains.
+//! Writes shards as new bases: for a new world, for `snapshot create --full`, and when the leader
+//! declares their chains lost.
 //!
 //! A cut starts the scan of a shard, which is then encoded and uploaded within the bulk budget,
 //! while ordinary snapshots go on. A scan copies every object before its first change, so the next
@@ -15,6 +15,7 @@ use worldcut_protocol::codec::Slice;
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, ShardId};
 use worldcut_protocol::node::{JobClass, Time};
 use worldcut_protocol::placement::{Placement, ReplicaGroup};
+use worldcut_protocol::protocol::control::ChainVerdict;
 use worldcut_protocol::protocol::storage::Written;
 use worldcut_protocol::rows::RowKey;
 
@@ -44,8 +45,12 @@ pub(super) struct Rewrite {
     pub finished_id: u64,
     /// The stores lack a chain, so snapshots wait for a base.
     is_awaited: bool,
-    /// Since when the stores have lacked a chain, with no base in progress.
-    chain_loss_time: Option<Time>,
+    /// The newest complete snapshot, and the groups whose shards were queued because it is lost.
+    lost_groups: (Epoch, BTreeSet<u32>),
+    /// When to ask for the cut that starts the bases of the lost shards in `waiting`.
+    repair_cut_time: Option<Time>,
+    /// When a base was last in progress.
+    last_base_time: Time,
     /// No periodic cut will come soon, because the world is idle or the interval is long.
     are_cuts_rare: bool,
     pub needs_repair_cut: bool,
@@ -83,13 +88,23 @@ impl Rewrite {
 
     /// Returns the shards whose scans start at this cut: all, if the next cut may be far off.
     fn take_next_shards(&mut self) -> BTreeSet<ShardId> {
-        self.needs_repair_cut = false;
+        (self.needs_repair_cut, self.repair_cut_time) = (false, None);
         if self.are_cuts_rare || self.is_awaited {
             std::mem::take(&mut self.waiting)
         } else if self.bases.is_empty() {
             self.waiting.pop_first().into_iter().collect()
         } else {
             BTreeSet::new()
+        }
+    }
+
+    /// Ends the verdict on any snapshot other than `complete`.
+    fn forget_lost_groups(&mut self, complete: Epoch) {
+        if self.lost_groups.0 != complete {
+            self.lost_groups = (complete, BTreeSet::new());
+            if self.repair_cut_time.take().is_some() && self.finished_id == self.requested_id {
+                self.waiting.clear();
+            }
         }
     }
 
@@ -149,31 +164,58 @@ impl Server {
         }
     }
 
-    /// Queues the shards whose chains the stores have lacked for the failure timeout, as after the
-    /// loss of two disks. Memory has every durable action, so a new base repairs that without a
-    /// rollback. It only adds a layer, and so is harmless if a store with the chain returns.
-    fn request_lost_bases(&mut self, now: Time, placement: &Placement) {
+    /// Queues the shards of the lost groups, and cancels the bases of those that a returned store supplies.
+    /// Memory has every durable action, so a new base replaces a lost chain without a rollback.
+    pub(super) fn handle_chain_verdict(&mut self, now: Time, verdict: &ChainVerdict) {
+        let Some(placement) = self.get_placement() else { return };
+        if (verdict.generation, verdict.complete) != (placement.generation, self.executor.complete)
+        {
+            return;
+        }
         let rewrite = &mut self.run.rewrite;
-        let groups = self.run.uploader.list_broken_groups(placement);
-        rewrite.is_awaited = !groups.is_empty();
-        let is_stalled = rewrite.is_awaited && rewrite.bases.is_empty();
-        rewrite.chain_loss_time = is_stalled.then(|| rewrite.chain_loss_time.unwrap_or(now));
-        let stall = now - rewrite.chain_loss_time.unwrap_or(now);
-        // Only a few cuts remain while no snapshot completes. The request is delayed, so that the
-        // other servers queue their bases too, and one cut starts them all.
-        let timeout = self.config.settings.failure.get_timeout();
-        if stall > timeout {
-            let is_lost =
-                |shard: &&ShardId| groups.contains(&placement.shards[shard.to_index()].group);
-            let old_count = rewrite.waiting.len();
-            rewrite.waiting.extend(self.shards.keys().filter(is_lost));
-            if rewrite.waiting.len() > old_count {
-                tracing::warn!(
-                    "the stores of groups {groups:?} have lost shards: writing new bases"
-                );
+        rewrite.forget_lost_groups(verdict.complete);
+        let get_group = |shard: &ShardId| placement.shards[shard.to_index()].group;
+        let queued_groups = &mut rewrite.lost_groups.1;
+        // A new world and a full snapshot need their bases in any case.
+        if verdict.complete != 0 && rewrite.finished_id == rewrite.requested_id {
+            for group in verdict.repairing_groups.iter().filter(|it| queued_groups.remove(it)) {
+                rewrite.waiting.retain(|shard| get_group(shard) != *group);
+                rewrite.bases.retain(|base| {
+                    let is_cancelled = get_group(&base.layer.shard) == *group;
+                    if let Some(owned) =
+                        self.shards.get_mut(&base.layer.shard).filter(|_| is_cancelled)
+                    {
+                        owned.shard.table.cancel_scan();
+                    }
+                    !is_cancelled
+                });
             }
         }
-        rewrite.needs_repair_cut = stall > timeout + timeout / 4 && !rewrite.waiting.is_empty();
+        // A group is rewritten again only if its stores still report a gap well after its bases.
+        let timeout = self.config.settings.failure.get_timeout();
+        let mut failed_groups = self.run.uploader.list_broken_groups(&placement);
+        failed_groups
+            .retain(|_| rewrite.bases.is_empty() && now > rewrite.last_base_time + timeout);
+        let is_first_attempt = |group| verdict.complete != 0 && !queued_groups.contains(group);
+        let groups = verdict
+            .lost_groups
+            .iter()
+            .filter(|it| is_first_attempt(*it) || failed_groups.contains(it));
+        let groups = BTreeSet::from_iter(groups);
+        // A table has one scan, which a second base would restart.
+        let has_base =
+            |shard: &ShardId| rewrite.bases.iter().any(|base| base.layer.shard == *shard);
+        let shards = Vec::from_iter(
+            self.shards.keys().filter(|it| groups.contains(&get_group(it)) && !has_base(it)),
+        );
+        if !shards.is_empty() && rewrite.repair_cut_time.is_none() {
+            tracing::warn!("the stores of groups {groups:?} have lost shards: writing new bases");
+            // Only a few cuts remain while no snapshot completes. The delay lets the other servers
+            // queue their bases too, so that one cut starts them all.
+            rewrite.repair_cut_time = Some(now + timeout / 4);
+        }
+        queued_groups.extend(shards.iter().copied().map(get_group));
+        rewrite.waiting.extend(shards);
     }
 
     /// At a cut, starts the scans of the next queued shards and of those that have no base yet.
@@ -196,8 +238,12 @@ impl Server {
         placement: &Placement,
         effects: &mut Effects,
     ) -> Time {
-        self.request_lost_bases(now, placement);
         let rewrite = &mut self.run.rewrite;
+        rewrite.forget_lost_groups(self.executor.complete);
+        rewrite.is_awaited = !rewrite.lost_groups.1.is_empty()
+            || !self.run.uploader.list_broken_groups(placement).is_empty();
+        rewrite.repair_cut_time.take_if(|_| rewrite.waiting.is_empty());
+        rewrite.needs_repair_cut = rewrite.repair_cut_time.is_some_and(|time| now >= time);
         rewrite.are_cuts_rare = !self.run.is_running
             || self.directive.is_some_and(|(_, directive)| directive.is_idle)
             || self.config.settings.snapshot.interval_ms > MAX_AWAITED_INTERVAL_MS;
@@ -208,6 +254,7 @@ impl Server {
             }
             return Time::MAX;
         };
+        rewrite.last_base_time = now;
         let (shard, group) = (base.layer.shard, placement.get_group(base.layer.shard));
         let uploads = base.uploads.get_or_insert_with(|| {
             group.stores.iter().map(|store| (*store, Upload::new([]))).collect()
@@ -226,6 +273,9 @@ impl Server {
         let is_finished = matches!(base.state, EncoderState::Finished) && backlog == 0;
         if has_failed || is_finished || !self.executor.owns_shard(shard) {
             rewrite.bases.pop_front();
+            if rewrite.bases.is_empty() {
+                self.run.uploader.forget_gaps();
+            }
             if has_failed {
                 rewrite.waiting.insert(shard);
                 self.reporter.request_status();

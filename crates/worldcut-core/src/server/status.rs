@@ -185,6 +185,9 @@ impl Server {
             needs_cut: self.needs_cut(),
             is_budget_low: self.executor.low_budget_epoch == Some(self.executor.epoch),
             has_large_backlog: self.has_large_backlog(now),
+            broken_groups: placement
+                .map(|it| self.run.uploader.list_broken_groups(it))
+                .unwrap_or_default(),
             needs_repair_cut: self.run.rewrite.needs_repair_cut,
             host_interval: self.reporter.host_interval,
             batch_counts: self.run.cuts.counter.list_unanswered(

@@ -150,13 +150,15 @@ struct GroupUpload {
 }
 
 impl GroupUpload {
-    /// Returns whether a quorum has lacked the chain that the part extends. Another store's
-    /// acknowledgement proves nothing, since it may have lost its disk afterwards.
-    fn is_chain_lost(&self, group: &ReplicaGroup) -> bool {
-        let has_gap = |store: &&NodeId| {
-            self.gap_stores.contains(store) && !self.uploads[store].is_replicated()
-        };
-        group.stores.iter().filter(has_gap).count() >= group.get_quorum()
+    /// Returns whether a quorum has lacked the chain that the part extends, or `None` until a quorum has
+    /// answered either way. Gaps take precedence, since a store may lose its disk after it acknowledges.
+    fn is_chain_broken(&self, group: &ReplicaGroup) -> Option<bool> {
+        let is_replicated =
+            |store: &&NodeId| self.uploads.get(store).is_some_and(Upload::is_replicated);
+        let has_gap = |store: &&NodeId| self.gap_stores.contains(store) && !is_replicated(store);
+        let is_broken = group.stores.iter().filter(has_gap).count() >= group.get_quorum();
+        (is_broken || group.stores.iter().filter(is_replicated).count() >= group.get_quorum())
+            .then_some(is_broken)
     }
 }
 
@@ -249,14 +251,26 @@ impl Uploader {
             .collect()
     }
 
-    /// Lists the indices of the groups that cannot make the newest part durable without a new base.
-    pub(super) fn list_broken_groups(&self, placement: &Placement) -> Vec<u32> {
-        let part = self.parts.back().filter(|part| !part.report.is_durable);
-        let groups = part.into_iter().flat_map(|part| &part.groups);
-        groups
-            .filter(|(index, upload)| upload.is_chain_lost(&placement.groups[**index as usize]))
-            .map(|(index, _)| *index)
-            .collect()
+    /// Lists the groups whose newest answers report a gap, for the parts after the last durable one.
+    pub(super) fn list_broken_groups(&self, placement: &Placement) -> BTreeSet<u32> {
+        let parts = self.parts.iter().rev().take_while(|part| !part.report.is_durable);
+        let is_broken = |index: &u32| {
+            let group = &placement.groups[*index as usize];
+            parts.clone().find_map(|part| part.groups.get(index)?.is_chain_broken(group))
+                == Some(true)
+        };
+        let groups = parts.clone().flat_map(|part| &part.groups);
+        let groups = groups.filter(|(_, upload)| !upload.gap_stores.is_empty());
+        groups.map(|(index, _)| *index).filter(is_broken).collect()
+    }
+
+    /// Forgets the gaps that stores have reported, which a finished base may have closed.
+    pub(super) fn forget_gaps(&mut self) {
+        let groups = self.parts.iter_mut().flat_map(|part| part.groups.values_mut());
+        for group in groups {
+            group.gap_stores.clear();
+            group.uploads.retain(|_, upload| !upload.has_gap);
+        }
     }
 
     /// Takes the reports that have not gone to the leader of `term` within `period`.

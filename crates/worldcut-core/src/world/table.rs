@@ -333,6 +333,10 @@ impl Table {
         self.scan = Some(Scan::new(self.scan_id, self.objects.len()));
     }
 
+    pub(crate) fn cancel_scan(&mut self) {
+        self.scan = None;
+    }
+
     /// Returns up to about `row_limit` more rows of the scan, or `None` when it has ended.
     pub(crate) fn continue_scan(&mut self, row_limit: usize) -> Option<Vec<RowImage>> {
         let images = self.scan.as_mut()?.take_images(&mut self.objects, row_limit);

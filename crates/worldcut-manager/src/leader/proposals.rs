@@ -132,6 +132,7 @@ impl Leader {
         if !self.observed.is_authoritative(context.catalog) || context.health.stores.is_empty() {
             return None;
         }
+        self.recovery.lost_chains.send_verdict(context, effects);
         let is_steady = context.rounds.is_fenced() && !self.recovery.is_pending();
         if is_steady {
             let orders = self.splitter.plan_orders(context).into_iter();

@@ -11,6 +11,7 @@ mod disk_scores;
 mod drains;
 mod format;
 mod health;
+mod lost_chains;
 mod monitoring;
 mod nodes;
 mod placement;

@@ -8,6 +8,7 @@ use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, Role, Shard
 use worldcut_protocol::inventory::{CatalogCopy, Checkpoint, Inventory};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::control::ChainVerdict;
 use worldcut_protocol::protocol::control::{
     BatchCounts, BatchTotal, Directive, GatewayStatus, PartReport, ServerLoad, ServerStatus,
     ShardLoad,
@@ -27,6 +28,7 @@ pub(super) struct FakeNode {
     /// The newest total of each epoch of the current generation.
     pub totals: BTreeMap<Epoch, BatchTotal>,
     pub split_orders: Vec<SplitOrder>,
+    pub chain_verdict: Option<Arc<ChainVerdict>>,
     pub deletion_proofs: Vec<DeletionProof>,
     checkpoint: Arc<Checkpoint>,
     /// A store keeps this across restarts.
@@ -42,6 +44,7 @@ impl FakeNode {
         let directive = Directive::default();
         Self {
             split_orders: Vec::new(),
+            chain_verdict: None,
             deletion_proofs: Vec::new(),
             checkpoint: Arc::default(),
             id,
@@ -85,6 +88,7 @@ impl FakeNode {
                 }
             }
             Message::DeletionProof(proof) => self.deletion_proofs.push(*proof),
+            Message::ChainVerdict(verdict) => self.chain_verdict = Some(verdict),
             Message::SplitOrder(fenced) => self.split_orders.push(fenced.order),
             Message::Checkpoint(checkpoint)
                 if self

@@ -10,7 +10,7 @@
 //!    audit passes, the leader commits `e` through Raft and announces `complete = e`. That also
 //!    supersedes any earlier open snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -61,10 +61,21 @@ pub struct Directive {
     pub rewrite_id: u64,
     /// Snapshots wait for a slow machine until its shards have moved, so preloads are not paced.
     pub is_evacuating: bool,
-    /// Some group has no quorum that holds all its snapshots, so no store drops another's shards.
-    pub is_underreplicated: bool,
     /// On the leader's clock.
     pub send_time: Time,
+}
+
+/// The leader's choice for the groups whose members lack the newest snapshot. A server changes nothing
+/// for a group in neither set. A base only adds a layer, so an outdated verdict is harmless.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainVerdict {
+    pub generation: Generation,
+    /// The newest complete snapshot. A later one ends the verdict.
+    pub complete: Epoch,
+    /// No store supplies these groups, so the owners of their shards write new bases.
+    pub lost_groups: BTreeSet<u32>,
+    /// A holder is supplying these groups, so their unfinished bases are cancelled.
+    pub repairing_groups: BTreeSet<u32>,
 }
 
 /// Advises a server to load `shards`, whose owner is silent, so that a rollback to `base` would find
@@ -119,7 +130,9 @@ pub struct ServerStatus {
     /// The server has so many bytes of messages in flight, or of parts that wait for the stores, that
     /// each open snapshot is costly.
     pub has_large_backlog: bool,
-    /// The stores have lost a chain, so no snapshot can complete without that cut.
+    /// The groups of which a quorum has answered that it lacks the chain that a part extends.
+    pub broken_groups: BTreeSet<u32>,
+    /// The leader has declared a chain lost, so no snapshot can complete without that cut.
     pub needs_repair_cut: bool,
     /// See [`crate::router::compute_cut_interval`].
     pub host_interval: Duration,

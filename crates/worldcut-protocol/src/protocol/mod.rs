@@ -38,6 +38,8 @@ pub enum Message {
     PlacementDifference(Box<difference::PlacementDifference>),
     /// Leader to a server, on each heartbeat while another server is suspected.
     Preload(control::Preload),
+    /// Leader to the owners of the shards that it concerns, on each heartbeat.
+    ChainVerdict(Arc<control::ChainVerdict>),
     /// Leader to the server of a zone, until its load report shows the effect.
     SplitOrder(crate::split::FencedOrder),
     /// Server to the leader, on each change and each heartbeat.
@@ -143,6 +145,7 @@ impl Message {
             Self::Directive(_)
                 | Self::Placement(_)
                 | Self::Preload(_)
+                | Self::ChainVerdict(_)
                 | Self::Checkpoint(_)
                 | Self::RepairPlan(_)
                 | Self::ServerStatus(_)

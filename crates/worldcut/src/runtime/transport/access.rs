@@ -41,6 +41,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         Message::Directive(_)
         | Message::Placement(_)
         | Message::Preload(_)
+        | Message::ChainVerdict(_)
         | Message::DeletionProof(_)
         | Message::Checkpoint(_)
         | Message::RepairPlan(_)
