@@ -173,7 +173,7 @@ impl ReplicaPlanner<'_> {
         if self.usage.drained_stores.lacks_quorum(group, staying)
             && self.get_next_class(index) == class
             && let Some(store) = self.choose_store(index, &group.stores, class)
-            && !self.stores[&store].is_avoided
+            && !self.usage.drained_stores.contains(store)
         {
             self.add_store(index, store, class);
         }

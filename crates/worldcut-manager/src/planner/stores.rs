@@ -25,6 +25,7 @@ pub(super) struct StoreInfo {
     /// Its disk has recently been full or has been slow for long, or its machine is drained.
     pub is_avoided: bool,
     has_recent_error: bool,
+    is_drained: bool,
     pub is_on_slow_machine: bool,
     pub reports_slow_disk: bool,
     pub group_count: usize,
@@ -67,6 +68,7 @@ impl<'a> ReplicaPlanner<'a> {
                 is_avoided: history.full_times.contains_key(&store)
                     || history.disk_scores.is_degraded(store)
                     || usage.drained_stores.contains(store),
+                is_drained: usage.drained_stores.contains(store),
                 has_recent_error: history.error_times.contains_key(&store),
                 is_on_slow_machine: is_on_slow_machine(catalog, store),
                 reports_slow_disk: status.is_some_and(|status| status.has_slow_disk),
@@ -117,7 +119,7 @@ impl<'a> ReplicaPlanner<'a> {
             let has_most_data = group.retiring.contains(&store) || 2 * byte_count < group_bytes;
             space.can_start_copy(class, byte_count).then(|| {
                 (
-                    (info.is_avoided, info.has_recent_error),
+                    (info.is_avoided, info.is_drained, info.has_recent_error),
                     members.iter().any(|member| member.rack == info.rack),
                     info.is_on_slow_machine || info.reports_slow_disk,
                     if has_most_data { byte_count } else { u64::MAX },

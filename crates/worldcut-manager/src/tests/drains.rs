@@ -56,3 +56,18 @@ fn a_drain_waits_until_the_other_stores_have_copied_every_retained_snapshot() {
     cluster.status_edits.clear();
     assert!(matches!(cluster.finish_request(99, request), AdminReply::Done));
 }
+
+#[test]
+fn a_drain_uses_stores_that_were_full_a_moment_ago() {
+    let mut cluster = Cluster::launch(4, 4);
+    for store in (0..4).map(to_store) {
+        cluster.edit_store_status(store, |status| {
+            (status.disk_error, status.free_bytes) = (Some("no space".into()), Some(0));
+        });
+    }
+    cluster.run_for(SECOND);
+    cluster.status_edits.clear();
+    let start_time = cluster.now;
+    (1..3).for_each(|index| drain_machine(&mut cluster, index));
+    assert!(cluster.now < start_time + 60 * SECOND);
+}
