@@ -27,3 +27,12 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"WorldcutZone.*"})
         eval_time: 50m
         exp_samples: [{ labels: '{alertname="WorldcutZoneLossWouldStopWorld"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'worldcut_not_saving{job="worldcut", cause="stores_down", action="start those stores"}', values: 1 1 }
+    alert_rule_test:
+      - alertname: WorldcutNotSaving
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: worldcut, severity: page, cause: stores_down, action: start those stores }
+            exp_annotations: { summary: "The world is not saving (stores_down): start those stores. `worldcut status` names the nodes." }

@@ -1,4 +1,4 @@
-# A store whose syncs fail intermittently is not replaced (open)
+# A store whose syncs fail intermittently is not replaced
 
 **Found by** an independent model tester of disk faults, as a lead.
 
@@ -7,7 +7,6 @@
 **Cause.** One successful frame of the same size ends `disk_error`, and the leader measures a store's outage from its last status without one.
 It also avoids a store as a new member for only one failure timeout after an error. A failed frame is never acknowledged.
 
-**Why it is open.** A report that outlasts successes was considered, and not built. `disk_error` also makes a store unusable for new groups and for recoveries,
-so occasional errors on every disk would then block a cluster that runs today.
+**Fix.** [A decaying score](../../decisions/disk-scores.md).
 
-**Test.** `known_issue_a_disk_whose_writes_often_fail_is_reported_continuously` shows the store's part. The rejoining was not reproduced.
+**Test.** `a_store_with_a_tenth_of_its_writes_failing_is_replaced_and_stays_out`.

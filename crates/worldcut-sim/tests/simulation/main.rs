@@ -7,6 +7,7 @@ mod bulk;
 mod cuts;
 mod defects;
 mod disk_rates;
+mod disk_scores;
 mod evacuations;
 mod histories;
 mod lost_chains;

@@ -342,21 +342,6 @@ fn damaged_files_that_no_repair_can_replace_are_no_disk_error() {
 }
 
 #[test]
-#[should_panic(expected = "one successful write has ended the report")]
-fn known_issue_a_disk_whose_writes_often_fail_is_reported_continuously() {
-    let mut cluster = build_cluster(1, 5);
-    cluster.disks[0].set_error_probability(0.1);
-    let mut has_reported = false;
-    for _ in 0..300 {
-        cluster.complete_snapshots(1);
-        cluster.run_for(SECOND / 10);
-        let has_error = cluster.get_status(0).disk_error.is_some();
-        assert!(has_error || !has_reported, "one successful write has ended the report");
-        has_reported |= has_error && cluster.complete > 150;
-    }
-}
-
-#[test]
 fn a_write_that_is_retransmitted_while_the_disk_hangs_is_queued_once() {
     let mut cluster = build_cluster_without_scrubbing();
     cluster.hung_jobs = Some((0, JobClass::Urgent));
