@@ -130,6 +130,7 @@ impl ReplicaPlanner<'_> {
         self.choose_store(index, members, CLASS).filter(|store| {
             !self.shares_rack(*store, members)
                 && !self.stores[store].is_avoided
+                && !self.history.error_times.contains_key(store)
                 && self.stores[store].group_count < get_max_group_count(mean_count)
                 && move_counts.get_count(*store) < MAX_RACK_COPY_COUNT
                 && health.get_uptime(*store) >= health.timeout

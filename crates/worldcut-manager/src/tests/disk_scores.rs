@@ -29,6 +29,8 @@ fn a_store_whose_writes_often_fail_leaves_its_groups_and_does_not_rejoin_soon() 
 #[test]
 fn intermittent_errors_of_every_store_move_no_replica() {
     let mut cluster = Cluster::launch(5, 5);
+    // The first groups have two stores in one rack.
+    cluster.run_for(30 * SECOND);
     let expected_groups = cluster.get_placement().groups.clone();
     run_with_intermittent_errors(&mut cluster, 0..5, 120);
     assert_eq!(cluster.get_placement().groups, expected_groups);
