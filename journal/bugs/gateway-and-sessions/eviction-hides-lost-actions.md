@@ -7,10 +7,12 @@
 **Cause.** The server inferred what a client had seen from the session's rows, and the eviction had removed them. The client of a destroyed actor had the same gap with the opposite
 guess, and got a needless `restored`.
 
-**Fix.** `hello` carries `durable_epoch`, which is compared with the recorded end of the client's history. An evicted client without it gets `history_lost`, unless the eviction provably preceded the cold start.
+**Fix.** `hello` carries `durable_epoch`, which is compared with the recorded end of the client's history. For clients without it, a session that is
+evicted after a cold start leaves a summary with its sequence numbers.
 
-**Rejected.** Keeping a summary of each evicted session has no bound.
+**Rejected.** Keeping a summary of each evicted session has no bound. The first fix kept none, and gave every evicted client without `durable_epoch` a `history_lost` after a plain
+`down` and `up`. Released SDKs then reported their durable actions as unknown.
 
 **Tests.** `an_eviction_does_not_hide_the_actions_that_old_disks_lack`, and `a_missing_actor_gets_no_notice_after_a_cold_start_from_current_disks`.
 
-**Cost.** A client without `durable_epoch` that is away during a cold start and an eviction gets `history_lost` even if nothing was lost.
+**Cost.** An actor keeps up to eight more session rows. A client without `durable_epoch` whose summary eight later ones have replaced gets `history_lost` even if nothing was lost.

@@ -357,7 +357,6 @@ fn the_players_of_a_gateway_that_never_answers_go_offline() {
 #[test]
 fn a_saved_connection_with_a_wall_clock_term_locks_no_actor_out() {
     let mut fixture = Fixture::new();
-    fixture.durable_epoch = Some(fixture.world.executor.epoch);
     let (_, earlier_resume, _) = fixture.attach("earlier", 0, None).unwrap();
     fixture.read_bytes(1, 1);
     fixture.connection.term = 7 << 50;

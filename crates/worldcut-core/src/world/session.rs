@@ -5,6 +5,7 @@ mod action_rows;
 mod attachment;
 mod commands;
 mod continuity;
+mod eviction;
 mod gateway_checks;
 mod moves;
 mod presence;
@@ -218,14 +219,6 @@ impl Context<'_> {
         Ok(None)
     }
 
-    fn evict_sessions(&mut self, connection: &mut ConnectionRow, sessions: &[(u64, SessionRow)]) {
-        for &(number, session) in sessions {
-            connection.evicted = connection.evicted.max(session.created);
-            self.remove_results(number, session.ack_seq + 1..session.next_seq);
-            self.remove_row(RowKey::new(tag::SESSIONS, number));
-        }
-    }
-
     /// Marks action `seq` as started if it is the next one, and returns where its result goes.
     fn start_action(
         &mut self,
@@ -253,9 +246,11 @@ impl Context<'_> {
             // The cost falls only with this step's commit, so the gateway repeats the action.
             let mut others = self.list_sessions()?;
             let has_acknowledged = session.ack_seq > previous_ack_seq;
-            others.retain(|(other_number, _)| *other_number != number && !has_acknowledged);
+            others.retain(|(other_number, other)| {
+                *other_number != number && !other.is_summary() && !has_acknowledged
+            });
             if has_acknowledged || !others.is_empty() {
-                self.evict_sessions(&mut connection, &others);
+                self.evict_sessions(&mut connection, &others)?;
                 self.write_row(RowKey::CONNECTION, &connection);
                 self.write_row(session_key, &session);
                 self.answer_caller(caller, EventKind::Expected { next_seq: seq });
@@ -358,6 +353,7 @@ impl Context<'_> {
         Ok(())
     }
 
+    /// Includes the summaries of evicted sessions.
     fn list_sessions(&self) -> Result<Vec<(u64, SessionRow)>> {
         let rows = self.list_rows(tag::SESSIONS).filter(|(key, _)| *key != RowKey::CONNECTION.key);
         rows.map(|(number, row)| Ok((number, codec::decode(row)?))).collect()

@@ -5,6 +5,7 @@ use worldcut_protocol::rows::{RowKey, tag};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::continuity::{Divergence, SessionRecords};
+use super::eviction::SUMMARY_ID_HASH;
 use super::wall_clock_terms;
 use super::{Caller, ConnectionRow, Hello, MAX_RESULT_COST, SessionRow};
 use crate::api::{ClientConnected, Context, Result};
@@ -28,7 +29,8 @@ impl Context<'_> {
         mut hello: Hello,
     ) -> Result<EventKind> {
         let generation = self.executor.generation;
-        let (id_hash, sessions) = (xxh3_64(hello.session.as_bytes()), self.list_sessions()?);
+        let id_hash = xxh3_64(hello.session.as_bytes()).max(SUMMARY_ID_HASH + 1);
+        let sessions = self.list_sessions()?;
         hello.resume = hello.resume.map(|it| wall_clock_terms::convert_resume(it, &sessions));
         let (evicted, attached_generation) =
             previous.map(|row| (row.evicted, row.generation)).unwrap_or_default();
@@ -56,7 +58,7 @@ impl Context<'_> {
             evicted,
         };
         let (number, mut session) =
-            session.unwrap_or_else(|| self.create_session(&mut connection, &records));
+            session.map_or_else(|| self.create_session(&mut connection, &records), Ok)?;
 
         // A repeated request must not acknowledge actions that started after the first one.
         if session.confirmed != caller.connection {
@@ -134,7 +136,7 @@ impl Context<'_> {
                 Err(Refusal::HistoryLost)
             }
             // An unknown session was either evicted, or undone with all its actions by a rollback.
-            None if ack_seq > 0 || resume.is_some_and(|it| it.created <= records.evicted) => {
+            None if ack_seq > 0 || resume.is_some_and(|it| records.may_be_evicted(it)) => {
                 Err(Refusal::SessionExpired)
             }
             _ => Ok(Continuation { session: found.copied(), ack_seq, restored }),
@@ -146,11 +148,12 @@ impl Context<'_> {
         &mut self,
         connection: &mut ConnectionRow,
         &SessionRecords { sessions, id_hash, .. }: &SessionRecords,
-    ) -> (u64, SessionRow) {
+    ) -> Result<(u64, SessionRow)> {
         // Results that no client returns for must not keep a new session from acting.
         let is_large = self.object.get_result_cost() > MAX_RESULT_COST / 4 * 3;
         let kept_count = if is_large { 0 } else { MAX_SESSION_COUNT - 1 };
-        self.evict_sessions(connection, &sessions[..sessions.len().saturating_sub(kept_count)]);
+        let sessions = Vec::from_iter(sessions.iter().copied().filter(|(_, it)| !it.is_summary()));
+        self.evict_sessions(connection, &sessions[..sessions.len().saturating_sub(kept_count)])?;
         connection.session_count += 1;
         let session = SessionRow {
             id_hash,
@@ -160,7 +163,7 @@ impl Context<'_> {
             next_seq: 1,
             ack_seq: 0,
         };
-        (connection.session_count, session)
+        Ok((connection.session_count, session))
     }
 }
 

@@ -5,6 +5,8 @@ use worldcut_protocol::ids::{Epoch, Generation};
 use worldcut_protocol::lineage::Continuity;
 use worldcut_protocol::protocol::session::{ConnectionId, Resume, Revocation};
 
+use super::eviction::MAX_SUMMARY_COUNT;
+use super::wall_clock_terms::has_wall_clock_term;
 use super::{Hello, SessionRow, get_action_key};
 use crate::api::{Context, Result};
 
@@ -21,7 +23,7 @@ pub(super) enum Divergence {
 
 /// What an object knows of the client's session.
 pub(super) struct SessionRecords<'a> {
-    /// Its sessions and their numbers, oldest first.
+    /// Its sessions and summaries, with their numbers, oldest first.
     pub sessions: &'a [(u64, SessionRow)],
     pub id_hash: u64,
     /// See [`super::ConnectionRow::evicted`].
@@ -39,12 +41,30 @@ impl SessionRecords<'_> {
         self.sessions.iter().rfind(|(_, session)| is_resumed(session))
     }
 
+    /// Tells an evicted session from one that a rollback has undone.
+    pub(super) fn may_be_evicted(&self, resume: Resume) -> bool {
+        resume.created <= self.evicted
+            || self.find_resumed(resume).is_some_and(|(_, it)| it.is_summary())
+    }
+
     /// Returns whether an eviction after `last_generation` may have removed the resumed session, whose
     /// rows would show which of its actions the world has.
     fn may_be_evicted_after(&self, resume: Resume, last_generation: Generation) -> bool {
         self.find_resumed(resume).is_none()
             && resume.created <= self.evicted
             && self.attached_generation > last_generation
+            && !self.was_evicted_by(resume, last_generation)
+    }
+
+    /// Returns whether the resumed session, which has no row, was provably evicted by the end of
+    /// `last_generation`: the world had a later session then, and has removed no summary that is as new.
+    fn was_evicted_by(&self, resume: Resume, last_generation: Generation) -> bool {
+        let rows = self.sessions.iter().map(|(_, row)| row);
+        let mut summaries = rows.clone().filter(|it| it.is_summary());
+        let mut ordered_rows = rows.filter(|it| !has_wall_clock_term(it.created));
+        ordered_rows.any(|it| it.generation <= last_generation && it.created > resume.created)
+            && (summaries.clone().count() < MAX_SUMMARY_COUNT
+                || summaries.any(|it| it.created < resume.created))
     }
 
     fn build_revocation(&self, resume: Resume, snapshot: Epoch) -> Revocation {
@@ -127,6 +147,9 @@ impl Context<'_> {
         };
         if has_restarted || hello.ack_seq >= session.next_seq {
             return Ok(true);
+        }
+        if session.is_summary() {
+            return Ok(!hello.durable_epoch.is_exact && hello.ack_seq > session.ack_seq);
         }
         for seq in session.ack_seq + 1..=hello.ack_seq {
             let result = self.read_result(get_action_key(*number, seq))?;

@@ -12,7 +12,7 @@ use crate::api::{Context, Result};
 /// No history reaches this epoch, and the wall clock's terms passed it in 2004.
 const MIN_WALL_CLOCK_TERM: u64 = 1 << 52;
 
-fn has_wall_clock_term(id: ConnectionId) -> bool {
+pub(super) fn has_wall_clock_term(id: ConnectionId) -> bool {
     id.term >= MIN_WALL_CLOCK_TERM
 }
 
@@ -32,7 +32,7 @@ impl Context<'_> {
             && !has_wall_clock_term(caller.connection)
         {
             let sessions = self.list_sessions()?;
-            self.evict_sessions(row, &sessions);
+            self.evict_sessions(row, &sessions)?;
             let term = self.executor.lineage.get_current().first_epoch - 1;
             row.id = ConnectionId { term, counter: u64::MAX };
             row.evicted = row.id;
