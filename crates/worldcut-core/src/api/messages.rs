@@ -331,9 +331,12 @@ impl Context<'_> {
             None => return self.hold_refund(call_id),
             Some(Ok(reply_type)) => *reply_type,
             Some(Err(error)) => {
-                let error = error.clone();
+                let mut error = Error::clone(error);
                 // The caller must not conclude from the error that nothing has changed.
                 if staging.has_effects() {
+                    if matches!(self.origin, Origin::Action { .. }) {
+                        error = staging.progress.qualify_committed_error(error).truncate();
+                    }
                     staging.progress = staging.progress.max(Progress::CallerChanged);
                 }
                 return self.answer_origin(Err(&error));

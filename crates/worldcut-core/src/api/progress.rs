@@ -70,6 +70,15 @@ impl Progress {
         }
         Error::new(Error::INCOMPLETE, format!("a callee has committed, and then: {error}"))
     }
+
+    /// Like [`Self::qualify_error`], for the error reply of a step with effects. Those can be a
+    /// refund only if an earlier step had effects.
+    pub(super) fn qualify_committed_error(self, error: Error) -> Error {
+        if self >= Self::CallerChanged || !ENGINE_CODES.contains(&&*error.code) {
+            return error;
+        }
+        Error::new(Error::INCOMPLETE, format!("the handler has committed despite: {error}"))
+    }
 }
 
 /// Returns whether any step before the call `call_id` had effects, on any object of its chain.

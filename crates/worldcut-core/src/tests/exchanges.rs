@@ -147,3 +147,16 @@ fn a_caller_learns_whether_an_error_reply_has_committed_anything() {
         assert_eq!(world.get_balance(player, GOLD), INITIAL_AMOUNT - fee);
     }
 }
+
+#[test]
+fn an_error_reply_after_a_payment_never_says_that_the_action_had_no_effect() {
+    let (mut world, player, guild) = create_world();
+    world.game.add_action("apply", move |cx, Apply { fee }| {
+        cx.credit_assets(guild, Pocket::Main, &[Asset::Amount(GOLD, fee)])?;
+        cx.reply_error(Error::new(Error::OVERLOADED, "a later `send` has failed"))
+    });
+    for (fee, expected_code) in [(0, Error::OVERLOADED), (1, Error::INCOMPLETE)] {
+        let error = world.run_action(player, json!({"kind": "apply", "fee": fee})).unwrap_err();
+        assert_eq!((&*error.code, world.get_balance(guild, GOLD)), (expected_code, fee));
+    }
+}
