@@ -21,6 +21,15 @@ fn a_history_marks_a_revoked_payment_and_shows_no_refund() {
     };
     let [base_id, revoked_id] = [1, 30].map(pay_and_save);
     cluster.run_command(&format!("snapshot restore {base_id}"));
+    let get_last_entry = |since: &Value| {
+        let mut history = cluster.run_json(&format!("snapshot history {payer_id} --since {since}"));
+        history.as_array_mut().unwrap().pop().unwrap()
+    };
+    // The payer has not changed since the restore, and the last entry is still its current state.
+    for entry in [&base_id, &revoked_id].map(get_last_entry) {
+        assert_eq!(entry["object"]["gold"], payer["gold"].as_u64().unwrap() - 1);
+        assert_eq!(json!([entry["change"]["gold_change"], entry["revoked"]]), json!([0, false]));
+    }
     let last_id = pay_and_save(7);
     assert_eq!(list_payments(&base_id), json!([[-30, true], [-7, false]]));
     assert_eq!(list_payments(&revoked_id), json!([[-7, false]]));

@@ -12,11 +12,11 @@ use worldcut_protocol::lineage::Lineage;
 use super::Options;
 use super::inspect::format_change;
 use super::output::{format_table, format_time, print_result, start_progress};
-use crate::admin::{AdminClient, ObjectChange, ObjectRecord, ObjectState};
+use crate::admin::{AdminClient, ChangeKind, ObjectChange, ObjectRecord, ObjectState};
 
 /// Prints one row for the first snapshot, and for each later one in which `object` differs from its
 /// state in the nearest retained ancestor. A restore is therefore never shown as a change: it marks
-/// the rows that it has revoked.
+/// the rows that it has revoked. The last row is always the current state.
 pub(super) async fn print_history(
     admin: &AdminClient,
     options: &Options,
@@ -40,6 +40,7 @@ pub(super) async fn print_history(
     progress.set_length(ids.len() as u64);
     let mut states = BTreeMap::<Epoch, Option<ObjectState>>::new();
     let (mut entries, mut rows, mut kind) = (Vec::new(), Vec::new(), String::new());
+    let mut is_last_row_revoked = false;
     for id in progress.wrap_iter(ids.into_iter()) {
         let mut parent_id = find_ancestor(lineage, states.keys(), id);
         if parent_id.is_none() && !states.is_empty() {
@@ -55,14 +56,19 @@ pub(super) async fn print_history(
         let mut record = reader.find_object(object).await?;
         states.insert(id, record.as_ref().map(ObjectState::from));
         let parent = parent_id.and_then(|parent_id| states[&parent_id].as_ref());
-        let Some(change) = ObjectChange::compare_states(object, parent, states[&id].as_ref())
-        else {
-            continue;
-        };
+        let is_revoked = !lineage.is_ancestor(lineage.locate(id), lineage.locate(newest_id));
+        let (change, note) =
+            match ObjectChange::compare_states(object, parent, states[&id].as_ref()) {
+                Some(change) => (change, if is_revoked { "revoked by a restore" } else { "" }),
+                None if is_last_row_revoked && id == newest_id => (
+                    build_empty_change(object, &kind, record.is_some()),
+                    "current state after a restore",
+                ),
+                None => continue,
+            };
+        is_last_row_revoked = is_revoked;
         kind.clone_from(&change.kind);
         let unix_time_ms = reader.get_snapshot().unix_time_ms;
-        let is_revoked = !lineage.is_ancestor(lineage.locate(id), lineage.locate(newest_id));
-        let note = if is_revoked { "revoked by a restore" } else { "" }.to_owned();
         let [assets, gained, lost, tags] = format_change(&change);
         let gold = record.as_ref().map_or("destroyed".into(), |it| it.assets.gold.to_string());
         rows.push([
@@ -73,7 +79,7 @@ pub(super) async fn print_history(
             gained,
             lost,
             tags,
-            note,
+            note.into(),
         ]);
         let stored_types = reader.read_type_record(object.get_home()).await?;
         let components = record.as_mut().map(|it| take_components(game, &types, &stored_types, it));
@@ -100,6 +106,19 @@ pub(super) async fn print_history(
         format_table(header, rows)
     );
     print_result(options, entries, text)
+}
+
+fn build_empty_change(id: ObjectId, kind: &str, exists: bool) -> ObjectChange {
+    ObjectChange {
+        id,
+        kind: kind.into(),
+        change: if exists { ChangeKind::Modified } else { ChangeKind::Destroyed },
+        gold_change: 0,
+        currency_changes: BTreeMap::new(),
+        items_gained: Vec::new(),
+        items_lost: Vec::new(),
+        changed_tags: Vec::new(),
+    }
 }
 
 /// Returns the last of the ascending `candidates` from which snapshot `id` results by play alone.
