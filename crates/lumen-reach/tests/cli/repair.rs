@@ -151,10 +151,17 @@ fn a_component_above_the_size_of_a_client_frame_is_repaired() {
         TestCluster::start(&format!("{sizes} --set world.payload_sigma=0 --set world.objects=40"));
     let [character, _] = cluster.find_characters();
     let (id, before) = (get_id(&character), cluster.run_json("snapshot create")["id"].take());
-    let export = cluster.run_command(&format!("snapshot export {before}"));
-    let mut records = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    let record = records.find(|record| record["id"] == id).unwrap();
-    let is_large = |row: &&Value| row["base64"].as_str().unwrap().len() > 100_000;
-    let tag = &record["payload"].as_array().unwrap().iter().find(is_large).unwrap()["tag"];
-    cluster.run_command(&format!("repair component {id} --tag {tag} --from-snapshot {before}"));
+    let read_payload = || {
+        let now = cluster.run_json("snapshot create")["id"].take();
+        let mut history = cluster.run_json(&format!("snapshot history {id} --since {now}"));
+        history[0]["components"]["Payload"].take()
+    };
+    let expected = read_payload();
+    let rows = expected.as_object().unwrap().values();
+    assert!(rows.map(|row| row.as_array().unwrap().len()).sum::<usize>() > 75_000);
+    let rewrite = json!({"kind": "rewrite", "fraction": 1, "over_s": 0.1, "size_factor": 2});
+    cluster.connect_client("--actor 0 --operator").run_action(&rewrite);
+    wait_until(|| read_payload() != expected);
+    cluster.run_command(&format!("repair component {id} --tag 41 --from-snapshot {before}"));
+    assert!(read_payload() == expected);
 }

@@ -108,8 +108,11 @@ impl TestCluster {
     }
 
     pub fn connect_player(&self, character: &Value) -> Player {
-        let token =
-            self.run_command(&format!("token --actor {}", character["id"].as_str().unwrap()));
+        self.connect_client(&format!("--actor {}", character["id"].as_str().unwrap()))
+    }
+
+    pub fn connect_client(&self, token_options: &str) -> Player {
+        let token = self.run_command(&format!("token {token_options}"));
         let gateways = serde_json::from_value(self.run_json("status")["gateways"].take()).unwrap();
         let mut options = ClientOptions::new(gateways, token.trim().into());
         (options.resubmit_lost, options.connect_timeout) = (true, TIMEOUT);

@@ -219,3 +219,39 @@ fn a_continuation_is_not_lost_to_the_quarantine_of_a_first_message_that_it_sends
     world.run_ticks(2);
     assert_eq!(world.get_component(ObjectId(player.parse().unwrap()), ()), Ok(Name("Ada".into())));
 }
+
+#[test]
+fn the_suspended_first_message_of_a_destroyed_object_is_dropped() {
+    let mut world = create_world();
+    let player = create_player(&mut world, "Ada").unwrap();
+    world.set_quarantine::<SetUp>(true);
+    world.run_ticks(2);
+    world.run_handler(player, |cx| cx.destroy_object()).unwrap();
+    world.set_quarantine::<SetUp>(false);
+    world.run_ticks(2);
+    assert_eq!(count_objects(&mut world), [0; 3]);
+    assert!(read_events(&mut world).is_empty());
+}
+
+#[test]
+fn the_call_of_a_migrating_initializer_is_answered_once_despite_a_rollback() {
+    let mut world = create_world();
+    world.game.add_default_handler(|cx, FinishSignUp| cx.reply(()));
+    world.game.add_continuation(|cx, FinishSignUp, _: Result<()>| {
+        cx.mint_currency(GOLD, 1, 0)?;
+        cx.reply(())
+    });
+    let player = world.run_handler(CREATOR, |cx| {
+        cx.create_object_with("player", |cx| {
+            cx.mint_currency(GOLD, 10, 0)?;
+            cx.migrate_to(ShardId(2))?;
+            cx.call_then(CREATOR, FinishSignUp, &[Asset::All], FinishSignUp).map(drop)
+        })
+    });
+    world.take_snapshot();
+    world.run_ticks(2);
+    world.roll_back();
+    world.run_ticks(2);
+    assert_eq!(world.get_balance(player.unwrap(), GOLD), 11);
+    world.take_snapshot();
+}

@@ -19,25 +19,48 @@ use crate::server::Server;
 #[worldcut(tag = 1, reply = String, crate = crate::api)]
 struct Compute;
 
+/// Like [`Compute`], but a timer does the work.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 2, crate = crate::api)]
+struct ComputeLater;
+
 /// A server on a fake clock, with the test as the gateways of one actor.
 struct Fixture {
     server: Server,
     time_us: Arc<AtomicU64>,
     connection: ConnectionId,
+    action_json: &'static str,
+    /// The next handler takes this much longer, as if its thread were descheduled.
+    pause_us: Arc<AtomicU64>,
+    timer_count: Arc<AtomicU64>,
 }
 
 impl Fixture {
     fn new(action_cost_us: u64) -> Self {
         let (mut game, time_us) = (Game::new(Default::default()), Arc::new(AtomicU64::new(0)));
         let [handler_time_us, clock_time_us] = [time_us.clone(), time_us.clone()];
+        let [pause_us, timer_count] = <[Arc<AtomicU64>; 2]>::default();
+        let [next_pause_us, run_count] = [pause_us.clone(), timer_count.clone()];
         game.add_action("compute", move |cx, Compute| {
-            handler_time_us.fetch_add(action_cost_us, Relaxed);
+            handler_time_us.fetch_add(action_cost_us + next_pause_us.swap(0, Relaxed), Relaxed);
             cx.reply(String::new())
+        });
+        let timer_time_us = time_us.clone();
+        game.add_default_handler(move |cx, ComputeLater| {
+            timer_time_us.fetch_add(action_cost_us, Relaxed);
+            run_count.fetch_add(1, Relaxed);
+            cx.reply(())
+        });
+        game.add_action("compute_later", |cx, ComputeLater| {
+            cx.start_timer(1, ComputeLater);
+            cx.reply(())
         });
         let mut server = start_server(game);
         server.run.is_member = true;
         server.set_clock(Arc::new(move || Duration::from_micros(clock_time_us.load(Relaxed))));
-        Self { server, time_us, connection: ConnectionId { term: 1, counter: 0 } }
+        let (connection, action_json) =
+            (ConnectionId { term: 1, counter: 0 }, r#"{"kind":"compute"}"#);
+        Self { server, time_us, connection, action_json, pause_us, timer_count }
     }
 
     /// Starts a new session through the next of three gateways.
@@ -54,7 +77,7 @@ impl Fixture {
             principal,
             moved_from: None,
         };
-        let json = r#"{"kind":"compute"}"#;
+        let json = self.action_json;
         let actions = (1..=action_count).map(|seq| RequestKind::Action {
             seq,
             ack_seq: 0,
@@ -142,4 +165,33 @@ fn a_player_that_is_over_its_limit_attaches_at_once() {
     let events = fixture.run_for(5);
     assert!(events.iter().any(|it| matches!(it, EventKind::Attached { .. })), "{events:?}");
     assert!(!events.iter().any(|it| matches!(it, EventKind::Result { .. })), "{events:?}");
+}
+
+#[test]
+fn a_pause_of_the_server_inside_a_handler_does_not_block_its_player() {
+    for pause_ms in [100, 667, 1_500, 30_000] {
+        // A service has no time limit, so it waits only for the server.
+        let [player_ms, service_ms] = [Principal::Player, Principal::Service(1)].map(|principal| {
+            let mut fixture = Fixture::new(10);
+            fixture.pause_us.store(pause_ms * 1_000, Relaxed);
+            fixture.connect_and_submit(principal, 500);
+            let mut result_count = 0;
+            while result_count < 500 {
+                result_count += fixture.count_results(1);
+                assert!(fixture.time_us.load(Relaxed) < 60_000_000, "{result_count} results");
+            }
+            fixture.time_us.load(Relaxed) / 1_000
+        });
+        assert!(player_ms <= service_ms + 100, "{player_ms} ms after a pause of {pause_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "timers of 20 ms have run")]
+fn known_issue_the_timers_of_a_player_count_towards_its_share() {
+    let mut fixture = Fixture::new(20_000);
+    fixture.action_json = r#"{"kind":"compute_later"}"#;
+    fixture.run_connections(Principal::Player, 1);
+    let count = fixture.timer_count.load(Relaxed);
+    assert!(count <= 285, "{count} timers of 20 ms have run in 20 s");
 }
