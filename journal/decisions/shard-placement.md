@@ -36,3 +36,8 @@ of 512 MiB with pauses of 5 s: those stood in for a memory limit.
 With 15% of its messages lost, one simulated machine was left 1.9 s after the verdict, of which the preload took 15 ms. A delta had waited 250, 500 and
 1,000 ms for its retransmissions. A delta's timeout now stays at 250 ms for the first second. That changes only the tail: over 200 seeds, the time from the
 fault to the empty machine had a median of 2.2 s before and 2.25 s after, and a maximum of 3.3 and 3.2 s.
+
+## On real processes
+
+Seven machines with small shards ran on one overloaded host, in a `dev` build. One server delayed its messages by 250 ms, and two others were drained
+at its verdict. It was empty 1.89, 1.05 and 1.85 s after `status` showed the verdict, without a rollback. Large shards were not measured.

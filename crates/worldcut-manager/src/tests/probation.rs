@@ -93,3 +93,15 @@ fn a_drain_and_a_refill_wait_for_memory() {
     set_spare_memory(&mut cluster, 3, 4);
     cluster.run_until(30 * SECOND, |cluster| list_shard_counts(cluster) == [4; 4]);
 }
+
+/// The leader of a cold start has had no load report, so it takes every shard for empty.
+#[test]
+#[should_panic(expected = "shards went to machines without memory")]
+fn known_issue_a_cold_start_ignores_the_memory_limit() {
+    let mut cluster = launch_with_spare_memory([4; 4]);
+    cluster.kill_all();
+    cluster.start_all();
+    cluster.kill_node(to_server(3));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_shard_counts(&cluster), [4; 4], "shards went to machines without memory");
+}
