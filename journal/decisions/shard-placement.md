@@ -34,8 +34,8 @@ of 512 MiB with pauses of 5 s: those stood in for a memory limit.
 ## The last snapshot of a lossy machine
 
 With 15% of its messages lost, one simulated machine was left 1.9 s after the verdict, of which the preload took 15 ms. A delta had waited 250, 500 and
-1,000 ms for its retransmissions. A delta's timeout now stays at 250 ms for the first second. That changes only the tail: over 200 seeds, the time from the
-fault to the empty machine had a median of 2.2 s before and 2.25 s after, and a maximum of 3.3 and 3.2 s.
+1,000 ms for its retransmissions. I tried a timeout that stays at 250 ms for the first second (`f2d5673b`). Over 200 seeds, the time from the fault to the empty machine
+had a median of 2.2 s before and 2.25 s after, and a maximum of 3.3 and 3.2 s. It also made snapshots on rate-limited disks lag beyond their test's limit, so I removed it.
 
 ## On real processes
 

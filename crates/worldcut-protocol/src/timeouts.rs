@@ -33,7 +33,7 @@ pub const MIN_PEER_TIMEOUT: Duration = Duration::from_millis(1_050);
 pub const MARKER_TIMEOUT: Duration = HEARTBEAT_PERIOD;
 /// A store defers the acknowledgement of a delta that it reports to the leader by at most this.
 pub(crate) const WRITE_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(150);
-/// The first timeout of a write. Later ones grow, up to the maximum.
+/// The first timeout of a write. Later ones double, up to the maximum.
 pub const MIN_WRITE_TIMEOUT: Duration = Duration::from_millis(250);
 pub const MAX_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A snapshot completes without its slowest replica, so a store may trail it by this much before it

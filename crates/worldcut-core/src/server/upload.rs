@@ -99,10 +99,8 @@ impl Upload {
             self.record_progress(now);
         } else if first > 0 && now >= self.retransmit_at {
             (first, end) = (0, RETRANSMISSION_WINDOW);
-            // Every snapshot waits for a delta, so its timeout grows more slowly than a base's.
-            let timeout = self.get_stall(now) / if self.writes[0].is_bulk() { 1 } else { 4 };
             self.retransmit_at =
-                now + timeout.clamp(MIN_WRITE_TIMEOUT, MAX_WRITE_TIMEOUT) + self.transfer_time;
+                now + self.get_stall(now).min(MAX_WRITE_TIMEOUT) + self.transfer_time;
         }
         for (index, write) in self.writes.iter().enumerate().take(end).skip(first) {
             if self.writes.range(..index).map(count_bytes).sum::<usize>() >= WINDOW_BYTES {
