@@ -301,10 +301,10 @@ impl<'a> Branches<'a> {
             return Ok(());
         }
         Err(format!(
-            "{} cannot read the file `recovery`, which may have the last copy of the snapshots' names \
-             and the operators' changes; repair it, or give those up with \
+            "the snapshots' names and the operators' last changes may be only on {}, which are down or \
+             cannot read the file `recovery`; start or repair them, or give those up with \
              `manager recover --accept-data-loss`",
-            join_names(unread)
+            join_names(missing)
         ))
     }
 
