@@ -2,7 +2,7 @@
 
 use worldcut_protocol::ids::ShardId;
 use worldcut_protocol::protocol::Message;
-use worldcut_sim::{Location, RequestId, Simulation};
+use worldcut_sim::{Location, Plan, RequestId, Simulation};
 
 use crate::support::*;
 
@@ -52,7 +52,8 @@ fn sent_and_received_after_the_cut_the_object_is_in_the_source() -> Result {
 
 #[test]
 fn sent_after_the_cut_to_a_server_that_has_not_cut_the_object_forces_the_cut() -> Result {
-    let mut simulation = start_cluster(build_manual_plan())?;
+    // A mirror update would force the cut too.
+    let mut simulation = start_cluster(Plan { has_views: false, ..build_manual_plan() })?;
     let epoch = simulation.get_server_epoch(SERVERS[1]);
     simulation.hold_messages(|_, to, message| {
         to == SERVERS[1] && matches!(message, Message::Directive(_) | Message::SessionRequests(_))
