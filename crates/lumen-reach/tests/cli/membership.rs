@@ -185,7 +185,7 @@ fn shards_and_replicas_move_after_the_restore_that_follows_two_lost_disks() {
     let (id, payee) = lose_two_disks(&cluster, &["server-1"]);
     wait_until(|| cluster.run_command("status").contains("no store can supply"));
     cluster.run_command(&format!("snapshot restore {id} --yes"));
-    wait_until(|| !cluster.run_command("status").contains("quorum"));
+    wait_until(|| !cluster.run_command("status").contains("wait for a quorum"));
     cluster.run_command("server drain server-0");
     cluster.run_command("machine replace machine-2");
     assert_eq!(cluster.get_gold_gain(&payee), 0);
