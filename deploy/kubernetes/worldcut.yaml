@@ -18,8 +18,9 @@ spec:
   serviceName: worldcut
   replicas: 4 # the number of --hosts
   podManagementPolicy: Parallel
-  # Deleting a pod rolls the world back, unless `machine drain` came first.
-  updateStrategy: { type: OnDelete }
+  # SIGTERM drains a pod. The next one is replaced once this one has been ready for a while.
+  updateStrategy: { type: RollingUpdate }
+  minReadySeconds: 10
   selector:
     matchLabels: { app: worldcut }
   template:
@@ -27,6 +28,7 @@ spec:
       labels: { app: worldcut }
     spec:
       automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 40 # above failure.drain_timeout_ms
       securityContext: { runAsUser: 10000, runAsNonRoot: true, fsGroup: 10000 }
       affinity:
         podAntiAffinity:
@@ -49,6 +51,12 @@ spec:
             - name: POD_INDEX
               valueFrom:
                 fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
+          # There is no liveness probe: the supervisor restarts nodes, and killing a pod costs a rollback.
+          readinessProbe:
+            exec:
+              command: [sh, -c, 'worldcut --dir . machine ready "machine-$POD_INDEX"']
+            periodSeconds: 10
+            timeoutSeconds: 10
           # There is no CPU limit, because throttling delays ticks.
           resources:
             requests: { cpu: "4", memory: 8Gi }
@@ -61,12 +69,12 @@ spec:
         resources:
           requests: { storage: 300Gi } # retention uses up to two thirds
 ---
-# An eviction would roll the world back, so it waits for an operator.
+# An eviction waits until every other pod is ready.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
   name: worldcut
 spec:
-  maxUnavailable: 0
+  maxUnavailable: 1
   selector:
     matchLabels: { app: worldcut }

@@ -343,7 +343,10 @@ impl<'a> Evaluator<'a> {
             // The catalog is authoritative again, so the recovery has finished.
             AdminRequest::FinishRecovery(_) => Ok(Step::Reply(AdminReply::Done)),
             AdminRequest::StopMachine => Err("only a node's process can stop its machine".into()),
-            AdminRequest::GetStatus | AdminRequest::GetTopology | AdminRequest::ListSnapshots => {
+            AdminRequest::PrepareStop { .. }
+            | AdminRequest::GetStatus
+            | AdminRequest::GetTopology
+            | AdminRequest::ListSnapshots => {
                 unreachable!("the leader answers reads on arrival")
             }
         }

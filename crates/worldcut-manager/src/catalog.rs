@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::ids::{Epoch, Generation, NodeId, Tick};
+use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, Tick};
 use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{Conflict, RollbackInfo, SnapshotInfo};
@@ -112,6 +112,17 @@ impl Completion {
     }
 }
 
+/// A machine that has announced its stop, and has not returned. See [`super::planned_stops`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct PlannedStop {
+    /// Its processes at the announcement. Any other one proves that the machine has returned.
+    pub incarnations: BTreeMap<NodeId, Incarnation>,
+    /// The machine may stop its nodes.
+    pub is_released: bool,
+    /// If it was released because the whole world stops, a snapshot with every accepted action.
+    pub final_snapshot: Option<Epoch>,
+}
+
 /// An audit failure, or an inconsistency that a server reported.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Fault {
@@ -159,6 +170,7 @@ pub(super) enum Change {
     SetIdleTick(Tick),
     /// Drains a server, and adds it to [`Catalog::restart_drains`].
     DrainForRestart(NodeId),
+    SetPlannedStop(MachineIndex, Option<PlannedStop>),
     SetRestartLease(Option<MachineIndex>),
     /// See [`Catalog::with_checkpoint`].
     AdoptCheckpoint(Box<Catalog>),
@@ -196,6 +208,7 @@ pub(super) struct Catalog {
     pub restart_drains: BTreeSet<NodeId>,
     /// The one machine that `machine restart` may restart.
     pub restart_lease: Option<MachineIndex>,
+    pub planned_stops: BTreeMap<MachineIndex, PlannedStop>,
     /// The topology that replaces the placement's once the nodes that it omits are empty.
     pub target_topology: Option<Arc<Topology>>,
     /// The machines and nodes of every removal, so that their names are never used again.
@@ -286,6 +299,10 @@ impl Catalog {
                 self.drained.insert(server);
                 self.restart_drains.insert(server);
             }
+            Change::SetPlannedStop(machine, Some(stop)) => {
+                _ = self.planned_stops.insert(machine, stop)
+            }
+            Change::SetPlannedStop(machine, None) => _ = self.planned_stops.remove(&machine),
             Change::SetRestartLease(machine) => self.restart_lease = machine,
             Change::SetFatalBuilds(hashes) => self.fatal_builds = hashes,
             Change::SetForkedBranch(placement) => self.forked_branch = Some(placement),
@@ -441,7 +458,14 @@ impl Catalog {
 
     /// Returns whether `server` should have shards, unless it is on probation.
     pub(super) fn is_in_service(&self, server: NodeId) -> bool {
-        !self.drained.contains(&server) && !self.is_departing(server)
+        !self.drained.contains(&server) && !self.is_departing(server) && !self.is_stopping(server)
+    }
+
+    /// Returns whether the machine of `node` has a [`PlannedStop`].
+    pub(super) fn is_stopping(&self, node: NodeId) -> bool {
+        let placement = self.placement.as_ref().filter(|_| !self.planned_stops.is_empty());
+        let machine = placement.and_then(|placement| placement.topology.get_machine(node));
+        machine.is_some_and(|machine| self.planned_stops.contains_key(&machine))
     }
 }
 

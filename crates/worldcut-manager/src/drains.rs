@@ -10,7 +10,7 @@ use worldcut_protocol::replicas::Requirement;
 use super::join_names;
 use super::observations::LeaderContext;
 
-/// The stores on machines whose servers an operator has all drained.
+/// The stores on machines whose servers an operator has all drained, or that are stopping.
 pub(super) struct DrainedStores {
     stores: BTreeSet<NodeId>,
     /// The number of other stores that are up and stay in the cluster.
@@ -30,7 +30,9 @@ impl DrainedStores {
         };
         let machines = &list_machines(true) - &list_machines(false);
         let (stores, others): (BTreeSet<_>, BTreeSet<_>) = (topology.list_nodes(Role::Store))
-            .partition(|store| machines.contains(&topology.get_machine(*store)));
+            .partition(|store| {
+                machines.contains(&topology.get_machine(*store)) || catalog.is_stopping(*store)
+            });
         let others =
             others.into_iter().filter(|it| health.is_up(*it) && !catalog.is_departing(*it));
         Self { stores, other_count: others.count() }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::node::{Effects, NodeConfig, Time};
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState};
 use worldcut_protocol::protocol::control::Directive;
 use worldcut_protocol::protocol::probe::Probe;
 
@@ -28,6 +28,7 @@ use super::health::Health;
 use super::histories::LeaderId;
 use super::identity::Identity;
 use super::observations::Observations;
+use super::planned_stops::PlannedStops;
 use super::probation::Probations;
 use super::queries::Queries;
 use super::recovery::Recovery;
@@ -69,6 +70,7 @@ pub(super) struct Leader {
     groups: GroupMaintenance,
     deletion_proofs: DeletionProofs,
     handoffs: Handoffs,
+    planned_stops: PlannedStops,
     probations: Probations,
     splitter: Splitter,
     standbys: Standbys,
@@ -140,6 +142,7 @@ impl Leader {
             groups: GroupMaintenance::default(),
             deletion_proofs: DeletionProofs::default(),
             handoffs: Handoffs::default(),
+            planned_stops: PlannedStops::default(),
             probations: Probations::default(),
             splitter: Splitter::default(),
             standbys: Standbys::default(),
@@ -203,6 +206,9 @@ impl Leader {
             }
             (Role::Gateway, Message::TicketRequest { request_id, count }) => {
                 return self.tickets.add_request(from, request_id, count, raft_node);
+            }
+            (Role::Gateway, Message::AdminReply { reply: AdminReply::Suspended(it), .. }) => {
+                return self.planned_stops.record_suspension(from, it);
             }
             (_, Message::Probe(probe)) => return self.handle_probe(now, *probe, effects),
             (_, Message::AdminRequest { request_id, request }) => {
@@ -367,7 +373,7 @@ impl Leader {
     fn cut_if_due(&mut self, now: Time) -> Time {
         let Some(rounds) = &mut self.observed.rounds else { return Time::MAX };
         let interval = Duration::from_millis(self.observed.config.settings.snapshot.interval_ms);
-        let awaited_epoch = self.admin.awaited_epoch;
+        let awaited_epoch = self.admin.awaited_epoch.max(self.planned_stops.get_awaited_epoch());
         match rounds.get_next_cut_time(interval, self.requested_epoch.max(awaited_epoch)) {
             Some(time) if time <= now => {
                 rounds.announce_cut(now);
@@ -404,9 +410,10 @@ fn build_directive(
         idle_tick: catalog.idle_tick,
         min_interval_ms: rounds.pacer.get_min_interval().as_millis() as u32,
         rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
-        is_evacuating: (catalog.probations.keys())
-            .any(|server| catalog.is_on_probation(*server) && rounds.is_essential(*server)),
-
+        is_evacuating: placement.members.keys().any(|server| {
+            (catalog.is_on_probation(*server) || catalog.is_stopping(*server))
+                && rounds.is_essential(*server)
+        }),
         send_time,
     }
 }

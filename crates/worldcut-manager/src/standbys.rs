@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::settings::VOTER_COUNTS;
 use worldcut_protocol::topology::{MachineIndex, STANDBY_COUNT, Topology};
 
 use super::catalog::{Change, edit_placement};
@@ -95,7 +96,12 @@ fn choose_machine(
     };
     let managers = || topology.list_nodes(Role::Manager);
     let remaining =
-        managers().filter(|manager| is_in_contact(*manager) || has_live_machine(*manager));
+        Vec::from_iter(managers().filter(|it| is_in_contact(*it) || has_live_machine(*it)))
+            .into_iter();
+    // A stopping machine usually returns soon, so its manager is replaced only for the sake of a quorum.
+    let staying_count = remaining.clone().filter(|manager| !catalog.is_stopping(*manager)).count();
+    let remaining =
+        remaining.filter(|it| staying_count >= *VOTER_COUNTS.start() || !catalog.is_stopping(*it));
     let get_rack = |machine: MachineIndex| topology.machines[&machine].rack;
     let machines = BTreeSet::from_iter(remaining.map(get_machine));
     let mut rack_counts = BTreeMap::<u32, usize>::new();
@@ -104,7 +110,7 @@ fn choose_machine(
     let machine = topology
         .list_nodes(Role::Store)
         .filter(|store| health.is_writable(*store) && health.is_responsive(*store))
-        .filter(|store| allocator.allows_manager_beside(*store))
+        .filter(|store| allocator.allows_manager_beside(*store) && !catalog.is_stopping(*store))
         .map(get_machine)
         .filter(|machine| managers().all(|manager| get_machine(manager) != *machine))
         .min_by_key(|machine| count_in_rack(*machine))?;

@@ -66,6 +66,8 @@ define_section!(SnapshotSettings {
 define_section!(FailureSettings {
     /// A node that is silent for this long is lost.
     timeout_ms: u64 = DEFAULT_FAILURE_TIMEOUT.as_millis() as u64,
+    /// After SIGTERM, a machine stops within this time even if it has not been drained.
+    drain_timeout_ms: u64 = 25_000,
 });
 
 impl FailureSettings {

@@ -24,6 +24,7 @@ mod random;
 mod scale;
 mod simulation;
 mod statistics;
+mod supervision;
 mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -39,6 +40,7 @@ pub use random::Latency;
 pub use scale::{ScaleEvent, ScaleOptions, ScaleReport, Volume, measure_scale};
 pub use simulation::{LIVENESS_TIMEOUT, Simulation};
 pub use statistics::Statistics;
+pub use supervision::{SimulatedHost, SupervisedCluster};
 pub use workload::OperationKind;
 
 /// Runs `plan` to its end. A panic of a node is a [`Check::NodeInvariant`] violation.

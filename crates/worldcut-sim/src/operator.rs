@@ -23,6 +23,8 @@ pub(crate) struct Operator {
     pub replies: BTreeMap<RequestId, AdminReply>,
     /// The answers to [`Self::poll_nodes`].
     pub poll_replies: BTreeMap<NodeId, AdminReply>,
+    /// The answers to each request id of [`Self::start_node_query`].
+    pub node_replies: BTreeMap<RequestId, BTreeMap<NodeId, AdminReply>>,
     last_request_id: RequestId,
     /// The id of the requests of [`Self::poll_nodes`].
     poll_id: RequestId,
@@ -53,6 +55,13 @@ impl Operator {
         cluster.queue.schedule_event(retry_time, Event::AdminRetry(request_id));
     }
 
+    /// Returns the id for a request that several nodes answer.
+    pub fn start_node_query(&mut self) -> RequestId {
+        self.last_request_id += 1;
+        self.node_replies.insert(self.last_request_id, BTreeMap::new());
+        self.last_request_id
+    }
+
     pub fn cancel_requests(&mut self) {
         self.pending.clear();
     }
@@ -74,6 +83,9 @@ impl Operator {
     /// An operator does not give up on a topology change, because it has started the new nodes.
     pub fn handle_message(&mut self, from: NodeId, message: Message, cluster: &mut Cluster) {
         let Message::AdminReply { request_id, reply } = message else { return };
+        if let Some(replies) = self.node_replies.get_mut(&request_id) {
+            return drop(replies.insert(from, reply));
+        }
         match (self.pending.get(&request_id), &reply) {
             _ if request_id == self.poll_id => return drop(self.poll_replies.insert(from, reply)),
             (None, _) | (_, AdminReply::NotLeader { .. } | AdminReply::Pending { .. }) => return,

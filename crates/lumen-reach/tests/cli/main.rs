@@ -24,6 +24,7 @@ mod snapshots;
 mod streams;
 mod supervision;
 mod support;
+mod termination;
 mod upgrade;
 mod zones;
 

@@ -57,6 +57,15 @@ impl RaftNode {
         self.list_voters().into_iter().filter(is_settled).collect()
     }
 
+    /// Returns the managers that a commit or a restart may need. Until a membership change is
+    /// settled, that includes former voters.
+    pub(crate) fn list_needed_managers(&self) -> BTreeSet<NodeId> {
+        match self.last_change {
+            Some(_) => self.list_members(),
+            None => self.list_voters().into_iter().collect(),
+        }
+    }
+
     /// Proposes the next step towards a membership of `managers`, if the leader can propose.
     pub(crate) fn update_membership(
         &mut self,
@@ -77,6 +86,7 @@ impl RaftNode {
         let describe_member = |id: NodeId| Member {
             is_voter: voters.contains(&id),
             is_removed: !managers.contains(&id),
+            is_stopping: self.catalog.is_stopping(id),
             is_in_contact: self.is_in_contact(now, id),
             is_current: id == leader || self.is_current(now, id),
             silence: self.get_silence(now, id),

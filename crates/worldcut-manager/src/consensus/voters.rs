@@ -21,6 +21,8 @@ pub(super) struct Member {
     pub is_voter: bool,
     /// It is no longer in the topology, or is about to leave it.
     pub is_removed: bool,
+    /// Its machine has announced a stop.
+    pub is_stopping: bool,
     pub is_in_contact: bool,
     /// It is in contact, and has nearly every entry.
     pub is_current: bool,
@@ -44,7 +46,8 @@ impl VoterPlanner<'_> {
     }
 
     fn list_successors(&self) -> impl Iterator<Item = NodeId> + Clone {
-        let is_ready = |it: &Member| !it.is_voter && !it.is_removed && it.is_current;
+        let is_ready =
+            |it: &Member| !it.is_voter && !it.is_removed && !it.is_stopping && it.is_current;
         self.members.iter().filter(move |(_, member)| is_ready(member)).map(|(id, _)| *id)
     }
 
@@ -75,7 +78,15 @@ impl VoterPlanner<'_> {
     /// A dead voter uses up the one absence that the restart rule tolerates. So it is demoted before
     /// its successor is promoted, and also without a successor.
     fn is_departing(&self, voter: NodeId) -> bool {
-        let Member { is_removed, silence, .. } = self.members[&voter];
+        let Member { is_removed, is_stopping, silence, .. } = self.members[&voter];
+        // A demotion gains nothing unless two other managers can go on without the stopping ones.
+        let can_stay = |it: &&Member| it.is_in_contact && !it.is_stopping && !it.is_removed;
+        if is_stopping
+            && self.list_voters().count() > 2
+            && self.members.values().filter(can_stay).count() >= 2
+        {
+            return true;
+        }
         let has_successor = self.list_successors().next().is_some();
         let remaining_count = self.list_voters().count() - 1 + usize::from(has_successor);
         let is_silent_too = |it: &Member| {
@@ -99,7 +110,9 @@ impl VoterPlanner<'_> {
             let is_silent = !self.members[voter].is_in_contact;
             (is_silent, self.count_colocated(*voter, *voter), *voter != self.leader)
         });
-        let departing = demotable.clone().find(|voter| self.is_departing(*voter));
+        let departing = demotable.clone().filter(|voter| self.is_departing(*voter));
+        // The leader is last, so that its successor is not a departing voter too.
+        let departing = departing.min_by_key(|voter| *voter == self.leader);
         departing.or(surplus.filter(|_| self.list_voters().count() > self.get_voter_count()))
     }
 

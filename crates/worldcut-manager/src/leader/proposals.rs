@@ -114,6 +114,11 @@ impl Leader {
         if self.observed.staleness.is_some() {
             return None;
         }
+        let context = self.observed.get_context(catalog).filter(|_| !catalog.needs_reconstruction);
+        if let Some(changes) = context.and_then(|it| self.planned_stops.plan_marks(it)) {
+            self.next_reconciliation_time = now;
+            return Some(changes);
+        }
         let changes = self.recovery.plan_changes(&self.observed, catalog, &self.options);
         // The command repeats its choice while it runs. One that has ended must decide nothing.
         self.recovery.choice = None;
@@ -137,6 +142,15 @@ impl Leader {
         if is_steady {
             let orders = self.splitter.plan_orders(context).into_iter();
             effects.sends.extend(orders.map(|order| splitter::address_order(context, order)));
+        }
+        if is_steady
+            && let Some(changes) = self.planned_stops.plan_releases(
+                context,
+                &raft_node.list_needed_managers(),
+                effects,
+            )
+        {
+            return Some(changes);
         }
         let splitting = &self.splitter.affected_servers;
         self.handoffs.links.reconcile(context);

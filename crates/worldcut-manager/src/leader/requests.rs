@@ -80,6 +80,13 @@ impl Leader {
                 }
                 Some(AdminReply::Status(Box::new(status)))
             }
+            AdminRequest::PrepareStop { machine } => {
+                Some(AdminReply::StopProgress(self.planned_stops.handle_request(
+                    machine,
+                    &raft_node.catalog,
+                    observed.health.clock,
+                )))
+            }
             AdminRequest::ListSnapshots => {
                 Some(AdminReply::Snapshots(retention::list_snapshots(&raft_node.catalog)))
             }

@@ -208,7 +208,10 @@ fn classify_copies(
     copying.sort_by_key(|store| {
         Reverse((health.is_writable(*store), get_usage(context, index, *store).byte_count))
     });
-    let intact_count = intact.iter().filter(|store| health.is_writable(**store)).count();
+    let intact_count = intact
+        .iter()
+        .filter(|store| health.is_writable(**store) && !context.catalog.is_stopping(**store))
+        .count();
     let classes =
         (intact_count..).map(|count| get_copy_class(context, drained_stores, group, count));
     copying.into_iter().zip(classes).collect()

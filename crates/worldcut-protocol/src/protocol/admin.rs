@@ -95,6 +95,9 @@ pub enum AdminRequest {
     /// Like [`super::Message::Stop`], for any node. It first answers `Done`, once no supervisor can
     /// restart a node of its machine.
     StopMachine,
+    /// Announces that `machine` is about to stop. Answered at once by `StopProgress`. The announcement
+    /// expires if the machine keeps running and does not repeat it.
+    PrepareStop { machine: MachineIndex },
 }
 
 impl AdminRequest {
@@ -114,8 +117,20 @@ impl AdminRequest {
                 | Self::AwaitRestore { .. }
                 | Self::ListRemovedNodes
                 | Self::RestartLease { .. }
+                | Self::PrepareStop { .. }
         )
     }
+}
+
+/// Whether a machine that has sent [`AdminRequest::PrepareStop`] may stop.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StopProgress {
+    /// Its stop may cause a rollback.
+    Draining { reason: String },
+    /// It has no shard, but a quorum needs its manager or its store.
+    Needed { reason: String },
+    /// It may stop. With a `final_snapshot`, which has every accepted action, the whole world stops.
+    Released { final_snapshot: Option<Epoch> },
 }
 
 /// At most one machine has the restart lease. `UndrainServer` for its servers waits until it ends.
@@ -176,6 +191,7 @@ pub enum AdminReply {
     RemovedNodes(Arc<Topology>),
     /// A gateway's answer to `SuspendClients`.
     Suspended(Suspension),
+    StopProgress(StopProgress),
     /// A node's answer to `Trust`: all that it has saved.
     Trust(Box<super::trust::Trust>),
     /// The `transport.mode` and `transport.relay_count` of a process, and whether it has ever

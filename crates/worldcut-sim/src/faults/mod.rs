@@ -256,7 +256,7 @@ impl Simulation {
         restore_hidden_files(self.cluster.get_disk(node));
     }
 
-    fn stop_node(&mut self, node: NodeId, mode: StopMode, duration: Duration) {
+    pub(crate) fn stop_node(&mut self, node: NodeId, mode: StopMode, duration: Duration) {
         let start_time = self.get_time() + duration;
         self.cluster.stop_node(node, mode, start_time);
         self.checker.ticks.record_interruption(node);

@@ -15,6 +15,7 @@ mod managers;
 mod origins;
 mod outages;
 mod partitions;
+mod procedures;
 mod quarantines;
 mod reads;
 mod regressions;

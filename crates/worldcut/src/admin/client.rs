@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{
-    AdminReply, AdminRequest, ClusterState, ClusterStatus, RecoveryChoice, SnapshotInfo, Suspension,
+    AdminReply, AdminRequest, ClusterState, ClusterStatus, RecoveryChoice, SnapshotInfo,
 };
 use worldcut_protocol::protocol::trust::Trust;
 use worldcut_protocol::quarantine::HandlerReport;
@@ -33,15 +33,6 @@ const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_mins(10);
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(super) struct Rejection(String);
-
-/// What a gateway has answered to a request to suspend its clients.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum GatewayState {
-    Suspended(Suspension),
-    /// Its host has refused the connection.
-    Stopped,
-    Silent,
-}
 
 /// Finds the leader, and repeats each request until it has the answer.
 ///
@@ -146,14 +137,6 @@ impl AdminClient {
         self.wait_until_done(AdminRequest::AwaitRestore { id }).await
     }
 
-    /// Returns the machines and nodes that have been removed from the topology.
-    pub(crate) async fn list_removed_nodes(&self) -> Result<Arc<Topology>> {
-        match self.send_unless_blocked(AdminRequest::ListRemovedNodes).await? {
-            AdminReply::RemovedNodes(removed) => Ok(removed),
-            reply => Err(describe_unexpected(reply)),
-        }
-    }
-
     /// Waits until every shard has moved off `server`.
     pub async fn drain_server(&self, server: NodeId) -> Result<()> {
         self.wait_until_done(AdminRequest::DrainServer { server }).await
@@ -214,32 +197,6 @@ impl AdminClient {
         expect_done(self.send_request(AdminRequest::FinishRecovery(choice)).await?)
     }
 
-    /// Like [`Self::collect_replies`], with [`AdminRequest::StopMachine`].
-    pub(crate) async fn stop_machines(
-        &self,
-        nodes: Vec<NodeId>,
-    ) -> BTreeMap<NodeId, Option<AdminReply>> {
-        let build =
-            |request_id| Message::AdminRequest { request_id, request: AdminRequest::StopMachine };
-        self.collect_replies(nodes, build).await
-    }
-
-    /// Asks `nodes` to exit, and returns those that were not seen to have exited in the timeout.
-    pub(crate) async fn stop_nodes(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
-        let mut mailbox = self.connection.open_mailbox();
-        let start = Instant::now();
-        while !nodes.is_empty() && start.elapsed() < self.timeout {
-            nodes.iter().for_each(|node| self.connection.send(*node, Message::Stop));
-            let round_end = Instant::now() + REPEAT_PERIOD;
-            while let Ok(incoming) = timeout_at(round_end, mailbox.receive()).await {
-                if let Incoming::Refusal(stopped) = incoming {
-                    nodes.retain(|node| *node != stopped);
-                }
-            }
-        }
-        nodes
-    }
-
     /// Sends `trust` to `nodes`, and returns the merged trust of each that saves it in the timeout.
     pub(crate) async fn exchange_trust(
         &self,
@@ -257,22 +214,6 @@ impl AdminClient {
     /// Returns why the last handshake with a manager has failed, if a certificate was the cause.
     pub(crate) fn find_rejection(&self) -> Option<CertificateRejection> {
         self.connection.find_rejection()
-    }
-
-    /// Makes `gateways` serve no client for `duration`.
-    pub(crate) async fn suspend_clients(
-        &self,
-        gateways: Vec<NodeId>,
-        duration: Duration,
-    ) -> BTreeMap<NodeId, GatewayState> {
-        let build = |request_id| Message::SuspendClients { request_id, duration };
-        let replies = self.collect_replies(gateways.clone(), build).await;
-        let get_state = |gateway| match replies.get(&gateway) {
-            Some(Some(AdminReply::Suspended(suspension))) => GatewayState::Suspended(*suspension),
-            Some(None) => GatewayState::Stopped,
-            _ => GatewayState::Silent,
-        };
-        gateways.into_iter().map(|gateway| (gateway, get_state(gateway))).collect()
     }
 
     /// Returns those of `nodes` that answer in the timeout, in the order of their names.
@@ -293,7 +234,7 @@ impl AdminClient {
 
     /// Repeats a request to each of `nodes`, and returns the first reply of each, or `None` for one
     /// that is not running. It omits those that have timed out.
-    async fn collect_replies(
+    pub(crate) async fn collect_replies(
         &self,
         mut nodes: Vec<NodeId>,
         build_request: impl FnOnce(u64) -> Message,
@@ -329,7 +270,7 @@ impl AdminClient {
         expect_done(self.send_unless_blocked(request).await?)
     }
 
-    async fn send_unless_blocked(&self, request: AdminRequest) -> Result<AdminReply> {
+    pub(crate) async fn send_unless_blocked(&self, request: AdminRequest) -> Result<AdminReply> {
         tokio::select! {
             reply = self.send_request(request) => reply,
             Err(error) = self.fail_when_blocked() => Err(error),

@@ -19,7 +19,6 @@ mod reports;
 mod verify;
 
 pub use client::AdminClient;
-pub(crate) use client::GatewayState;
 pub use diff::{ChangeKind, ObjectChange, ObjectState};
 pub(crate) use http::build_router;
 pub use ledger::{LedgerLine, RepairedComponent, WorldLedger};

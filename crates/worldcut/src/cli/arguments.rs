@@ -287,6 +287,14 @@ pub(super) enum MachineCommand {
         /// Also run a standby manager
         #[arg(long)]
         manager: bool,
+        /// Run no store, so that adding and removing the machine moves no replica
+        #[arg(long, conflicts_with = "manager")]
+        no_store: bool,
+    },
+    /// Exit with 0 if this machine is in service, so that the next one may stop
+    Ready {
+        #[arg(value_parser = parse_machine)]
+        name: MachineIndex,
     },
     /// Restart this machine's nodes without a rollback; run it on each machine in turn
     Restart {

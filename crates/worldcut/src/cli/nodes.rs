@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use serde_json::json;
 use worldcut_core::api::Game;
+use worldcut_operations::membership::{finish_replacement, start_replacement};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::admin::RecoveryChoice;
 use worldcut_protocol::protocol::session::Principal;
@@ -17,7 +18,9 @@ use super::arguments::{
 use super::output::{format_table, print_result, start_progress};
 use super::{Options, drains, handlers, inspect, repair, snapshots, zones};
 use crate::admin::AdminClient;
-use crate::cluster::{Cluster, NodeDetails, NodeReport, Status, format_machine};
+use crate::cluster::{
+    Cluster, CommandEnvironment, NodeDetails, NodeReport, Status, format_machine,
+};
 
 pub(super) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(45);
 /// How long `node start` waits for the node to report to the leader. There may be no leader.
@@ -183,8 +186,8 @@ fn find_emptiest_local_machine(cluster: &Cluster) -> Option<MachineIndex> {
         let servers = topology.list_nodes(Role::Server);
         servers.filter(|server| topology.get_machine(*server) == Some(*machine)).count()
     };
-    let stores = topology.list_nodes(Role::Store).filter(|store| cluster.is_local(*store));
-    stores.filter_map(|store| topology.get_machine(store)).min_by_key(count_servers)
+    let gateways = topology.list_nodes(Role::Gateway).filter(|it| cluster.is_local(*it));
+    gateways.filter_map(|gateway| topology.get_machine(gateway)).min_by_key(count_servers)
 }
 
 async fn run_machine_command(
@@ -206,14 +209,19 @@ async fn run_machine_command(
     };
     let report_moves = || admin.with_progress(start_progress("moving shards and replicas"));
     let (machine, verb) = match command {
-        MachineCommand::Add { host, zone, rack, servers, manager } => {
-            let mut roles = vec![Role::Store, Role::Gateway];
+        MachineCommand::Add { host, zone, rack, servers, manager, no_store } => {
+            let mut roles = Vec::from_iter((!no_store).then_some(Role::Store));
+            roles.push(Role::Gateway);
             roles.extend(std::iter::repeat_n(Role::Server, servers.into()));
             roles.extend(manager.then_some(Role::Manager));
             let rack = cluster.resolve_rack(zone.as_deref(), rack)?;
             let machine = cluster.add_machine(admin, host.as_deref(), rack, &roles).await?;
             print_start_note(machine, host.as_deref());
             (machine, "Added".to_owned())
+        }
+        MachineCommand::Ready { name } => {
+            cluster.check_readiness(admin, name).await?;
+            (name, "Ready:".to_owned())
         }
         MachineCommand::Restart { name, timeout } => {
             inspect::check_rolling_upgrade(admin, build_game()?).await?;
@@ -242,10 +250,13 @@ async fn run_machine_command(
         }
         MachineCommand::Readdress { hosts } => return set_hosts(cluster, options, &hosts),
         MachineCommand::Replace { name, host } => {
-            let replacement = cluster.start_replacement(admin, name, host.as_deref()).await?;
+            let replacement =
+                start_replacement(&CommandEnvironment::new(cluster, admin), name, host.as_deref())
+                    .await?;
             let machine = replacement.successor;
             print_start_note(machine, host.as_deref());
-            cluster.finish_replacement(&report_moves(), replacement).await?;
+            finish_replacement(&CommandEnvironment::new(cluster, &report_moves()), replacement)
+                .await?;
             (machine, format!("Replaced {} with", format_machine(name)))
         }
     };

@@ -1,15 +1,19 @@
 //! The signals of a supervisor's process, in the foreground or in the background.
 
 use std::io::{self, IsTerminal};
+use std::time::Duration;
 
 use anyhow::Result;
+use serde_json::json;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use worldcut_operations::supervisor::SupervisorOptions;
+use worldcut_operations::termination::terminate_machine;
 use worldcut_protocol::topology::MachineIndex;
 
+use super::output::print_result;
 use super::{Options, nodes};
-use crate::cluster::Cluster;
 use crate::cluster::supervisor::{RELEASE_SIGNAL, SupervisorHandle};
+use crate::cluster::{Cluster, CommandEnvironment, format_machine};
 
 #[derive(clap::Args)]
 pub(super) struct SuperviseArguments {
@@ -92,7 +96,31 @@ impl Signals {
         };
         supervisor.begin_termination();
         let admin = cluster.connect_admin().await?;
-        result
-            .and(nodes::run_down(cluster, &admin, options, machine, nodes::SHUTDOWN_TIMEOUT).await)
+        let Some(index) = machine else {
+            return result.and(
+                nodes::run_down(cluster, &admin, options, None, nodes::SHUTDOWN_TIMEOUT).await,
+            );
+        };
+        let name = format_machine(index);
+        tracing::info!("draining {name}; SIGINT stops it at once");
+        let timeout =
+            Duration::from_millis(cluster.get_config().get_settings().failure.drain_timeout_ms);
+        let environment = CommandEnvironment::new(cluster, &admin);
+        // A signal to the process group arrives again through `run-machine`, so SIGTERM has no further effect.
+        let stopped = tokio::select! {
+            biased;
+            stopped = terminate_machine(&environment, index, timeout) => stopped,
+            () = wait_for_release => return result,
+            () = supervisor.wait_for_exit() => return result,
+            _ = interrupt.recv() => cluster.stop_local_machines(machine).map(|()| None),
+        };
+        result.and(stopped.and_then(|id| {
+            let suffix = id.map(|id| format!(" after snapshot {id}")).unwrap_or_default();
+            print_result(
+                options,
+                json!({"name": name, "final_snapshot": id}),
+                format!("Stopped {name}{suffix}."),
+            )
+        }))
     }
 }

@@ -220,8 +220,9 @@ async fn restore_once(cluster: &Cluster, admin: &AdminClient, id: Epoch) -> Resu
 
 /// Runs `up` in this process, and polls `task` once the world takes actions.
 ///
-/// When `task` ends, or on SIGINT or SIGTERM, it runs `down`, for [`UpOptions::machine`] if that is
-/// set. It also returns when another process runs `up` or `down`. Once it supervises, it only logs an
+/// When `task` ends, or on SIGINT or SIGTERM, it runs `down`, or drains and stops
+/// [`UpOptions::machine`] if that is set.
+/// It also returns when another process runs `up` or `down`. Once it supervises, it only logs an
 /// error of its own or of one node, since a service manager would kill the nodes if it exited.
 pub async fn run_foreground(
     cluster: &Cluster,

@@ -109,8 +109,8 @@ impl Cluster {
         }
     }
 
-    /// Returns whether a machine other than `machine` seems not to have been started. Every machine
-    /// has a store, which answers with or without a leader.
+    /// Returns whether a machine other than `machine` seems not to have been started. It asks the
+    /// stores, which answer with or without a leader.
     pub(crate) async fn is_other_machine_down(
         &self,
         admin: &AdminClient,

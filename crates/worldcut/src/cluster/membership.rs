@@ -8,21 +8,18 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tokio::time::sleep;
 use worldcut_manager::NodeAllocator;
+use worldcut_operations::membership::change_topology;
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::placement::Placement;
-use worldcut_protocol::protocol::admin::Conflict;
 use worldcut_protocol::protocol::trust::CertificateRole;
 use worldcut_protocol::topology::{Machine, MachineIndex, NodeAddress, Topology};
 
 use super::ports::PortAllocator;
-use super::shutdown::MachineStop;
-use super::{Cluster, LOOPBACK_HOST, check_host, format_machine};
+use super::{Cluster, CommandEnvironment, LOOPBACK_HOST, check_host, format_machine};
 use crate::admin::{AdminClient, require_placement};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
-/// How long the nodes of a removed machine have to exit.
-const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCAL_JOIN_TIMEOUT: Duration = Duration::from_mins(2);
 const REMOTE_JOIN_TIMEOUT: Duration = Duration::from_hours(1);
 
@@ -57,7 +54,7 @@ impl Cluster {
         self.list_nodes(Some(machine))?;
         let is_local = self.has_local_node(machine);
         let add = |topology: &mut Topology| self.allocate_nodes(topology, machine, &[Role::Server]);
-        let nodes = self.change_topology(admin, add).await?;
+        let nodes = change_topology(&CommandEnvironment::new(self, admin), add).await?;
         if is_local {
             self.start_nodes(&nodes)?;
             self.wait_until_up(admin, &nodes).await?;
@@ -85,7 +82,7 @@ impl Cluster {
                 .insert(machine, Machine { host: host.unwrap_or(LOOPBACK_HOST).into(), rack });
             Ok((machine, self.allocate_nodes(topology, machine, roles)?))
         };
-        let (machine, nodes) = self.change_topology(admin, add).await?;
+        let (machine, nodes) = change_topology(&CommandEnvironment::new(self, admin), add).await?;
         if host.is_none() {
             self.start_nodes(&nodes)?;
             self.wait_until_up(admin, &nodes).await?;
@@ -107,28 +104,6 @@ impl Cluster {
                 || self.is_local(store) && !known.nodes.contains_key(&store)
         };
         (first..).find(|index| !was_used(index)).expect("it is unbounded")
-    }
-
-    /// Commits `edit` to the current topology. Other commands change that too, and so does the leader,
-    /// so an edit that loses to another change is applied again.
-    ///
-    /// `edit` also sees the removed machines and nodes, so that it does not reuse their names.
-    async fn change_topology<T>(
-        &self,
-        admin: &AdminClient,
-        edit: impl Fn(&mut Topology) -> Result<T>,
-    ) -> Result<T> {
-        loop {
-            let old = self.refresh_topology(admin).await?.topology.clone();
-            let removed = admin.list_removed_nodes().await?;
-            let mut known = Topology::clone(&removed).union(&old);
-            let value = edit(&mut known)?;
-            match admin.set_topology(old, Arc::new(known.difference(&removed))).await {
-                Ok(()) => return self.refresh_topology(admin).await.map(|_| value),
-                Err(error) if error.is::<Conflict>() => sleep(POLL_PERIOD).await,
-                Err(error) => return Err(error),
-            }
-        }
     }
 
     /// Adds to `topology` one node on `machine` for each of `roles`, with an unused name and ports.
@@ -181,47 +156,6 @@ impl Cluster {
             );
             sleep(POLL_PERIOD).await;
         }
-    }
-
-    /// Moves every shard, replica and vote off `machine`, stops its nodes, and revokes its
-    /// certificates. The data directories stay. A repeat finishes what an interrupted call has left.
-    pub async fn remove_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
-        let topology = self.refresh_topology(admin).await?.topology.clone();
-        let mut is_down = false;
-        if topology.machines.contains_key(&machine) {
-            let (prober, nodes) =
-                (admin.with_timeout(STOP_TIMEOUT), self.list_nodes(Some(machine))?);
-            is_down =
-                !self.has_local_node(machine) && prober.list_answering(nodes).await.is_empty();
-            self.warn_of_operator_certificate(admin, machine).await?;
-            let remove = |topology: &mut Topology| {
-                topology.machines.remove(&machine);
-                topology.nodes.retain(|_, address| address.machine != machine);
-                Ok(())
-            };
-            for role in [Role::Manager, Role::Server, Role::Store, Role::Gateway] {
-                ensure!(
-                    topology
-                        .list_nodes(role)
-                        .any(|node| topology.get_machine(node) != Some(machine)),
-                    "{} has the last {}",
-                    format_machine(machine),
-                    role.get_name()
-                );
-            }
-            self.change_topology(admin, remove).await?;
-        }
-        let (name, removed) = (format_machine(machine), admin.list_removed_nodes().await?);
-        ensure!(removed.machines.contains_key(&machine), "the cluster has no {name}");
-        let old_admin =
-            AdminClient::new(removed.clone(), &self.credentials).with_timeout(STOP_TIMEOUT);
-        let mut stop = MachineStop::new(self, &old_admin, removed, Some(machine));
-        stop.stop_nodes(|_| true).await?;
-        // A machine that the leader has stopped cannot be told from one that has crashed meanwhile.
-        let result = stop.finish().await;
-        let result = if is_down { result } else { stop.check_reachable() };
-        result.unwrap_or_else(|error| tracing::warn!("{name} is removed; {error}"));
-        self.revoke_certificates(&name).await
     }
 
     /// Migrates `object` to a shard of `server`, and returns a snapshot in which that is durable.

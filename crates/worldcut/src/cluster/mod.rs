@@ -12,6 +12,7 @@ mod creation;
 pub(crate) mod destruction;
 mod directory;
 mod engine_version;
+mod environment;
 mod handlers;
 mod identity;
 mod lifecycle;
@@ -20,14 +21,13 @@ mod lock;
 mod membership;
 mod node;
 mod node_configs;
+mod operations;
 mod origin;
 mod ports;
 mod recovery;
 mod replaced_secrets;
-mod replacement;
 mod restart;
 mod routing;
-mod shutdown;
 mod splits;
 mod status;
 pub(crate) mod supervisor;
@@ -44,6 +44,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 pub use availability_zones::ZoneLossReport;
 pub use config::{Config, Shape};
+pub(crate) use environment::CommandEnvironment;
 pub use handlers::HandlerSummary;
 pub(crate) use lifecycle::Readiness;
 pub(crate) use node::{NodeOptions, NodeProcess};
@@ -53,6 +54,8 @@ pub use status::{NodeDetails, NodeReport, State, Status};
 pub use trace::{AwaitedStep, SlowSnapshot, TraceReport};
 use worldcut_client::ClientOptions;
 use worldcut_core::gateway::format_gateway_url;
+pub use worldcut_operations::format_machine;
+pub(crate) use worldcut_operations::membership::LOOPBACK_HOST;
 use worldcut_protocol::ids::{NodeId, ObjectId, Role};
 use worldcut_protocol::protocol::session::Principal;
 use worldcut_protocol::topology::{MachineIndex, Topology};
@@ -69,7 +72,6 @@ use crate::runtime::tls::load_client_config;
 use crate::runtime::{Credentials, write_durably};
 use crate::token::TokenKey;
 
-pub(crate) const LOOPBACK_HOST: &str = "127.0.0.1";
 pub(crate) const DEFAULT_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// An open cluster directory. Clones share their state.
@@ -263,11 +265,6 @@ impl Cluster {
     pub async fn connect_admin(&self) -> Result<AdminClient> {
         Ok(AdminClient::new(self.get_topology(), &self.credentials))
     }
-}
-
-/// Returns the name of `machine`, such as `machine-3`.
-pub fn format_machine(machine: MachineIndex) -> String {
-    format!("machine-{machine}")
 }
 
 fn check_host(host: &str) -> Result<()> {

@@ -3,6 +3,7 @@
 mod quarantine;
 mod signals;
 mod store;
+mod topology_follower;
 
 use std::net::{TcpListener, ToSocketAddrs};
 use std::sync::Arc;
@@ -170,7 +171,10 @@ impl NodeProcess {
                 self.spawn_admin_thread()?;
                 run_node(manager, config, credentials, hooks)?;
             }
-            Role::Gateway => run_gateway(config, credentials, hooks, cluster.token_key.clone())?,
+            Role::Gateway => {
+                self.spawn_topology_poller()?;
+                run_gateway(config, credentials, hooks, cluster.token_key.clone())?;
+            }
             Role::Tool => bail!("{id} is not a node that can be run"),
         }
         Ok(())

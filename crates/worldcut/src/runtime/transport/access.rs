@@ -36,8 +36,10 @@ fn is_own_node(certificate: &CertificateInfo, node: NodeId, topology: &Topology)
 /// Returns whether a node with `role` may be the sender of `message`.
 pub(super) fn may_send(role: Role, message: &Message) -> bool {
     match message {
-        Message::AdminRequest { .. } | Message::SuspendClients { .. } => role == Role::Tool,
-        Message::Stop | Message::Trust { .. } => matches!(role, Role::Tool | Role::Manager),
+        Message::AdminRequest { .. } => role == Role::Tool,
+        Message::Stop | Message::Trust { .. } | Message::SuspendClients { .. } => {
+            matches!(role, Role::Tool | Role::Manager)
+        }
         Message::Directive(_)
         | Message::Placement(_)
         | Message::Preload(_)
@@ -90,7 +92,7 @@ pub(super) fn may_request(
         | AdminRequest::ReportHandler(HandlerReport { server, .. }) => {
             is_own_node(certificate, *server, topology)
         }
-        AdminRequest::RestartLease { machine, .. } => {
+        AdminRequest::RestartLease { machine, .. } | AdminRequest::PrepareStop { machine } => {
             format_machine(*machine) == certificate.holder
         }
         AdminRequest::StopMachine => is_own_node(certificate, receiver, topology),

@@ -1,0 +1,89 @@
+//! The entry points of the procedures in [`worldcut_operations`].
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use worldcut_operations::{membership, restart, shutdown};
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::admin::SnapshotInfo;
+use worldcut_protocol::topology::MachineIndex;
+
+use super::restart::RestartingMachine;
+use super::{Cluster, CommandEnvironment, format_machine};
+use crate::admin::AdminClient;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Cluster {
+    /// Saves every accepted action and stops all nodes, on every machine. Returns the final
+    /// snapshot, or `None` if nothing was running.
+    ///
+    /// It stops the nodes anyway, and fails, if no final snapshot completes within `timeout` or that
+    /// snapshot may lack an accepted action. It also fails if a node may still be running.
+    pub async fn shut_down(
+        &self,
+        admin: &AdminClient,
+        timeout: Duration,
+    ) -> Result<Option<SnapshotInfo>> {
+        if self.is_stopped()? {
+            return self.stop_all().map(|()| None);
+        }
+        shutdown::shut_down(&CommandEnvironment::new(self, admin), timeout).await.map(Some)
+    }
+
+    /// Stops the supervisor and the nodes of `machine`, without a final snapshot.
+    pub async fn stop_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
+        shutdown::stop_machine(&CommandEnvironment::new(self, admin), machine).await
+    }
+
+    /// Moves every shard off `machine`.
+    pub async fn drain_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
+        restart::drain_machine(&CommandEnvironment::new(self, admin), machine).await
+    }
+
+    /// Returns the servers of `machine`.
+    pub fn list_servers(&self, machine: MachineIndex) -> Result<Vec<NodeId>> {
+        let nodes = self.list_nodes(Some(machine))?.into_iter();
+        Ok(nodes.filter(|node| node.role == Role::Server).collect())
+    }
+
+    /// Drains `machine`, restarts its nodes with this executable, one role at a time, and undrains
+    /// it. Around each step, it waits up to `timeout` for every node and replica to be in service.
+    pub async fn restart_machine(
+        &self,
+        admin: &AdminClient,
+        machine: MachineIndex,
+        timeout: Duration,
+    ) -> Result<()> {
+        self.config.check_misplaced_settings()?;
+        self.refresh_topology(admin).await?;
+        let local = RestartingMachine::connect(self, admin.progress.clone(), machine)?;
+        restart::restart_machine(&CommandEnvironment::new(self, admin), local, machine, timeout)
+            .await
+    }
+
+    /// Moves every shard, replica and vote off `machine`, stops its nodes, and revokes its
+    /// certificates. The data directories stay. A repeat finishes what an interrupted call has left.
+    pub async fn remove_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
+        membership::remove_machine(&CommandEnvironment::new(self, admin), machine).await
+    }
+
+    /// Fails unless the local `machine` is back in service, so that another one may stop.
+    pub(crate) async fn check_readiness(
+        &self,
+        admin: &AdminClient,
+        machine: MachineIndex,
+    ) -> Result<()> {
+        let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
+        let supervisor = self.supervisors.connect_to_machine(machine)?;
+        let (_, state) =
+            supervisor.with_context(|| format!("{name} has no supervisor in this directory"))?;
+        ensure!(!state.is_terminating, "{name} is stopping");
+        let status = admin.with_timeout(PROBE_TIMEOUT).get_status().await?;
+        if let Some(reason) = restart::find_degradation(&status, |node| nodes.contains(&node)) {
+            bail!("{name} is not ready: {reason}");
+        }
+        ensure!(self.has_every_node_joined(&status)?, "{name} is not ready: a node has not joined");
+        Ok(())
+    }
+}
