@@ -138,7 +138,7 @@ pub(super) async fn start_node(cluster: &Cluster, options: &Options, node: NodeI
     drop(lock);
     let admin = cluster.connect_admin().await?;
     if let Ok(joined) =
-        tokio::time::timeout(JOIN_TIMEOUT, cluster.wait_until_up(&admin, &[node])).await
+        tokio::time::timeout(JOIN_TIMEOUT, cluster.wait_until_joined(&admin, node)).await
     {
         joined?;
     }

@@ -102,6 +102,7 @@ impl Cluster {
             {
                 let running_for = running_since.get_or_insert_with(Instant::now).elapsed();
                 if running_for > OPTIONAL_NODE_TIMEOUT || self.has_every_node_joined(status)? {
+                    self.supervisors.check_started_nodes()?;
                     return Ok(Readiness::Running(placement.topology.clone()));
                 }
             }
@@ -119,6 +120,19 @@ impl Cluster {
         let (topology, mut stores) = (self.get_topology(), self.list_role(Role::Store));
         stores.retain(|store| topology.get_machine(*store) != Some(machine));
         admin.with_timeout(PROBE_TIMEOUT).list_answering(stores.clone()).await != stores
+    }
+
+    /// Waits until the leader knows the current process of the local `node`, and not just its
+    /// predecessor. Fails if that process exits with an error.
+    pub(crate) async fn wait_until_joined(&self, admin: &AdminClient, node: NodeId) -> Result<()> {
+        loop {
+            self.supervisors.check_started_nodes()?;
+            let status = admin.get_status().await?;
+            if self.get_pid(node)?.is_some_and(|pid| has_process_joined(&status, node, pid)) {
+                return Ok(());
+            }
+            sleep(MIN_POLL_PERIOD).await;
+        }
     }
 
     /// Returns how often every host may ask the leader for its status.
@@ -153,20 +167,28 @@ impl Cluster {
             return Ok(false);
         }
         let is_foreign = |node: NodeId| status.foreign_peers.iter().any(|peer| peer.node == node);
-        for (node, reported) in status.nodes.iter().filter(|(node, _)| !is_foreign(**node)) {
+        for node in status.nodes.keys().filter(|node| !is_foreign(**node)) {
             let Some(pid) = self.get_pid(*node)? else { continue };
-            let incarnation = match node.role {
-                Role::Server => placement.members.get(node).map(|member| member.incarnation),
-                Role::Store => reported.store.as_ref().map(|store| store.incarnation),
-                Role::Gateway => reported.gateway.map(|gateway| gateway.incarnation),
-                Role::Manager | Role::Tool => continue,
-            };
-            if !reported.is_up || incarnation.map(super::node::get_incarnation_pid) != Some(pid) {
+            if node.role != Role::Manager && !has_process_joined(status, *node, pid) {
                 return Ok(false);
             }
         }
         Ok(true)
     }
+}
+
+/// Returns whether `status` is about process `pid` of `node`. It does not name a manager's process.
+fn has_process_joined(status: &ClusterStatus, node: NodeId, pid: u32) -> bool {
+    let Some(reported) = status.nodes.get(&node).filter(|it| it.is_up) else { return false };
+    let incarnation = match node.role {
+        Role::Server => {
+            status.placement.as_ref().and_then(|it| it.members.get(&node)).map(|it| it.incarnation)
+        }
+        Role::Store => reported.store.as_ref().map(|store| store.incarnation),
+        Role::Gateway => reported.gateway.map(|gateway| gateway.incarnation),
+        Role::Manager | Role::Tool => return true,
+    };
+    incarnation.map(super::node::get_incarnation_pid) == Some(pid)
 }
 
 pub(super) fn draw_delay(limit: Duration) -> Duration {

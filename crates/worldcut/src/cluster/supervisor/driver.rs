@@ -201,6 +201,8 @@ impl Driver {
             match input {
                 Ok(Input::Request(client, request, connection)) => {
                     self.connections.insert(client, connection);
+                    // The reply must have the failures since the last step.
+                    self.observe_processes();
                     self.supervisor.handle_request(self.start.elapsed(), client, request);
                 }
                 Ok(Input::Disconnect(client)) => self.supervisor.handle_disconnect(client),
