@@ -14,16 +14,21 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The benchmark and its checker](decisions/benchmark.md)
 - [One budget for bulk work](decisions/bulk-budget.md)
 - [Bursts on a few hot objects](decisions/bursts.md)
+- [Planning replicas against capacity](decisions/capacity-planning.md)
 - [Capture without stalls](decisions/capture.md)
+- [Stores keep a checkpoint of the whole catalog](decisions/catalog-checkpoint.md)
 - [The checker against the deliberate defects](decisions/checker-defects.md)
 - [Code structure after the redesign](decisions/code-structure.md)
 - [A cold start continues the newest stored epoch](decisions/cold-start.md)
 - [Columns for gold and positions](decisions/columns.md)
 - [Consensus and the restart rule](decisions/consensus.md)
+- [Correlated storage faults in the simulator](decisions/correlated-storage-faults.md)
 - [What the fixes of the fourth to sixth releases cost together](decisions/cost-of-the-fixes.md)
+- [The core is four crates](decisions/crates.md)
 - [Credentials by machine and role](decisions/credentials.md)
 - [The C# SDK's JSON library and threads](decisions/csharp-sdk.md)
 - [The cut protocol](decisions/cut-protocol.md)
+- [One decaying score for each disk](decisions/disk-scores.md)
 - [Disks that fill, and the snapshot that undoes a restore](decisions/disk-space.md)
 - [Tick gaps during a full snapshot](decisions/full-snapshots.md)
 - [Histories](decisions/histories.md)
@@ -33,8 +38,10 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Operations on large objects](decisions/large-objects.md)
 - [Links inside a host](decisions/local-links.md)
 - [A reconnect displaces no later login](decisions/login-order.md)
+- [Only the leader declares a chain lost](decisions/lost-chains.md)
 - [Two lost disks](decisions/lost-disks.md)
 - [Metrics from the leader](decisions/monitoring.md)
+- [Paths that drop only large packets](decisions/mtu-black-holes.md)
 - [Failures in the later step of an exchange or a creation](decisions/multi-step-failures.md)
 - [Off-site copies](decisions/offsite.md)
 - [Earlier timings of operations](decisions/operation-times.md)
@@ -48,6 +55,8 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Real machines](decisions/real-machines.md)
 - [Deciding to roll back](decisions/recovery.md)
 - [The reference game's world and simulation](decisions/reference-game.md)
+- [Stores report facts, and one module counts replicas](decisions/replica-counting.md)
+- [Many targets for a lost store's repair](decisions/replica-layout.md)
 - [Resuming after a lost machine](decisions/restore.md)
 - [The actions that follow a rollback](decisions/resubmission.md)
 - [Flow control for results](decisions/result-flow-control.md)
@@ -56,6 +65,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The tick thread is scheduled by time](decisions/scheduler.md)
 - [A second game, and a page to play on](decisions/second-game.md)
 - [Player sessions](decisions/sessions.md)
+- [Shard placement: memory limits and concurrent handoffs](decisions/shard-placement.md)
 - [Histories in the simulator](decisions/simulated-histories.md)
 - [Routers in the simulator](decisions/simulated-routers.md)
 - [The simulator](decisions/simulator.md)
@@ -63,7 +73,10 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [What grows in a long run](decisions/soak.md)
 - [The spatial index, walkers and the cost of a transfer](decisions/spatial-index.md)
 - [Speed on one machine](decisions/speed.md)
+- [One damage state, and deletion only with a proof](decisions/store-damage.md)
+- [The supervisor owns the processes, and SIGTERM drains](decisions/supervisor.md)
 - [Identifying systems across patches](decisions/system-identity.md)
+- [Metadata is stored with its names](decisions/tagged-metadata.md)
 - [Transport](decisions/transport.md)
 - [Which tuning mechanisms stay](decisions/tuning.md)
 - [Recording the layouts of stored types](decisions/type-layouts.md)
@@ -302,7 +315,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [After a rack's outage, a replica group kept two stores in one rack](bugs/replica-groups/group-stays-in-one-rack.md)
 - [After a handoff from a lossy machine, snapshots waited for that machine's store](bugs/replica-groups/handoff-leaves-replica-gap.md)
 - [`status` advised deleting snapshots that running stores held](bugs/replica-groups/intact-snapshots-reported-lost.md)
-- [A store whose syncs fail intermittently is not replaced (open)](bugs/replica-groups/intermittent-errors-keep-store.md)
+- [A store whose syncs fail intermittently is not replaced](bugs/replica-groups/intermittent-errors-keep-store.md)
 - [A store that stayed over 500 ms behind was not replaced](bugs/replica-groups/lagging-store-never-replaced.md)
 - [A slow store was never replaced if some of its writes exceeded the failure timeout](bugs/replica-groups/latency-spike-keeps-slow-store.md)
 - [Two lost disks during a handoff stopped saving for good](bugs/replica-groups/lost-disks-during-handoff.md)
@@ -405,7 +418,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 ## Bugs: store
 
-- [A store that is low on space deletes intact layers after long misreads at its start (open)](bugs/store/cold-start-misread-deletes-layers.md)
+- [A store that is low on space deletes intact layers after long misreads at its start](bugs/store/cold-start-misread-deletes-layers.md)
 - [Past corruption of every first frame stopped saving until the log rotated](bugs/store/corrupt-first-frames-stop-saving.md)
 - [A corrupt last write counted as a torn one](bugs/store/corrupt-last-write.md)
 - [Stores that started on each other's volumes erased the world](bugs/store/exchanged-volumes-are-erased.md)
@@ -422,8 +435,9 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A misread record file counted as damaged, and was overwritten](bugs/store/misread-record-files.md)
 - [`manager recover` lost a durable payment although a sync marker proved that a file was missing](bugs/store/missing-file-despite-marker.md)
 - [An empty frame hid that every delta failed](bugs/store/probe-hides-failing-writes.md)
-- [Transient read errors in an oversized file fill a store (open)](bugs/store/read-errors-fill-low-store.md)
+- [Transient read errors in an oversized file fill a store](bugs/store/read-errors-fill-low-store.md)
 - [A store with slow reads never removed its eight newest files](bugs/store/read-probe-keeps-files.md)
+- [A slow store held a new world's bases twice](bugs/store/repair-duplicates-first-bases.md)
 - [Repair ignored its rate limit between infrequent snapshots](bugs/store/repair-ignores-rate-limit.md)
 - [Returned disks deleted a named snapshot's last copies](bugs/store/returned-disk-deletes-snapshot.md)
 - [A slow store never collected garbage](bugs/store/slow-store-keeps-garbage.md)

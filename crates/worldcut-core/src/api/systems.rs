@@ -56,7 +56,7 @@ impl Game {
     ///
     /// A system still runs once per tick for each zone, with the zone's object, and each object is
     /// still seen by one such run. But that run can be another zone's: a [`Zone`] has the objects
-    /// that its shard holds. Use [`Context::get_shard`] for the zone that an object is in.
+    /// that its shard holds. [`super::Context::get_shard`] gives the zone that an object is in.
     pub fn allow_zone_splits(&mut self) {
         self.has_allowed_splits = true;
     }
