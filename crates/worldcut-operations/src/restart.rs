@@ -176,10 +176,11 @@ impl<E: Environment, M: LocalMachine> Restart<'_, E, M> {
         self.wait_until_healthy(nodes).await
     }
 
-    async fn wait_until_healthy(&self, replaced: &[NodeId]) -> Result<()> {
+    async fn wait_until_healthy(&mut self, replaced: &[NodeId]) -> Result<()> {
         let Self { environment, timeout, .. } = *self;
         let start_time = environment.get_time();
         loop {
+            self.local.send_request(Request::CheckRestart { machine: self.machine }).await?;
             let status = environment.get_status().await?;
             let missing_process = self.local.find_missing_process(&status, replaced)?;
             let Some(reason) = find_degradation(&status, |_| true).or(missing_process) else {

@@ -190,6 +190,7 @@ impl Supervisor {
                 now - deadline
             )),
             Request::Replace { nodes, options, .. } => self.replace_nodes(client, nodes, &options),
+            Request::CheckRestart { machine } => self.check_restart(machine).map(|()| Vec::new()),
             Request::FinishRestart { machine } => {
                 self.restarts.remove(&machine);
                 Ok(Vec::new())
@@ -282,6 +283,13 @@ impl Supervisor {
         let is_repeat = self.restarts.insert(machine, restart).is_some();
         let nodes = self.topology.nodes.iter().filter(|(_, it)| is_repeat && it.machine == machine);
         Ok(self.start_nodes(nodes.map(|(id, _)| *id).collect(), options))
+    }
+
+    fn check_restart(&self, machine: MachineIndex) -> Result<(), String> {
+        let stopped = self.restarts.get(&machine).into_iter().flat_map(|it| &it.stopped_nodes);
+        let stopped =
+            Vec::from_iter(stopped.filter(|it| self.topology.get_machine(**it) == Some(machine)));
+        if stopped.is_empty() { Ok(()) } else { Err(describe_stopped_nodes(&stopped)) }
     }
 
     fn replace_nodes(

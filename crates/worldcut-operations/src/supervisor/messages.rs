@@ -39,6 +39,8 @@ pub enum Request {
     /// Kills and starts `nodes`, whose restart this client has begun. It fails with no effect after
     /// `deadline` on the supervisor's clock, or if another client has stopped one of them since.
     Replace { nodes: Vec<NodeId>, options: StartOptions, deadline: Time },
+    /// Fails if another client has stopped a node of `machine` since its restart began.
+    CheckRestart { machine: MachineIndex },
     /// Ends the restart of `machine`.
     FinishRestart { machine: MachineIndex },
 }
