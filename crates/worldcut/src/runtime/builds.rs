@@ -21,7 +21,8 @@ pub(crate) fn hash_executable() -> Result<u64> {
 
 pub(crate) fn hash_file(path: &Path) -> Result<u64> {
     let mut hasher = Xxh3Default::new();
-    let copied = File::open(path).and_then(|mut file| io::copy(&mut file, &mut hasher));
+    let copied = File::open(path)
+        .and_then(|file| io::copy(&mut io::BufReader::with_capacity(1 << 20, file), &mut hasher));
     copied.map(|_| hasher.digest()).with_context(|| format!("cannot read {}", path.display()))
 }
 
