@@ -83,14 +83,26 @@ pub(super) fn find_due_fallback(context: LeaderContext<'_>) -> Option<&SnapshotI
     })
 }
 
-/// Lists the stores without which `manager.cold_start_needs_all_stores` lets no cold start begin.
+/// Lists the stores that must run and read their files before a cold start begins.
+///
+/// With `manager.cold_start_needs_all_stores` that is every store. Otherwise it is those with a
+/// `read_error` that form a group's quorum, since only they may have the last complete snapshot.
 pub(super) fn list_required_stores(context: LeaderContext) -> Vec<NodeId> {
     let LeaderContext { placement, health, settings, rounds, catalog, .. } = context;
-    let is_required = settings.manager.cold_start_needs_all_stores
-        && (!rounds.is_cut_known || catalog.fallback.is_some());
-    let is_witness =
-        |it: &NodeId| health.is_up(*it) && health.stores[it].status.read_error.is_none();
-    placement.topology.list_nodes(Role::Store).filter(|it| is_required && !is_witness(it)).collect()
+    if rounds.is_cut_known && catalog.fallback.is_none() {
+        return Vec::new();
+    }
+    let has_read_error =
+        |it: &NodeId| health.is_up(*it) && health.stores[it].status.read_error.is_some();
+    if settings.manager.cold_start_needs_all_stores {
+        let stores = placement.topology.list_nodes(Role::Store);
+        return stores.filter(|it| !health.is_up(*it) || has_read_error(it)).collect();
+    }
+    let groups = placement.groups.iter();
+    let groups =
+        groups.filter(|it| it.list_holders().filter(has_read_error).count() >= it.get_quorum());
+    let stores = groups.flat_map(|group| group.list_holders().filter(has_read_error));
+    BTreeSet::from_iter(stores).into_iter().collect()
 }
 
 fn check_policy(context: LeaderContext) -> Result<(), StartError> {

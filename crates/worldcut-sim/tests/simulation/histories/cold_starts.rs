@@ -5,7 +5,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminRequest;
-use worldcut_sim::{DiskImages, Plan, Simulation};
+use worldcut_sim::{DiskImages, Fault, Plan, Simulation};
 
 use super::pay_durably;
 use super::recoveries::DATA_LOSS;
@@ -59,6 +59,41 @@ fn one_current_store_among_old_ones_supplies_the_last_snapshot() -> Result {
     wait_for_completion(&mut simulation)?;
     assert_eq!(simulation.get_placement().base, expected);
     simulation.finish().map(drop)
+}
+
+#[test]
+fn a_cold_start_waits_for_stores_that_cannot_read_the_last_snapshot() -> Result {
+    let faults: [fn(NodeId) -> Fault; 2] = [
+        |node| Fault::MisreadDisk { node, suffix: ".log".into(), offset: 0 },
+        |node| Fault::FailReads { node, suffix: ".log", offset: 0, restarts: false },
+    ];
+    for (build_fault, duration_ms) in faults.into_iter().flat_map(|it| [(it, 5_000), (it, 60_000)])
+    {
+        let (mut simulation, _) = lose_last_completion(build_manual_plan())?;
+        for store in STORES {
+            simulation.inject_fault(build_fault(store), milliseconds(duration_ms));
+        }
+        start_without(&mut simulation, &[]);
+        simulation.run_for(milliseconds(duration_ms))?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+/// The log is readable up to the catalog's snapshot.
+#[test]
+#[should_panic(expected = "generation 2 starts from snapshot 2, not from 3")]
+fn known_issue_a_cold_start_waits_for_stores_that_misread_only_the_end_of_their_logs() {
+    for offset in (0..800).step_by(50) {
+        let (mut simulation, _) = lose_last_completion(build_manual_plan()).unwrap();
+        for node in STORES {
+            let fault = Fault::MisreadDisk { node, suffix: ".log".into(), offset };
+            simulation.inject_fault(fault, milliseconds(5_000));
+        }
+        start_without(&mut simulation, &[]);
+        simulation.run_for(milliseconds(5_000)).unwrap();
+        simulation.finish().unwrap();
+    }
 }
 
 #[test]
