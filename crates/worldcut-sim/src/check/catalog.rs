@@ -139,12 +139,15 @@ impl Catalog {
     }
 
     /// Returns whether an epoch after `epoch` was adopted, and a restore has then replaced and pinned
-    /// it. From then on the operator's pins alone say what is kept.
+    /// it, and `epoch` too if that was its fallback. From then on the pins alone say what is kept.
     fn is_adoption_restored_after(&self, epoch: Epoch) -> bool {
         self.recovered_cuts.range(epoch + 1..).any(|cut| {
-            self.generations.range(cut..).any(|(_, placement)| {
+            let mut placements = self.generations.range(cut..).map(|(_, it)| it).peekable();
+            let is_fallback = placements.peek().is_some_and(|it| it.pinned.contains(&epoch));
+            placements.any(|placement| {
                 placement.lineage.get_current().cause == Cause::Restore
                     && placement.pinned.contains(cut)
+                    && (!is_fallback || placement.pinned.contains(&epoch))
             })
         })
     }
