@@ -120,6 +120,22 @@ fn the_file_of_a_pin_that_no_store_can_repair_stays_while_the_stores_keep_saving
 }
 
 #[test]
+#[should_panic(expected = "an unrelated pin keeps the repaired file")]
+fn known_issue_a_repaired_file_is_deleted_although_no_store_can_repair_an_older_pin() {
+    let mut cluster = build_cluster_without_merges();
+    cluster.pin_snapshot();
+    cluster.complete_snapshot(true);
+    GROUP.into_iter().for_each(|store| _ = corrupt_layer(&cluster, store, 5));
+    cluster.run_for(10 * SECOND);
+    let name = corrupt_layer(&cluster, 0, cluster.complete);
+    cluster.run_for(60 * SECOND);
+    cluster.complete_snapshots(5);
+    cluster.run_for(SECOND);
+    assert!(cluster.can_restore(&[0], cluster.complete));
+    assert!(!has_file(&cluster, 0, &name), "an unrelated pin keeps the repaired file");
+}
+
+#[test]
 fn full_disks_on_every_store_are_no_damage_and_need_no_proof_to_free_space() {
     let mut cluster = build_cluster(1, 10);
     cluster.is_proof_sent = false;

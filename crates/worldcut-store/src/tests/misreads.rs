@@ -97,11 +97,20 @@ fn a_store_reports_damaged_data_until_its_misreads_end() {
         } else {
             assert!(!cluster.can_restore(&[0], cluster.complete));
         }
-        // The leader also takes a store that reports nothing of a group for a possible source.
+        // A restarted store reports no group until it has a placement, and so stays a possible source.
         assert!(
-            cluster.get_status(0).replicas.get(&0).is_none_or(|it| it.has_unverified_data),
+            cluster
+                .get_status(0)
+                .replicas
+                .get(&0)
+                .map_or(must_restart, |it| it.has_unverified_data),
             "must_restart = {must_restart}"
         );
+        for _ in 0..600 {
+            cluster.run_for(SECOND / 10);
+            assert!(cluster.get_status(0).replicas.values().all(|it| it.has_unverified_data));
+        }
+        assert!(cluster.get_status(0).replicas[&0].has_unverified_data);
         cluster.disks[0].set_misreads(0..0, 0);
         cluster.run_for(20 * SECOND);
         assert!(

@@ -10,6 +10,7 @@ mod fetching;
 mod fragments;
 mod fuzz;
 mod histories;
+mod last_copies;
 mod misreads;
 mod pacing;
 mod read_errors;

@@ -39,6 +39,18 @@ fn assert_disk_use_levels_off(seed: u64) {
     let archive_files = files.iter().filter(|(name, _)| parse_file_name(name).is_some());
     assert!(archive_files.count() < 8, "{files:?}");
     assert_eq!(files.iter().map(|(_, length)| length).sum::<u64>(), status.disk_bytes);
+    // The number of files rises between two new bases, so a single sample depends on its phase.
+    for window_index in 0..3 {
+        let entry_counts = Vec::from_iter((0..20).map(|_| {
+            cluster.complete_snapshots(25);
+            cluster.run_for(4 * SECOND);
+            cluster.list_file_names(0).len()
+        }));
+        assert!(
+            entry_counts.iter().any(|count| *count < 10),
+            "seed {seed}, window_index = {window_index}: {entry_counts:?}"
+        );
+    }
 }
 
 #[test]
