@@ -146,6 +146,7 @@ impl<'a> Context<'a> {
             type_name::<C>()
         );
         let key = RowKey::new(const { get_row_tag(C::TAG) }, key.to_u64());
+        self.check_row_access(key.tag);
         let row = Value::encode(&(C::VERSION, &value), &mut self.executor.scratch);
         let stored = Typed::from_row(C::TAG, &row).expect("the row starts with a version");
         assert_round_trip(&value, stored.bytes.0);
@@ -204,7 +205,10 @@ impl<'a> Context<'a> {
         handler: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         self.executor.enter_handler(HandlerId { object: self.id, tag })?;
-        let result = handler(self);
+        let result = match self.game.is_hot_handler(tag) {
+            true => self.restrict_to_hot_rows(handler),
+            false => handler(self),
+        };
         self.executor.leave_handler(self.game, result.as_ref().err());
         result
     }
@@ -216,6 +220,7 @@ impl<'a> Context<'a> {
 
     fn get_blob_key<B: Blob>(&self, key: u64) -> RowKey {
         self.game.check_tag_owner::<B>(B::TAG);
+        self.check_row_access(const { get_row_tag(B::TAG) });
         RowKey::new(const { get_row_tag(B::TAG) }, key)
     }
 
@@ -253,10 +258,12 @@ impl<'a> Context<'a> {
 
     /// Like [`Self::read_word`], for a row that is in no column.
     pub(crate) fn read_row(&self, key: RowKey) -> Option<&[u8]> {
+        self.check_row_access(key.tag);
         self.executor.staging.rows.read_row(self.object, key)
     }
 
     pub(crate) fn read_next_row(&self, tag: u32, after: Option<u64>) -> Option<(u64, &[u8])> {
+        self.check_row_access(tag);
         self.executor.staging.rows.read_next_row(self.object, tag, after)
     }
 
@@ -286,6 +293,7 @@ impl<'a> Context<'a> {
     }
 
     pub(crate) fn remove_row(&mut self, key: RowKey) {
+        self.check_row_access(key.tag);
         self.executor.staging.rows.remove_row(self.object, key);
     }
 }

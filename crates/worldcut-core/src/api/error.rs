@@ -30,6 +30,9 @@ impl Error {
     pub const ITEM_NOT_OWNED: &'static str = "item_not_owned";
     /// The server's queues are full. Nothing happened, so the work can be tried again.
     pub const OVERLOADED: &'static str = "overloaded";
+    /// A system's handler needs an object that is still being loaded. Nothing happened, and a later
+    /// tick can try again. See [`super::Game::allow_lazy_loading`].
+    pub const NOT_RESIDENT: &'static str = "not_resident";
     /// The object's kind has no handler for the message.
     pub const UNSUPPORTED: &'static str = "unsupported";
     /// The sender may not do this.

@@ -49,6 +49,9 @@ pub struct Game {
     /// What operators call each handler, by its [`HandlerId::tag`].
     pub(crate) handler_names: BTreeMap<u32, String>,
     pub(super) has_allowed_splits: bool,
+    pub(super) has_allowed_lazy_loading: bool,
+    /// The message tags of [`Game::declare_hot_handler`].
+    pub(super) hot_handler_tags: BTreeSet<u32>,
     pub(crate) genesis: Option<ZoneFunction>,
     /// `None` turns the check of stored values off, as in a simulation.
     build: Option<Build>,
@@ -78,6 +81,8 @@ impl Game {
             systems: Vec::new(),
             handler_names: BTreeMap::new(),
             has_allowed_splits: false,
+            has_allowed_lazy_loading: false,
+            hot_handler_tags: BTreeSet::new(),
             genesis: None,
             build: None,
             layouts: Layouts::new(),

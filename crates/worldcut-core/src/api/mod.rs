@@ -16,6 +16,7 @@ mod presence;
 mod progress;
 mod refunds;
 pub(crate) mod repair;
+mod residency;
 mod space;
 mod stored;
 mod systems;

@@ -151,8 +151,18 @@ impl Zone<'_> {
         players.map(|(id, _)| *id).filter(|id| !self.dispatcher.has_had_tick(*id))
     }
 
-    /// Runs `handler` atomically on an object of this zone.
+    /// Runs `handler` atomically on an object of this zone. It fails with `not_resident` only in a
+    /// game that calls [`super::Game::allow_lazy_loading`].
     pub fn run_handler<T>(
+        &mut self,
+        object: ObjectId,
+        handler: impl FnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        self.dispatcher.check_residency(object)?;
+        self.run_unchecked_handler(object, handler)
+    }
+
+    pub(super) fn run_unchecked_handler<T>(
         &mut self,
         object: ObjectId,
         handler: impl FnOnce(&mut Context) -> Result<T>,

@@ -3,6 +3,7 @@
 //! Cheap messages are applied in the order of arrival. Those for an expensive object or of an
 //! expensive type move to a queue for that [`Flow`], which is safe because messages have no order.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -53,6 +54,10 @@ pub(super) struct Inbox {
     arrival_count: usize,
     /// Messages for shards that are still being loaded.
     held: Vec<u8>,
+    /// Batches of one message each, by the nonresident object that they wait for.
+    waiting: BTreeMap<(ShardId, ObjectId), Vec<Bytes>>,
+    waiting_count: usize,
+    waiting_byte_count: usize,
     pub deferred: FairQueue<Flow, DeferredMessage>,
     deferred_count: usize,
     deferred_byte_count: usize,
@@ -68,7 +73,7 @@ pub(super) struct Inbox {
 
 impl Inbox {
     pub(super) fn is_empty(&self) -> bool {
-        !self.has_arrivals() && self.deferred.is_empty()
+        !self.has_arrivals() && self.deferred.is_empty() && self.waiting.is_empty()
     }
 
     pub(super) fn has_arrivals(&self) -> bool {
@@ -77,18 +82,21 @@ impl Inbox {
 
     /// Returns the size of the backlog, for comparison with `server.max_queue_bytes`.
     pub(super) fn get_cost(&self) -> usize {
-        self.get_byte_count() + (self.arrival_count + self.deferred_count) * MESSAGE_COST
+        let message_count = self.arrival_count + self.deferred_count + self.waiting_count;
+        self.get_byte_count() + message_count * MESSAGE_COST
     }
 
     pub(super) fn get_byte_count(&self) -> usize {
-        self.arrivals.get_byte_count() + self.held.len() + self.deferred_byte_count
+        let postponed_count = self.held.len() + self.deferred_byte_count + self.waiting_byte_count;
+        self.arrivals.get_byte_count() + postponed_count
     }
 
-    /// Returns the arrivals and the deferred messages in a list that shares their bytes.
+    /// Returns the arrivals and the deferred and waiting messages in a list that shares their bytes.
     pub(super) fn share_messages(&self) -> BatchList {
         let mut list = self.arrivals.clone();
         let deferred = self.deferred.list_backlogs().flat_map(|(_, messages)| messages);
         deferred.for_each(|message| list.push_shared(&message.batch));
+        self.waiting.values().flatten().for_each(|batch| list.push_shared(batch));
         list
     }
 
@@ -109,6 +117,14 @@ impl Inbox {
     pub(super) fn release_held(&mut self) {
         let held = std::mem::take(&mut self.held);
         self.push_batch(&held);
+    }
+
+    fn push_waiting(&mut self, object: (ShardId, ObjectId), message: &[u8]) {
+        let mut batch = Vec::new();
+        push_message(&mut batch, message);
+        self.waiting_count += 1;
+        self.waiting_byte_count += batch.len();
+        self.waiting.entry(object).or_default().push(batch.into());
     }
 
     /// Drops the messages for shards that `is_kept` rejects.
@@ -254,15 +270,19 @@ impl Server {
         }
     }
 
-    /// Applies `message`, or holds it until `shard` is loaded, and returns the cost and the tag of
-    /// the continuation that has run, if any.
+    /// Applies `message`, or keeps it until `shard` is loaded and its object is resident. Returns the
+    /// cost, and the tag of the continuation that has run, if any.
     fn apply_message(
         &mut self,
         shard: ShardId,
         message: &[u8],
         step: &mut Step,
     ) -> (Duration, Option<u32>) {
-        if self.shards.contains_key(&shard) {
+        if let Some(owned) = self.shards.get(&shard) {
+            if let Some(object) = owned.shard.find_awaited_object(&self.game, message) {
+                self.run.inbox.push_waiting((shard, object), message);
+                return (step.measure_cost(), None);
+            }
             let mut tag = None;
             let cost = self.run_metered(shard, step, |it| tag = it.apply_message(message));
             return (cost, tag);

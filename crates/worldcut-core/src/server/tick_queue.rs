@@ -122,7 +122,10 @@ impl Server {
     pub(super) fn run_deferred_task(&mut self, flow: Flow, step: &mut Step) {
         let cost = match self.run.tick_queue.pop_task(flow) {
             Some((shard, mut task)) if self.runs_shard(shard) => {
-                if let TickTask::TickHandler(object) = task {
+                // A nonresident object's handler only records the tick as missed.
+                if let TickTask::TickHandler(object) = task
+                    && self.shards[&shard].shard.residency.is_resident(object)
+                {
                     let (tick, queue) =
                         (self.shards[&shard].shard.summary.tick, &mut self.run.tick_queue);
                     let object_tick = self.shards[&shard].shard.get_object_tick(object);

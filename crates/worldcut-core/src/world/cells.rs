@@ -8,7 +8,7 @@ use worldcut_protocol::split::{ANNOUNCEMENT_TICKS, CellLoad, Line, Split, SplitO
 use worldcut_protocol::topology::{Position, WorldMap};
 
 use super::dispatch::Dispatcher;
-use super::{Invocation, Shard, Value};
+use super::{Invocation, LoadPriority, Shard, Value};
 use crate::api::{Origin, Sender};
 
 /// The ticks between two searches for objects that are outside their cells.
@@ -165,6 +165,9 @@ impl Dispatcher<'_> {
             object_count += 1;
             let Some(slot) = self.shard.table.find_object(object) else { continue };
             let Some(holder) = self.shard.find_new_holder(map, tick, object) else { continue };
+            if !self.shard.residency.request_object(object, LoadPriority::Tick) {
+                continue;
+            }
             byte_count += self.shard.table.get_slot(slot).1.get_byte_count();
             let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
             // It fails while a server is full or the object is too large. The next search retries.

@@ -210,6 +210,7 @@ impl Dispatcher<'_> {
 
     /// Removes and returns the rows of an object that is here, and so has no directory entry.
     fn take_object_rows(&mut self, id: ObjectId) -> Vec<(RowKey, Value)> {
+        self.shard.residency.assert_resident(id);
         let object = self.shard.table.get_object(id).expect("a handler just ran on the object");
         let mut rows = Vec::from_iter(object.copy_rows());
         rows.sort_by_key(|(key, _)| *key);

@@ -7,7 +7,7 @@ use worldcut_protocol::ids::{ObjectId, Tick};
 use worldcut_protocol::rows::RowKey;
 
 use super::dispatch::Dispatcher;
-use super::{Shard, TickTask, Value};
+use super::{LoadPriority, Shard, TickTask, Value};
 
 /// A shard skips the missed ticks beyond this many, and an object that has more skips them all.
 pub(crate) const MAX_MISSED_TICKS: u64 = 200;
@@ -120,6 +120,16 @@ impl Shard {
         true
     }
 
+    /// Makes a later tick run the handler of `id` for `tick`, which it has to miss.
+    fn postpone_tick(&mut self, id: ObjectId, tick: Tick) {
+        if tick == self.summary.tick
+            && !self.has_had_tick(id)
+            && !self.table.indexes.handled_ticks.contains_key(&id)
+        {
+            self.write_handled_tick(id, tick.saturating_sub(1));
+        }
+    }
+
     fn write_handled_tick(&mut self, id: ObjectId, tick: Tick) {
         self.table.write_row(id, RowKey::HANDLED_TICK, Some(Value::encode(&tick, &mut Vec::new())));
     }
@@ -143,6 +153,9 @@ impl Dispatcher<'_> {
     pub(super) fn run_tick_handler(&mut self, id: ObjectId, tick: Tick) {
         let (game, table) = (self.game, &self.shard.table);
         let slot = table.find_object(id).filter(|slot| table.get_slot(*slot).1.is_ticking);
+        if slot.is_some() && !self.shard.residency.request_object(id, LoadPriority::Tick) {
+            return self.shard.postpone_tick(id, tick);
+        }
         let Some(slot) = slot.filter(|_| self.shard.advance_handled_tick(id, tick)) else { return };
         self.shard.table.set_tick_stamp(slot, get_tick_stamp(tick));
         self.executor.max_object_tick = tick;

@@ -25,6 +25,7 @@ mod object;
 mod outbox;
 mod positions;
 mod prefetch;
+mod residency;
 mod scan;
 mod session;
 mod shard;
@@ -46,6 +47,7 @@ pub(crate) use missed_ticks::MAX_MISSED_TICKS;
 pub(crate) use object::Object;
 pub(crate) use outbox::{DrainedBatch, MIN_LARGE_MESSAGE_BYTES};
 pub(crate) use prefetch::{PREFETCH_COUNT, prefetch_value};
+pub(crate) use residency::LoadPriority;
 pub(crate) use scan::RowImage;
 pub(crate) use shard::Shard;
 #[cfg(test)]

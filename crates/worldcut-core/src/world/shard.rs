@@ -14,6 +14,7 @@ use worldcut_protocol::topology::{Area, Position, WorldMap};
 
 use super::decoded_block::{DecodedBlock, OwnedOperation};
 use super::dispatch::Dispatcher;
+use super::residency::Residency;
 use super::suspension::SuspendedMessage;
 use super::table::Table;
 use super::{Executor, Mirrors, Value, Views};
@@ -30,6 +31,7 @@ pub(crate) struct Shard {
     pub ledger_changes: Ledger,
     /// The net of the changes between the ledger in `summary` and the last cut.
     net_changes: Totals,
+    pub residency: Residency,
     pub mirrors: Mirrors,
     pub views: Views,
     /// The current tick makes up for a missed one, so it follows the last without a pause.
@@ -63,6 +65,7 @@ impl Shard {
             summary: Summary::default(),
             ledger_changes: Ledger::default(),
             net_changes: Totals::default(),
+            residency: Residency::default(),
             mirrors: Mirrors::default(),
             views: Views::default(),
             is_catching_up: false,

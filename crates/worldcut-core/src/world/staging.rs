@@ -17,6 +17,8 @@ use crate::api::{Error, Progress};
 pub(crate) struct Staging {
     /// The handler starts a chain of messages, so it is the first to be refused under pressure.
     pub is_new_work: bool,
+    /// The running game code has declared that it uses no cold rows.
+    pub is_hot_only: bool,
     pub progress: Progress,
     pub rows: StagedRows,
     /// Encoded envelopes, and the destination and end offset of each.
@@ -57,6 +59,7 @@ impl Staging {
     #[inline]
     pub(crate) fn reset(&mut self, counters: IdCounters, is_new_work: bool) {
         self.is_new_work = is_new_work;
+        self.is_hot_only = false;
         self.progress = Progress::FirstStep;
         self.rows.clear();
         self.message_bytes.clear();

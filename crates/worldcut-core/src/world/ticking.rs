@@ -203,7 +203,9 @@ impl Dispatcher<'_> {
         }
         let (game, row) = (self.game, row.clone());
         let timer: TimerRow = codec::decode(&row).expect("only the engine writes timer rows");
-        if timer.due > self.shard.get_object_tick(object) {
+        if timer.due > self.shard.get_object_tick(object)
+            || !self.shard.admit_timer(object, (timer.due, timer_id))
+        {
             return;
         }
         let counters = self.shard.summary.counters;

@@ -122,7 +122,8 @@ impl Dispatcher<'_> {
             let center = shard.table.get_position(player)?;
             // An outdated split can send a player to a shard whose frames would have a gap.
             let is_observer = connection.generation == executor.generation
-                && shard.covers_object(executor.map, player, center);
+                && shard.covers_object(executor.map, player, center)
+                && shard.request_residency(player);
             is_observer.then_some((player, center, (connection.id, connection.generation)))
         }));
         if views.is_backlogged {

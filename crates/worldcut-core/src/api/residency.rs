@@ -1,0 +1,87 @@
+//! Lets a game run before its objects' cold rows have loaded.
+
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::rows::tag;
+
+use super::{Context, Error, Game, Message, Result, Zone};
+
+impl Game {
+    /// Lets a shard run as soon as its hot rows have loaded, although this game has systems. A game
+    /// without any does so by default.
+    ///
+    /// The *hot* rows of an object are its kind, position, assets, timers and visible components, and
+    /// every row of a zone's object. Messages, actions, timers and tick handlers wait for the other
+    /// components and for blobs. A system cannot wait, so [`Zone::run_handler`] and
+    /// [`Zone::set_positions`] fail with `not_resident` for a few seconds after a failover or a drain.
+    pub fn allow_lazy_loading(&mut self) {
+        self.has_allowed_lazy_loading = true;
+    }
+
+    /// Declares that the handlers, the action and the continuation of type `M` use only hot rows, so
+    /// that its requests and replies never wait for an object to load.
+    ///
+    /// Such a handler fails with `internal` if it uses a blob or a component that is not visible, or
+    /// if it migrates or destroys its object. It does so whether or not the object has loaded.
+    pub fn declare_hot_handler<M: Message>(&mut self) {
+        self.hot_handler_tags.insert(M::TAG);
+    }
+
+    #[inline]
+    pub(crate) fn is_hot_handler(&self, handler_tag: u32) -> bool {
+        self.hot_handler_tags.contains(&handler_tag)
+    }
+}
+
+impl Zone<'_> {
+    /// Like [`Zone::run_handler`], but never fails with `not_resident`. `handler` has the limits of
+    /// [`Game::declare_hot_handler`].
+    pub fn run_hot_handler<T>(
+        &mut self,
+        object: ObjectId,
+        handler: impl FnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        self.run_unchecked_handler(object, |context| context.restrict_to_hot_rows(handler))
+    }
+}
+
+impl Context<'_> {
+    /// Runs `handler` with access to hot rows only.
+    pub(super) fn restrict_to_hot_rows<T>(
+        &mut self,
+        handler: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let was_restricted = std::mem::replace(&mut self.executor.staging.is_hot_only, true);
+        let result = handler(self);
+        let staging = &mut self.executor.staging;
+        staging.is_hot_only = was_restricted;
+        if result.is_ok() && (staging.migration_target.is_some() || staging.is_destroyed) {
+            let message = format!("a hot handler cannot migrate or destroy object {}", self.id);
+            return Err(Error::new(Error::INTERNAL, message));
+        }
+        result
+    }
+
+    /// Panics if the running handler must not use the rows with `row_tag`.
+    #[inline]
+    pub(super) fn check_row_access(&self, row_tag: u32) {
+        if (tag::FIRST_COMPONENT..=tag::LAST_COMPONENT).contains(&row_tag)
+            && (self.executor.staging.is_hot_only || !self.shard.residency.is_complete())
+        {
+            self.check_component_access(row_tag - tag::FIRST_COMPONENT);
+        }
+    }
+
+    #[cold]
+    fn check_component_access(&self, type_tag: u32) {
+        if self.game.visible_tags.contains(&type_tag)
+            || self.id == ObjectId::from_zone(self.shard.id)
+        {
+            return;
+        }
+        assert!(
+            !self.executor.staging.is_hot_only,
+            "a hot handler cannot use the component or blob with tag {type_tag}, which is not visible"
+        );
+        self.shard.residency.assert_resident(self.id);
+    }
+}

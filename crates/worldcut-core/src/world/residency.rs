@@ -1,0 +1,127 @@
+//! Tracks the objects whose cold rows are not in memory, and the work that waits for them.
+//!
+//! A *nonresident* object has all of its hot rows and none of its cold ones. Nothing may read or
+//! write those, so they are the same in every complete snapshot from [`Residency::min_epoch`] on.
+//! They are installed without a journal entry, which keeps them valid across a rollback.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{ObjectId, Tick};
+use worldcut_protocol::rows::{Body, Envelope, RowKey, tag};
+
+use super::{Dispatcher, Shard};
+use crate::api::{Error, Game, Result};
+
+/// The urgency of a request for an object's cold rows, highest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LoadPriority {
+    /// A message, an action or a client waits.
+    Request,
+    /// A timer, a tick handler or a system waits. Thousands can start to wait in one tick.
+    Tick,
+}
+
+#[derive(Default)]
+pub(crate) struct Residency {
+    nonresident_objects: BTreeSet<ObjectId>,
+    /// The objects that work has needed since the server last took them.
+    misses: RefCell<BTreeMap<ObjectId, LoadPriority>>,
+    /// The handlers of systems that were refused since the server last took this count.
+    refusal_count: Cell<u64>,
+    /// The due tick and the id of each object's first timer that has had to wait.
+    waiting_timers: BTreeMap<ObjectId, (Tick, u64)>,
+}
+
+impl Residency {
+    /// An object that is not in the shard counts as resident.
+    #[inline]
+    pub(crate) fn is_resident(&self, object: ObjectId) -> bool {
+        self.nonresident_objects.is_empty() || !self.nonresident_objects.contains(&object)
+    }
+
+    /// Returns whether every object of the shard is resident.
+    #[inline]
+    pub(crate) fn is_complete(&self) -> bool {
+        self.nonresident_objects.is_empty()
+    }
+
+    /// Returns whether work on `object` may start. If not, records a miss with `priority`.
+    #[inline]
+    pub(crate) fn request_object(&self, object: ObjectId, priority: LoadPriority) -> bool {
+        if self.is_resident(object) {
+            return true;
+        }
+        let mut misses = self.misses.borrow_mut();
+        let highest = misses.entry(object).or_insert(priority);
+        *highest = priority.min(*highest);
+        false
+    }
+
+    /// Stops the server before it saves `object` without its cold rows. Each caller has an earlier
+    /// check that makes the work wait.
+    #[inline]
+    pub(crate) fn assert_resident(&self, object: ObjectId) {
+        let is_allowed = self.is_resident(object);
+        assert!(is_allowed, "object {object} is used before its cold rows have loaded");
+    }
+}
+
+impl Shard {
+    /// Returns whether the cold rows of `object` may be read or written. If not, the server fetches
+    /// them ahead of its stream, and the caller must try again later.
+    #[inline]
+    pub(crate) fn request_residency(&self, object: ObjectId) -> bool {
+        self.residency.request_object(object, LoadPriority::Request)
+    }
+
+    /// Returns the object for whose cold rows the encoded envelope `message` must wait, if any.
+    #[inline]
+    pub(crate) fn find_awaited_object(&self, game: &Game, message: &[u8]) -> Option<ObjectId> {
+        if self.residency.is_complete() {
+            return None;
+        }
+        let Envelope { to, body, .. } =
+            codec::decode(message).expect("only the engine writes envelopes");
+        let handler_tag = match body {
+            Body::Request { message, .. } => message.tag,
+            Body::Reply { call_id, .. } => self.find_continuation_tag(to, call_id)?,
+            _ => return None,
+        };
+        (!game.is_hot_handler(handler_tag) && !self.request_residency(to)).then_some(to)
+    }
+
+    /// Returns whether the timer `(due, timer_id)` of `object` may fire. An object that becomes
+    /// resident in the middle of a tick fires no timer before those that the tick has passed over.
+    #[inline]
+    pub(super) fn admit_timer(&mut self, object: ObjectId, timer: (Tick, u64)) -> bool {
+        let residency = &mut self.residency;
+        if !residency.request_object(object, LoadPriority::Tick) {
+            let first = residency.waiting_timers.entry(object).or_insert(timer);
+            *first = timer.min(*first);
+            return false;
+        }
+        let Some(&first) = residency.waiting_timers.get(&object) else { return true };
+        let is_first_pending =
+            self.table.get_row(object, RowKey::new(tag::TIMER, first.1)).is_some();
+        if first < timer && is_first_pending {
+            return false;
+        }
+        residency.waiting_timers.remove(&object);
+        true
+    }
+}
+
+impl Dispatcher<'_> {
+    /// Fails with `not_resident` unless a system may run a handler on `object` that uses cold rows.
+    #[inline]
+    pub(crate) fn check_residency(&self, object: ObjectId) -> Result<()> {
+        let residency = &self.shard.residency;
+        if residency.request_object(object, LoadPriority::Tick) {
+            return Ok(());
+        }
+        residency.refusal_count.update(|count| count + 1);
+        Err(Error::new(Error::NOT_RESIDENT, format!("object {object} is still being loaded")))
+    }
+}
