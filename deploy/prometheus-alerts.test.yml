@@ -36,3 +36,19 @@ tests:
         exp_alerts:
           - exp_labels: { job: worldcut, severity: page, cause: stores_down, action: start those stores }
             exp_annotations: { summary: "The world is not saving (stores_down): start those stores. `worldcut status` names the nodes." }
+  - interval: 15s
+    input_series:
+      # After 5 minutes, the share of slow actions rises from 0.5% to 2%, and the rate falls from 19.6 to 16.
+      - { series: 'worldcut_gateway_durable_latency_seconds_count{job="worldcut", node="gateway-0"}', values: 0+1000x40 }
+      - { series: 'worldcut_gateway_durable_latency_seconds_bucket{job="worldcut", node="gateway-0", le="0.25"}', values: 0+995x20 20880+980x19 }
+      - { series: 'worldcut_server_tick_gap_seconds_sum{job="worldcut", node="server-0"}', values: 0+15x40 }
+      - { series: 'worldcut_server_tick_gap_seconds_count{job="worldcut", node="server-0"}', values: 0+294x20 6120+240x19 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname=~"WorldcutSlowToDurable|WorldcutTickRateLow"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"WorldcutSlowToDurable|WorldcutTickRateLow"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="WorldcutSlowToDurable"}', value: 1 }
+          - { labels: '{alertname="WorldcutTickRateLow"}', value: 1 }

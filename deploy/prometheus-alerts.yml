@@ -90,6 +90,22 @@ groups:
           - sum by (job, node) (increase(worldcut_server_tick_gap_seconds_bucket{le="0.1"}[5m])) > 3
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} has had several tick gaps above 100 ms." }
+      # The mean of the tick gaps omits rollbacks, and the times in which a server has no shard.
+      - alert: WorldcutTickRateLow
+        expr: >-
+          sum by (job, node) (rate(worldcut_server_tick_gap_seconds_count[1m]))
+          / sum by (job, node) (rate(worldcut_server_tick_gap_seconds_sum[1m])) < 19
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} runs {{ $value | humanize }} ticks a second, instead of 20." }
+      # Raise the bound, to that of another bucket, if snapshot.interval_ms is above 100.
+      - alert: WorldcutSlowToDurable
+        expr: >-
+          1 - sum by (job) (rate(worldcut_gateway_durable_latency_seconds_bucket{le="0.25"}[1m]))
+          / sum by (job) (rate(worldcut_gateway_durable_latency_seconds_count[1m])) > 0.01
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value | humanizePercentage }} of the actions take over 250 ms to become durable." }
       - alert: WorldcutOverloaded
         expr: sum by (job, node) (rate(worldcut_server_overloaded_total[1m])) > 0
         for: 2m

@@ -155,7 +155,9 @@ impl Connection {
     pub(super) fn send_durable(&mut self, durable: Durable, context: &mut Context) {
         if let Some(Session { window: Some(window), durable_epoch, .. }) = &mut self.session {
             durable_epoch.epoch = durable_epoch.epoch.max(durable.snapshot);
-            durable.seqs.iter().for_each(|seq| window.set_durable(*seq));
+            for arrival_time in durable.seqs.iter().filter_map(|seq| window.set_durable(*seq)) {
+                context.outbox.durable_latencies.record_latency(context.now - arrival_time);
+            }
             context.send_frame(GatewayFrame::Durable(durable));
         }
     }

@@ -339,6 +339,7 @@ impl Gateway {
             connection_count: self.get_connection_count(),
             retransmission_percent: self.retransmission_percent,
             available_memory_bytes: self.available_memory_bytes,
+            durable_latencies: self.outbox.durable_latencies,
         };
         self.cluster.send_to_leader(Message::GatewayStatus(status), effects);
         if self.cluster.is_cut_off_from_leader() {

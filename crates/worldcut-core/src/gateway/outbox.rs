@@ -6,6 +6,7 @@ use worldcut_client::protocol::{Durable, GatewayFrame};
 use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::node::Effects;
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::latency::LatencyHistogram;
 use worldcut_protocol::protocol::session::{RequestKind, SessionRequest, SessionRequests};
 
 use super::cluster_state::ClusterState;
@@ -30,6 +31,8 @@ pub(super) struct Outbox {
     pub action_byte_count: usize,
     /// The newest color, and the bytes of the results that have arrived in it.
     new_result_bytes: (Epoch, usize),
+    /// See [`worldcut_protocol::protocol::control::GatewayStatus::durable_latencies`].
+    pub durable_latencies: LatencyHistogram,
 }
 
 impl Outbox {

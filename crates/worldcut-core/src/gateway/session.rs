@@ -227,7 +227,7 @@ impl Session {
         let json = action.into_bytes();
         check_capacity(window, json.len())?;
         context.outbox.action_byte_count += json.len();
-        window.push_action(json);
+        window.push_action(context.now, json);
         Ok(())
     }
 

@@ -265,6 +265,7 @@ fn describe_output(output: Output) -> String {
     }
 }
 
+mod latencies;
 mod missing_actors;
 mod moves;
 mod results;

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use worldcut_client::protocol::{ActionResult, ResultFrame};
 use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::session::RequestKind;
 
 use super::session::estimate_frame_bytes;
@@ -41,6 +42,8 @@ pub(super) struct Window {
     ack_seq: u64,
     /// The actions from `ack_seq + 1` on.
     slots: VecDeque<Slot>,
+    /// For each of `slots`, when the action arrived, unless it started before the last `sync`.
+    arrival_times: VecDeque<Option<Time>>,
     /// The oldest action without a result, or [`Window::get_next_seq`].
     unanswered_seq: u64,
     /// The next action to send; at least `unanswered_seq`.
@@ -63,6 +66,7 @@ impl Window {
         Self {
             ack_seq,
             slots: (ack_seq + 1..next_seq).map(|_| Slot::Started).collect(),
+            arrival_times: (ack_seq + 1..next_seq).map(|_| None).collect(),
             unanswered_seq: ack_seq + 1,
             send_seq: ack_seq + 1,
             in_flight_count: 0,
@@ -127,11 +131,13 @@ impl Window {
                 self.slots.pop_front_if(|slot| matches!(slot, Slot::Durable(_)))
         {
             self.result_byte_count -= estimate_frame_bytes(&result);
+            self.arrival_times.pop_front();
             self.ack_seq += 1;
         }
     }
 
-    pub(super) fn push_action(&mut self, json: Bytes) {
+    pub(super) fn push_action(&mut self, now: Time, json: Bytes) {
+        self.arrival_times.push_back(Some(now));
         self.byte_count += json.len();
         self.slots.push_back(Slot::Submitted(json));
     }
@@ -164,13 +170,15 @@ impl Window {
         Some(ResultFrame { seq, result })
     }
 
-    pub(super) fn set_durable(&mut self, seq: u64) {
-        if let Some(slot) = self.get_index(seq).and_then(|index| self.slots.get_mut(index)) {
-            *slot = match std::mem::replace(slot, Slot::Started) {
-                Slot::Provisional(result) => Slot::Durable(result),
-                other => other,
-            };
-        }
+    /// Returns the arrival time of action `seq`, if that is known and has not been returned before.
+    pub(super) fn set_durable(&mut self, seq: u64) -> Option<Time> {
+        let index = self.get_index(seq)?;
+        let slot = self.slots.get_mut(index)?;
+        *slot = match std::mem::replace(slot, Slot::Started) {
+            Slot::Provisional(result) => Slot::Durable(result),
+            other => other,
+        };
+        self.arrival_times[index].take()
     }
 
     /// A migration rejects every request behind the one that caused it, and the next action may

@@ -16,6 +16,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
+use super::latency::LatencyHistogram;
 use super::tick_gap::LongTickGap;
 use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
@@ -292,4 +293,6 @@ pub struct GatewayStatus {
     pub retransmission_percent: u32,
     /// How much more memory the processes of that host can use, if it is known.
     pub available_memory_bytes: Option<u64>,
+    /// The times from the arrival of an action until its `durable` notice.
+    pub durable_latencies: LatencyHistogram,
 }

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod bulk;
 pub mod control;
 pub mod difference;
+pub mod latency;
 pub mod marker;
 pub mod probe;
 pub mod save_stall;

@@ -11,6 +11,7 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
+use worldcut_protocol::protocol::latency::{LATENCY_BOUNDS_MS, LatencyHistogram};
 use worldcut_protocol::protocol::trace::Lateness;
 
 use super::overview::list_replica_health;
@@ -164,6 +165,7 @@ impl Collector for Scrape {
         encode_state(&mut encoder, &status.state)?;
         encode_save_stall(&mut encoder, status)?;
         encode_tick_gaps(&mut encoder, status)?;
+        encode_durable_latencies(&mut encoder, status)?;
         encode_trace(&mut encoder, status)?;
         for Metric(name, metric_type, help, get_value) in CLUSTER_METRICS {
             let mut metric = encoder.encode_descriptor(name, help, None, *metric_type)?;
@@ -247,21 +249,43 @@ fn encode_tick_gaps(encoder: &mut DescriptorEncoder, status: &ClusterStatus) -> 
     let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
     for (id, load) in status.nodes.iter().filter_map(|(id, node)| Some((id, node.server.as_ref()?)))
     {
-        let bounds = TICK_GAP_BOUNDS_MS.iter().map(|bound_ms| f64::from(*bound_ms) / 1e3);
-        let mut buckets = Vec::from_iter(bounds.chain([f64::MAX]).map(|bound| (bound, 0)));
-        let (mut sum, mut total_count) = (0.0, 0);
+        let (mut counts, mut sum_s) = ([0; TICK_GAP_BOUNDS_MS.len() + 1], 0.0);
         for &(gap_ms, count) in &load.tick_gaps_ms {
-            buckets[TICK_GAP_BOUNDS_MS.partition_point(|bound_ms| *bound_ms < gap_ms)].1 += count;
-            sum += f64::from(gap_ms) * count as f64 / 1e3;
-            total_count += count;
+            counts[TICK_GAP_BOUNDS_MS.partition_point(|bound_ms| *bound_ms < gap_ms)] += count;
+            sum_s += f64::from(gap_ms) * count as f64 / 1e3;
         }
-        let labels = [("node", id.to_string())];
-        metric.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
-            sum,
-            total_count,
-            &buckets,
-            None,
-        )?;
+        encode_histogram(&mut metric, *id, &TICK_GAP_BOUNDS_MS, &counts, sum_s)?;
     }
     Ok(())
+}
+
+fn encode_durable_latencies(
+    encoder: &mut DescriptorEncoder,
+    status: &ClusterStatus,
+) -> fmt::Result {
+    let (name, help) = (
+        "gateway_durable_latency_seconds",
+        "From the arrival of an action at the gateway until its `durable` notice",
+    );
+    let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    for (id, gateway) in status.nodes.iter().filter_map(|(id, node)| Some((id, node.gateway?))) {
+        let LatencyHistogram { counts, sum_us } = gateway.durable_latencies;
+        encode_histogram(&mut metric, *id, &LATENCY_BOUNDS_MS, &counts, sum_us as f64 / 1e6)?;
+    }
+    Ok(())
+}
+
+/// `counts` has one count for each of `bounds_ms`, and one for the values above them all.
+fn encode_histogram(
+    metric: &mut MetricEncoder,
+    node: NodeId,
+    bounds_ms: &[u32],
+    counts: &[u64],
+    sum_s: f64,
+) -> fmt::Result {
+    let bounds = bounds_ms.iter().map(|bound_ms| f64::from(*bound_ms) / 1e3).chain([f64::MAX]);
+    let buckets = Vec::from_iter(bounds.zip(counts.iter().copied()));
+    let labels = [("node", node.to_string())];
+    let mut family = metric.encode_family(&labels)?;
+    family.encode_histogram::<NoLabelSet>(sum_s, counts.iter().sum(), &buckets, None)
 }

@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 use worldcut_protocol::ids::{Role, ShardId};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{ClusterStatus, SnapshotInfo};
+use worldcut_protocol::protocol::latency::LATENCY_BOUNDS_MS;
 use worldcut_protocol::replicas::Requirement;
 use worldcut_protocol::topology::ZONE_SIZE;
 
@@ -34,6 +35,9 @@ pub(super) struct Overview {
     replica_groups: Vec<ReplicaHealth>,
     /// For each duration in milliseconds, the tick gaps of all running servers that took it.
     tick_gap_counts: BTreeMap<u32, u64>,
+    /// For each bucket's upper bound in milliseconds, the actions of all running gateways that became
+    /// durable in that time. The last bucket also has the slower ones.
+    durable_latency_counts: BTreeMap<u32, u64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -85,6 +89,13 @@ impl Overview {
         let placed = view.and_then(|view| Some((view, view.placement.as_deref()?)));
         let nodes = view.iter().flat_map(|view| &view.nodes).filter(|(_, node)| node.is_up);
         let (mut servers, mut tick_gap_counts) = (Vec::new(), BTreeMap::new());
+        let mut durable_latency_counts = BTreeMap::new();
+        for gateway in nodes.clone().filter_map(|(_, node)| node.gateway) {
+            let bounds_ms = LATENCY_BOUNDS_MS.iter().chain(LATENCY_BOUNDS_MS.last());
+            for (bound_ms, count) in bounds_ms.zip(gateway.durable_latencies.counts) {
+                *durable_latency_counts.entry(*bound_ms).or_default() += count;
+            }
+        }
         for (id, load) in nodes.filter_map(|(id, node)| Some((id, node.server.as_ref()?))) {
             servers.push(ServerCounters {
                 index: id.index,
@@ -120,6 +131,7 @@ impl Overview {
             servers,
             replica_groups: view.map(list_replica_health).unwrap_or_default(),
             tick_gap_counts,
+            durable_latency_counts,
         }
     }
 }

@@ -8,6 +8,7 @@ const TICKS_PER_SECOND = 20;
 /** Each figure's label, format, value, and the last values for the line chart. */
 const FIGURES = [
   ["Since last snapshot", formatMilliseconds, (view) => (view.is_idle ? null : view.status.milliseconds_since_snapshot)],
+  ["To durable p99, at most", formatMilliseconds, (view) => view.durableLatencyP99],
   ["Snapshot duration", formatMilliseconds, (view) => view.recent_snapshots.at(-1)?.duration_ms],
   ["Tick gap p99", formatMilliseconds, (view) => view.tickGapP99],
   ["Players connected", formatCount, (view) => sum(view.status.nodes.map((node) => (node.responsive && node.connection_count) || 0))],
@@ -32,15 +33,17 @@ export function addRates(overview, previous) {
     messageRate: previous && sum(servers.map((server) => server.messageRate)),
     migrationsPerMinute: previous && sum(servers.map((server) => server.migrationRate)) * 60,
     migrationRates: new Map(servers.map((server) => [server.index, server.migrationRate])),
-    tickGapP99: previous && findTickGapP99(overview.tick_gap_counts, previous.tick_gap_counts),
+    tickGapP99: previous && findP99(overview.tick_gap_counts, previous.tick_gap_counts),
+    durableLatencyP99: previous && findP99(overview.durable_latency_counts, previous.durable_latency_counts),
   };
 }
 
-function findTickGapP99(counts, previousCounts) {
-  const gaps = Object.entries(counts).map(([gap, count]) => [Number(gap), count - (previousCounts[gap] ?? 0)]);
-  const newGaps = gaps.filter(([, count]) => count > 0);
-  let remaining = sum(newGaps.map(([, count]) => count)) * 0.99;
-  return newGaps.find(([, count]) => (remaining -= count) <= 0)?.[0];
+/** Returns the bucket that has the p99 of the samples that `counts` has beyond `previousCounts`. */
+function findP99(counts, previousCounts) {
+  const buckets = Object.entries(counts).map(([bound, count]) => [Number(bound), count - (previousCounts[bound] ?? 0)]);
+  const grownBuckets = buckets.filter(([, count]) => count > 0);
+  let remaining = sum(grownBuckets.map(([, count]) => count)) * 0.99;
+  return grownBuckets.find(([, count]) => (remaining -= count) <= 0)?.[0];
 }
 
 function createLineChart(values) {
