@@ -165,9 +165,13 @@ fn attached_workers_merge_into_one_checked_history() {
     let cluster = RunningCluster::start();
     let directory = cluster.0.path();
     let paths = [0, 1].map(|index| format!("{}/{index}.recording", directory.display()));
-    let workers = [("0/2", &paths[0]), ("1/2", &paths[1])].map(|(share, path)| {
-        start_bench(directory, &["--attach", "--worker", share, "--output", path])
-    });
+    let control_path = format!("{}/host.control", directory.display());
+    let workers = [
+        &["--control-only", "2", "--output", &control_path][..],
+        &["--worker", "0/2", "--output", &paths[0]],
+        &["--worker", "1/2", "--output", &paths[1], "--control"],
+    ];
+    let workers = workers.map(|it| start_bench(directory, &[&["--attach"], it].concat()));
     for output in workers.map(|worker| worker.wait_with_output().unwrap()) {
         assert!(output.status.success(), "{}", get_error(&output));
     }
@@ -178,10 +182,17 @@ fn attached_workers_merge_into_one_checked_history() {
         let output = run_bench(directory, &["--attach", "--recount", share, "--output", path]);
         assert!(output.status.success(), "{}", get_error(&output));
     }
-    let arguments = ["--attach", "--merge", &paths[0], &paths[1], &counts[0], &counts[1]];
+    let arguments =
+        ["--attach", "--merge", &paths[0], &paths[1], &counts[0], &counts[1], &control_path];
     let (_, violations) = list_violations(&run_bench(directory, &arguments[..5]));
     assert!(violations.iter().any(|it| it.contains("must be all N")), "{violations:?}");
-    assert_correct(&run_bench(directory, &arguments));
+    let report = assert_correct(&run_bench(directory, &arguments));
+    let hosts = report["control"]["hosts"].as_array().unwrap();
+    assert_eq!(hosts.len(), 2);
+    for host in hosts {
+        assert_eq!(host["servers"].as_array().unwrap().len(), 3, "{host}");
+        assert!(host["control_max_gap_ms"].as_f64().unwrap() >= 50.0, "{host}");
+    }
 }
 
 #[test]

@@ -8,13 +8,14 @@ use super::Plan;
 use super::check::Violations;
 use super::check::assets::Prediction;
 use super::check::recount::SnapshotReport;
+use super::control::ControlSummary;
 use super::load::is_whole;
 use super::recording::{self, ClientSummary, ClusterSummary, Entry, SnapshotLog};
 use super::recounts::Recounts;
 use super::report::{Report, ReportInput};
 
 pub async fn evaluate_run(plan: &Plan, paths: &[PathBuf]) -> Result<Report> {
-    let (cluster, clients, recounts) = read_summaries(paths)?;
+    let Summaries { cluster, clients, controls, recounts } = read_summaries(paths)?;
     let (mut snapshots, mut violations) = (Vec::new(), Violations::default());
     let checked =
         check_snapshots(plan, paths, &cluster.snapshots, recounts, &mut snapshots, &mut violations);
@@ -27,13 +28,22 @@ pub async fn evaluate_run(plan: &Plan, paths: &[PathBuf]) -> Result<Report> {
         settings: plan.cluster.get_config().get_settings(),
         cluster: &cluster,
         clients: &clients,
+        controls: &controls,
         snapshots,
         violations,
     }))
 }
 
-fn read_summaries(paths: &[PathBuf]) -> Result<(ClusterSummary, Vec<ClientSummary>, Recounts)> {
-    let mut recounts = Recounts::default();
+/// Everything in a run's recordings but the actions.
+struct Summaries {
+    cluster: ClusterSummary,
+    clients: Vec<ClientSummary>,
+    controls: Vec<ControlSummary>,
+    recounts: Recounts,
+}
+
+fn read_summaries(paths: &[PathBuf]) -> Result<Summaries> {
+    let (mut recounts, mut controls) = (Recounts::default(), Vec::new());
     let (mut cluster, mut clients, mut shares) = (None, Vec::new(), Vec::new());
     recording::visit_entries(paths, |entry| match entry {
         Entry::Cluster(summary) => cluster = Some(*summary),
@@ -42,13 +52,15 @@ fn read_summaries(paths: &[PathBuf]) -> Result<(ClusterSummary, Vec<ClientSummar
             clients.push(*summary);
         }
         Entry::Recount(share, recount) => recounts.add_recount(share, *recount),
+        Entry::Control(summary) => controls.push(*summary),
         Entry::Action(_) => {}
     })?;
     ensure!(
         is_whole(&shares),
         "the recordings must be those of all workers of one run, each given once"
     );
-    Ok((cluster.context("the recording of worker 0 is missing")?, clients, recounts))
+    let cluster = cluster.context("the recording of worker 0 is missing")?;
+    Ok(Summaries { cluster, clients, controls, recounts })
 }
 
 /// Takes the final snapshot. Recounts it and the others in `log`, and compares each with the history.

@@ -7,6 +7,7 @@
 mod check;
 mod clock;
 mod cohorts;
+mod control;
 mod demo;
 mod evaluate;
 mod events;
@@ -21,6 +22,7 @@ mod report;
 mod run;
 mod scratch;
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -86,6 +88,12 @@ pub struct BenchArguments {
     /// After all workers have ended, read share I of N of the run's snapshots, for --merge
     #[arg(long, value_name = "I/N", requires = "output", conflicts_with = "worker")]
     recount: Option<Share>,
+    /// Also run a thread with a server's `tick_cpu_ms` on this host, and report its tick gaps
+    #[arg(long, conflicts_with_all = ["recount", "merge"])]
+    control: bool,
+    /// Run only that control, on a host without load, during the run of N workers
+    #[arg(long, value_name = "N", requires = "output", conflicts_with_all = ["worker", "recount", "control"])]
+    control_only: Option<NonZeroU32>,
     /// Write the recording to FILE, for --merge, instead of checking it
     #[arg(long, value_name = "FILE", requires = "attach")]
     output: Option<PathBuf>,
@@ -119,6 +127,7 @@ struct Plan {
     cluster: Cluster,
     admin: AdminClient,
     is_attached: bool,
+    has_control: bool,
     run_name: String,
 }
 
@@ -178,7 +187,8 @@ async fn run_bench(options: &Options, arguments: &BenchArguments) -> Result<Exit
         let admin = cluster.connect_admin().await?.with_timeout(ADMIN_TIMEOUT);
         cluster.wait_until_running(&admin.with_progress(start_progress("loading shards"))).await?;
         let (is_attached, run_name) = (arguments.attach, arguments.run_name.clone());
-        let plan = Plan { config, workload, cluster, admin, is_attached, run_name };
+        let has_control = arguments.control;
+        let plan = Plan { config, workload, cluster, admin, is_attached, has_control, run_name };
         execute_plan(&plan, arguments, scratch.get_path()).await
     };
     let report = tokio::select! {
@@ -211,6 +221,11 @@ fn open_cluster(directory: &Path, config: &Config, workload: &Workload) -> Resul
         "the workload's `seed`, `cluster.servers` and [world] must be those of the cluster in {}",
         directory.display()
     );
+    ensure!(
+        own.game_logic == workload.game_logic,
+        "`game_logic` must be that of the cluster in {}, which is set when its servers start",
+        directory.display()
+    );
     Ok(cluster)
 }
 
@@ -222,6 +237,9 @@ async fn execute_plan(
 ) -> Result<Option<Report>> {
     if let (Some(share), Some(path)) = (arguments.recount, &arguments.output) {
         return recounts::write_recounts(plan, share, path).await.map(|()| None);
+    }
+    if let (Some(worker_count), Some(path)) = (arguments.control_only, &arguments.output) {
+        return control::record_only_control(plan, worker_count.get(), path).await.map(|()| None);
     }
     let mut paths = arguments.merge.clone();
     if paths.is_empty() {

@@ -18,6 +18,7 @@ use worldcut_protocol::protocol::tick_gap::LongTickGap;
 use super::check::Violations;
 use super::check::recount::Recount;
 use super::cohorts::CohortLatencies;
+use super::control::ControlSummary;
 use super::latency::Window;
 use super::load::Share;
 
@@ -28,6 +29,7 @@ pub enum Entry {
     Cluster(Box<ClusterSummary>),
     /// The recount of a share of one snapshot's shards.
     Recount(Share, Box<Recount>),
+    Control(Box<ControlSummary>),
 }
 
 /// One economic action that became durable, or whose outcome is unknown: after a restore, or because

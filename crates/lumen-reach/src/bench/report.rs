@@ -12,6 +12,7 @@ use super::check::pace::{self, SteadyState};
 use super::check::recount::SnapshotReport;
 use super::check::timeline::{EventReport, Timeline};
 use super::cohorts::Cohort;
+use super::control::{ControlReport, ControlSummary};
 use super::latency::{Latencies, WINDOW_S, Window};
 use super::recording::{ActionCounts, ClientSummary, ClusterSummary, Interval, Rate, Usage};
 
@@ -29,6 +30,7 @@ pub struct Report {
     gateway_moves: u64,
     windows: Vec<WindowReport>,
     tick_gap_ms: TickGapReport,
+    control: Option<ControlReport>,
     min_ticks_per_s: Option<f64>,
     actions: ActionCounts,
     failures: BTreeMap<String, u64>,
@@ -85,6 +87,7 @@ pub struct ReportInput<'a> {
     pub settings: &'a Settings,
     pub cluster: &'a ClusterSummary,
     pub clients: &'a [ClientSummary],
+    pub controls: &'a [ControlSummary],
     pub snapshots: Vec<SnapshotReport>,
     /// Those that were found in the snapshots.
     pub violations: Violations,
@@ -109,7 +112,8 @@ impl Report {
 
         let samples = &observations.server_samples;
         let gap_samples = samples.iter().filter(|sample| !timeline.spans_own_fault(sample));
-        let gaps = pace::check_tick_gaps(gap_samples, &mut violations);
+        let gap_samples = Vec::from_iter(gap_samples);
+        let gaps = pace::check_tick_gaps(gap_samples.iter().copied(), &mut violations);
         let steady_state = SteadyState { duration_s, disturbances: timeline.list_disturbances() };
         let server_rates = pace::check_server_rates(samples, &steady_state, &mut violations);
         let rate_logs = clients.iter().map(|summary| &summary.rates).chain([&cluster.rates]);
@@ -141,6 +145,7 @@ impl Report {
                 p99: gaps.get_quantile_ms(0.99).map(f64::floor),
                 max: gaps.get_quantile_ms(1.0).map(f64::floor),
             },
+            control: ControlReport::new(input.controls, &gap_samples),
             min_ticks_per_s: server_rates.min_ticks_per_s,
             actions,
             failures,
@@ -290,6 +295,9 @@ impl fmt::Display for Report {
             "tick gap",
             format!("p99 {p99}, max {max}; an idle thread overslept by {delay}"),
         )?;
+        for line in self.control.iter().flat_map(ControlReport::list_lines) {
+            write_row("  control", line)?;
+        }
         let actions = format!(
             "{scheduled} scheduled, {durable} durable, {succeeded} succeeded, {lost} lost, \
              {overloaded} overloaded"

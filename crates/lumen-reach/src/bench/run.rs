@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use worldcut::cli::start_progress;
 
 use super::clock::RunClock;
+use super::control::record_control;
 use super::events::{self, EventRunner};
 use super::load::{Order, Share, WorkerPool};
 use super::monitor::{ProcessMeter, StatusMonitor, measure_scheduling_delay_ms};
@@ -60,32 +61,48 @@ pub async fn record_run(
         paths.push(path);
         writer.finish()
     };
+    let control_path = output_directory.join("control.recording");
+    let run_control = async {
+        match plan.has_control {
+            true => record_control(plan, clock, &control_path).await,
+            false => Ok(()),
+        }
+    };
     tokio::select! {
-        result = run => result?,
+        result = async { tokio::try_join!(run, run_control) } => result.map(drop)?,
         () = show_progress(plan, clock) => {}
     }
+    paths.extend(plan.has_control.then_some(control_path));
     Ok(paths)
 }
 
 /// Starts the machines of a run together, through the cluster itself: each retains a snapshot with
 /// its own name, and waits for all the names. Returns its own, which precedes every action.
 async fn wait_at_barrier(plan: &Plan, share: Share) -> Result<SnapshotId> {
-    let prefix = plan.format_snapshot_name("start-");
-    let list_arrivals = async || {
-        let names = plan.admin.list_snapshots().await?.into_iter().filter_map(|it| it.name);
-        let indices = names.filter_map(|name| name.strip_prefix(&prefix)?.parse().ok());
-        anyhow::Ok(indices.collect::<Vec<u32>>())
-    };
+    let name_suffix = format!("start-{}", share.index);
     ensure!(
-        !list_arrivals().await?.contains(&share.index),
-        "snapshot {prefix}{} is left from an earlier run; choose another --run-name",
-        share.index
+        !list_arrivals(plan).await?.contains(&share.index),
+        "snapshot {} is left from an earlier run; choose another --run-name",
+        plan.format_snapshot_name(&name_suffix)
     );
-    let snapshot = plan.retain_snapshot(&format!("start-{}", share.index), false).await?;
-    while list_arrivals().await?.len() < share.count as usize {
-        tokio::time::sleep(BARRIER_POLL_PERIOD * share.count).await;
-    }
+    let snapshot = plan.retain_snapshot(&name_suffix, false).await?;
+    wait_for_workers(plan, share.count, Duration::ZERO).await?;
     Ok(snapshot)
+}
+
+/// Waits until `worker_count` workers are at the barrier. Requests are at least `min_period` apart.
+pub async fn wait_for_workers(plan: &Plan, worker_count: u32, min_period: Duration) -> Result<()> {
+    while list_arrivals(plan).await?.len() < worker_count as usize {
+        tokio::time::sleep(min_period.max(BARRIER_POLL_PERIOD * worker_count)).await;
+    }
+    Ok(())
+}
+
+/// Lists the indices of the workers that are at the barrier.
+async fn list_arrivals(plan: &Plan) -> Result<Vec<u32>> {
+    let prefix = plan.format_snapshot_name("start-");
+    let names = plan.admin.list_snapshots().await?.into_iter().filter_map(|it| it.name);
+    Ok(names.filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).collect())
 }
 
 async fn show_progress(plan: &Plan, clock: RunClock) {

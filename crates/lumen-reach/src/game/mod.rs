@@ -18,6 +18,7 @@ mod trade;
 use std::sync::Arc;
 
 use error::RuleError;
+pub(crate) use simulation::burn_cpu;
 use worldcut::{Context, Currency, Game, Message, Outcome};
 
 use crate::workload::{Kind, Workload};

@@ -33,6 +33,8 @@ pub struct Workload {
     pub warmup_s: f64,
     #[serde(default)]
     pub duration_s: f64,
+    #[serde(default)]
+    pub game_logic: GameLogic,
     pub cluster: Shape,
     pub world: World,
     /// The load before the first phase. See [`Workload::get_load`].
@@ -44,6 +46,17 @@ pub struct Workload {
     /// In order of `at_s`.
     #[serde(default, rename = "event")]
     pub events: Vec<Event>,
+}
+
+/// How a server runs its `tick_cpu_ms`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GameLogic {
+    /// In systems of at most a millisecond.
+    #[default]
+    Sliced,
+    /// In one system for all its zones.
+    Indivisible,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]

@@ -66,3 +66,37 @@ fn a_hung_read_probe_is_a_disk_error_until_it_ends() {
     cluster.set_faults("store-0", &Faults::default());
     wait_until(|| !get_warnings().contains("store-0 is failing"));
 }
+
+#[test]
+fn a_durable_action_counts_in_its_gateways_histogram() {
+    let cluster = TestCluster::start("");
+    let [payer, payee] = cluster.find_characters();
+    let player = cluster.connect_player(&payer);
+    (0..3).for_each(|_| player.pay_durably(&payee, 1));
+    let sum_series = |metrics: &str, suffix: &str| -> f64 {
+        let prefix = format!("worldcut_gateway_durable_latency_seconds_{suffix}");
+        let lines = metrics.lines().filter(|line| line.starts_with(&prefix));
+        lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
+    };
+    // A client that follows an affinity hint may learn of one result at its next gateway.
+    wait_until(|| {
+        let metrics = read_metrics(&cluster);
+        (1.0..=3.0).contains(&sum_series(&metrics, "count")) && sum_series(&metrics, "sum") > 0.0
+    });
+}
+
+#[test]
+fn a_survivor_runs_the_game_logic_of_the_shards_that_it_takes_over() {
+    let options = "--no-restart --set cluster.servers=2 --set load.tick_cpu_ms=10";
+    for game_logic in ["sliced", "indivisible"] {
+        let cluster = TestCluster::start(&format!("{options} --set game_logic={game_logic}"));
+        cluster.kill_nodes(|node| node["name"] == "server-1");
+        // 20 ms of each 50. Its own zones alone take half of that.
+        wait_until(|| {
+            let metrics = read_metrics(&cluster);
+            let prefix = r#"worldcut_server_busy_ratio{node="server-0",role="server"} "#;
+            let ratio = metrics.lines().find_map(|line| line.strip_prefix(prefix));
+            ratio.is_some_and(|ratio| ratio.parse::<f64>().unwrap() > 0.38)
+        });
+    }
+}

@@ -18,6 +18,7 @@ use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 use worldcut::{Component, Context, Game, ObjectId, Result, ShardId, Zone};
 
+pub use self::cpu::burn_cpu;
 use super::TICKS_PER_SECOND;
 use super::actions::{Counters, upgrade_load};
 use super::objects::Blueprint;
@@ -109,7 +110,7 @@ impl Plan {
 
 struct Simulation {
     blueprint: Arc<Blueprint>,
-    cpu_slice: cpu::Slice,
+    busy_work: cpu::BusyWork,
     /// A cache: the plan for the load that a zone of this process last had.
     plan: Mutex<Option<Arc<Plan>>>,
 }
@@ -130,9 +131,9 @@ pub fn register(game: &mut Game, blueprint: &Arc<Blueprint>) {
     walkers::register(game);
     traffic::register(game, blueprint.payload_writer);
     rewrite::register(game, blueprint);
-    let cpu_slice = cpu::register(game, blueprint);
+    let busy_work = cpu::register(game, blueprint);
     let simulation =
-        Simulation { blueprint: Arc::clone(blueprint), cpu_slice, plan: Mutex::default() };
+        Simulation { blueprint: Arc::clone(blueprint), busy_work, plan: Mutex::default() };
     game.add_system(move |zone| {
         simulation.run_tick(zone).expect("the zone's own components are readable and small");
     });
@@ -166,7 +167,7 @@ impl Simulation {
             .run_handler(zone.get_zone_object(), |context| {
                 Ok((read_schedule(context, &self.blueprint)?, read_progress(context)?))
             })?;
-        self.cpu_slice.run(zone, load.tick_cpu_ms);
+        self.busy_work.run(zone, load.tick_cpu_ms);
         send_due_views(zone, &load);
         let layout = self.blueprint.get_layout(zone.get_map());
         let walker_count = match load.moving_objects {
