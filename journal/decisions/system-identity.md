@@ -18,7 +18,9 @@ them omitted or repeated a run. A test with four closures of 80 ms showed it.
 `add_named_system` gives exact names and the short wait of 75 ms. Its quarantine follows the name too; that of an unnamed system follows the index.
 
 The patch check refuses what is still ambiguous: another number of namesakes that a cut had to separate, or renames on both sides of the cut. Before, it guessed by index.
-One case cannot be detected: separated namesakes that keep their number and change their order. That needs over 500 ms of closures in one zone's tick.
+Separated namesakes that keep their number and change their order look like no change, and were once resumed by index, which omitted or repeated a run.
+Now only the build that wrote such a snapshot may resume it, and any other is refused. That needs over 500 ms of closures in one zone's tick. The
+refusal also hits patches that leave the closures alone, and another `up` and `down` with the previous build gives another cut.
 
 ## Cost
 

@@ -116,6 +116,8 @@ fn check_format_4(cluster: &TestCluster) {
     assert_eq!(cluster.get_node("server-2")["drained"], true);
     let handlers = cluster.run_json("status")["quarantined_handlers"].take();
     assert_eq!(handlers[0]["quarantined_by_operator"], true);
+    // The leader learns the names of the handlers from the servers.
+    wait_until(|| cluster.run_json("status")["quarantined_handlers"].to_string().contains("loot"));
     let [payer, payee] = cluster.find_characters();
     cluster.connect_player(&payer).pay_durably(&payee, 7);
 }

@@ -37,9 +37,10 @@ pub(crate) use self::signatures::Signatures;
 use crate::api::{CallRow, Game, Result, TimerRow, TypedExt};
 use crate::world::can_resume_systems;
 
-const AMBIGUOUS_SYSTEMS: &str = "this build has renamed systems, or changed the number of closures in a \
-    function, so it cannot tell which have run; keep their names and their number, if need be with \
-    empty bodies, or rename one system in each patch";
+const AMBIGUOUS_SYSTEMS: &str = "this build cannot tell which systems have run, because it renames \
+    several, or because the cut fell between slow closures of one function; rename one system in each \
+    patch, or run `up` and `down` with the previous build to get another cut; `add_named_system` \
+    prevents this";
 const UNKNOWN_ROW: &str = "a later version of the engine wrote this kind of row";
 
 /// Identifies the program that runs a game.
@@ -176,7 +177,7 @@ impl Checker<'_> {
     ) -> Result<()> {
         // An object's first row sets it.
         let mut kind = "";
-        let mut unfinished_tick = None;
+        let (mut unfinished_tick, mut system_names, mut build) = (None, None, None);
         for (object, key, row) in rows {
             let (usage, value) = match key.tag {
                 tag::META => {
@@ -200,15 +201,11 @@ impl Checker<'_> {
                     continue;
                 }
                 tag::LEGACY if key == RowKey::SYSTEM_NAMES => {
-                    if let Some(tick_row) = unfinished_tick
-                        && !can_resume_systems(self.game, tick_row, row)?
-                    {
-                        self.add_failure(
-                            (u32::MAX, 0, Usage::Systems),
-                            (object, 1),
-                            AMBIGUOUS_SYSTEMS.into(),
-                        );
-                    }
+                    system_names = Some((object, row));
+                    continue;
+                }
+                tag::BUILD if key == RowKey::BUILD => {
+                    build = codec::decode::<Build>(row).ok();
                     continue;
                 }
                 tag::PARKED | tag::SUSPENDED => {
@@ -243,6 +240,15 @@ impl Checker<'_> {
                 _ => continue,
             };
             self.check_value(object, Some(kind), usage, value);
+        }
+        if let (Some(tick_row), Some((object, names_row))) = (unfinished_tick, system_names)
+            && !can_resume_systems(
+                self.game,
+                [tick_row, names_row],
+                build == self.game.get_build(),
+            )?
+        {
+            self.add_failure((u32::MAX, 0, Usage::Systems), (object, 1), AMBIGUOUS_SYSTEMS.into());
         }
         Ok(())
     }

@@ -202,9 +202,11 @@ fn check_patch(
     let [old_game, new_game] = [&[0, 1, 2, 3], new_indexes].map(|indexes| {
         let mut game = Game::new(Default::default());
         indexes.iter().for_each(|index| add_system(&mut game, *index, recorder.clone()));
+        game.set_build(indexes.iter().fold(1, |hash, index| hash * 8 + *index as u64));
         game
     });
     let mut server = recorder.start_server(old_game);
+    server.shards[0].shard.record_build(&server.game);
     (0..step_count).for_each(|_| recorder.run_step(&mut server));
     let (epoch, cut_tick) = (server.executor.epoch, server.executor.tick);
     server.advance_epoch(epoch + 1, &mut Effects::default());
@@ -287,11 +289,11 @@ fn a_patch_is_refused_only_if_the_cut_had_to_separate_the_closures_that_it_chang
 }
 
 #[test]
-#[should_panic(expected = "of [3, 2, 1, 0] after")]
-fn known_issue_a_patch_may_reorder_closures_that_the_cut_had_to_separate() {
+fn a_patch_that_reorders_separated_closures_is_refused_or_runs_each_once() {
     let add_closure =
         |game: &mut Game, index, recorder| game.add_system(create_system(index, 300_000, recorder));
-    (0..20).for_each(|step_count| _ = check_patch(add_closure, &[3, 2, 1, 0], step_count));
+    let refusals = (0..20).filter(|count| !check_patch(add_closure, &[3, 2, 1, 0], *count));
+    assert!((1..10).contains(&refusals.count()));
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Decides which systems of a patched build still have to run in an interrupted tick.
 //!
 //! A build's systems are listed by the hashes of their names. *Namesakes*, such as the closures of one
-//! function, share a name. A cut runs all namesakes or none if it can, so their order rarely matters.
+//! function, share a name. A cut runs all namesakes or none if it can. If it cannot, only
+//! the same build may resume that tick, so the order of namesakes never matters to a patch.
 
 use std::collections::BTreeMap;
 

@@ -173,16 +173,20 @@ impl Shard {
 
 /// Returns whether `game` can tell which of its systems have yet to run, given a shard's rows
 /// [`RowKey::UNFINISHED_TICK`] and [`RowKey::SYSTEM_NAMES`].
+///
+/// Only its index identifies a system among its namesakes, and another build can have another order.
+/// So a tick that has run only some of them needs `is_same_build`.
 pub(crate) fn can_resume_systems(
     game: &Game,
-    tick_row: &[u8],
-    names_row: &[u8],
+    [tick_row, names_row]: [&[u8]; 2],
+    is_same_build: bool,
 ) -> Result<bool, codec::DecodeError> {
     let UnfinishedTick { tick, tasks, .. } = codec::decode(tick_row)?;
     let (names_tick, old_hashes): (Tick, Vec<u64>) = codec::decode(names_row)?;
-    let indexes =
-        find_remaining_systems(&old_hashes, &list_systems(&tasks), &list_name_hashes(game));
-    Ok(tick != names_tick || indexes.is_some())
+    let remaining = list_systems(&tasks);
+    let is_ambiguous = !is_same_build && separates_namesakes(&old_hashes, &remaining)
+        || find_remaining_systems(&old_hashes, &remaining, &list_name_hashes(game)).is_none();
+    Ok(tick != names_tick || !is_ambiguous)
 }
 
 fn list_systems(tasks: &[TickTask]) -> Vec<usize> {
