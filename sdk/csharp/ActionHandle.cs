@@ -15,8 +15,6 @@ namespace Worldcut
         private readonly TaskCompletionSource<Outcome> outcomeSource =
             new(TaskCreationOptions.RunContinuationsAsynchronously);
         private readonly int submissionNoticeCount;
-        /// <summary>How many notices preceded the first outcome.</summary>
-        private int noticeCount;
         private ActionResult? provisional;
 
         /// <summary>The ActionId of the action's OutcomeEvents. A client numbers its actions from 0.</summary>
@@ -25,17 +23,8 @@ namespace Worldcut
         /// <summary>The first result, which a rollback can still undo. Null if none, or if a notice has revoked it.</summary>
         public Task<ActionResult?> Result => IsResultRevoked() ? Task.FromResult<ActionResult?>(null) : resultSource.Task;
 
-        /// <summary>The current outcome, or the first one if the action has none yet.</summary>
-        public Task<Outcome> Outcome
-        {
-            get
-            {
-                var first = outcomeSource.Task;
-                if (!first.IsCompleted) return first;
-                var current = outcomes.ReviseOutcome(first.Result, noticeCount);
-                return current == first.Result ? first : Task.FromResult(current);
-            }
-        }
+        /// <summary>Completes with the first outcome. Its value then follows every revision.</summary>
+        public Task<Outcome> Outcome => outcomeSource.Task;
 
         internal string Json { get; }
         /// <summary>The action cannot have started in an earlier epoch.</summary>
@@ -45,16 +34,20 @@ namespace Worldcut
         internal ActionHandle(long id, string json, OutcomeLog outcomes) =>
             (Id, Json, this.outcomes, submissionNoticeCount) = (id, json, outcomes, outcomes.NoticeCount);
 
-        internal void SetResult(ActionResult result) => resultSource.TrySetResult(provisional = result);
+        internal void SetResult(ActionResult result)
+        {
+            result.CheckRevocation = IsResultRevoked;
+            resultSource.TrySetResult(provisional = result);
+        }
 
         /// <summary>Only the first outcome counts.</summary>
         internal void Finish(Status status, long? restored = null)
         {
             if (IsFinished) return;
-            var outcome = new Outcome { Status = status, Result = status == Status.Durable ? provisional : null };
-            noticeCount = outcomes.NoticeCount;
+            var outcome = new Outcome(status, status == Status.Durable ? provisional : null);
+            var noticeCount = outcomes.NoticeCount;
             resultSource.TrySetResult(null);
-            outcomeSource.SetResult(outcome);
+            outcomeSource.SetResult(new Outcome(() => outcomes.ReviseOutcome(outcome, noticeCount)));
             outcomes.AddEvent(Id, outcome, restored);
         }
 

@@ -67,9 +67,9 @@ namespace Worldcut
         private static Outcome? ApplyNotice((long Start, long End)? epochs, long? restored)
         {
             // A revoked action has no epochs. It becomes unknown, since a restore may undo an earlier one.
-            if (epochs == null || restored == null) return new Outcome { Status = Status.Unknown };
+            if (epochs == null || restored == null) return new Outcome(Status.Unknown);
             if (epochs.Value.End <= restored) return null;
-            return new Outcome { Status = epochs.Value.Start > restored ? Status.Revoked : Status.Unknown };
+            return new Outcome(epochs.Value.Start > restored ? Status.Revoked : Status.Unknown);
         }
     }
 }

@@ -61,6 +61,10 @@ namespace Worldcut
         /// <summary>The action succeeded, but this error has replaced its value by null.</summary>
         public string? ValueErrorCode { get; internal set; }
         public string? ValueErrorMessage { get; internal set; }
+        /// <summary>Whether a restore or a lost history has since made the action revoked or unknown.</summary>
+        public bool IsRevoked => CheckRevocation?.Invoke() ?? false;
+
+        internal Func<bool>? CheckRevocation { get; set; }
     }
 
     public enum Status
@@ -75,12 +79,23 @@ namespace Worldcut
         Unknown,
     }
 
-    /// <summary>How an action ended.</summary>
+    /// <summary>
+    /// How an action ended. That of an ActionHandle accounts for later restores at each read of a property,
+    /// because a stored Task cannot replace its value. That of an OutcomeEvent never changes.
+    /// </summary>
     public sealed class Outcome
     {
-        public Status Status { get; internal set; }
+        private readonly Status status;
+        private readonly ActionResult? result;
+        private readonly Func<Outcome>? getCurrent;
+
+        public Status Status => (getCurrent?.Invoke() ?? this).status;
         /// <summary>Present if Status is Durable.</summary>
-        public ActionResult? Result { get; internal set; }
+        public ActionResult? Result => (getCurrent?.Invoke() ?? this).result;
+
+        internal Outcome(Status status, ActionResult? result = null) => (this.status, this.result) = (status, result);
+
+        internal Outcome(Func<Outcome> getCurrent) => this.getCurrent = getCurrent;
     }
 
     /// <summary>An action's first outcome, or a revision of it. Its newest event is its current outcome.</summary>

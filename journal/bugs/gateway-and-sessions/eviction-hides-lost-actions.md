@@ -15,4 +15,9 @@ evicted after a cold start leaves a summary with its sequence numbers.
 
 **Tests.** `an_eviction_does_not_hide_the_actions_that_old_disks_lack`, and `a_missing_actor_gets_no_notice_after_a_cold_start_from_current_disks`.
 
-**Cost.** An actor keeps up to eight more session rows. A client without `durable_epoch` whose summary eight later ones have replaced gets `history_lost` even if nothing was lost.
+**Cost.** An actor keeps up to eight more session rows. A client without `durable_epoch` whose summary eight later ones have replaced got `history_lost` even if nothing was lost,
+which made all its durable actions unknown.
+
+**Later.** That client gets `restored` with the last snapshot of its history, and compares its own epochs with it, so every outcome is exact. The notice itself cannot be omitted.
+Take two runs whose disks hold snapshot `e`: in one the client's action was saved in `e`, and in the other in `e + 1`, after the disks were copied. Its `hello` is the same in both,
+and so is the world once it has dropped the session's record. Only a record of every session and every destroyed actor, kept forever, would separate them.

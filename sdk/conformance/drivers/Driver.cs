@@ -48,7 +48,8 @@ async Task RunClientAsync()
 
 void SubmitLines(Client client)
 {
-    ActionHandle? last = null;
+    // The tasks are stored at the submission, so `reread` shows that they follow a revocation.
+    (ActionHandle Handle, Task<ActionResult?> Result, Task<Outcome> Outcome) last = default;
     for (var id = 0; Console.ReadLine() is string line; id++)
     {
         try
@@ -57,13 +58,18 @@ void SubmitLines(Client client)
             else if (line == "reread") Report(new
             {
                 @event = "reread",
-                status = FormatStatus(last!.Outcome.Result),
-                has_result = last.Result.Result != null,
+                status = FormatStatus(last.Outcome.Result),
+                has_result = last.Result.Result is { IsRevoked: false } || last.Handle.Result.Result != null,
             });
             else if (line == "block") mayRecord.Reset();
             else if (line == "unblock") mayRecord.Set();
             else if (line.StartsWith("forget ")) client.ForgetOutcomesBefore(long.Parse(line.Split(' ')[1]));
-            else _ = FollowActionAsync(id, last = client.Submit(line));
+            else
+            {
+                var handle = client.Submit(line);
+                last = (handle, handle.Result, handle.Outcome);
+                _ = FollowActionAsync(id, handle);
+            }
         }
         catch (ArgumentException)
         {

@@ -38,12 +38,13 @@ fn an_eviction_does_not_hide_the_actions_that_old_disks_lack() {
 
 #[test]
 fn the_removal_of_a_summary_does_not_hide_the_actions_that_old_disks_lack() {
-    let (mut fixture, resume, epoch) = evict_after_cold_start(false);
-    remove_summaries(&mut fixture);
-    assert_eq!(fixture.reconnect("a", 1, resume), Err(Refusal::HistoryLost));
-    fixture.durable_epoch = Some(epoch);
-    let (_, _, restored) = fixture.reconnect("a", 1, resume).unwrap();
-    assert_eq!(restored, Some(Revocation { snapshot: epoch - 1, first_seq: None }));
+    for sends_epoch in [false, true] {
+        let (mut fixture, resume, epoch) = evict_after_cold_start(false);
+        remove_summaries(&mut fixture);
+        fixture.durable_epoch = sends_epoch.then_some(epoch);
+        let (_, _, restored) = fixture.reconnect("a", 1, resume).unwrap();
+        assert_eq!(restored, Some(Revocation { snapshot: epoch - 1, first_seq: None }));
+    }
 }
 
 #[test]
@@ -57,11 +58,11 @@ fn an_eviction_after_a_cold_start_from_current_disks_revokes_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "HistoryLost")]
-fn known_issue_a_client_without_a_summary_or_a_durable_epoch_gets_no_needless_notice() {
-    let (mut fixture, resume, _) = evict_after_cold_start(true);
+fn a_client_without_a_summary_or_a_durable_epoch_keeps_its_saved_actions() {
+    let (mut fixture, resume, epoch) = evict_after_cold_start(true);
     remove_summaries(&mut fixture);
-    assert_eq!(fixture.reconnect("a", 1, resume), Err(Refusal::SessionExpired));
+    let (_, _, restored) = fixture.reconnect("a", 1, resume).unwrap();
+    assert_eq!(restored, Some(Revocation { snapshot: epoch, first_seq: None }));
 }
 
 #[test]
@@ -80,6 +81,10 @@ fn an_eviction_that_precedes_a_cold_start_proves_that_the_actions_were_saved() {
 
 #[test]
 fn an_eviction_does_not_hide_a_session_that_old_disks_lack() {
+    [false, true].into_iter().for_each(check_session_that_old_disks_lack);
+}
+
+fn check_session_that_old_disks_lack(sends_epoch: bool) {
     let mut fixture = Fixture::new();
     fixture.attach("saved", 0, None).unwrap();
     fixture.world.take_snapshot();
@@ -88,8 +93,7 @@ fn an_eviction_does_not_hide_a_session_that_old_disks_lack() {
     let snapshot = fixture.begin_history(Cause::ColdStart);
     fixture.evict_earlier_sessions();
     fixture.send_request(RequestKind::Detach);
-    assert_eq!(fixture.reconnect("a", 1, Some(resume)), Err(Refusal::HistoryLost));
-    fixture.durable_epoch = Some(snapshot + 1);
+    fixture.durable_epoch = sends_epoch.then_some(snapshot + 1);
     let (_, _, restored) = fixture.reconnect("a", 1, Some(resume)).unwrap();
     assert_eq!(restored, Some(Revocation { snapshot, first_seq: None }));
 }

@@ -15,7 +15,7 @@ pub(super) enum Divergence {
     None,
     /// A restore or a fork has made every earlier session void.
     Restored(Revocation),
-    /// A cold start from old disks has lost actions of this session.
+    /// A cold start from old disks has lost actions of this session, or may have.
     Lost(Revocation),
     /// The world may lack any of the client's durable actions.
     Unknown,
@@ -116,11 +116,12 @@ impl Context<'_> {
             (_, Some(end)) if self.has_lost_results(hello, resume, records, end)? => {
                 Divergence::Lost(revoke_after(end.1))
             }
-            (_, Some((last_generation, _)))
+            // The client has the epoch of each durable action, so it can tell which ones follow the end.
+            (Continuity::Intact, Some((last_generation, last_epoch)))
                 if !hello.durable_epoch.is_exact
                     && records.may_be_evicted_after(resume, last_generation) =>
             {
-                Divergence::Unknown
+                Divergence::Lost(revoke_after(last_epoch))
             }
             (Continuity::Intact, _) => Divergence::None,
             (Continuity::Unknown, _) => Divergence::Unknown,
