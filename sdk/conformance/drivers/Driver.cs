@@ -49,7 +49,7 @@ async Task RunClientAsync()
 void SubmitLines(Client client)
 {
     // The tasks are stored at the submission, so `reread` shows that they follow a revocation.
-    (ActionHandle Handle, Task<ActionResult?> Result, Task<Outcome> Outcome) last = default;
+    (ActionHandle Handle, Task<ActionResult?> Result, Task<Outcome> Outcome) last = (null!, null!, null!);
     for (var id = 0; Console.ReadLine() is string line; id++)
     {
         try
