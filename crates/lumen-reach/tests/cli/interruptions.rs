@@ -66,12 +66,23 @@ fn a_node_whose_start_overlaps_down_exits() {
     let cluster = TestCluster::start("--set cluster.machines=1");
     let (nodes, gateway) =
         (Cluster::open(cluster.get_directory()).unwrap(), "gateway-0".parse().unwrap());
+    // In place of the node's executable, a shell records its pid and never takes the lock.
+    let [link, script, pid_path] = ["run/gateway-0.executable", "start.sh", "start.pid"]
+        .map(|name| cluster.get_directory().join(name));
+    let text = format!("#!/bin/sh\necho $$ > {}\nexec sleep 150\n", pid_path.display());
+    std::fs::write(script.with_extension("txt"), text).unwrap();
+    // A child of another test could inherit a descriptor of this process, and cause ETXTBSY.
+    let mut install = Command::new("install");
+    expect_success(install.args([&script.with_extension("txt"), &script]).output().unwrap());
+    std::fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(script, link).unwrap();
     nodes.kill_nodes(&[gateway]).unwrap();
-    let read_log = || std::fs::read_to_string(nodes.get_log_path("supervisor")).unwrap();
-    wait_until(|| (0..100_000).any(|_| read_log().contains("restarting node")));
+    let read_pid = || std::fs::read_to_string(&pid_path).unwrap_or_default();
+    wait_until(|| read_pid().ends_with('\n'));
+    let process = std::path::Path::new("/proc").join(read_pid().trim());
+    assert!(process.exists());
     nodes.stop_all().unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    assert_eq!(nodes.get_pid(gateway).unwrap(), None);
+    assert!(!process.exists(), "the starting process has outlived the stop");
 }
 
 #[test]

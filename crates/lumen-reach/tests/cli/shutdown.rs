@@ -1,12 +1,14 @@
 //! `down` exits with 0 only if every accepted action is saved and every node has stopped.
 
-use std::collections::BTreeSet;
+use std::mem::MaybeUninit;
 use std::net::TcpStream;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use rustix::io::Errno;
+use rustix::process::{Pid, kill_process};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use worldcut::cluster::{Cluster, Signal};
@@ -200,12 +202,18 @@ fn a_machine_restart_starts_no_node_after_down() {
     let cluster = TestCluster::start("--no-restart");
     let nodes = Cluster::open(cluster.get_directory()).unwrap();
     let is_running = |node: &NodeId| nodes.get_pid(*node).unwrap().is_some();
-    let get_store_pid = || nodes.get_pid("store-1".parse().unwrap()).unwrap();
-    let old_pid = get_store_pid();
+    let get_pid = |name: &str| nodes.get_pid(name.parse().unwrap()).unwrap();
+    let [manager_pid, gateway_pid] = ["manager-1", "gateway-1"].map(get_pid);
     let mut command = cluster.build_command("machine restart machine-1");
     let mut restart = command.stderr(Stdio::piped()).spawn().unwrap();
-    wait_until(|| (0..10_000).any(|_| get_store_pid() != old_pid));
-    cluster.run_command("down --machine machine-1");
+    // The command waits for a failure timeout after its first step, which replaces the manager.
+    wait_until(|| get_pid("manager-1").is_some_and(|pid| Some(pid) != manager_pid));
+    kill_process(Pid::from_child(&restart), Signal::STOP).unwrap();
+    let paused_gateway_pid = get_pid("gateway-1");
+    let down = cluster.build_command("down --machine machine-1").output().unwrap();
+    kill_process(Pid::from_child(&restart), Signal::CONT).unwrap();
+    assert_eq!(paused_gateway_pid, gateway_pid, "the restart was paused after its last step");
+    expect_success(down);
     let machine_nodes = nodes.list_nodes(Some(1)).unwrap();
     wait_until(|| restart.try_wait().unwrap().is_some() || machine_nodes.iter().any(is_running));
     restart.kill().unwrap();
@@ -297,19 +305,29 @@ fn add_server(cluster: &TestCluster) -> NodeId {
     cluster.run_json("server add --machine machine-0")["name"].as_str().unwrap().parse().unwrap()
 }
 
-fn list_run_files(cluster: &TestCluster) -> BTreeSet<PathBuf> {
-    let entries = cluster.get_directory().join("run").read_dir().unwrap();
-    entries.map(|entry| entry.unwrap().path()).collect()
+/// Runs `stop`, and fails if any process creates or writes a file meanwhile in the directory of
+/// `cluster` or in its `run/`. That would fail on a full disk.
+#[track_caller]
+fn expect_no_file_writes(cluster: &TestCluster, stop: impl FnOnce()) {
+    let watcher = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).unwrap();
+    for directory in [cluster.get_directory(), cluster.get_directory().join("run")] {
+        let flags = WatchFlags::CREATE | WatchFlags::MODIFY | WatchFlags::MOVED_TO;
+        inotify::add_watch(&watcher, directory, flags).unwrap();
+    }
+    stop();
+    let mut buffer = [MaybeUninit::uninit(); 1024];
+    let mut events = inotify::Reader::new(&watcher, &mut buffer);
+    assert_eq!(events.next().map(|event| format!("{event:?}")), Err(Errno::AGAIN));
 }
 
 #[test]
 fn down_stops_a_remote_machine_without_creating_a_file() {
     let hosts = Hosts::start(3, "");
-    let old_files = list_run_files(&hosts.machines[2]);
     assert!(hosts.is_supervised(2));
-    hosts.operator.run_command("down --machine machine-2");
-    wait_until(|| !hosts.is_supervised(2) && !hosts.is_running(2));
-    assert!(list_run_files(&hosts.machines[2]).is_subset(&old_files));
+    expect_no_file_writes(&hosts.machines[2], || {
+        hosts.operator.run_command("down --machine machine-2");
+        wait_until(|| !hosts.is_supervised(2) && !hosts.is_running(2));
+    });
 }
 
 #[test]
@@ -321,14 +339,16 @@ fn local_stops_create_no_file_and_keep_a_shared_supervisor_until_the_last() {
         ids.iter().filter_map(|id| nodes.get_pid(*id).unwrap()).count()
     };
     cluster.run_command("machine drain machine-3");
-    let old_files = list_run_files(&cluster);
-    cluster.run_command("down --machine machine-3");
+    expect_no_file_writes(&cluster, || _ = cluster.run_command("down --machine machine-3"));
     let gateway = "gateway-0".parse().unwrap();
     nodes.kill_nodes(&[gateway]).unwrap();
-    wait_until(|| nodes.get_pid(gateway).unwrap().is_some());
+    // The new process has written its files once it listens.
+    let address = ("127.0.0.1", nodes.get_topology().nodes[&gateway].port);
+    wait_until(|| TcpStream::connect(address).is_ok());
     assert_eq!(count_processes(Some(3)), 0);
-    cluster.run_command("node stop gateway-0");
-    cluster.run_command("down");
+    expect_no_file_writes(&cluster, || {
+        cluster.run_command("node stop gateway-0");
+        cluster.run_command("down");
+    });
     assert_eq!((count_processes(None), find_supervisor(&cluster, "supervisor")), (0, None));
-    assert!(list_run_files(&cluster).is_subset(&old_files));
 }

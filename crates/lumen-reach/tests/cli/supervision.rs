@@ -49,6 +49,23 @@ fn a_supervisor_outlasts_a_file_that_it_cannot_read() {
 }
 
 #[test]
+fn forced_voters_reach_the_manager_of_a_recovery_and_not_its_restart() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    let read_arguments = || {
+        let pid = nodes.get_pid("manager-0".parse().unwrap()).unwrap().unwrap();
+        fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap()
+    };
+    for manager in ["manager-1", "manager-2"] {
+        cluster.run_command(&format!("node stop {manager}"));
+    }
+    cluster.run_command("manager recover --survivors manager-0");
+    assert!(read_arguments().contains("--forced-voters=manager-0\0"), "{}", read_arguments());
+    expect_restart(&nodes, "manager-0");
+    assert!(!read_arguments().contains("--forced-voters"), "{}", read_arguments());
+}
+
+#[test]
 fn a_damaged_lock_file_keeps_no_node_down() {
     let cluster = TestCluster::start("--set cluster.machines=1");
     cluster.run_command("down");

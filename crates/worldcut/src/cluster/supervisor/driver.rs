@@ -16,15 +16,14 @@ use worldcut_protocol::ids::{NodeId, Role};
 
 use super::get_supervisor_name;
 use super::processes::{Processes, describe_failure};
-use super::socket::{Connection, bind_listeners};
+use super::socket::{Connection, Responder, bind_listeners};
 use super::trackers::Trackers;
 use crate::cluster::Cluster;
 use crate::cluster::node_configs::remove_node_config;
 use crate::runtime::block_on;
 
 enum Input {
-    /// With the connection on which to reply.
-    Request(ClientId, Request, Connection),
+    Request(ClientId, Request, Responder),
     Disconnect(ClientId),
     BeginTermination,
     Release,
@@ -99,11 +98,8 @@ fn accept_clients(listener: &UnixListener, inputs: &Sender<Input>) {
                     connection.write_value(&Reply::Failed(format!("{error:#}")))?;
                     continue;
                 }
-                inputs.send(Input::Request(
-                    client,
-                    request,
-                    Connection::new(stream.try_clone()?),
-                ))?;
+                let responder = Responder::new(stream.try_clone()?);
+                inputs.send(Input::Request(client, request, responder))?;
             }
             Ok(())
         };
@@ -141,7 +137,7 @@ struct Driver {
     processes: Processes,
     trackers: Trackers,
     /// The clients that wait for a reply.
-    connections: BTreeMap<ClientId, Connection>,
+    responders: BTreeMap<ClientId, Responder>,
     /// The nodes that this supervisor has killed, and whose exit is therefore not logged.
     killed_nodes: BTreeSet<NodeId>,
     /// The errors of this step and of the previous one. Each is logged only once while it lasts.
@@ -170,7 +166,7 @@ impl Driver {
             supervisor,
             start,
             trackers: Trackers::default(),
-            connections: BTreeMap::new(),
+            responders: BTreeMap::new(),
             killed_nodes: BTreeSet::new(),
             errors: BTreeSet::new(),
             previous_errors: BTreeSet::new(),
@@ -199,8 +195,8 @@ impl Driver {
                 Err(error) => _ = self.log_error(&error),
             }
             match input {
-                Ok(Input::Request(client, request, connection)) => {
-                    self.connections.insert(client, connection);
+                Ok(Input::Request(client, request, responder)) => {
+                    self.responders.insert(client, responder);
                     // The reply must have the failures since the last step.
                     self.observe_processes();
                     self.supervisor.handle_request(self.start.elapsed(), client, request);
@@ -283,10 +279,33 @@ impl Driver {
                 }
             }
             Action::RecordStop(node) => remove_node_config(&self.cluster.directory, node),
-            // The client may have exited.
             Action::Reply(client, reply) => {
-                _ = self.connections.remove(&client).map(|mut it| it.write_value(&reply));
+                if let Some(responder) = self.responders.remove(&client) {
+                    responder.send_reply(&reply);
+                }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The process of a foreground supervisor outlives it, and may be the client.
+    #[test]
+    fn a_request_that_is_queued_when_the_supervisor_exits_closes_its_connection() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("socket");
+        let (listener, (inputs, receiver)) = (UnixListener::bind(&path).unwrap(), mpsc::channel());
+        std::thread::spawn(move || accept_clients(&listener, &inputs));
+        std::thread::spawn(move || assert!(matches!(receiver.recv(), Ok(Input::Request(..)))));
+        let stream = UnixStream::connect(path).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let reply = Connection::new(stream).send_request(&Request::StopAll { machine: None });
+        assert_eq!(reply.unwrap(), None);
     }
 }

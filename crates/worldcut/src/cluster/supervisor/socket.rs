@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, ErrorKind, Write};
+use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
@@ -165,6 +166,31 @@ impl Connection {
                 }
                 _ => Err(error).context("cannot exchange messages with the supervisor"),
             },
+        }
+    }
+}
+
+/// The supervisor's end of a connection whose client waits for a reply.
+///
+/// Dropping it without a reply shuts the socket down. Closing this descriptor would not end the
+/// client's wait, because the thread that reads its requests has another.
+pub(super) struct Responder(Option<Connection>);
+
+impl Responder {
+    pub(super) fn new(stream: UnixStream) -> Self {
+        Self(Some(Connection::new(stream)))
+    }
+
+    /// Ignores an error, since the client may have exited.
+    pub(super) fn send_reply(mut self, reply: &Reply) {
+        _ = self.0.take_if(|connection| connection.write_value(reply).is_ok());
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        if let Some(connection) = &self.0 {
+            _ = connection.0.get_ref().shutdown(Shutdown::Both);
         }
     }
 }
