@@ -1,13 +1,17 @@
 //! Runs `worldcut bench` on real clusters. A busy machine can miss any deadline, so these tests
 //! ignore the violations that concern speed.
 
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use sysinfo::{ProcessRefreshKind, UpdateKind};
 use tempfile::TempDir;
 use worldcut::cluster::Cluster;
+use worldcut_protocol::ids::Role;
 
 const TIMING_RULES: [&str; 3] = ["tick_gap:", "tick_rate:", "rate:"];
 
@@ -75,6 +79,9 @@ fn assert_correct(output: &Output) -> Value {
         assert!(latency["worst_window_p99_with_rollbacks"].as_f64().unwrap() > 0.0, "{report}");
     }
     assert!(report["gateway_moves"].as_u64().unwrap() > 0, "{report}");
+    let get_rate = |name| report["network_bytes_per_s"][name].as_f64().unwrap();
+    assert!(get_rate("between_machines") >= get_rate("between_racks"), "{report}");
+    assert!(get_rate("between_racks") > 1e3 && get_rate("to_clients") > 1e3, "{report}");
     let last = report["checked_snapshots"].as_array().unwrap().last().unwrap();
     assert!(last["checked_characters"].as_u64().unwrap() > 0, "{report}");
     report
@@ -193,6 +200,65 @@ fn attached_workers_merge_into_one_checked_history() {
         assert_eq!(host["servers"].as_array().unwrap().len(), 3, "{host}");
         assert!(host["control_max_gap_ms"].as_f64().unwrap() >= 50.0, "{host}");
     }
+}
+
+#[test]
+fn a_run_whose_cluster_stops_saving_is_reported_and_checked() {
+    let cluster = RunningCluster::start();
+    let directory = cluster.0.path();
+    let [recording, recount] =
+        ["0.recording", "0.recount"].map(|name| format!("{}/{name}", directory.display()));
+    let common = ["--attach", "--set", "duration_s=3", "--drain-timeout", "2"];
+    let build_arguments = |arguments: &[_]| [&common, arguments].concat();
+    let mut worker = start_bench(directory, &build_arguments(&["--output", &recording]));
+    let mut lines = BufReader::new(worker.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("the warm-up starts")));
+    // Without a server the world is blocked, and the stores still answer.
+    let nodes = Cluster::open(directory).unwrap();
+    for server in nodes.get_topology().list_nodes(Role::Server) {
+        nodes.signal_node(server, Signal::STOP).unwrap();
+    }
+    let outputs = [
+        worker.wait_with_output().unwrap(),
+        run_bench(directory, &build_arguments(&["--recount", "0/1", "--output", &recount])),
+    ];
+    outputs.iter().for_each(|output| assert!(output.status.success(), "{}", get_error(output)));
+    let output = run_bench(directory, &build_arguments(&["--merge", &recording, &recount]));
+    let (report, violations) = list_violations(&output);
+    let has_violation = |rule| violations.iter().any(|violation| violation.starts_with(rule));
+    let rules = ["saving_stopped:", "unfinished_actions:", "history:", "unreadable_snapshot:"];
+    assert_eq!(rules.map(has_violation), [true, true, false, false], "{violations:#?}");
+    assert!(report["checked_snapshots"].as_array().unwrap().len() >= 2, "{report}");
+}
+
+#[test]
+fn a_run_reports_a_load_generator_that_lacks_cpu_time() {
+    let root = TempDir::new().unwrap();
+    let directory = root.path().join("cluster");
+    let mut bench = start_bench(&directory, &["--set", "duration_s=4"]);
+    let find_worker = || {
+        let mut system = sysinfo::System::new().unwrap();
+        let fields = ProcessRefreshKind::nothing().without_tasks().with_cmd(UpdateKind::Always);
+        system.refresh_processes_specifics(sysinfo::ProcessesToUpdate::All, true, fields);
+        let worker = system.processes().values().find(|process| {
+            process.parent() == Some(sysinfo::Pid::from_u32(bench.id()))
+                && process.cmd().last().is_some_and(|argument| argument == "bench-worker")
+        });
+        Pid::from_raw(worker?.pid().as_u32() as i32)
+    };
+    wait_until(|| find_worker().is_some());
+    let worker = find_worker().unwrap();
+    while bench.try_wait().unwrap().is_none() && kill_process(worker, Signal::STOP).is_ok() {
+        std::thread::sleep(Duration::from_millis(700));
+        _ = kill_process(worker, Signal::CONT);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let (report, _) = list_violations(&bench.wait_with_output().unwrap());
+    let generator = &report["load_generator"];
+    assert!(generator["send_delay_p99_ms"].as_f64().unwrap() > 500.0, "{generator}");
+    // On an overloaded host the cluster can be slower still.
+    let is_cluster_slow = report["durable_latency_ms"]["p99"].as_f64().unwrap() > 2_000.0;
+    assert!(generator["is_limit"] == true || is_cluster_slow, "{report}");
 }
 
 #[test]

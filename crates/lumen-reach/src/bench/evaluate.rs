@@ -11,11 +11,12 @@ use super::check::recount::SnapshotReport;
 use super::control::ControlSummary;
 use super::load::is_whole;
 use super::recording::{self, ClientSummary, ClusterSummary, Entry, SnapshotLog};
-use super::recounts::Recounts;
+use super::recounts::{Recounts, find_newest_snapshot};
 use super::report::{Report, ReportInput};
+use super::saturation::HostHandshakes;
 
 pub async fn evaluate_run(plan: &Plan, paths: &[PathBuf]) -> Result<Report> {
-    let Summaries { cluster, clients, controls, recounts } = read_summaries(paths)?;
+    let Summaries { cluster, clients, controls, handshakes, recounts } = read_summaries(paths)?;
     let (mut snapshots, mut violations) = (Vec::new(), Violations::default());
     let checked =
         check_snapshots(plan, paths, &cluster.snapshots, recounts, &mut snapshots, &mut violations);
@@ -29,6 +30,7 @@ pub async fn evaluate_run(plan: &Plan, paths: &[PathBuf]) -> Result<Report> {
         cluster: &cluster,
         clients: &clients,
         controls: &controls,
+        handshakes: &handshakes,
         snapshots,
         violations,
     }))
@@ -39,11 +41,13 @@ struct Summaries {
     cluster: ClusterSummary,
     clients: Vec<ClientSummary>,
     controls: Vec<ControlSummary>,
+    handshakes: Vec<HostHandshakes>,
     recounts: Recounts,
 }
 
 fn read_summaries(paths: &[PathBuf]) -> Result<Summaries> {
-    let (mut recounts, mut controls) = (Recounts::default(), Vec::new());
+    let (mut recounts, mut controls, mut handshakes) =
+        (Recounts::default(), Vec::new(), Vec::new());
     let (mut cluster, mut clients, mut shares) = (None, Vec::new(), Vec::new());
     recording::visit_entries(paths, |entry| match entry {
         Entry::Cluster(summary) => cluster = Some(*summary),
@@ -53,6 +57,7 @@ fn read_summaries(paths: &[PathBuf]) -> Result<Summaries> {
         }
         Entry::Recount(share, recount) => recounts.add_recount(share, *recount),
         Entry::Control(summary) => controls.push(*summary),
+        Entry::Handshakes(summary) => handshakes.push(summary),
         Entry::Action(_) => {}
     })?;
     ensure!(
@@ -60,10 +65,11 @@ fn read_summaries(paths: &[PathBuf]) -> Result<Summaries> {
         "the recordings must be those of all workers of one run, each given once"
     );
     let cluster = cluster.context("the recording of worker 0 is missing")?;
-    Ok(Summaries { cluster, clients, controls, recounts })
+    Ok(Summaries { cluster, clients, controls, handshakes, recounts })
 }
 
-/// Takes the final snapshot. Recounts it and the others in `log`, and compares each with the history.
+/// Takes the final snapshot, or uses the newest one if the cluster has stopped saving. Recounts it and
+/// the others in `log`, and compares each with the history.
 async fn check_snapshots(
     plan: &Plan,
     paths: &[PathBuf],
@@ -72,8 +78,15 @@ async fn check_snapshots(
     reports: &mut Vec<SnapshotReport>,
     violations: &mut Violations,
 ) -> Result<()> {
-    let last = recounts.obtain_final_snapshot(plan).await?;
-    let snapshots = [&log.under_load[..], &[last]].concat();
+    let last = match recounts.obtain_final_snapshot(plan).await {
+        Ok(snapshot) => snapshot,
+        Err(error) => {
+            violations.add_violation("saving_stopped", format_args!("{error:#}"));
+            find_newest_snapshot(plan).await?
+        }
+    };
+    let mut snapshots = [&log.under_load[..], &[last]].concat();
+    snapshots.dedup();
     let mut predictions: Vec<_> =
         snapshots.iter().map(|snapshot| Prediction::new(*snapshot, &log.restores)).collect();
     recording::visit_entries(paths, |entry| {

@@ -14,20 +14,23 @@ mod events;
 mod latency;
 mod load;
 mod monitor;
+mod network;
 mod operator;
 mod readings;
 mod recording;
 mod recounts;
 mod report;
 mod run;
+mod saturation;
 mod scratch;
+mod stall;
 
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use tokio::signal::unix::{SignalKind, signal};
 use worldcut::admin::AdminClient;
@@ -49,6 +52,8 @@ const ADMIN_TIMEOUT: Duration = Duration::from_secs(60);
 /// rollback restarts at its end.
 const OPERATION_TIMEOUT: Duration =
     MAX_REWRITE_DURATION.saturating_mul(2).saturating_add(ADMIN_TIMEOUT);
+/// How long after the end of the load every action must be durable.
+const MAX_DRAIN_TIMEOUT_S: u64 = 90;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -100,6 +105,14 @@ pub struct BenchArguments {
     /// Check the recordings of all workers of a run, and print its report
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "attach", conflicts_with = "output")]
     merge: Vec<PathBuf>,
+    /// After the load, give up on an action or a snapshot that is not durable in this time
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        default_value_t = MAX_DRAIN_TIMEOUT_S,
+        value_parser = clap::value_parser!(u64).range(1..=MAX_DRAIN_TIMEOUT_S)
+    )]
+    drain_timeout: u64,
     /// The prefix of the names of the snapshots that the run retains until it is checked
     #[arg(long, value_name = "NAME", default_value = "bench")]
     run_name: String,
@@ -128,6 +141,7 @@ struct Plan {
     admin: AdminClient,
     is_attached: bool,
     has_control: bool,
+    drain_timeout: Duration,
     run_name: String,
 }
 
@@ -158,11 +172,6 @@ impl Plan {
     }
 }
 
-async fn run_with_timeout<T>(future: impl Future<Output = T>) -> Result<T> {
-    let result = tokio::time::timeout(OPERATION_TIMEOUT, future).await;
-    result.ok().with_context(|| format!("the cluster did not finish within {OPERATION_TIMEOUT:?}"))
-}
-
 async fn run_bench(options: &Options, arguments: &BenchArguments) -> Result<ExitCode> {
     let mut config = Config::load(&arguments.file)?;
     config.apply_overrides(&arguments.overrides)?;
@@ -185,10 +194,24 @@ async fn run_bench(options: &Options, arguments: &BenchArguments) -> Result<Exit
             false => start_cluster(scratch.get_path(), &config)?,
         };
         let admin = cluster.connect_admin().await?.with_timeout(ADMIN_TIMEOUT);
-        cluster.wait_until_running(&admin.with_progress(start_progress("loading shards"))).await?;
+        // A run that has left the world blocked is still checked.
+        if arguments.merge.is_empty() && arguments.recount.is_none() {
+            let admin = admin.with_progress(start_progress("loading shards"));
+            cluster.wait_until_running(&admin).await?;
+        }
         let (is_attached, run_name) = (arguments.attach, arguments.run_name.clone());
         let has_control = arguments.control;
-        let plan = Plan { config, workload, cluster, admin, is_attached, has_control, run_name };
+        let drain_timeout = Duration::from_secs(arguments.drain_timeout);
+        let plan = Plan {
+            config,
+            workload,
+            cluster,
+            admin,
+            is_attached,
+            has_control,
+            drain_timeout,
+            run_name,
+        };
         execute_plan(&plan, arguments, scratch.get_path()).await
     };
     let report = tokio::select! {

@@ -1,6 +1,7 @@
 //! Polls the cluster's status, and the processes of the nodes, during a run.
 
 use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -16,6 +17,7 @@ use worldcut_protocol::protocol::control::ServerLoad;
 use worldcut_protocol::protocol::store_status::StoreStatus;
 
 use super::clock::RunClock;
+use super::network::NetworkMeter;
 use super::recording::{Interval, Observations, ServerSample, Usage};
 
 const STATUS_PERIOD: Duration = Duration::from_millis(200);
@@ -32,6 +34,7 @@ pub struct StatusMonitor {
     first_generation: Generation,
     servers: HashMap<NodeId, ServerState>,
     stores: HashMap<NodeId, StoreStatus>,
+    network: NetworkMeter,
     completed_count: u64,
 }
 
@@ -52,6 +55,7 @@ impl StatusMonitor {
             first_generation,
             servers: HashMap::new(),
             stores: HashMap::new(),
+            network: NetworkMeter::default(),
             completed_count: u64::MAX,
         }
     }
@@ -60,7 +64,7 @@ impl StatusMonitor {
         self.generation.subscribe()
     }
 
-    pub async fn poll_status(&mut self, admin: &AdminClient, clock: RunClock) -> Result<()> {
+    pub async fn poll_status(&mut self, admin: &AdminClient, clock: RunClock) -> Infallible {
         loop {
             // Faults leave the managers without a leader at times.
             if let Ok(status) = admin.get_status().await {
@@ -142,7 +146,9 @@ impl StatusMonitor {
     fn add_usage(&mut self, status: &ClusterStatus, is_measured: bool) {
         let usage = &mut self.observations.usage;
         let previous_count = std::mem::replace(&mut self.completed_count, status.completed_count);
+        let sent_bytes = self.network.take_increase(status);
         if is_measured {
+            usage.network_bytes_per_s.add_bytes(sent_bytes, self.duration_s);
             usage.snapshots_completed += status.completed_count.saturating_sub(previous_count);
         }
         let (mut live_bytes, mut archive_bytes) = (0, 0);

@@ -21,6 +21,8 @@ use super::cohorts::CohortLatencies;
 use super::control::ControlSummary;
 use super::latency::Window;
 use super::load::Share;
+use super::network::NetworkRates;
+use super::saturation::{HostHandshakes, WorkerUsage};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Entry {
@@ -30,6 +32,7 @@ pub enum Entry {
     /// The recount of a share of one snapshot's shards.
     Recount(Share, Box<Recount>),
     Control(Box<ControlSummary>),
+    Handshakes(HostHandshakes),
 }
 
 /// One economic action that became durable, or whose outcome is unknown: after a restore, or because
@@ -70,6 +73,7 @@ pub struct ClientSummary {
     pub recoveries: BTreeMap<Disruption, Recovery>,
     /// For each generation, the newest snapshot that a `durable` notice named.
     pub newest_durable: BTreeMap<Generation, Epoch>,
+    pub usage: WorkerUsage,
     pub violations: Violations,
 }
 
@@ -283,6 +287,7 @@ pub struct Usage {
     pub archive_write_bytes_per_s: f64,
     /// The part of the writes that replaces lost replicas.
     pub archive_repair_bytes_per_s: f64,
+    pub network_bytes_per_s: NetworkRates,
     /// The longest that an otherwise idle thread of the coordinator overslept: a stall of the
     /// machine.
     pub max_scheduling_delay_ms: f64,

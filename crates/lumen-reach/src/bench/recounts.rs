@@ -8,10 +8,11 @@ use anyhow::{Context, Result, ensure};
 use worldcut::cli::start_progress;
 use worldcut_protocol::ids::{Epoch, ShardId};
 
+use super::Plan;
 use super::check::recount::Recount;
 use super::load::{Share, is_whole};
 use super::recording::{Entry, RecordingWriter, SnapshotId};
-use super::{Plan, run_with_timeout};
+use super::stall::run_while_saving;
 
 const FINAL_SNAPSHOT_POLL_PERIOD: Duration = Duration::from_millis(500);
 
@@ -32,7 +33,8 @@ impl Recounts {
 
     /// Returns the final snapshot, which is taken now unless `--recount` has done that.
     pub async fn obtain_final_snapshot(&self, plan: &Plan) -> Result<SnapshotId> {
-        obtain_final_snapshot(plan, self.0.is_empty()).await
+        let is_creator = self.0.is_empty() || plan.list_snapshots(&["final"]).await?.is_empty();
+        obtain_final_snapshot(plan, is_creator).await
     }
 
     pub async fn take_recount(&mut self, plan: &Plan, epoch: Epoch) -> Result<Recount> {
@@ -50,12 +52,25 @@ impl Recounts {
 /// Writes the recounts of `share` of each snapshot that `--merge` checks to `path`.
 pub async fn write_recounts(plan: &Plan, share: Share, path: &Path) -> Result<()> {
     let mut writer = RecordingWriter::create(path)?;
-    obtain_final_snapshot(plan, share.index == 0).await?;
-    for snapshot in plan.list_snapshots(&["start-0", "load-", "event-", "final"]).await? {
+    let last = match obtain_final_snapshot(plan, share.index == 0).await {
+        Ok(snapshot) => snapshot,
+        Err(error) => {
+            eprintln!("warning: {error:#}; reading the newest snapshot instead");
+            find_newest_snapshot(plan).await?
+        }
+    };
+    let mut snapshots = plan.list_snapshots(&["start-0", "load-", "event-"]).await?;
+    snapshots.retain(|snapshot| *snapshot != last);
+    for snapshot in snapshots.into_iter().chain([last]) {
         let recount = recount_share(plan, snapshot.epoch, share).await?;
         writer.append_entry(&Entry::Recount(share, Box::new(recount)))?;
     }
     writer.finish()
+}
+
+pub async fn find_newest_snapshot(plan: &Plan) -> Result<SnapshotId> {
+    let snapshots = plan.admin.list_snapshots().await?;
+    snapshots.last().map(SnapshotId::from).context("the cluster has no complete snapshot")
 }
 
 async fn obtain_final_snapshot(plan: &Plan, is_creator: bool) -> Result<SnapshotId> {
@@ -70,7 +85,7 @@ async fn obtain_final_snapshot(plan: &Plan, is_creator: bool) -> Result<Snapshot
             }
         }
     };
-    run_with_timeout(obtain).await.flatten().context("no final snapshot")
+    run_while_saving(plan, obtain).await.flatten().context("no final snapshot")
 }
 
 /// A share is a run of consecutive shards, which in a new world are those of the same servers.

@@ -15,6 +15,7 @@ use super::cohorts::Cohort;
 use super::control::{ControlReport, ControlSummary};
 use super::latency::{Latencies, WINDOW_S, Window};
 use super::recording::{ActionCounts, ClientSummary, ClusterSummary, Interval, Rate, Usage};
+use super::saturation::{GeneratorReport, HostHandshakes};
 
 /// `docs/benchmark.md` defines each field. One that nothing measured is `null`.
 #[derive(Debug, Serialize)]
@@ -22,6 +23,7 @@ pub struct Report {
     pub valid: bool,
     violations: Vec<String>,
     unchecked: Vec<&'static str>,
+    load_generator: GeneratorReport,
     durable_latency_ms: LatencyReport,
     result_latency_ms: LatencyReport,
     #[serde(flatten)]
@@ -88,6 +90,7 @@ pub struct ReportInput<'a> {
     pub cluster: &'a ClusterSummary,
     pub clients: &'a [ClientSummary],
     pub controls: &'a [ControlSummary],
+    pub handshakes: &'a [HostHandshakes],
     pub snapshots: Vec<SnapshotReport>,
     /// Those that were found in the snapshots.
     pub violations: Violations,
@@ -122,6 +125,10 @@ impl Report {
         let outages = timeline.list_outages();
         let windows = merge_windows(clients, duration_s, &outages);
         let rollback_flags = Vec::from_iter(windows.iter().map(|(_, has_rollback)| *has_rollback));
+        let steady_windows = (0..).zip(&windows).filter(|(_, (_, has_rollback))| !has_rollback);
+        let steady_p99s_ms = BTreeMap::from_iter(steady_windows.map(|(index, (window, _))| {
+            (index, window.durable.get_quantile_ms(0.99).unwrap_or(0.0))
+        }));
         let violations = violations.list_descriptions();
         let unchecked = [
             server_rates.min_ticks_per_s.is_none().then_some("tick_rate"),
@@ -131,6 +138,7 @@ impl Report {
             valid: violations.is_empty(),
             violations,
             unchecked: unchecked.into_iter().flatten().collect(),
+            load_generator: GeneratorReport::new(clients, input.handshakes, &steady_p99s_ms),
             durable_latency_ms: LatencyReport::new(&rollback_flags, |index| {
                 windows[index].0.durable.clone()
             }),
@@ -316,6 +324,23 @@ impl fmt::Display for Report {
             [usage.rss_bytes, usage.live_bytes, usage.archive_bytes, write_rate].map(HumanBytes);
         write_row("nodes", format!("{:.1} cores, {rss} RSS for {live} live", usage.cpu_cores))?;
         write_row("archive", format!("{archive}, written at {write_rate}/s"))?;
+        let network = &usage.network_bytes_per_s;
+        let [machines, racks, clients] =
+            [network.between_machines, network.between_racks, network.to_clients]
+                .map(|rate| HumanBytes(rate as u64));
+        write_row(
+            "network",
+            format!(
+                "{machines}/s between machines, {racks}/s of it between racks; {clients}/s to clients"
+            ),
+        )?;
+        let GeneratorReport { worker_count, cpu_cores, limits, .. } = &self.load_generator;
+        let verdict = if limits.is_empty() { "not the limit" } else { "THE LIMIT of this run" };
+        write_row(
+            "load generator",
+            format!("{worker_count} workers, {cpu_cores:.1} cores; {verdict}"),
+        )?;
+        limits.iter().try_for_each(|limit| write_row("", limit.clone()))?;
         for event in &self.events {
             let [resume, durable_resume, lost_play] =
                 [event.resume_ms, event.durable_resume_ms, Some(event.lost_play_ms)].map(format_ms);

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use worldcut::cli::start_progress;
 
+use super::Plan;
 use super::clock::RunClock;
 use super::control::record_control;
 use super::events::{self, EventRunner};
@@ -14,7 +15,8 @@ use super::load::{Order, Share, WorkerPool};
 use super::monitor::{ProcessMeter, StatusMonitor, measure_scheduling_delay_ms};
 use super::operator::Operator;
 use super::recording::{ClusterSummary, Entry, RateLog, RecordingWriter, SnapshotId};
-use super::{Plan, run_with_timeout};
+use super::saturation::HostHandshakes;
+use super::stall::run_while_saving;
 
 /// For each worker, so that the leader gets as many requests from a hundred as from one.
 const BARRIER_POLL_PERIOD: Duration = Duration::from_millis(3);
@@ -38,7 +40,7 @@ pub async fn record_run(
     let progress = start_progress("logging in");
     let workers = WorkerPool::start(plan, share, output_directory).await?;
     let operator = match share.index {
-        0 => Some(run_with_timeout(Operator::connect(&plan.cluster)).await??),
+        0 => Some(run_while_saving(plan, Operator::connect(&plan.cluster)).await??),
         _ => None,
     };
     progress.set_message("waiting for the other workers");
@@ -68,10 +70,19 @@ pub async fn record_run(
             false => Ok(()),
         }
     };
+    let handshakes_path = output_directory.join("handshakes.recording");
+    let record_handshakes = async {
+        let duration_s = plan.workload.duration_s;
+        let handshakes = HostHandshakes::measure(&plan.cluster, share.index, clock, duration_s);
+        let mut writer = RecordingWriter::create(&handshakes_path)?;
+        writer.append_entry(&Entry::Handshakes(handshakes.await))?;
+        writer.finish()
+    };
     tokio::select! {
-        result = async { tokio::try_join!(run, run_control) } => result.map(drop)?,
+        result = async { tokio::try_join!(run, run_control, record_handshakes) } => result.map(drop)?,
         () = show_progress(plan, clock) => {}
     }
+    paths.push(handshakes_path);
     paths.extend(plan.has_control.then_some(control_path));
     Ok(paths)
 }
@@ -170,7 +181,7 @@ async fn coordinate_run(
             async { tokio::join!(runner.run_events(), sample_snapshots(plan, clock, &summary)) };
         let deadline = async {
             clock.sleep_until(workload.duration_s).await;
-            run_with_timeout(std::future::pending::<()>()).await
+            run_while_saving(plan, std::future::pending::<()>()).await
         };
         tokio::select! {
             _ = operations => clock.sleep_until(workload.duration_s + LAST_LOAD_DELAY_S).await,
@@ -189,16 +200,21 @@ async fn coordinate_run(
             drain_workers(plan, clock, workers)
         )
     };
-    let background = async {
-        tokio::try_join!(
-            monitor.poll_status(&plan.admin, clock),
+    let steer_simulation = async {
+        let result = tokio::try_join!(
             operator.follow_phases(workload, clock, generation),
             operator.measure_rates(workload, clock, &mut rates),
-        )
+        );
+        if let Err(error) = result {
+            let violations = &mut summary.borrow_mut().violations;
+            violations.add_violation("operator_failed", format_args!("{error:#}"));
+        }
     };
+    let background =
+        async { tokio::join!(monitor.poll_status(&plan.admin, clock), steer_simulation) };
     let (meter, scheduling_delay_ms, (), ()) = tokio::select! {
         result = foreground => result?,
-        Err(error) = background => return Err(error.context("the operator's session failed")),
+        (never, ()) = background => match never {},
     };
     drop(runner);
     let mut observations = monitor.observations;

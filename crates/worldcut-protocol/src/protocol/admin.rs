@@ -312,7 +312,7 @@ pub struct NodeStatus {
     pub is_silent: bool,
     /// An operator has drained this server, so it is given no shards.
     pub is_drained: bool,
-    /// A hash of its executable, which the leader's driver fills in, like the next three fields.
+    /// A hash of its executable, which the leader's driver fills in, like the next four fields.
     pub build: Option<u64>,
     /// See [`super::telemetry::Telemetry::routing`].
     pub routing: Option<(TransportMode, u32)>,
@@ -320,6 +320,7 @@ pub struct NodeStatus {
     pub disk_id: Option<u64>,
     /// When the certificate of the node's public port expires.
     pub public_expiry_unix_time_s: Option<u64>,
+    pub sent_bytes: Option<super::telemetry::SentBytes>,
     pub server: Option<ServerLoad>,
     pub store: Option<StoreStatus>,
     pub gateway: Option<GatewayStatus>,

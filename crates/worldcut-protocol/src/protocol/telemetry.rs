@@ -24,6 +24,16 @@ pub struct Telemetry {
     pub trust_hash: u64,
     /// Every handler of a server's game, in the order of their tags.
     pub handlers: Vec<HandlerUsage>,
+    pub sent_bytes: SentBytes,
+}
+
+/// The bytes that a process has sent since its start, without the headers of TCP and TLS.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SentBytes {
+    /// To other machines of its rack.
+    pub same_rack: u64,
+    pub other_racks: u64,
+    pub clients: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ use worldcut_client::view::{FRAGMENT_TYPE, LAST_FRAGMENT_TYPE, is_keyframe};
 use worldcut_core::gateway::{Output, SocketId};
 
 use super::stream::{BufferedStream, Stream};
+use crate::runtime::Destination;
 
 /// A socket with this many unsent bytes is lagging, and its updates are dropped.
 const LAGGING_BYTES: usize = 256 << 10;
@@ -326,6 +327,7 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         let result = write(&mut stream);
         let sent_count = old_count + new_count - stream.count_unsent_bytes();
         self.total_byte_count.update(|total| total + new_count - sent_count);
+        Destination::Client.add_bytes(sent_count);
         let state = &mut *self.state.borrow_mut();
         let update_counts = [&mut state.update_byte_count, &mut state.fragmented_byte_count];
         for count in state.unflushed_byte_count.iter_mut().chain(update_counts) {

@@ -46,6 +46,7 @@ pub(crate) use threads::{block_on_with_idle_hook, count_cores};
 pub use tool::ToolClient;
 pub use transport::{CertificateRejection, Delivery};
 pub(crate) use transport::{
-    RetransmissionMeter, bind_public_listener, set_stop_hook, wait_for_manager_addresses,
+    Destination, RetransmissionMeter, bind_public_listener, set_stop_hook,
+    wait_for_manager_addresses,
 };
 pub(crate) use watchdog::start_watchdog;

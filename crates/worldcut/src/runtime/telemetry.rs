@@ -11,6 +11,7 @@ use worldcut_protocol::protocol::telemetry::{HandlerCounters, HandlerUsage, Tele
 
 use super::Credentials;
 use super::routing_majority::Routing;
+use super::transport::read_sent_bytes;
 
 /// A report may be lost, and a manager that restarts forgets it, so each one is complete.
 pub(super) const REPORT_PERIOD: Duration = Duration::from_secs(2);
@@ -60,6 +61,7 @@ impl TelemetryExchange {
             self.next_report_times.insert(to, now + REPORT_PERIOD);
             Message::Telemetry(Box::new(Telemetry {
                 handlers: list_usage(),
+                sent_bytes: read_sent_bytes(),
                 ..self.reports[&self.id].clone()
             }))
         })
@@ -67,6 +69,8 @@ impl TelemetryExchange {
 
     pub(super) fn record_report(&mut self, node: NodeId, mut report: Telemetry) {
         let last = self.reports.get(&node).filter(|last| last.incarnation == report.incarnation);
+        report.sent_bytes =
+            last.map_or(report.sent_bytes, |it| it.sent_bytes.max(report.sent_bytes));
         for (index, usage) in report.handlers.iter_mut().enumerate() {
             let old = last.and_then(|last| last.handlers.get(index));
             let old = old.map_or_else(HandlerCounters::default, |usage| usage.counters);
@@ -92,6 +96,8 @@ impl TelemetryExchange {
                 let Some(report) = self.reports.get(id) else { continue };
                 (node.build, node.routing) = (Some(report.build), report.routing);
                 node.disk_id = report.disk_id;
+                node.sent_bytes =
+                    Some(if *id == self.id { read_sent_bytes() } else { report.sent_bytes });
                 node.public_expiry_unix_time_s = report.public_expiry_unix_time_s;
                 match status.certificates.get_mut(&report.certificate) {
                     Some(nodes) => nodes.push(*id),

@@ -3,7 +3,7 @@
 mod http;
 mod page_state;
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use tokio::sync::mpsc;
@@ -26,6 +26,7 @@ pub async fn run_demo(options: &Options, overrides: &[String]) -> Result<()> {
         parameters: config.get_parameters(),
         share: Share::WHOLE,
         output_path: "/dev/null".into(),
+        drain_timeout: Duration::MAX,
     };
     let (sender, orders) = mpsc::channel(1);
     let bots =

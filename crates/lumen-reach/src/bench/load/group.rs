@@ -120,6 +120,7 @@ impl PlayerGroup {
         match kind {
             ArrivalKind::Action => {
                 self.recorder.record_expectation(Rate::Actions, time_s, 1.0);
+                self.recorder.record_send_delay(time_s);
                 let action = self.choose_action(index);
                 self.schedule_request(index, Request::new(action, time_s, Purpose::Arrival));
             }

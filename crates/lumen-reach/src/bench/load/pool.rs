@@ -52,7 +52,9 @@ impl WorkerPool {
             output_paths.push(output_path.clone());
             let cluster_directory = plan.cluster.get_directory().to_owned();
             let parameters = plan.config.get_parameters();
-            let assignment = Assignment { cluster_directory, parameters, share, output_path };
+            let drain_timeout = plan.drain_timeout;
+            let assignment =
+                Assignment { cluster_directory, parameters, share, output_path, drain_timeout };
             write_line(&mut input, &assignment).await?;
             inputs.push(input);
             children.push(child);

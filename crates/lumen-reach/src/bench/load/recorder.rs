@@ -14,6 +14,7 @@ use crate::bench::recording::{
     ActionCounts, ActionRecord, ClientSummary, Disruption, Entry, Interval, Rate, RecordingWriter,
     Recovery,
 };
+use crate::bench::saturation::ThreadMeter;
 use crate::game::actions::Action;
 
 /// A result within this time counts toward the rate of the second that scheduled it, so that a
@@ -31,6 +32,7 @@ pub struct Recorder {
     pub last_error: Option<GatewayError>,
     duration_s: f64,
     summary: ClientSummary,
+    thread_meter: ThreadMeter,
     writer: RecordingWriter,
 }
 
@@ -44,11 +46,13 @@ impl Recorder {
             last_error: None,
             duration_s,
             summary,
+            thread_meter: ThreadMeter::default(),
             writer,
         }
     }
 
     pub fn finish(mut self, share: Share) -> Result<()> {
+        self.summary.usage.index = share.index;
         self.writer.append_entry(&Entry::Clients(share, Box::new(self.summary)))?;
         self.writer.finish()
     }
@@ -88,6 +92,21 @@ impl Recorder {
 
     pub fn record_expectation(&mut self, rate: Rate, time_s: f64, count: f64) {
         self.summary.rates.add_counts(rate, time_s, count, 0.0);
+    }
+
+    /// Records that an action of `scheduled_s` is handled now.
+    pub fn record_send_delay(&mut self, scheduled_s: f64) {
+        if scheduled_s >= 0.0 {
+            let window = self.summary.usage.windows.entry((scheduled_s / WINDOW_S) as u32);
+            window.or_default().send_delays.record(self.time_s - scheduled_s);
+        }
+    }
+
+    pub fn record_thread_usage(&mut self) {
+        if (0.0..self.duration_s).contains(&self.time_s) {
+            let window = self.summary.usage.windows.entry((self.time_s / WINDOW_S) as u32);
+            self.thread_meter.update_window(self.time_s, window.or_default());
+        }
     }
 
     pub fn record_view_update(&mut self) {

@@ -33,8 +33,6 @@ const MAINTENANCE_PERIOD: Duration = Duration::from_millis(50);
 const MIN_POLLING_PLAYER_COUNT: u32 = 2_000;
 const INBOX_CAPACITY: usize = 4096;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long after the end of the load every action must be durable.
-const DRAIN_TIMEOUT_S: f64 = 90.0;
 
 /// The first line of a worker's standard input.
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,6 +42,8 @@ pub struct Assignment {
     pub parameters: serde_json::Value,
     pub share: Share,
     pub output_path: PathBuf,
+    /// How long after the end of the load every action must be durable.
+    pub drain_timeout: Duration,
 }
 
 /// Each further line.
@@ -101,6 +101,7 @@ pub async fn run_worker(
             },
             _ = maintenance.tick() => {
                 worker.run_step();
+                worker.group.recorder.record_thread_usage();
                 worker.group.maintain_connections(Instant::now());
                 if let Some(report_login) = report_login.take_if(|_| worker.group.is_logged_in()) {
                     report_login();
@@ -121,11 +122,13 @@ struct Worker {
     schedule: Schedule,
     group: PlayerGroup,
     clock: Option<RunClock>,
+    drain_timeout_s: f64,
 }
 
 impl Worker {
     fn new(assignment: &Assignment) -> Result<(Self, mpsc::Receiver<Delivery>)> {
-        let Assignment { cluster_directory, parameters, share, output_path } = assignment;
+        let Assignment { cluster_directory, parameters, share, output_path, drain_timeout } =
+            assignment;
         let workload = Workload::parse(parameters)?;
         let cluster = Cluster::open(cluster_directory)?;
         let topology = cluster.get_topology();
@@ -147,7 +150,8 @@ impl Worker {
         let gateways = Gateways::new(urls, tls_config.map(Connector::Rustls), sender);
         let recorder = Recorder::new(RecordingWriter::create(output_path)?, workload.duration_s);
         let group = PlayerGroup::new(players, *share, layout, &workload.load, gateways, recorder);
-        Ok((Self { schedule: Schedule::new(&workload), workload, group, clock: None }, inbox))
+        let (schedule, drain_timeout_s) = (Schedule::new(&workload), drain_timeout.as_secs_f64());
+        Ok((Self { schedule, workload, group, clock: None, drain_timeout_s }, inbox))
     }
 
     fn update_time(&mut self) -> Instant {
@@ -192,9 +196,9 @@ impl Worker {
             return false;
         }
         let unfinished_count = self.group.get_unfinished_count();
-        if unfinished_count > 0 && overrun_s > DRAIN_TIMEOUT_S {
+        if unfinished_count > 0 && overrun_s > self.drain_timeout_s {
             self.group.recorder.record_unfinished(unfinished_count, overrun_s);
         }
-        unfinished_count == 0 || overrun_s > DRAIN_TIMEOUT_S
+        unfinished_count == 0 || overrun_s > self.drain_timeout_s
     }
 }

@@ -171,7 +171,8 @@ impl Links {
         }
     }
 
-    pub(super) fn add_rings(&mut self, peer: Endpoint, stream: RingStream) {
+    pub(super) fn add_rings(&mut self, peer: Endpoint, mut stream: RingStream) {
+        stream.destination = self.shared.classify_peer(peer);
         self.rings.add_stream(peer, stream);
     }
 
@@ -253,7 +254,7 @@ impl Worker {
     ) -> io::Result<()> {
         let (mut reader, mut writer, mut segments) = self.start_reader(stream)?;
         let mut _previous_reader = None;
-        let mut buffer = Vec::new();
+        let (mut buffer, destination) = (Vec::new(), self.shared.classify_peer(self.id.peer));
         loop {
             tokio::select! {
                 biased;
@@ -270,6 +271,7 @@ impl Worker {
             if self.is_partitioned() {
                 continue;
             }
+            destination.add_bytes(batch.count_bytes());
             let is_inline =
                 batch.message_bytes <= MAX_INLINE_BATCH_BYTES || self.id.lane == Lane::Bulk;
             let mut write = pin!(async move {

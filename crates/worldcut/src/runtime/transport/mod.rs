@@ -17,6 +17,7 @@ mod retransmissions;
 mod ring;
 mod ring_links;
 mod router_thread;
+mod sent_bytes;
 mod stop_requests;
 #[cfg(test)]
 mod tests;
@@ -45,6 +46,7 @@ use self::read_schedule::schedule_read;
 pub use self::rejection::CertificateRejection;
 pub(crate) use self::retransmissions::RetransmissionMeter;
 use self::ring::WakeOn;
+pub(crate) use self::sent_bytes::{Destination, read_sent_bytes};
 use self::stop_requests::StopRequests;
 pub(crate) use self::stop_requests::set_stop_hook;
 use super::faults::convert_delay;
@@ -100,6 +102,10 @@ impl Shared {
         let topology = self.topology.borrow();
         let address = topology.nodes.get(&node)?;
         Some((topology.machines.get(&address.machine)?.host.clone(), address.port))
+    }
+
+    fn classify_peer(&self, peer: Endpoint) -> Destination {
+        Destination::classify_peer(&self.topology.borrow(), self.id, peer.get_node())
     }
 
     /// Returns whether to deliver `message`, and shows a new placement to the router.

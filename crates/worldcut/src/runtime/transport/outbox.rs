@@ -32,7 +32,7 @@ impl Batch {
         self.messages.push(message);
     }
 
-    fn count_bytes(&self) -> usize {
+    pub(super) fn count_bytes(&self) -> usize {
         self.frames.len() + self.message_bytes
     }
 }

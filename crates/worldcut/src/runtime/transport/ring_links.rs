@@ -6,6 +6,7 @@
 use foldhash::HashMap;
 use tokio::sync::oneshot;
 
+use super::Destination;
 use super::frame::MAX_BODY_BYTES;
 use super::link::Endpoint;
 use super::ring::{CorruptRing, RingPair, WakeOn};
@@ -19,6 +20,7 @@ const MAX_RETAINED_BYTES: usize = 512 << 10;
 /// The rings of one connection.
 pub(super) struct RingStream {
     rings: RingPair,
+    pub destination: Destination,
     /// Closed with the connection. Dropping it closes the connection.
     connection: Option<oneshot::Sender<()>>,
     /// The start of a packet whose end has not arrived.
@@ -34,6 +36,7 @@ impl RingStream {
     pub(super) fn new(rings: RingPair, connection: oneshot::Sender<()>) -> Self {
         Self {
             rings,
+            destination: Destination::Uncounted,
             connection: Some(connection),
             partial_packet: Vec::new(),
             unsent_packet: Vec::new(),
@@ -131,6 +134,7 @@ impl RingLinks {
     pub(super) fn write_frames(&mut self, peer: Endpoint, frames: &mut Vec<u8>, is_urgent: bool) {
         let stream = self.indices.get(&peer).map(|index| &mut self.streams[*index].1);
         if let Some(stream) = stream.filter(|stream| stream.is_open()) {
+            stream.destination.add_bytes(frames.len());
             let result = stream.write_frames(frames, is_urgent);
             self.sleeping_peers.extend(stream.check_result(peer, result).then_some(peer));
             frames.clear();
