@@ -117,7 +117,7 @@ fn check_format_4(cluster: &TestCluster) {
     let handlers = cluster.run_json("status")["quarantined_handlers"].take();
     assert_eq!(handlers[0]["quarantined_by_operator"], true);
     // The leader learns the names of the handlers from the servers.
-    wait_until(|| cluster.run_json("status")["quarantined_handlers"].to_string().contains("loot"));
+    wait_until(|| cluster.run_json("status")["quarantined_handlers"][0]["name"] == "Loot");
     let [payer, payee] = cluster.find_characters();
     cluster.connect_player(&payer).pay_durably(&payee, 7);
 }
