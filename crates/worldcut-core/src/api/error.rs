@@ -50,6 +50,8 @@ impl Error {
     /// A callee has committed its effects, and the engine then refused or undid a later step. The
     /// message has that step's error. Repeating the work repeats the callee's effects.
     pub const INCOMPLETE: &'static str = "incomplete";
+    /// The space is closing, and takes no more members.
+    pub const SPACE_CLOSED: &'static str = "space_closed";
 
     /// Creates an error with a `code` for programs and a `message` that names the cause.
     pub fn new(code: impl Into<Cow<'static, str>>, message: impl Into<Cow<'static, str>>) -> Self {

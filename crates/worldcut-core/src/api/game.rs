@@ -46,6 +46,8 @@ pub struct Game {
     /// By [`HandlerId::tag`].
     pub(super) tick_handlers: Map<u32, TickHandler>,
     pub(crate) systems: Vec<System>,
+    /// By [`HandlerId::compute_tick_tag`] of the spaces' kind.
+    pub(crate) space_systems: Map<u32, Vec<super::SpaceSystem>>,
     /// What operators call each handler, by its [`HandlerId::tag`].
     pub(crate) handler_names: BTreeMap<u32, String>,
     pub(super) has_allowed_splits: bool,
@@ -79,6 +81,7 @@ impl Game {
             continuations: Map::default(),
             tick_handlers: Map::default(),
             systems: Vec::new(),
+            space_systems: Map::default(),
             handler_names: BTreeMap::new(),
             has_allowed_splits: false,
             has_allowed_lazy_loading: false,
@@ -93,6 +96,7 @@ impl Game {
         super::builtin::register_builtins(&mut game);
         super::output::register_output(&mut game);
         super::presence::register_presence(&mut game);
+        super::spaces::register_spaces(&mut game);
         game.has_builtins = true;
         game
     }

@@ -111,6 +111,32 @@ impl Game {
         self.tick_handlers.insert(tag, Box::new(handler));
     }
 
+    /// Registers a handler of the engine itself, on every kind. Operators cannot quarantine it, so
+    /// its message is never dropped.
+    pub(super) fn add_engine_handler<M: Message>(
+        &mut self,
+        handler: fn(&mut Context, M) -> Outcome<M>,
+    ) {
+        self.add_type::<M>();
+        self.add_type::<M::Reply>();
+        let handler: MessageHandler =
+            Box::new(move |context, message| handler(context, message.decode()?).map(drop));
+        assert!(self.handlers.insert(M::TAG, vec![(None, handler)]).is_none());
+    }
+
+    /// Like [`Self::add_engine_handler`], for a continuation.
+    pub(super) fn add_engine_continuation<C: Message, R: Stored>(
+        &mut self,
+        handler: fn(&mut Context, C, Result<R>) -> Outcome<C>,
+    ) {
+        self.add_type::<C>();
+        let handler: Continuation = Box::new(move |context, continuation, reply| {
+            handler(context, continuation.decode()?, reply.and_then(|reply| reply.decode()))
+                .map(drop)
+        });
+        assert!(self.continuations.insert(C::TAG, handler).is_none());
+    }
+
     /// Fails unless continuation `C` is registered. Request `M` would otherwise take effect, and
     /// its reply be lost.
     pub(crate) fn check_continuation<M: Message, C: Message>(&self) -> Result<()> {

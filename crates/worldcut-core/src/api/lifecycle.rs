@@ -76,6 +76,8 @@ impl Context<'_> {
             "holds assets"
         } else if self.read_next_row(tag::CALL, None).is_some() {
             "has an unanswered call"
+        } else if self.read_next_row(tag::SPACE_MEMBER, None).is_some() {
+            "is a space with members"
         } else {
             return Ok(());
         };

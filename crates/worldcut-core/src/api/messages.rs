@@ -45,6 +45,12 @@ pub type Outcome<M> = Result<Step<<M as Message>::Reply>>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimerId(u64);
 
+impl TimerId {
+    pub(super) fn get_row_key(self) -> RowKey {
+        RowKey::new(tag::TIMER, self.0)
+    }
+}
+
 /// Where a handler's reply goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Origin {
@@ -176,7 +182,34 @@ impl Context<'_> {
 
     /// Cancels a timer, unless it has already run.
     pub fn cancel_timer(&mut self, timer: TimerId) {
-        self.remove_row(RowKey::new(tag::TIMER, timer.0));
+        self.remove_row(timer.get_row_key());
+    }
+
+    /// Like [`Self::call_then`], for a call whose reply is not this handler's.
+    pub(super) fn start_detached_call<M: Message, C: Message>(
+        &mut self,
+        to: ObjectId,
+        request: &M,
+        continuation: &C,
+    ) -> Result<()> {
+        let (call_id, mut buffer) = (self.generate_internal_id(), Vec::new());
+        self.stage_request(to, request, &[], Some(call_id))?;
+        let continuation = Some(self.game.encode_value(continuation, &mut buffer));
+        let row = CallRow { origin: Origin::Discard, sender: self.sender, continuation };
+        self.write_row(RowKey::new(tag::CALL, call_id), &row);
+        Ok(())
+    }
+
+    /// Like [`Self::send`], for a message of the engine itself, which no overload may refuse.
+    pub(crate) fn send_engine_message<M: Message>(&mut self, to: ObjectId, request: &M) {
+        let shard = match self.shard.table.find_object(to) {
+            Some(_) => self.shard.id,
+            None => self.executor.process.hints.guess_shard(to),
+        };
+        let mut buffer = Vec::new();
+        let message = self.game.encode_value(request, &mut buffer);
+        let body = Body::Request { from: self.id, call: None, message };
+        self.stage_envelope(shard, to, AttachedAssets::default(), body);
     }
 
     fn start_call<M: Message>(

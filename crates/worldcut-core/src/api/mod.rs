@@ -12,12 +12,13 @@ mod handlers;
 mod lifecycle;
 mod messages;
 mod output;
+mod positions;
 mod presence;
 mod progress;
 mod refunds;
 pub(crate) mod repair;
 mod residency;
-mod space;
+mod spaces;
 mod stored;
 mod systems;
 mod types;
@@ -36,10 +37,16 @@ pub(crate) use messages::{CallRow, Origin, TimerRow};
 pub use messages::{MAX_MESSAGE_BYTES, MAX_RESULT_BYTES, MAX_SENT_BYTES, Outcome, Step, TimerId};
 pub(crate) use output::check_json;
 pub use output::{MAX_EVENT_BYTES, MAX_OUTBOX_BYTES};
+pub use positions::MAX_VIEW_RADIUS;
 pub use presence::{ClientConnected, ClientDisconnected};
 pub(crate) use progress::Progress;
 pub use repair::{ComponentRepair, REPAIR_REASON, Repair, RepairObject};
-pub use space::MAX_VIEW_RADIUS;
+pub(crate) use spaces::{
+    Dimensions, Membership, Point, SpaceSystem, find_height_row, find_space_row,
+};
+pub use spaces::{
+    MAX_SPACE_MEMBERS, MAX_SPACE_SIZE, MemberLeft, Space, SpaceClosing, SpaceOptions,
+};
 pub use stored::{Blob, Component, Key, MAX_TAG, Message, Stored, decode_stored};
 pub(crate) use stored::{TypedExt, shorten_type_name};
 pub(crate) use visibility::ViewPolicy;

@@ -89,9 +89,13 @@ impl Game {
     }
 
     fn push_system(&mut self, handler_name: String, system: System) {
-        if let Some(other) = self.handler_names.insert(system.tag, handler_name.clone()) {
-            panic!("{handler_name} is registered twice: {other} has its tag {}", system.tag);
-        }
+        self.name_system(system.tag, handler_name);
         self.systems.push(system);
+    }
+
+    pub(super) fn name_system(&mut self, tag: u32, handler_name: String) {
+        if let Some(other) = self.handler_names.insert(tag, handler_name.clone()) {
+            panic!("{handler_name} is registered twice: {other} has its tag {tag}");
+        }
     }
 }

@@ -24,6 +24,11 @@ impl ViewNames {
         self.0.insert(tag, (path, String::from(if is_shared { path } else { &short_name })));
     }
 
+    /// Adds a row of the engine itself. It has no path, so it changes the name of no component.
+    pub(super) fn add_engine_row(&mut self, tag: u32, name: &str) {
+        self.0.insert(tag, ("", name.into()));
+    }
+
     pub(crate) fn get_name(&self, tag: u32) -> Option<&str> {
         self.0.get(&tag).map(|(_, name)| name.as_str())
     }

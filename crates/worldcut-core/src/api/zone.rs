@@ -58,14 +58,17 @@ impl Zone<'_> {
         self.dispatcher.executor.process.random.next_u64()
     }
 
-    /// Returns the number of objects in the zone, its own object included.
+    /// Returns the number of objects in the zone, its own object included. Members of spaces are in no zone.
     pub fn get_object_count(&self) -> usize {
-        self.dispatcher.shard.table.indexes.object_count
+        let indexes = &self.dispatcher.shard.table.indexes;
+        indexes.object_count - indexes.spaces.get_member_count()
     }
 
     /// Returns the kind of `object`, if it is in this zone.
     pub fn get_kind(&self, object: ObjectId) -> Option<&str> {
-        self.dispatcher.shard.table.get_kind(self.dispatcher.shard.table.get_object(object)?)
+        let table = &self.dispatcher.shard.table;
+        let kind = table.get_kind(table.get_object(object)?);
+        kind.filter(|_| table.indexes.spaces.get_space(object).is_none())
     }
 
     /// Returns the position of `object`, if it is in this zone and has one.
@@ -76,7 +79,7 @@ impl Zone<'_> {
     /// Lists the objects of this zone that have a position, in no particular order.
     pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
         let positions = self.dispatcher.shard.table.indexes.positions.list_positions();
-        positions.filter(|(id, _)| !self.dispatcher.has_had_tick(*id))
+        positions.filter(|(id, _)| !self.dispatcher.is_hidden_from_system(*id))
     }
 
     /// Like [`Context::find_nearby`], around any `center` in this zone.
@@ -102,8 +105,9 @@ impl Zone<'_> {
             }
             if is_unsplit_zone
                 && self.dispatcher.shard.is_in_own_zone(map, position)
-                && !self.dispatcher.has_had_tick(id)
+                && !self.dispatcher.is_hidden_from_system(id)
                 && let Some(slot) = self.dispatcher.shard.table.find_object(id)
+                && self.dispatcher.shard.table.get_slot(slot).1.get_position().is_some()
             {
                 self.dispatcher.shard.table.write_word(
                     slot,
@@ -124,7 +128,7 @@ impl Zone<'_> {
         let slot = loop {
             let (shard, process) = (&*self.dispatcher.shard, &mut self.dispatcher.executor.process);
             let slot = process.random_slots.take_slot(shard.id, &shard.table, &mut process.random);
-            if !self.dispatcher.has_had_tick(shard.table.get_slot(slot).0) {
+            if !self.dispatcher.is_hidden_from_system(shard.table.get_slot(slot).0) {
                 break slot;
             }
         };
@@ -148,7 +152,7 @@ impl Zone<'_> {
         let connections = table.indexes.connections.iter();
         let generation = self.dispatcher.executor.generation;
         let players = connections.filter(move |(_, row)| row.generation == generation);
-        players.map(|(id, _)| *id).filter(|id| !self.dispatcher.has_had_tick(*id))
+        players.map(|(id, _)| *id).filter(|id| !self.dispatcher.is_hidden_from_system(*id))
     }
 
     /// Runs `handler` atomically on an object of this zone. It fails with `not_resident` only in a

@@ -19,7 +19,7 @@ use worldcut_protocol::rows::Envelope;
 use worldcut_protocol::topology::WorldMap;
 
 pub use self::sessions::{ActionId, ActionState};
-use crate::api::{Component, Context, Game, Message, Pocket, Result, Zone};
+use crate::api::{Component, Context, Game, Message, Pocket, Result, SpaceOptions, Zone};
 use crate::world::{Dispatcher, Executor, Mirrors, Shard, TickProgress};
 
 /// A game that has not settled after this many messages is taken to loop.
@@ -102,6 +102,34 @@ impl TestWorld {
         initialize: impl FnOnce(&mut Context) -> Result<()>,
     ) -> ObjectId {
         self.run_system(shard, |zone| zone.create_object(kind, initialize)).expect("`initialize`")
+    }
+
+    /// Creates a space, and runs `initialize` on it. See [`Context::create_space`].
+    ///
+    /// # Panics
+    /// If `options` are invalid, or `initialize` fails.
+    pub fn create_space(
+        &mut self,
+        kind: &'static str,
+        options: SpaceOptions,
+        initialize: impl FnOnce(&mut Context) -> Result<()>,
+    ) -> ObjectId {
+        let creator = ObjectId::from_zone(ShardId(0));
+        self.run_handler(creator, |cx| cx.create_space(kind, options, initialize))
+            .expect("`create_space`")
+    }
+
+    /// Returns the space of `object`, which must exist, after all messages have been delivered.
+    pub fn get_space(&mut self, object: ObjectId) -> Option<ObjectId> {
+        self.deliver_all_messages();
+        self.run_handler(object, |context| Ok(context.get_space())).expect("the object exists")
+    }
+
+    /// Returns the members of `space`, which must exist, after all messages have been delivered.
+    pub fn list_members(&mut self, space: ObjectId) -> Vec<ObjectId> {
+        self.deliver_all_messages();
+        self.run_handler(space, |context| Ok(context.list_members().collect()))
+            .expect("the space exists")
     }
 
     /// Runs `handler` atomically on `object`, to read or to prepare it.

@@ -11,6 +11,7 @@ mod mirrors;
 mod misuse;
 mod presence;
 mod sessions;
+mod spaces;
 mod splits;
 mod ticks;
 mod unique_ids;

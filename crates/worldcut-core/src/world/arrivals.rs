@@ -56,9 +56,12 @@ pub(super) fn decode_arrival(row: &[u8]) -> Arrival {
 }
 
 impl Dispatcher<'_> {
-    /// Returns whether the running system must treat `id` as not yet here.
+    /// Returns whether the running system must treat `id` as absent: it has had this tick in another
+    /// shard, or is on another map than the system.
     #[inline]
-    pub(crate) fn has_had_tick(&self, id: ObjectId) -> bool {
-        self.executor.is_in_tick_function && self.shard.has_had_tick(id)
+    pub(crate) fn is_hidden_from_system(&self, id: ObjectId) -> bool {
+        let (space, spaces) = (self.executor.system_space, &self.shard.table.indexes.spaces);
+        self.executor.is_in_tick_function
+            && (self.shard.has_had_tick(id) || spaces.get_space(id) != space && Some(id) != space)
     }
 }

@@ -20,7 +20,7 @@ use super::object::get_row_bytes;
 use super::outbox::{MIN_LARGE_MESSAGE_BYTES, encode_batch};
 use super::session::pack_results;
 use super::{Invocation, Value};
-use crate::api::Error;
+use crate::api::{Error, Origin, Sender};
 
 const HINT_COUNT: usize = 4096;
 
@@ -112,7 +112,14 @@ impl Dispatcher<'_> {
         self.send_body(id.get_home(), id, arrival);
     }
 
-    pub(super) fn remove_destroyed_object(&mut self, id: ObjectId, slot: usize) {
+    pub(super) fn remove_destroyed_object(&mut self, id: ObjectId) {
+        let slot = self.shard.table.find_object(id).expect("a handler just ran on the object");
+        if self.shard.table.indexes.spaces.get_space(id).is_some() {
+            self.execute_engine_step(Invocation::new(slot, Sender::Timer, Origin::Discard), |cx| {
+                cx.end_membership();
+                Ok(())
+            });
+        }
         let tombstone = self.encode_tombstone(slot);
         self.take_object_rows(id);
         self.executor.destructions.add_object(id, self.executor.epoch);

@@ -64,7 +64,8 @@ impl Dispatcher<'_> {
         object: ObjectId,
         handler: impl FnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
-        let slot = self.shard.table.find_object(object).filter(|_| !self.has_had_tick(object));
+        let slot =
+            self.shard.table.find_object(object).filter(|_| !self.is_hidden_from_system(object));
         let slot = slot.ok_or_else(|| {
             Error::new(Error::NOT_FOUND, "the object of a system's handler is not in its zone")
         })?;
@@ -294,13 +295,13 @@ impl Dispatcher<'_> {
         if !staging.message_ends.is_empty() {
             self.commit_messages();
         }
-        if is_destroyed {
-            self.remove_destroyed_object(id, slot);
-        } else if let Some(target) = migration_target {
-            self.migrate_object(id, target);
-        }
         while let Some((new_id, target)) = self.executor.staging.new_object_targets.pop() {
             self.migrate_object(new_id, target);
+        }
+        if is_destroyed {
+            self.remove_destroyed_object(id);
+        } else if let Some(target) = migration_target {
+            self.migrate_object(id, target);
         }
     }
 
@@ -390,6 +391,7 @@ pub(super) fn check_object_limits(context: &Context) -> Result<()> {
     let limit = MAX_OBJECT_BYTES.max(current_bytes);
     match staging.rows.find_excess_size(context.object, limit) {
         None => Ok(()),
+        Some(_) if staging.is_exempt_from_limits => Ok(()),
         // Operators and services act through a zone's object, which unclaimed assets can fill.
         Some(size)
             if may_stay_large && size <= limit + get_row_bytes(context.find_forwarding_row()) =>

@@ -68,6 +68,8 @@ pub(crate) struct Executor {
     pub tick: Tick,
     /// A system is running.
     pub is_in_tick_function: bool,
+    /// The space whose system is running.
+    pub system_space: Option<ObjectId>,
     /// The tick for which a tick handler is running, or else `Tick::MAX`.
     pub max_object_tick: Tick,
     pub lineage: Lineage,
@@ -123,6 +125,7 @@ impl Executor {
             low_budget_epoch: None,
             tick: 0,
             is_in_tick_function: false,
+            system_space: None,
             max_object_tick: Tick::MAX,
             lineage: Lineage::default(),
             quarantined: BTreeSet::new(),

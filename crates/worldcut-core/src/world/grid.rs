@@ -23,6 +23,8 @@ const SIDE_COUNT: usize = Mask::BITS as usize;
 pub(crate) struct BucketSet([Mask; SIDE_COUNT]);
 
 impl BucketSet {
+    pub(crate) const ALL: Self = Self([Mask::MAX; SIDE_COUNT]);
+
     /// Returns true if a point of `circle` is in one of the buckets.
     pub(crate) fn overlaps(&self, Circle { mut rows, columns, .. }: Circle) -> bool {
         std::iter::from_fn(|| pop_lowest_bit(&mut rows)).any(|row| self.0[row] & columns != 0)
@@ -239,7 +241,11 @@ pub(crate) struct Circle {
 impl Circle {
     #[inline]
     pub(crate) fn new(map: WorldMap, center: Position, radius: f32) -> Self {
-        let map_size = map.get_size();
+        Self::with_map_size(map.get_size(), center, radius)
+    }
+
+    #[inline]
+    pub(crate) fn with_map_size(map_size: Position, center: Position, radius: f32) -> Self {
         let columns = build_mask(center.x, radius, map_size.x);
         let rows = build_mask(center.y, radius, map_size.y);
         Self { center, squared_radius: radius * radius, map_size, columns, rows }

@@ -14,6 +14,7 @@ use super::arrivals::decode_arrival;
 use super::object::get_row_bytes;
 use super::positions::Positions;
 use super::session::ConnectionRow;
+use super::spaces::Spaces;
 use super::suspension::SuspendedMessage;
 
 #[derive(Default)]
@@ -27,6 +28,7 @@ pub(crate) struct Indexes {
     pub tombstones: BTreeSet<(Tick, ObjectId)>,
     pub suspended_messages: BTreeSet<SuspendedMessage>,
     pub positions: Positions,
+    pub spaces: Spaces,
     /// The zone of each object that is in another zone than this shard's own.
     pub offloaded_objects: IndexMap<ObjectId, ShardId, FixedState>,
     /// The last tick that each object which has just migrated had before.
@@ -70,6 +72,7 @@ impl Indexes {
                 self.suspended_messages.remove(&entry);
                 self.suspended_messages.extend(after.map(|_| entry));
             }
+            tag::SPACE => self.spaces.update_row(id, key, after.map(|row| &**row)),
             tag::SPLIT => {
                 let split = after.and_then(|row| codec::decode::<Split>(row).ok());
                 self.splits.remove(&ShardId(key.key as u16));

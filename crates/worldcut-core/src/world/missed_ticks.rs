@@ -164,6 +164,9 @@ impl Dispatcher<'_> {
         if self.run_handler(id, |context| game.run_tick_handler(context)).is_err() {
             self.shard.summary.counters = counters;
         }
+        if !game.space_systems.is_empty() {
+            self.run_space_systems(id);
+        }
         self.executor.max_object_tick = Tick::MAX;
     }
 }

@@ -30,6 +30,7 @@ mod scan;
 mod session;
 mod shard;
 mod sorted_list;
+mod spaces;
 mod staged_rows;
 mod staging;
 mod suspension;
@@ -52,6 +53,7 @@ pub(crate) use scan::RowImage;
 pub(crate) use shard::Shard;
 #[cfg(test)]
 pub(crate) use sorted_list::{MAX_LEAF_LENGTH, STEP_COUNT};
+pub(crate) use spaces::SpaceMap;
 pub(crate) use ticking::{
     CUT_ROW_KEYS, DeferredHandlers, TickProgress, TickTask, can_resume_systems,
 };

@@ -8,7 +8,7 @@ use worldcut_protocol::topology::Position;
 use super::grid::{BucketChanges, Circle};
 use super::mirrors::{Mirror, list_component_rows};
 use super::{Object, Shard};
-use crate::api::{Game, TypedExt};
+use crate::api::{Game, TypedExt, find_height_row};
 
 /// What other objects and players can see of an object that has a position.
 #[derive(Clone, Copy)]
@@ -44,7 +44,9 @@ impl<'a> Visible<'a> {
             Self::Mirror(mirror) => (None, Some(mirror.list_rows())),
         };
         let rows = own.into_iter().flatten().chain(copied.into_iter().flatten());
-        rows.filter_map(|(type_tag, key, row)| Some((key, Typed::from_row(type_tag, row).ok()?)))
+        let rows = rows
+            .filter_map(|(type_tag, key, row)| Some((key, Typed::from_row(type_tag, row).ok()?)));
+        rows.chain(if let Self::Own(object) = self { find_height_row(object) } else { None })
     }
 }
 
@@ -52,9 +54,8 @@ impl Shard {
     /// Lists each object in `circle` once.
     #[inline]
     pub(crate) fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
-        // The zone from which an object came still reports it for a while.
         let copied = self.mirrors.store.grid.find_nearby(circle);
-        let copied = copied.filter(|(id, _)| self.table.get_position(*id).is_none());
+        let copied = copied.filter(|(id, _)| !self.supersedes_mirror(*id));
         self.table.indexes.positions.grid.find_nearby(circle).chain(copied)
     }
 
@@ -64,7 +65,7 @@ impl Shard {
         grids.iter().for_each(|grid| grid.prefetch_circle(circle));
         let (objects, start) = (self.table.get_objects(), found.len());
         found.extend(grids[0].find_nearby(circle).inspect(|(id, _)| objects.prefetch_link(*id)));
-        found.extract_if(start.., |(id, _)| self.table.get_position(*id).is_some()).for_each(drop);
+        found.extract_if(start.., |(id, _)| self.supersedes_mirror(*id)).for_each(drop);
         found.extend(grids[1].find_nearby(circle));
     }
 
@@ -74,14 +75,28 @@ impl Shard {
         own.unite_with(self.mirrors.store.grid.take_changes())
     }
 
-    /// Returns the position of an object of this shard, or else that of its mirror.
-    pub(crate) fn get_visible_position(&self, id: ObjectId) -> Option<Position> {
-        self.table.get_position(id).or_else(|| Some(self.mirrors.store.get_mirror(id)?.0))
+    /// Returns whether `id` is here, on any map. The zone from which it came still reports it for a while.
+    #[inline]
+    fn supersedes_mirror(&self, id: ObjectId) -> bool {
+        self.table.get_position(id).is_some() || self.is_space_member(id)
     }
 
-    /// Returns `None` exactly if [`Self::get_visible_position`] does.
+    #[inline]
+    pub(crate) fn is_space_member(&self, id: ObjectId) -> bool {
+        self.table.indexes.spaces.get_space(id).is_some()
+    }
+
+    /// Returns the position on the main map of an object of this shard, or else that of its mirror.
+    pub(crate) fn get_visible_position(&self, id: ObjectId) -> Option<Position> {
+        let find_mirror =
+            || self.mirrors.store.get_mirror(id).filter(|_| !self.is_space_member(id));
+        self.table.get_position(id).or_else(|| Some(find_mirror()?.0))
+    }
+
+    /// Returns an object that has a position on any map. The caller must know that it is on its own.
     pub(crate) fn get_visible(&self, id: ObjectId) -> Option<Visible<'_>> {
-        match self.table.get_object(id).filter(|object| object.get_position().is_some()) {
+        let is_placed = |it: &&Object| it.get_position().is_some() || self.is_space_member(id);
+        match self.table.get_object(id).filter(is_placed) {
             Some(object) => Some(Visible::Own(object)),
             None => Some(Visible::Mirror(self.mirrors.store.get_mirror(id)?.1)),
         }

@@ -52,6 +52,8 @@ pub(crate) struct Staging {
     pub reply_bytes: Vec<u8>,
     pub migration_target: Option<ShardId>,
     pub is_destroyed: bool,
+    /// The handler is the engine's and must not fail, so the object may exceed its size limit.
+    pub is_exempt_from_limits: bool,
 }
 
 impl Staging {
@@ -80,6 +82,7 @@ impl Staging {
         self.reply = None;
         self.migration_target = None;
         self.is_destroyed = false;
+        self.is_exempt_from_limits = false;
     }
 
     /// Returns an empty buffer for game code that runs inside this handler, and shares its limits.

@@ -18,7 +18,7 @@ pub(crate) use self::unfinished::{CUT_ROW_KEYS, DeferredHandlers, can_resume_sys
 use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Invocation, PREFETCH_COUNT};
-use crate::api::{Error, Origin, Sender, TimerRow};
+use crate::api::{Error, Origin, Sender, TimerRow, Zone};
 
 /// The most due timers that one tick lists. The next tick continues after them, so that those which
 /// stay due block no others.
@@ -167,27 +167,30 @@ impl Dispatcher<'_> {
 
     pub(crate) fn run_tick_task(&mut self, task: TickTask) {
         let game = self.game;
-        self.executor.is_in_tick_function = matches!(task, TickTask::System(_));
         match task {
             TickTask::Timer(object, id) => self.fire_timer(object, id),
             TickTask::TickHandler(object) => self.run_tick_handler(object, self.shard.summary.tick),
             TickTask::MissedTick(object, tick) => self.run_tick_handler(object, tick),
             TickTask::System(index) => {
-                let system = &game.systems[index];
-                let handler =
-                    HandlerId { object: ObjectId::from_zone(self.shard.id), tag: system.tag };
-                if (!game.needs_unsplit_zones(system) || self.shard.is_unsplit_zone())
-                    && self.executor.enter_handler(handler).is_ok()
-                {
-                    // The panic hook has logged it, and each handler so far was atomic.
-                    let result =
-                        catch_unwind(AssertUnwindSafe(|| (system.run)(&mut self.get_zone())));
-                    let error = result.err().map(|_| Error::new(Error::INTERNAL, "it panicked"));
-                    self.executor.leave_handler(game, error.as_ref());
+                let (system, object) = (&game.systems[index], ObjectId::from_zone(self.shard.id));
+                if !game.needs_unsplit_zones(system) || self.shard.is_unsplit_zone() {
+                    let handler = HandlerId { object, tag: system.tag };
+                    self.run_system(handler, |mut zone| (system.run)(&mut zone));
                 }
             }
         }
-        self.executor.is_in_tick_function = false;
+    }
+
+    /// Runs `system`, unless `handler` is quarantined.
+    pub(crate) fn run_system(&mut self, handler: HandlerId, system: impl FnOnce(Zone)) {
+        if self.executor.enter_handler(handler).is_ok() {
+            self.executor.is_in_tick_function = true;
+            // The panic hook has logged it, and each handler so far was atomic.
+            let result = catch_unwind(AssertUnwindSafe(|| system(self.get_zone())));
+            let error = result.err().map(|_| Error::new(Error::INTERNAL, "it panicked"));
+            self.executor.leave_handler(self.game, error.as_ref());
+            self.executor.is_in_tick_function = false;
+        }
     }
 
     /// Runs a timer's handler and removes the timer. Under overload or quarantine it stays due.

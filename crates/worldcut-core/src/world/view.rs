@@ -22,7 +22,7 @@ use self::records::Records;
 use self::search::{Limits, Search};
 use self::stream::{Attachment, Stream};
 use super::dispatch::Dispatcher;
-use super::grid::BucketChanges;
+use super::grid::{BucketChanges, BucketSet};
 use crate::api::MAX_VIEW_RADIUS;
 
 /// What a zone's players were sent in the last round.
@@ -94,18 +94,23 @@ impl Dispatcher<'_> {
             if is_current {
                 continue;
             }
+            let others = stream.handles.iter().filter(|handle| **handle != old_own_handle);
+            let others = others.map(|handle| views.records.get_id(*handle));
+            let space =
+                attachment.2.and_then(|(space, _)| shard.table.indexes.spaces.get_map(space));
             if search.has_budget() {
-                stream.area = search.choose_objects(player, center);
+                stream.area = search.choose_objects(player, center, space);
                 stream.search_round = views.round_count;
             } else {
-                let others = stream.handles.iter().filter(|handle| **handle != old_own_handle);
-                search.choose_among(player, center, others.map(|it| views.records.get_id(*it)));
+                search.choose_among(player, center, space, others);
                 stream.area = None;
             }
             stream.handles.clear();
             stream.handles.extend((limits.max_object_count > 0).then_some(stream.own_handle));
+            // A space does not track where its members' rows change.
+            let edited = if space.is_some() { &BucketSet::ALL } else { &changes.edited };
             stream.handles.extend(search.list_chosen().map(|(id, position)| {
-                views.records.refresh_visible_object(game, shard, id, position, &changes.edited)
+                views.records.refresh_visible_object(game, shard, id, position, edited)
             }));
             stream.handles.sort_unstable();
         }
@@ -119,12 +124,18 @@ impl Dispatcher<'_> {
         let (shard, executor) = (&*self.shard, &*self.executor);
         let connections = shard.table.indexes.connections.iter();
         let mut observers = Vec::from_iter(connections.filter_map(|(&player, connection)| {
-            let center = shard.table.get_position(player)?;
+            let spaces = &shard.table.indexes.spaces;
+            let space = spaces.get_space(player).and_then(|id| Some((id, spaces.get_map(id)?)));
+            let center = match space {
+                Some((_, map)) => map.get_point(player)?.position,
+                None => shard.table.get_position(player)?,
+            };
             // An outdated split can send a player to a shard whose frames would have a gap.
             let is_observer = connection.generation == executor.generation
-                && shard.covers_object(executor.map, player, center)
+                && (space.is_some() || shard.covers_object(executor.map, player, center))
                 && shard.request_residency(player);
-            is_observer.then_some((player, center, (connection.id, connection.generation)))
+            let space = space.map(|(id, map)| (id, map.dimensions.get_wrap_size()));
+            is_observer.then_some((player, center, (connection.id, connection.generation, space)))
         }));
         if views.is_backlogged {
             observers.sort_by_cached_key(|(player, _, attachment)| {

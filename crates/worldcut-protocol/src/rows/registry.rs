@@ -79,6 +79,20 @@ pub mod tag {
         SUSPENDED = FIRST_EXTENDED;
         /// A fixed key.
         FIRST_MESSAGE = FIRST_EXTENDED + 1;
+        /// Fixed keys, of a space and of its members.
+        SPACE = FIRST_EXTENDED + 16;
+        /// In a space. Key: a member's id. Value: the number of its admissions that have not ended.
+        SPACE_MEMBER = FIRST_EXTENDED + 17;
+        /// A fixed key.
+        OBJECT_KEY = FIRST_EXTENDED + 18;
+        /// In a zone object. Key: the id of a call. Value: the [`crate::rows::Envelope`] of a job's input.
+        JOB = FIRST_EXTENDED + 19;
+        /// A fixed key.
+        EVENT_SUBSCRIBER = FIRST_EXTENDED + 20;
+        /// In a zone object. Key: the tag of a resource. Value: its revision and its current value.
+        RESOURCE = FIRST_EXTENDED + 21;
+        /// Fixed keys, in a zone object, during the replacement of a resource.
+        REPLACEMENT = FIRST_EXTENDED + 22;
     }
 
     /// Returns whether `tag` is that of a component, or of a row that this engine knows.
@@ -132,6 +146,24 @@ define_keys! {
     SAMPLES = (BUILD, 3);
     /// In a new object that has not handled its first message: its creator, and that message's tag.
     FIRST_MESSAGE = (FIRST_MESSAGE, 0);
+    /// In a space: its dimensions, its number of members, and whether it is closing.
+    SPACE = (SPACE, 0);
+    /// In a member of a space: that space's id, kind and dimensions.
+    MEMBERSHIP = (SPACE, 1);
+    /// In a member of a space: what becomes of it when it leaves.
+    SPACE_EXIT = (SPACE, 2);
+    /// In a member of a space, which has no [`RowKey::POSITION`]: its position, and its height if the space has one.
+    SPACE_POSITION = (SPACE, 3);
+    /// In a keyed object, and in its home shard while it is elsewhere: its kind and its key.
+    OBJECT_KEY = (OBJECT_KEY, 0);
+    /// In a zone object: the actor to which its outbox is pushed.
+    EVENT_SUBSCRIBER = (EVENT_SUBSCRIBER, 0);
+    /// The next revision and value of a resource.
+    NEXT_RESOURCE = (REPLACEMENT, 0);
+    /// The epoch from which that value applies, and whether that is decided.
+    RESOURCE_ACTIVATION = (REPLACEMENT, 1);
+    /// In the zone object of shard 0: the progress of the replacement.
+    RESOURCE_COORDINATOR = (REPLACEMENT, 2);
 }
 
 #[cfg(test)]

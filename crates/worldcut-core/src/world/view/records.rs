@@ -12,7 +12,7 @@ use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::rows::Typed;
 use worldcut_protocol::topology::Position;
 
-use crate::api::{Game, TypedExt};
+use crate::api::{Game, TypedExt, find_height_row, find_space_row};
 use crate::world::grid::BucketSet;
 use crate::world::mirrors::list_component_rows;
 use crate::world::prefetch::prefetch_value;
@@ -116,12 +116,15 @@ impl Records {
         id: ObjectId,
         position: Position,
     ) -> Handle {
-        let key = RecordKey { id, has_owner_rows: !game.owner_only_tags.is_empty() };
+        let has_owner_rows = !game.owner_only_tags.is_empty() || shard.is_space_member(id);
+        let key = RecordKey { id, has_owner_rows };
         let is_edited = |_| true;
         self.refresh_object(game, key, shard, position, is_edited, || {
             let object = shard.table.get_object(id).expect("a player has a connection row");
             let rows = list_component_rows(game.visible_tags.union(&game.owner_only_tags), object);
-            rows.filter_map(|(tag, key, row)| Some((key, Typed::from_row(tag, row).ok()?)))
+            let rows =
+                rows.filter_map(|(tag, key, row)| Some((key, Typed::from_row(tag, row).ok()?)));
+            rows.chain(find_height_row(object)).chain(find_space_row(object))
         })
     }
 

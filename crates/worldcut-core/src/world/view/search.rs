@@ -4,7 +4,7 @@ use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::topology::{Position, WorldMap};
 
 use crate::api::{Candidate, Game, Observer, ViewPolicy};
-use crate::world::{Circle, Shard};
+use crate::world::{Circle, Shard, SpaceMap};
 
 /// A search starts at this multiple of the radius that filled the previous frame. In an even crowd
 /// that is nearly always enough, and finds under twice as many objects as a frame has.
@@ -63,7 +63,16 @@ impl<'a> Search<'a> {
 
     /// Chooses the other objects that `player` sees from `center`. Returns the area outside which
     /// no change can affect the choice, if there is one.
-    pub(super) fn choose_objects(&mut self, player: ObjectId, center: Position) -> Option<Circle> {
+    pub(super) fn choose_objects(
+        &mut self,
+        player: ObjectId,
+        center: Position,
+        space: Option<&SpaceMap>,
+    ) -> Option<Circle> {
+        if let Some(space) = space {
+            self.choose_members(player, space, None);
+            return None;
+        }
         let Some(policy) = &self.game.view_policy else {
             return Some(Circle::new(self.map, center, self.choose_nearest(player, center)));
         };
@@ -79,8 +88,12 @@ impl<'a> Search<'a> {
         &mut self,
         player: ObjectId,
         center: Position,
-        candidates: impl Iterator<Item = ObjectId>,
+        space: Option<&SpaceMap>,
+        mut candidates: impl Iterator<Item = ObjectId>,
     ) {
+        if let Some(space) = space {
+            return self.choose_members(player, space, Some(&mut candidates));
+        }
         let circle = Circle::new(self.map, center, self.radius);
         let candidates =
             candidates.filter_map(|id| Some((id, self.shard.get_visible_position(id)?)));
@@ -89,6 +102,39 @@ impl<'a> Search<'a> {
         self.rank_found(circle);
         if let Some(policy) = &self.game.view_policy {
             self.apply_policy(policy, player, center);
+        }
+        self.truncate_ranks();
+    }
+
+    /// Chooses for a member of `space`: among `candidates`, or else by a search that uses budget.
+    fn choose_members(
+        &mut self,
+        player: ObjectId,
+        space: &SpaceMap,
+        candidates: Option<&mut dyn Iterator<Item = ObjectId>>,
+    ) {
+        let center = space.get_point(player).expect("an observer has a position");
+        let radius = space.dimensions.view_radius;
+        self.found.clear();
+        self.ranks.clear();
+        let mut add_member = |id, position, squared_distance: f32| {
+            if id != player && squared_distance <= radius * radius {
+                let rank = u64::from(squared_distance.to_bits()) << INDEX_BITS;
+                self.ranks.push(rank | self.found.len() as u64);
+                self.found.push((id, position));
+            }
+        };
+        if let Some(candidates) = candidates {
+            for (id, point) in candidates.filter_map(|id| Some((id, space.get_point(id)?))) {
+                add_member(id, point.position, center.measure_squared_distance(point));
+            }
+        } else {
+            space.visit_nearby(center, radius, add_member);
+            let unit_cost = if self.game.view_policy.is_some() { POLICY_COST } else { 1 };
+            self.cost += unit_cost * self.found.len().saturating_sub(self.max_other_count);
+        }
+        if let Some(policy) = &self.game.view_policy {
+            self.apply_policy(policy, player, center.position);
         }
         self.truncate_ranks();
     }

@@ -2,15 +2,17 @@
 
 use worldcut_client::view::{FLAG_BITS, Header, Scope};
 use worldcut_protocol::codec::encode_into;
-use worldcut_protocol::ids::Generation;
+use worldcut_protocol::ids::{Generation, ObjectId};
 use worldcut_protocol::protocol::session::ConnectionId;
+use worldcut_protocol::topology::Position;
 
 use super::records::{Handle, Records};
 use crate::api::Game;
 use crate::world::{Circle, Executor};
 
-/// A connection, and the generation in which it has attached to its player.
-pub(super) type Attachment = (ConnectionId, Generation);
+/// A connection, and the generation in which it has attached to its player. Then the id and the
+/// [wrap size](crate::api::Dimensions::get_wrap_size) of the player's space, if it is in one.
+pub(super) type Attachment = (ConnectionId, Generation, Option<(ObjectId, Position)>);
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -71,7 +73,8 @@ impl Stream {
         if self.sent_handles.is_some() {
             return Header::Difference { tick };
         }
-        let (own_handle, map_size) = (self.own_handle, [map.get_size().x, map.get_size().y]);
+        let size = self.attachment.2.map_or(map.get_size(), |(_, size)| size);
+        let (own_handle, map_size) = (self.own_handle, [size.x, size.y]);
         Header::Keyframe { tick, scope: Scope { generation, own_handle, map_size } }
     }
 }

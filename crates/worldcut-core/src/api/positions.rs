@@ -5,7 +5,7 @@ use worldcut_protocol::ids::{ObjectId, ShardId};
 use worldcut_protocol::rows::RowKey;
 use worldcut_protocol::topology::{BORDER_HYSTERESIS, Position, WorldMap, ZONE_SIZE};
 
-use super::{Component, Context, Error, Key, Result, TypedExt, ZONE_KIND};
+use super::{Component, Context, Error, Key, Point, Result, TypedExt, ZONE_KIND};
 use crate::world::Circle;
 
 /// The farthest that objects and players can see. Whatever they see is in an adjacent zone.
@@ -28,11 +28,14 @@ impl Context<'_> {
     /// Places this object on the map, which wraps at its edges. If `position` is more than
     /// [`BORDER_HYSTERESIS`] outside its zone, the object migrates when the handler returns.
     ///
+    /// A member of a space moves within that space instead, and stops at its edges.
+    ///
     /// Fails with `limit_exceeded` if a coordinate is infinite or NaN.
     #[inline]
     pub fn set_position(&mut self, position: Position) -> Result<()> {
         // An earlier call may have staged a migration, which the general case then has to cancel.
         if self.executor.staging.migration_target.is_none()
+            && self.is_on_main_map()
             && self.shard.is_unsplit_zone()
             && self.shard.is_in_own_zone(self.get_map(), position)
         {
@@ -43,20 +46,32 @@ impl Context<'_> {
     }
 
     fn set_any_position(&mut self, position: Position) -> Result<()> {
-        let Position { x, y } = position;
-        if !(x.is_finite() && y.is_finite()) {
-            let message = format!("the position ({x}, {y}) is not finite");
-            return Err(Error::new(Error::LIMIT_EXCEEDED, message));
+        check_position(position)?;
+        if let Some((_, dimensions)) = self.read_membership() {
+            let height = self.get_height(self.id).unwrap_or_default();
+            self.write_point(dimensions, Point { position, height });
+            return Ok(());
         }
+        self.check_unbound()?;
         let (map, zone) = (self.get_map(), self.get_shard());
         let position = map.wrap_position(position);
         let stays = map.is_near_zone(position, zone, BORDER_HYSTERESIS);
         self.stage_position(if stays { zone } else { map.find_shard(position) }, position)
     }
 
-    /// Returns the position of this object, or that of a nearby one.
+    /// Returns whether this object has a position that is in no space.
+    #[inline]
+    pub(super) fn is_on_main_map(&self) -> bool {
+        self.read_word(Column::Position) != Word::ABSENT
+    }
+
+    /// Returns the position of this object, or that of a nearby one. A space and its members see
+    /// all members of that space, and nothing else.
     #[inline]
     pub fn get_position(&self, object: ObjectId) -> Option<Position> {
+        if let Some(space) = self.find_own_map() {
+            return Some(self.find_point(space, object)?.position);
+        }
         match object == self.id {
             true => self.read_word(Column::Position).to_position(),
             false => self.shard.get_visible_position(object),
@@ -67,32 +82,34 @@ impl Context<'_> {
     ///
     /// Objects of the same shard are read as their last handler left them. Others are read from
     /// mirrors, which exist only within the radius of [`super::Game::enable_views`] and are a few
-    /// ticks old.
+    /// ticks old. In a space, `radius` has no limit, and distances include the height.
     #[inline]
     pub fn find_nearby(&self, radius: f32) -> impl Iterator<Item = (ObjectId, Position)> {
+        let center = self.read_word(Column::Position).to_position();
+        let members = if center.is_none() { self.find_nearby_members(radius) } else { Vec::new() };
         let (map, radius) = (self.get_map(), radius.clamp(0.0, MAX_VIEW_RADIUS));
-        let center = self.get_position(self.id);
         let circle = center.map_or(Circle::default(), |center| Circle::new(map, center, radius));
-        self.shard.find_nearby(circle).filter(|(id, _)| *id != self.id)
+        self.shard.find_nearby(circle).chain(members).filter(|(id, _)| *id != self.id)
     }
 
     /// Returns the kind of a nearby object.
     pub fn get_visible_kind(&self, object: ObjectId) -> Option<&str> {
-        Some(self.shard.get_visible(object)?.get_kind())
+        Some(self.shard.get_visible(object).filter(|_| self.shares_map(object))?.get_kind())
     }
 
     /// Returns a row of a nearby object, if [`Component::VISIBLE`] is set for `C`.
     pub fn get_visible<C: Component>(&self, object: ObjectId, key: C::Key) -> Option<C> {
-        let visible = self.shard.get_visible(object)?;
+        let visible = self.shard.get_visible(object).filter(|_| self.shares_map(object))?;
         visible.get_component(self.game, C::TAG, key.to_u64())?.decode().ok()
     }
 
     /// Migrates this object to the zone of `shard` when the handler returns. An object with a
-    /// position keeps its offset within the zone.
+    /// position keeps its offset within the zone. Fails with `forbidden` for a space or its member.
     pub fn migrate_to(&mut self, shard: ShardId) -> Result<()> {
         if shard.to_index() >= self.executor.owners.len() {
             return Err(Error::new(Error::NOT_FOUND, format!("shard {shard} does not exist")));
         }
+        self.check_unbound()?;
         let Some(position) = self.get_position(self.id) else {
             return self.stage_migration(shard, shard);
         };
@@ -103,7 +120,7 @@ impl Context<'_> {
         self.stage_position(shard, Position { x: center.x + x, y: center.y + y })
     }
 
-    fn stage_position(&mut self, zone: ShardId, position: Position) -> Result<()> {
+    pub(super) fn stage_position(&mut self, zone: ShardId, position: Position) -> Result<()> {
         self.stage_migration(zone, self.choose_holder(zone, position))?;
         self.write_word(Column::Position, Word::from_position(position));
         Ok(())
@@ -148,4 +165,12 @@ impl Context<'_> {
         }
         Ok(())
     }
+}
+
+pub(super) fn check_position(Position { x, y }: Position) -> Result<()> {
+    if !(x.is_finite() && y.is_finite()) {
+        let message = format!("the position ({x}, {y}) is not finite");
+        return Err(Error::new(Error::LIMIT_EXCEEDED, message));
+    }
+    Ok(())
 }

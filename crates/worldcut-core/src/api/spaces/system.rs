@@ -1,0 +1,131 @@
+//! The systems of spaces. They run with the space's tick handler, as one task, so no cut divides them.
+
+use worldcut_protocol::ids::{ObjectId, Tick};
+use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::rows::RowKey;
+use worldcut_protocol::topology::Position;
+
+use super::Point;
+use crate::api::{Context, Game, Result, Zone};
+use crate::world::{Dispatcher, SpaceMap};
+
+pub(crate) struct SpaceSystem {
+    run: Box<dyn Fn(&mut Space) + Send + Sync>,
+    /// Its [`HandlerId::tag`].
+    tag: u32,
+}
+
+/// A system's access to one space and the members that have arrived in it.
+pub struct Space<'a> {
+    zone: Zone<'a>,
+    id: ObjectId,
+}
+
+impl Game {
+    /// Registers a function that runs once per tick in each space of `kind` that has members.
+    /// Operators see it as `system:NAME`.
+    ///
+    /// # Panics
+    /// If another system has `name`.
+    pub fn add_space_system(
+        &mut self,
+        kind: &'static str,
+        name: &str,
+        system: impl Fn(&mut Space) + Send + Sync + 'static,
+    ) {
+        let tag = HandlerId::compute_system_tag(name);
+        self.name_system(tag, format!("system:{name}"));
+        let systems = self.space_systems.entry(HandlerId::compute_tick_tag(kind)).or_default();
+        systems.push(SpaceSystem { run: Box::new(system), tag });
+    }
+}
+
+impl Dispatcher<'_> {
+    /// Runs the systems of `id`, if it is a space.
+    pub(crate) fn run_space_systems(&mut self, id: ObjectId) {
+        let (game, table) = (self.game, &self.shard.table);
+        let Some(object) = table.find_object(id).map(|slot| table.get_slot(slot).1) else { return };
+        let systems = game.space_systems.get(&table.get_tick_tag(object));
+        let Some(systems) = systems.filter(|_| object.get_row(RowKey::SPACE).is_some()) else {
+            return;
+        };
+        self.executor.system_space = Some(id);
+        for SpaceSystem { run, tag } in systems {
+            self.run_system(HandlerId { object: id, tag: *tag }, |zone| {
+                run(&mut Space { zone, id })
+            });
+        }
+        self.executor.system_space = None;
+    }
+}
+
+impl Space<'_> {
+    /// Returns the id of the space's object, which can hold its components.
+    pub fn get_id(&self) -> ObjectId {
+        self.id
+    }
+
+    /// Returns the current tick.
+    pub fn get_tick(&self) -> Tick {
+        self.zone.get_tick().min(self.zone.dispatcher.executor.max_object_tick)
+    }
+
+    /// Returns a uniform random number. It is not suitable for cryptography.
+    pub fn generate_random(&mut self) -> u64 {
+        self.zone.generate_random()
+    }
+
+    /// Lists the members and their positions, in no particular order.
+    pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
+        let points = self.get_map().into_iter().flat_map(SpaceMap::list_points);
+        let points = points.filter(|(id, _)| !self.zone.dispatcher.is_hidden_from_system(*id));
+        points.map(|(id, point)| (id, point.position))
+    }
+
+    /// Lists the members that have a client connected.
+    pub fn list_players(&self) -> impl Iterator<Item = ObjectId> {
+        let Dispatcher { shard, executor, .. } = &self.zone.dispatcher;
+        self.list_positions().map(|(id, _)| id).filter(|id| {
+            let connection = shard.table.indexes.connections.get(id);
+            connection.is_some_and(|row| row.generation == executor.generation)
+        })
+    }
+
+    /// Returns the kind of `member`, if it is in this space.
+    pub fn get_kind(&self, member: ObjectId) -> Option<&str> {
+        let table = &self.zone.dispatcher.shard.table;
+        self.get_position(member).and_then(|_| table.get_kind(table.get_object(member)?))
+    }
+
+    /// Returns the position of `member`, if it is in this space.
+    pub fn get_position(&self, member: ObjectId) -> Option<Position> {
+        Some(self.get_map()?.get_point(member)?.position)
+    }
+
+    /// Lists the members within `radius` of `position` at `height`, which is 0 in a flat space.
+    pub fn find_nearby(
+        &self,
+        position: Position,
+        height: f32,
+        radius: f32,
+    ) -> impl Iterator<Item = (ObjectId, Position)> + use<> {
+        let mut found = Vec::new();
+        if let Some(map) = self.get_map() {
+            map.visit_nearby(Point { position, height }, radius, |id, at, _| found.push((id, at)));
+        }
+        found.into_iter()
+    }
+
+    /// Runs `handler` atomically on a member, or on the space's own object.
+    pub fn run_handler<T>(
+        &mut self,
+        object: ObjectId,
+        handler: impl FnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        self.zone.run_handler(object, handler)
+    }
+
+    fn get_map(&self) -> Option<&SpaceMap> {
+        self.zone.dispatcher.shard.table.indexes.spaces.get_map(self.id)
+    }
+}
