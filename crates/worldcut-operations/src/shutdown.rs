@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use worldcut_protocol::ids::{Generation, Incarnation, NodeId, Role};
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::protocol::Message;
@@ -37,10 +37,23 @@ type GatewayStates = BTreeMap<NodeId, GatewayState>;
 ///
 /// It stops the nodes anyway, and fails, if no final snapshot completes within `timeout` or that
 /// snapshot may lack an accepted action. It also fails if a node may still be running.
-pub async fn shut_down(environment: &impl Environment, timeout: Duration) -> Result<SnapshotInfo> {
+///
+/// `copy_snapshot` runs between the final snapshot and the first stop.
+pub async fn shut_down(
+    environment: &impl Environment,
+    timeout: Duration,
+    copy_snapshot: impl Future<Output = Result<()>>,
+) -> Result<SnapshotInfo> {
     let environment = &environment.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT);
     let saved = run_with_timeout(environment, timeout, take_final_snapshot(environment, timeout));
     let saved = saved.await.unwrap_or_else(|| bail!("no snapshot completed in {timeout:?}"));
+    // The gateways admit clients again `timeout` after the final snapshot.
+    let copy_timeout = timeout / 2;
+    let copied = match saved {
+        Ok(_) => run_with_timeout(environment, copy_timeout, copy_snapshot).await,
+        Err(_) => Some(Ok(())),
+    };
+    let copied = copied.unwrap_or_else(|| bail!("the copy took over {copy_timeout:?}"));
 
     let mut stop = MachineStop::new(environment, environment.get_topology(), None);
     stop.stop_nodes(|node| node.role == Role::Manager).await?;
@@ -55,7 +68,12 @@ pub async fn shut_down(environment: &impl Environment, timeout: Duration) -> Res
     environment.stop_local_machines(None).await?;
     let loss = "actions that were not yet durable may be lost";
     match (saved, stop.finish().await) {
-        (Ok(snapshot), Ok(())) => Ok(snapshot),
+        (Ok(snapshot), Ok(())) => {
+            let id = snapshot.id;
+            copied.map(|()| snapshot).with_context(|| {
+                format!("the nodes stopped after snapshot {id}, but the backup may lack it")
+            })
+        }
         (Ok(snapshot), Err(error)) => {
             Err(error.context(format!("snapshot {} has every accepted action", snapshot.id)))
         }

@@ -47,6 +47,18 @@ impl Claims {
     }
 }
 
+/// Returns the key in the file at `path`, without a byte order mark or surrounding whitespace.
+pub(crate) fn read_secret(path: &Path) -> Result<Vec<u8>> {
+    let secret = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let secret = secret.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&secret).trim_ascii();
+    ensure!(
+        secret.len() >= MIN_SECRET_BYTES,
+        "{} has fewer than {MIN_SECRET_BYTES} bytes",
+        path.display()
+    );
+    Ok(secret.to_vec())
+}
+
 /// Signs and verifies tokens. The secret is the text of the file `token.secret`, so a studio's
 /// login service can sign tokens with any JWT library.
 #[derive(Clone)]
@@ -69,14 +81,7 @@ impl TokenKey {
 
     /// Reads the file that [`TokenKey::generate`] wrote.
     pub fn load(directory: &Path) -> Result<Self> {
-        let path = directory.join(SECRET_FILE);
-        let secret = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let secret = secret.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&secret).trim_ascii();
-        ensure!(
-            secret.len() >= MIN_SECRET_BYTES,
-            "{} has fewer than {MIN_SECRET_BYTES} bytes",
-            path.display()
-        );
+        let secret = &read_secret(&directory.join(SECRET_FILE))?;
         let mut validation = Validation::new(Algorithm::HS256);
         // `verify_claims` checks `exp` and `nbf`, against its caller's clock and without leeway.
         validation.validate_exp = false;

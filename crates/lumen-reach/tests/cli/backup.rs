@@ -3,6 +3,7 @@
 mod clones;
 mod configuration;
 mod faults;
+mod follow;
 mod golden;
 mod known_issues;
 mod later_changes;
@@ -188,6 +189,9 @@ fn a_world_is_rebuilt_from_a_directory() {
 fn a_world_is_rebuilt_from_s3() {
     let credentials = std::env::var("WORLDCUT_TEST_S3_CREDENTIALS").unwrap();
     check_disaster_recovery(&format!("s3://worldcut/test --s3-credentials {credentials}"));
+    follow::check_followed_site_loss(&format!(
+        "s3://worldcut/follow --s3-credentials {credentials}"
+    ));
 }
 
 /// Lists the layer files that end at snapshot `id`.

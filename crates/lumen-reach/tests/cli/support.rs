@@ -113,8 +113,12 @@ impl TestCluster {
 
     pub fn connect_client(&self, token_options: &str) -> Player {
         let token = self.run_command(&format!("token {token_options}"));
+        self.connect_with_token(token.trim())
+    }
+
+    pub fn connect_with_token(&self, token: &str) -> Player {
         let gateways = serde_json::from_value(self.run_json("status")["gateways"].take()).unwrap();
-        let mut options = ClientOptions::new(gateways, token.trim().into());
+        let mut options = ClientOptions::new(gateways, token.into());
         (options.resubmit_lost, options.connect_timeout) = (true, TIMEOUT);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         Player { client: runtime.block_on(Client::connect(options)).unwrap(), runtime }

@@ -177,7 +177,9 @@ fn sigterm_on_every_machine_loses_no_accepted_action() -> Result {
 fn down_loses_no_accepted_action() -> Result {
     (0..SEED_COUNT).try_for_each(|seed| {
         check_world_stop(seed, async |cluster| {
-            shutdown::shut_down(&cluster.connect_host(Some(0)), DRAIN_TIMEOUT).await.unwrap();
+            shutdown::shut_down(&cluster.connect_host(Some(0)), DRAIN_TIMEOUT, async { Ok(()) })
+                .await
+                .unwrap();
         })
     })
 }

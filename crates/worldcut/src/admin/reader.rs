@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -180,17 +180,30 @@ impl SnapshotReader {
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let shards = self.shards.to_vec();
-        let concurrency = std::thread::available_parallelism()?.get().min(MAX_CONCURRENT_SHARDS);
-        let spawn = |shard| AbortOnDropHandle::new(tokio::spawn(process(self.clone(), shard)));
-        let mut results = stream::iter(shards).map(spawn).buffered(concurrency + 1);
-        self.admin.progress.set_length(self.shards.len() as u64);
-        self.admin.progress.set_position(0);
+        let mut results = std::pin::pin!(self.stream_shards(process)?);
         while let Some(result) = results.next().await {
-            consume(result??)?;
-            self.admin.progress.inc(1);
+            consume(result?)?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::map_shards`], for a consumer that awaits.
+    pub(crate) fn stream_shards<T: Send + 'static, F>(
+        &self,
+        process: impl Fn(Self, ShardId) -> F,
+    ) -> Result<impl Stream<Item = Result<T>>>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let concurrency = std::thread::available_parallelism()?.get().min(MAX_CONCURRENT_SHARDS);
+        let spawn = move |shard| AbortOnDropHandle::new(tokio::spawn(process(self.clone(), shard)));
+        let results = stream::iter(self.shards.to_vec()).map(spawn).buffered(concurrency + 1);
+        self.admin.progress.set_length(self.shards.len() as u64);
+        self.admin.progress.set_position(0);
+        Ok(results.map(|result| {
+            self.admin.progress.inc(1);
+            result?
+        }))
     }
 
     /// Reads `shard` from whichever replica can supply it.

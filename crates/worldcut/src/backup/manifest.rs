@@ -15,10 +15,14 @@ use worldcut_protocol::topology::WorldMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::LAYERS_PREFIX;
+use super::packs::PackedLayers;
 
 pub(super) const FORMAT_VERSION: u32 = 2;
-/// Bounds the requests with which a restore reads one shard.
+/// Bounds the requests with which a restore reads a small shard.
 const MAX_CHAIN_LENGTH: usize = 288;
+/// A large shard's chain may have one layer for each of this many bytes of its base. Copying a shard
+/// that hardly changes then costs that much for each copy on average, whatever its size.
+const BASE_BYTES_PER_LAYER: u64 = 256 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -48,6 +52,10 @@ pub(crate) struct Manifest {
     pub(super) layer_ends: Vec<(Epoch, String)>,
     /// Indexed by shard.
     pub(super) chains: Vec<Chain>,
+    /// The layers of the [segments](super::segments) that lead from the chains to `snapshot`. A
+    /// manifest in a backup has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) segments: Vec<PackedLayers>,
 }
 
 /// The layers that lead one shard from epoch 0 to the snapshot.
@@ -67,7 +75,7 @@ pub(super) struct Chain {
 #[derive(Debug, Deserialize, thiserror::Error)]
 #[error("the backup has format {format_version}; this build reads 1 to {FORMAT_VERSION}")]
 pub(super) struct UnsupportedFormat {
-    format_version: u32,
+    pub format_version: u32,
 }
 
 impl Chain {
@@ -78,7 +86,8 @@ impl Chain {
     /// A chain ends when its deltas outweigh its base, so a restore reads about twice the world at
     /// most.
     pub(super) fn is_extensible(&self) -> bool {
-        self.layer_count < MAX_CHAIN_LENGTH && self.delta_bytes < self.base_bytes
+        let max_length = MAX_CHAIN_LENGTH.max((self.base_bytes / BASE_BYTES_PER_LAYER) as usize);
+        self.layer_count < max_length && self.delta_bytes < self.base_bytes
     }
 
     pub(super) fn push_layer(&mut self, layer: LayerId, byte_count: u64, e_tag: Option<&str>) {
@@ -93,17 +102,13 @@ impl Chain {
 }
 
 impl Manifest {
-    /// Returns JSON whose first field is a checksum of the bytes after it.
     pub(super) fn encode(&self) -> Bytes {
-        let json = serde_json::to_vec(self).expect("a manifest is valid JSON");
-        [format_header(&json[1..]).as_bytes(), &json[1..]].concat().into()
+        encode_with_checksum(self)
     }
 
     /// Decodes the manifest of snapshot `id`. The outer error is damage.
     pub(super) fn decode(id: Epoch, json: &[u8]) -> Result<Result<Self, UnsupportedFormat>> {
-        let has_checksum = json
-            .split_at_checked(format_header(&[]).len())
-            .is_some_and(|(header, fields)| header == format_header(fields).as_bytes());
+        let has_checksum = has_checksum(json);
         if has_checksum {
             let format: UnsupportedFormat = serde_json::from_slice(json)?;
             if format.format_version != FORMAT_VERSION {
@@ -128,7 +133,8 @@ impl Manifest {
 
     /// Returns the bytes that a restore reads.
     pub(crate) fn get_byte_count(&self) -> u64 {
-        self.chains.iter().map(|chain| chain.base_bytes + chain.delta_bytes).sum()
+        let chain_sizes = self.chains.iter().map(|chain| chain.base_bytes + chain.delta_bytes);
+        chain_sizes.chain(self.segments.iter().map(PackedLayers::get_byte_count)).sum()
     }
 
     /// Names the snapshot across histories. Format 1 does not, so `fallback` locates it.
@@ -177,6 +183,17 @@ impl Manifest {
         };
         self.get_shard_prefix(shard).join(name)
     }
+}
+
+/// Returns a JSON object whose first field is a checksum of the bytes after it.
+pub(super) fn encode_with_checksum(value: &impl Serialize) -> Bytes {
+    let json = serde_json::to_vec(value).expect("manifests and segments are valid JSON");
+    [format_header(&json[1..]).as_bytes(), &json[1..]].concat().into()
+}
+
+pub(super) fn has_checksum(json: &[u8]) -> bool {
+    json.split_at_checked(format_header(&[]).len())
+        .is_some_and(|(header, fields)| header == format_header(fields).as_bytes())
 }
 
 fn format_header(fields: &[u8]) -> String {

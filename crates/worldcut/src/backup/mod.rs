@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `layers/CLUSTER/SHARD/FROM-TO.FINGERPRINT` | The blocks that lead one shard between two snapshots. |
 //! | `snapshots/ID.json` | A [`Manifest`]. It is written last, so it marks a whole copy. |
+//! | `segments/CLUSTER/FROM-TO.FINGERPRINTS.json` | A [segment](segments), which continues a copy. |
+//! | `packs/CLUSTER/FROM-TO.NONCE.INDEX` | The layers of a segment. |
 //! | `displaced/ID.json` | A replaced cluster's manifest, whose id would hide the new cluster's. |
 //! | `pending/ID.NONCE` | An empty marker of a push that is about to write the manifest `ID`. |
 //! | `pending/ID.json` | A second manifest of a copy that a push has named recently. |
@@ -18,31 +20,38 @@ mod clones;
 mod config;
 mod directory;
 mod fences;
+mod follow;
 mod forks;
 mod lineages;
 mod location;
 mod manifest;
 mod objects;
 mod origins;
+mod packs;
 mod pending;
 mod prune;
 mod push;
 mod restore;
 mod retry;
+mod segment_expiry;
+mod segments;
 mod staging;
 mod upload;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use directory::Directory;
+pub(crate) use follow::Follower;
 use futures_util::{StreamExt, stream};
 pub(crate) use location::{Location, S3Credentials};
 pub(crate) use manifest::Manifest;
 use object_store::ObjectStore;
 use objects::{catch_damage, catch_unreadable, get_json_path};
+pub(crate) use prune::PruneOptions;
+pub(crate) use push::PushOptions;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use worldcut_protocol::ids::Epoch;
@@ -55,6 +64,8 @@ const FENCES_PREFIX: &str = "fences";
 const FORKS_PREFIX: &str = "forks";
 const PENDING_PREFIX: &str = "pending";
 const LAYERS_PREFIX: &str = "layers";
+const SEGMENTS_PREFIX: &str = "segments";
+const PACKS_PREFIX: &str = "packs";
 const MAX_CONCURRENT_REQUESTS: usize = 8;
 
 /// An open backup location.
@@ -77,8 +88,8 @@ pub(crate) struct Listing {
     pre_start_ids: Vec<Epoch>,
     /// The ids of the markers of [`forks`].
     fork_ids: Vec<Epoch>,
-    /// The clusters that pushed `copies`.
-    cluster_ids: BTreeSet<String>,
+    /// The ids of `copies`, by the cluster that pushed them.
+    ids_by_cluster: BTreeMap<String, BTreeSet<Epoch>>,
 }
 
 impl Backup {
@@ -106,7 +117,7 @@ impl Backup {
                         listing.pre_start_ids.extend(listing.copies.last().map(|it| it.0.id));
                     }
                     listing.copies.push((copy.snapshot.clone(), copy.get_byte_count()));
-                    listing.cluster_ids.insert(copy.cluster_id);
+                    listing.ids_by_cluster.entry(copy.cluster_id).or_default().insert(id);
                 }
                 Err(error) => listing.damaged.push((id, error)),
             }
@@ -118,19 +129,57 @@ impl Backup {
         Ok(listing)
     }
 
-    /// Returns the manifest of snapshot `id`, or of the newest copied one. An older copy never
-    /// stands in for a damaged one.
+    /// Like [`Self::list_copies`], but also lists the snapshot at which the newest copy's segments end.
+    pub(crate) async fn list_snapshots(&self) -> Result<Listing> {
+        let mut listing = self.list_copies().await?;
+        let Some(id) = listing.copies.last().map(|(snapshot, _)| snapshot.id) else {
+            return Ok(listing);
+        };
+        // A concurrent prune may have deleted the copy.
+        let Ok(copy) = catch_unreadable(self.read_manifest(id).await)? else { return Ok(listing) };
+        match catch_unreadable(self.append_segments(copy, None).await)? {
+            Ok(latest) if latest.segments.is_empty() => {}
+            Ok(latest) => listing.copies.push((latest.snapshot.clone(), latest.get_byte_count())),
+            Err(error) => listing.damaged.push((id, error)),
+        }
+        Ok(listing)
+    }
+
+    /// Returns the manifest of snapshot `id`, or of the newest one. An older snapshot never stands
+    /// in for a damaged one.
     pub(crate) async fn find_manifest(&self, id: Option<Epoch>) -> Result<Manifest> {
         let ids = self.list_manifest_ids().await?;
-        let id = id.or(ids.last().copied()).context("the backup has no snapshot")?;
-        if !ids.contains(&id) {
-            let is_displaced = self.list_numbers(DISPLACED_PREFIX).await?.contains(&id);
-            ensure!(is_displaced, "the backup has no snapshot {id}; see `backup list`");
+        if let Some(id) = id.filter(|id| !ids.contains(id))
+            && self.list_numbers(DISPLACED_PREFIX).await?.contains(&id)
+        {
             return self.read_manifest_from(DISPLACED_PREFIX, id).await;
         }
-        self.read_manifest(id).await.with_context(|| {
-            format!("cannot open snapshot {id}; --snapshot takes another from `backup list`")
-        })
+        let describe_absence = || match id {
+            Some(id) => format!("the backup has no snapshot {id}; see `backup list`"),
+            None => "the backup has no snapshot".into(),
+        };
+        let copy_id = ids.into_iter().rfind(|copy_id| id.is_none_or(|id| *copy_id <= id));
+        let copy_id = copy_id.with_context(describe_absence)?;
+        let copy = self.read_manifest(copy_id).await.with_context(|| {
+            format!("cannot open snapshot {copy_id}; --snapshot takes another from `backup list`")
+        })?;
+        if id == Some(copy_id) {
+            return Ok(copy);
+        }
+        let manifest = self.append_segments(copy, id).await.with_context(|| {
+            format!(
+                "cannot open the segments after snapshot {copy_id}; --snapshot takes that id, or \
+                 the first number in the name of a damaged segment"
+            )
+        })?;
+        ensure!(id.is_none_or(|id| id == manifest.snapshot.id), describe_absence());
+        Ok(manifest)
+    }
+
+    /// Returns `copy` with all its segments, or with none if one of them cannot be read.
+    async fn append_intact_segments(&self, copy: &Manifest) -> Result<Manifest> {
+        let result = catch_unreadable(self.append_segments(copy.clone(), None).await)?;
+        Ok(result.unwrap_or_else(|_| copy.clone()))
     }
 
     /// Returns the last intact manifest of `ids`. Fails if a later one cannot be read.

@@ -1,5 +1,6 @@
 //! Requests to the bucket or directory.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -54,7 +55,17 @@ impl Backup {
         path: &Path,
         decode: impl FnOnce(Bytes) -> Result<T>,
     ) -> Result<T> {
-        match self.download_object(path).await {
+        self.read_range(path, None, decode).await
+    }
+
+    /// Like [`Self::read_object`], for the bytes in `range`, or for all.
+    pub(super) async fn read_range<T>(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+        decode: impl FnOnce(Bytes) -> Result<T>,
+    ) -> Result<T> {
+        match self.download_object(path, range).await {
             Ok(bytes) => decode(bytes).with_context(|| Damage(path.clone())),
             Err(error @ Error::NotFound { .. }) => Err(error).context(Damage(path.clone())),
             Err(error) if self.directory.is_some() => Err(error).context(ReadFailure(path.clone())),
@@ -156,6 +167,16 @@ impl Backup {
         objects.with_context(|| format!("cannot list {prefix} in the backup"))
     }
 
+    /// Like [`Self::list_objects`], without the objects' metadata.
+    pub(super) async fn list_keys(&self, prefix: &Path) -> Result<Vec<Path>> {
+        match &self.directory {
+            Some(directory) => directory.list_keys(prefix).await,
+            None => {
+                Ok(self.list_objects(prefix).await?.into_iter().map(|it| it.location).collect())
+            }
+        }
+    }
+
     /// Returns the prefixes that are one level below `prefix`.
     pub(super) async fn list_prefixes(&self, prefix: &Path) -> Result<Vec<Path>> {
         if let Some(directory) = &self.directory {
@@ -171,13 +192,7 @@ impl Backup {
             let number = path.filename()?.strip_suffix(".json")?.parse().ok()?;
             (*path == get_json_path(prefix, number)).then_some(number)
         };
-        let paths = match &self.directory {
-            Some(directory) => directory.list_keys(&prefix.into()).await?,
-            None => {
-                let objects = self.list_objects(&prefix.into()).await?;
-                objects.into_iter().map(|object| object.location).collect()
-            }
-        };
+        let paths = self.list_keys(&prefix.into()).await?;
         let mut numbers: Vec<_> = paths.iter().filter_map(parse_path).collect();
         numbers.sort_unstable();
         Ok(numbers)

@@ -28,17 +28,22 @@ pub(crate) struct PruneReport {
     pub warnings: Vec<String>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct PruneOptions {
+    pub recent_count: NonZeroUsize,
+    pub day_count: usize,
+    /// How long before the newest copy the [segments](super::segments) are kept.
+    pub segment_duration: Duration,
+    pub scrub_duration: Duration,
+}
+
 impl Backup {
     /// Keeps the named snapshots, the newest `recent_count`, and the last one of each of the
     /// newest `day_count` days that have any, and those of [forks](super::forks). Deletes the
     /// others, and the layers that only they use. Fails instead of deleting a snapshot while the
     /// newest one is not restorable.
-    pub(crate) async fn prune_snapshots(
-        &self,
-        recent_count: NonZeroUsize,
-        day_count: usize,
-        scrub_duration: Duration,
-    ) -> Result<PruneReport> {
+    pub(crate) async fn prune_snapshots(&self, options: PruneOptions) -> Result<PruneReport> {
+        let PruneOptions { recent_count, day_count, segment_duration, scrub_duration } = options;
         let mut listing = self.list_copies().await?;
         let mut report = PruneReport::default();
         if let Some(directory) = self.directory.clone() {
@@ -54,6 +59,7 @@ impl Backup {
             let expired_ids = list_expired_ids(&listing, recent_count, day_count);
             report.snapshots.retain(|id| expired_ids.contains(id));
         }
+        report.deleted_bytes += self.prune_segments(&listing, segment_duration).await?;
         // A damaged manifest may be a named snapshot's, and may be repairable.
         let (mut kept_ids, warnings): (BTreeSet<_>, _) = listing.damaged.into_iter().unzip();
         report.warnings = warnings;
@@ -62,7 +68,8 @@ impl Backup {
         };
         let listed_ids = listing.copies.iter().map(|(snapshot, _)| snapshot.id);
         kept_ids.extend(listed_ids.filter(|id| !report.snapshots.contains(id)));
-        self.delete_copies(report, kept_ids, newest_id, &listing.cluster_ids).await
+        let cluster_ids = listing.ids_by_cluster.into_keys().collect();
+        self.delete_copies(report, kept_ids, newest_id, &cluster_ids).await
     }
 
     /// Fails unless copy `id` is restorable. If a concurrent command deletes or displaces that copy,
@@ -186,6 +193,15 @@ mod tests {
     use crate::backup::manifest::{Chain, FORMAT_VERSION};
     use crate::backup::{DISPLACED_PREFIX, Location, Manifest};
 
+    fn build_options(day_count: usize) -> PruneOptions {
+        PruneOptions {
+            recent_count: NonZeroUsize::MIN,
+            day_count,
+            segment_duration: Duration::ZERO,
+            scrub_duration: Duration::ZERO,
+        }
+    }
+
     /// Writes a copy of snapshot `id`. Its layer is intact unless it is downloaded.
     async fn write_copy(backup: &Backup, id: Epoch) -> Result<Manifest> {
         write_cluster_copy(backup, "test", id).await
@@ -221,7 +237,7 @@ mod tests {
         // A prune deletes this file between its listing and its scrub.
         let staging_path = directory.path().join("snapshots/4.json#1");
         File::create(&staging_path)?.set_modified(SystemTime::UNIX_EPOCH)?;
-        let mut prune = pin!(backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO));
+        let mut prune = pin!(backup.prune_snapshots(build_options(0)));
         let report = std::future::poll_fn(|context| {
             if !staging_path.exists() {
                 fs::write(directory.path().join("snapshots/1.json"), named.encode())?;
@@ -247,7 +263,7 @@ mod tests {
             backup.replace_manifest(&named).await?;
             if is_prune_killed {
                 backup.delete_manifests(&snapshots).await?;
-                backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO).await?;
+                backup.prune_snapshots(build_options(0)).await?;
             } else {
                 let report = PruneReport { snapshots, ..PruneReport::default() };
                 assert_eq!(
@@ -275,7 +291,7 @@ mod tests {
             manifest.snapshot.name = (day == 0).then(|| format!("recovered-{id}"));
             backup.replace_manifest(&manifest).await?;
         }
-        let report = backup.prune_snapshots(NonZeroUsize::MIN, 2, Duration::ZERO).await?;
+        let report = backup.prune_snapshots(build_options(2)).await?;
         assert_eq!(report.snapshots, [1]);
         Ok(())
     }
@@ -290,8 +306,7 @@ mod tests {
         let trigger_path = backup.directory.as_ref().unwrap().0.join(trigger_key);
         fs::create_dir_all(trigger_path.parent().unwrap())?;
         File::create(&trigger_path)?.set_modified(SystemTime::UNIX_EPOCH)?;
-        let mut prune =
-            pin!(maybe_done(backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO)));
+        let mut prune = pin!(maybe_done(backup.prune_snapshots(build_options(0))));
         std::future::poll_fn(|context| match trigger_path.exists() {
             true => prune.as_mut().poll(context),
             false => Poll::Ready(()),
@@ -312,7 +327,7 @@ mod tests {
         let backup = write_two_copies(directory.path()).await?;
         let push_and_prune = async {
             let pushed = write_copy(&backup, 10).await?;
-            backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO).await.map(|_| pushed)
+            backup.prune_snapshots(build_options(0)).await.map(|_| pushed)
         };
         run_during_prune(&backup, "snapshots/4.json#1", push_and_prune).await
     }
@@ -335,7 +350,7 @@ mod tests {
         write_foreign_layers(&backup).await?;
         let layer_path = directory.path().join("layers/other/0/0-5.0");
         File::open(&layer_path)?.set_modified(SystemTime::UNIX_EPOCH)?;
-        backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO).await?;
+        backup.prune_snapshots(build_options(0)).await?;
         assert!(!layer_path.exists());
         Ok(())
     }

@@ -41,13 +41,32 @@ pub(crate) struct PushReport {
     pub warnings: Vec<String>,
 }
 
+impl PushReport {
+    pub(crate) fn describe_omissions(&self) -> Option<String> {
+        let ids = Some(&self.omitted_snapshots).filter(|ids| !ids.is_empty())?;
+        Some(format!(
+            "the newest copy is intact, but the backup omits the retained snapshots {ids:?}, \
+             because no running store has all of their shards"
+        ))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct PushOptions {
+    /// How long the newest copy is read, to find silent corruption.
+    pub scrub_duration: Duration,
+    /// The operator lets a restored or copied cluster replace the one that wrote the newest copy.
+    pub may_take_over: bool,
+    /// A pinned snapshot that is copied, unless a later one is.
+    pub required_id: Option<Epoch>,
+}
+
 struct Push<'a> {
     backup: &'a Backup,
     cluster: &'a Cluster,
     admin: &'a AdminClient,
     cluster_id: String,
-    /// The operator lets a restored or copied cluster replace the one that wrote the newest copy.
-    may_take_over: bool,
+    options: PushOptions,
     /// The highest id of a complete snapshot when the push started. During a restore that is the
     /// replaced world's.
     end_id: Epoch,
@@ -68,8 +87,7 @@ impl Backup {
         &self,
         cluster: &Cluster,
         admin: &AdminClient,
-        mut scrub_duration: Duration,
-        may_take_over: bool,
+        options: PushOptions,
     ) -> Result<PushReport> {
         ensure!(
             cluster.get_certificate().role >= CertificateRole::Manager,
@@ -83,13 +101,14 @@ impl Backup {
             cluster,
             admin,
             cluster_id: cluster.directory.read_id()?,
-            may_take_over,
+            options,
             end_id: retained.map(|it| it.id).fold(status.newest_complete_snapshot, Epoch::max),
             unchanged_since: status.unchanged_since,
             disk_ids: collect_disk_ids(&status),
             known_ids: Vec::new(),
             report: PushReport::default(),
         };
+        let mut scrub_duration = options.scrub_duration;
         loop {
             if let Some(newest) = push.run_pass(std::mem::take(&mut scrub_duration)).await? {
                 if let Err(error) = admin.record_backup(&newest).await {
@@ -106,12 +125,17 @@ impl Push<'_> {
     /// what is missing, until a concurrent push commits first.
     async fn run_pass(&mut self, scrub_duration: Duration) -> Result<Option<SnapshotInfo>> {
         // In this order, another cluster's commit shows in at least one of the two listings.
-        let pending_ids = match self.may_take_over {
+        let pending_ids = match self.options.may_take_over {
             true => self.backup.collect_pending_ids().await?,
             false => BTreeSet::new(),
         };
         self.known_ids = self.backup.list_manifest_ids().await?;
         let newest = self.backup.find_last_intact_manifest(&self.known_ids).await?;
+        // The segments are read before the status, so they are of no later history than its lineage.
+        let latest = match &newest {
+            Some(newest) => Some(self.backup.append_intact_segments(newest).await?),
+            None => None,
+        };
         let status = self.admin.get_status().await?;
         self.disk_ids.extend(collect_disk_ids(&status));
         let unavailable_ids =
@@ -125,16 +149,16 @@ impl Push<'_> {
         let (mut next_id, mut parent) = (1, None);
         // Only a running world proves that the leader's catalog is current.
         let is_running = status.state == ClusterState::Running;
-        if let Some(newest) = newest {
+        if let Some((newest, latest)) = newest.zip(latest) {
             ensure!(
                 newest.cluster_id != self.cluster_id
-                    || lineage.contains(newest.locate_snapshot(lineage))
+                    || lineage.contains(latest.locate_snapshot(lineage))
                     || is_running,
                 "the backup's newest snapshot, {}, is not in this cluster's history, but the leader's \
                  catalog may be outdated; see `status`, and push again once the cluster runs",
-                newest.snapshot.id
+                latest.snapshot.id
             );
-            if let Some(first_id) = self.check_ownership(&newest, &placement).await?
+            if let Some(first_id) = self.check_ownership(&latest, &placement).await?
                 && newest.snapshot.id >= first_id
             {
                 return self.displace_copies(first_id).await.map(|()| None);
@@ -165,8 +189,8 @@ impl Push<'_> {
         let min_id = lost_ids.last().copied().unwrap_or(highest_id);
         let min_id = min_id.max(self.unchanged_since.unwrap_or(0));
         // Only a copy from this cluster's own history makes the backup refuse the replaced cluster.
-        let own_id = if self.may_take_over { lineage.get_current().first_epoch } else { 0 };
-        let min_id = min_id.max(own_id);
+        let own_id = if self.options.may_take_over { lineage.get_current().first_epoch } else { 0 };
+        let min_id = min_id.max(own_id).max(self.options.required_id.unwrap_or(0));
         let present = lineage.locate(status.newest_complete_snapshot);
         let is_sufficient =
             |it: SnapshotRef| it.epoch >= min_id && lineage.is_ancestor(it, present);
@@ -189,7 +213,9 @@ impl Push<'_> {
         // Without a sufficient retained snapshot, the last copy is of the newest complete one.
         let is_last = |id: &Epoch| self.unchanged_since.is_none() || *id == self.end_id;
         let last_id = last_retained.map(|it| it.id).filter(is_last);
-        let last_id = last_id.filter(|id| is_sufficient(lineage.locate(*id)));
+        let required_id = self.options.required_id.filter(|id| *id >= next_id);
+        let last_id =
+            last_id.into_iter().chain(required_id).find(|id| is_sufficient(lineage.locate(*id)));
         let last_reader = self.admin.open_snapshot(last_id).await?;
         let last_id = last_reader.get_snapshot().id;
         let is_behind = last_id < next_id.max(highest_id);
@@ -240,7 +266,7 @@ impl Push<'_> {
             && self.backup.find_origin(restore.generation.into()).await? == Some(origin)
         {
             ensure!(
-                self.may_take_over,
+                self.options.may_take_over,
                 "this cluster was restored from the backup, whose newest snapshot, {id}, is another \
                  cluster's; if this one replaces it, push once with --take-over, after which the \
                  other is refused; for a drill, use another location"
@@ -268,7 +294,7 @@ impl Push<'_> {
                 "the backup's snapshot {id} is damaged, and not in this cluster's history; {FORK_HINT}"
             );
         }
-        if !self.may_take_over && is_clone(newest, lineage, &self.disk_ids) {
+        if !self.options.may_take_over && is_clone(newest, lineage, &self.disk_ids) {
             ensure!(!self.disk_ids.is_empty(), "no store has reported to the leader; try again");
             bail!(
                 "this cluster runs on a copy of the data from which snapshot {id} was pushed; if it \
@@ -380,6 +406,7 @@ impl Push<'_> {
             disk_ids: self.disk_ids.clone(),
             layer_ends,
             chains,
+            segments: Vec::new(),
         };
         self.report.uploaded_bytes += self.backup.upload_layers(&reader, &mut manifest).await?;
         manifest.trim_layer_ends();
@@ -442,7 +469,7 @@ async fn wait_for_takeover(admin: &AdminClient) -> Result<ClusterStatus> {
     }
 }
 
-fn list_quarantined_tags(placement: &Placement) -> Vec<u32> {
+pub(super) fn list_quarantined_tags(placement: &Placement) -> Vec<u32> {
     let handlers = placement.quarantined.iter();
     handlers.filter(|it| it.object == HandlerId::ALL_OBJECTS_BY_OPERATOR).map(|it| it.tag).collect()
 }
@@ -451,7 +478,7 @@ fn is_whole(manifest: &Manifest) -> bool {
     !manifest.chains.iter().any(Chain::is_empty)
 }
 
-fn is_copy_of(copy: &Manifest, original: &SnapshotInfo, lineage: &Lineage) -> bool {
+pub(super) fn is_copy_of(copy: &Manifest, original: &SnapshotInfo, lineage: &Lineage) -> bool {
     compute_fingerprint(copy.locate_snapshot(lineage), &copy.snapshot)
         == compute_fingerprint(lineage.locate(original.id), original)
 }

@@ -1,5 +1,7 @@
 //! Reads a copied snapshot, to verify it or to start a new cluster from it.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -11,6 +13,13 @@ use worldcut_protocol::ids::ShardId;
 use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest};
 use crate::admin::{Recount, SnapshotReader, Verification};
 
+/// The object that has the blocks of `layer`, in `range` if it is a pack.
+pub(super) struct LayerLocation {
+    pub layer: LayerId,
+    pub path: Path,
+    pub range: Option<Range<u64>>,
+}
+
 impl Backup {
     /// Passes the blocks of `shard` to `apply`, one layer at a time.
     pub(crate) async fn read_shard(
@@ -19,23 +28,34 @@ impl Backup {
         shard: ShardId,
         mut apply: impl FnMut(&[Block]) -> Result<()>,
     ) -> Result<()> {
-        for layer in manifest.list_layers(shard) {
-            let path = manifest.get_layer_path(layer);
-            let blocks = self.read_layer(layer, &path).await?;
+        let locate_layer =
+            |layer| LayerLocation { layer, path: manifest.get_layer_path(layer), range: None };
+        let packed =
+            manifest.segments.iter().map(|it| it.locate_layer(&manifest.cluster_id, shard));
+        let locations: Vec<_> =
+            manifest.list_layers(shard).map(locate_layer).chain(packed).collect();
+        let base_index = locations.iter().rposition(|it| it.layer.from == 0).unwrap_or(0);
+        let read_layer = |location: LayerLocation| async move {
+            self.read_layer(&location).await.map(|blocks| (blocks, location.path))
+        };
+        let reads = stream::iter(locations).skip(base_index).map(read_layer);
+        let mut layers = reads.buffered(MAX_CONCURRENT_REQUESTS).boxed();
+        while let Some((blocks, path)) = layers.try_next().await? {
             apply(&blocks).with_context(|| format!("cannot load {path} from the backup"))?;
         }
         Ok(())
     }
 
-    /// Downloads the blocks of `layer`, and verifies their checksums.
-    pub(super) async fn read_layer(&self, layer: LayerId, path: &Path) -> Result<Vec<Block>> {
+    /// Downloads the blocks of a layer, and verifies their checksums.
+    pub(super) async fn read_layer(&self, location: &LayerLocation) -> Result<Vec<Block>> {
+        let layer = location.layer;
         let decode = |bytes: bytes::Bytes| {
             let blocks: Vec<Block> = codec::decode(&bytes)?;
             ensure!(is_whole_path(&blocks, layer), "its blocks do not form {layer:?}");
             blocks.iter().try_for_each(Block::verify)?;
             Ok(blocks)
         };
-        self.read_object(path, decode).await
+        self.read_range(&location.path, location.range.clone(), decode).await
     }
 
     /// Downloads a snapshot, and recounts it as `snapshot verify` does. Fails if a shard differs

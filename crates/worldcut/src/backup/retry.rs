@@ -4,12 +4,13 @@
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::path::Path;
-use object_store::{Error, ObjectStoreExt};
+use object_store::{Error, GetOptions};
 
 use super::Backup;
 use super::location::READ_TIMEOUT;
@@ -33,13 +34,19 @@ impl Backup {
         }
     }
 
-    /// Reads a whole object. A download of any duration is repeated if it was receiving bytes.
-    pub(super) async fn download_object(&self, path: &Path) -> Result<Bytes, Error> {
+    /// Reads `range` of an object, or all of it. A download of any duration is repeated if it was
+    /// receiving bytes.
+    pub(super) async fn download_object(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+    ) -> Result<Bytes, Error> {
         let mut attempt_count = 1;
         loop {
             let mut progress_time = Instant::now();
             let download = async {
-                let response = self.store.get(path).await?;
+                let options = GetOptions::new().with_range(range.clone());
+                let response = self.store.get_opts(path, options).await?;
                 if self.directory.is_some() {
                     return response.bytes().await;
                 }

@@ -10,16 +10,26 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use walkdir::{DirEntry, WalkDir};
 
-use super::{DISPLACED_PREFIX, LAYERS_PREFIX, ORIGINS_PREFIX, PENDING_PREFIX, SNAPSHOTS_PREFIX};
+use super::{
+    DISPLACED_PREFIX, LAYERS_PREFIX, ORIGINS_PREFIX, PACKS_PREFIX, PENDING_PREFIX, SEGMENTS_PREFIX,
+    SNAPSHOTS_PREFIX,
+};
 
 /// A staging file that was modified more recently may belong to a running command.
 const MIN_AGE: Duration = Duration::from_secs(10 * 60);
 
 /// Deletes the abandoned staging files of the backup in `directory`, and returns their size.
 pub(super) fn delete_staging_files(directory: &Path) -> Result<u64> {
-    let prefixes =
-        [DISPLACED_PREFIX, LAYERS_PREFIX, ORIGINS_PREFIX, PENDING_PREFIX, SNAPSHOTS_PREFIX]
-            .into_iter();
+    let prefixes = [
+        DISPLACED_PREFIX,
+        LAYERS_PREFIX,
+        ORIGINS_PREFIX,
+        PACKS_PREFIX,
+        PENDING_PREFIX,
+        SEGMENTS_PREFIX,
+        SNAPSHOTS_PREFIX,
+    ]
+    .into_iter();
     // A prefix may not exist, and concurrent commands remove entries.
     let entries = prefixes.flat_map(|prefix| WalkDir::new(directory.join(prefix))).flatten();
     let mut byte_count = 0;

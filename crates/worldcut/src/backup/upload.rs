@@ -10,7 +10,7 @@ use worldcut_protocol::ids::{Epoch, ShardId};
 
 use super::manifest::Chain;
 use super::objects::catch_unreadable;
-use super::restore::is_whole_path;
+use super::restore::{LayerLocation, is_whole_path};
 use super::{Backup, Manifest};
 use crate::admin::SnapshotReader;
 
@@ -59,20 +59,29 @@ impl Backup {
                 Err(_) if self.directory.is_some() => continue,
                 result => result.with_context(|| format!("cannot read {path} from the backup"))?,
             };
-            if catch_unreadable(self.read_layer(layer, &path).await)?.is_ok() {
+            let location = LayerLocation { layer, path, range: None };
+            if catch_unreadable(self.read_layer(&location).await)?.is_ok() {
                 chain.push_layer(layer, existing.size, existing.e_tag.as_deref());
                 return Ok(0);
             }
         }
-        let blocks = reader.read_blocks(shard, origins).await?;
-        let first = blocks.first().with_context(|| format!("no block of shard {shard} arrived"))?;
-        let layer = LayerId { to, ..first.layer };
-        ensure!(is_whole_path(&blocks, layer), "a store's blocks do not form {layer:?}");
-        let bytes = codec::encode(&blocks);
-        drop(blocks);
+        let (layer, bytes) = fetch_layer(reader, shard, origins).await?;
         let byte_count = bytes.len() as u64;
         let e_tag = self.write_object(&draft.get_layer_path(layer), bytes.into()).await?;
         chain.push_layer(layer, byte_count, e_tag.as_deref());
         Ok(byte_count)
     }
+}
+
+/// Returns the encoded blocks that lead `shard` from one of `origins` to the snapshot of `reader`.
+pub(super) async fn fetch_layer(
+    reader: &SnapshotReader,
+    shard: ShardId,
+    origins: Vec<Epoch>,
+) -> Result<(LayerId, Vec<u8>)> {
+    let blocks = reader.read_blocks(shard, origins).await?;
+    let first = blocks.first().with_context(|| format!("no block of shard {shard} arrived"))?;
+    let layer = LayerId { to: reader.get_snapshot().id, ..first.layer };
+    ensure!(is_whole_path(&blocks, layer), "a store's blocks do not form {layer:?}");
+    Ok((layer, codec::encode(&blocks)))
 }

@@ -87,6 +87,8 @@ pub(super) enum AdminCommand {
         /// Stop the nodes even if the final snapshot is not complete after this long
         #[arg(long, default_value_t = SHUTDOWN_TIMEOUT.into())]
         timeout: humantime::Duration,
+        #[command(flatten)]
+        push: super::backup::FinalPushArguments,
     },
     /// Show the state of the cluster and of each node
     Status,

@@ -2,20 +2,26 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::MissedTickBehavior;
 use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::protocol::admin::SnapshotInfo;
 
 use super::output::{format_table, format_time, print_result, start_progress};
 use super::{Cli, Options, snapshots};
 use crate::admin::SnapshotReport;
-use crate::backup::{Backup, Location, Manifest, S3Credentials};
+use crate::backup::{
+    Backup, Follower, Location, Manifest, PruneOptions, PushOptions, S3Credentials,
+};
 use crate::cluster::{Cluster, Config, LOOPBACK_HOST};
+use crate::token::read_secret;
 
 #[derive(Args)]
 pub(super) struct LocationArguments {
@@ -47,6 +53,17 @@ pub(super) enum BackupCommand {
         #[arg(long = "take-over")]
         may_take_over: bool,
     },
+    /// Copy the world's changes continuously, and push each retained snapshot, until SIGINT or SIGTERM
+    Follow {
+        #[command(flatten)]
+        location: LocationArguments,
+        /// How often the changes are copied
+        #[arg(long, default_value = "5s")]
+        interval: humantime::Duration,
+        /// As for `push`
+        #[arg(long = "take-over")]
+        may_take_over: bool,
+    },
     /// List the copied snapshots
     List(LocationArguments),
     /// Download a copied snapshot and recount it
@@ -70,6 +87,9 @@ pub(super) enum BackupCommand {
         /// Also keep the last snapshot of each of this many days
         #[arg(long, value_name = "COUNT", default_value_t = 30)]
         keep_daily: usize,
+        /// Keep the snapshots that `follow` has copied in this time before the newest pushed one
+        #[arg(long, value_name = "DURATION", default_value = "1h")]
+        keep_continuous: humantime::Duration,
         #[command(flatten)]
         scrub: ScrubArguments,
     },
@@ -96,9 +116,31 @@ pub(super) struct RestoreArguments {
     /// The availability zone of each of --hosts; replicas and managers are spread over the zones
     #[arg(long, value_name = "Z1,Z2,...", value_delimiter = ',', requires = "hosts")]
     zones: Vec<String>,
+    /// Keep players' and services' tokens valid: FILE is the lost cluster's credentials/token.secret
+    #[arg(long, value_name = "FILE")]
+    token_secret: Option<PathBuf>,
     /// Override a key of the copied configuration, as in cluster.machines=5
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
+}
+
+/// The options of `down` that copy its final snapshot.
+#[derive(Args)]
+pub(super) struct FinalPushArguments {
+    /// Copy the final snapshot to this backup: s3://BUCKET/PREFIX, or an existing directory
+    #[arg(long, value_name = "LOCATION", conflicts_with = "machine")]
+    push: Option<String>,
+    /// As for `backup push`
+    #[arg(long, value_name = "FILE", requires = "push")]
+    s3_credentials: Option<PathBuf>,
+}
+
+impl FinalPushArguments {
+    pub(super) fn open_backup(self) -> Result<Option<Backup>> {
+        let Self { push, s3_credentials } = self;
+        push.map(|location| LocationArguments { location, s3_credentials }.open_backup())
+            .transpose()
+    }
 }
 
 impl ScrubArguments {
@@ -128,25 +170,30 @@ pub(super) async fn run_command(
             let (backup, cluster) = (location.open_backup()?, cli.open_cluster(options)?);
             cluster.check_started()?;
             let admin = cluster.connect_admin().await?.with_progress(start_progress("copying"));
-            let report = backup
-                .push_snapshots(&cluster, &admin, scrub.get_duration(), may_take_over)
-                .await?;
+            let scrub_duration = scrub.get_duration();
+            let push_options = PushOptions { scrub_duration, may_take_over, required_id: None };
+            let report = backup.push_snapshots(&cluster, &admin, push_options).await?;
             drop(admin);
             print_warnings(&report.warnings);
             let (count, size) = (report.snapshots.len(), HumanBytes(report.uploaded_bytes));
             let text = format!("Snapshots copied: {count} ({size}).");
-            let (printed, omitted) =
-                (print_result(options, &report, text), report.omitted_snapshots);
-            ensure!(
-                omitted.is_empty(),
-                "the newest copy is intact, but the backup omits the retained snapshots {omitted:?}, \
-                 because no running store has all of their shards"
-            );
-            printed
+            let printed = print_result(options, &report, text);
+            report.describe_omissions().map_or(printed, |omissions| bail!(omissions))
+        }
+        BackupCommand::Follow { location, interval, may_take_over } => {
+            ensure!(!interval.is_zero(), "--interval is 0; expected a positive duration");
+            let follower = Follower::new(location.open_backup()?, may_take_over);
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let mut terminate = signal(SignalKind::terminate())?;
+            tokio::select! {
+                result = follow_world(cli, options, follower, *interval) => result,
+                _ = interrupt.recv() => Ok(()),
+                _ = terminate.recv() => Ok(()),
+            }
         }
         BackupCommand::List(location) => {
             let backup = location.open_backup()?;
-            let listing = backup.list_copies().await?;
+            let listing = backup.list_snapshots().await?;
             print_warnings(&backup.describe_forks().await?);
             print_warnings(listing.damaged.iter().map(|(_, error)| error));
             let header = ["ID", "TIME", "OBJECTS", "GOLD", "SIZE", "NAME"];
@@ -169,9 +216,15 @@ pub(super) async fn run_command(
                 backup.verify_snapshot(&manifest, original.as_ref(), progress).await?;
             snapshots::report_verification(options, &verification)
         }
-        BackupCommand::Prune { location, keep, keep_daily, scrub } => {
+        BackupCommand::Prune { location, keep, keep_daily, keep_continuous, scrub } => {
             let backup = location.open_backup()?;
-            let report = backup.prune_snapshots(keep, keep_daily, scrub.get_duration()).await?;
+            let prune_options = PruneOptions {
+                recent_count: keep,
+                day_count: keep_daily,
+                segment_duration: *keep_continuous,
+                scrub_duration: scrub.get_duration(),
+            };
+            let report = backup.prune_snapshots(prune_options).await?;
             print_warnings(&report.warnings);
             let (count, size) = (report.snapshots.len(), HumanBytes(report.deleted_bytes));
             print_result(options, &report, format!("Snapshots deleted: {count} ({size})."))
@@ -180,11 +233,64 @@ pub(super) async fn run_command(
     }
 }
 
+/// Prints a result for each copied snapshot. Only a failure before the first one ends it, since a
+/// later one is normally an outage of the cluster or of the backup.
+async fn follow_world(
+    cli: &Cli,
+    options: &Options,
+    mut follower: Follower,
+    interval: Duration,
+) -> Result<()> {
+    let mut ticks = tokio::time::interval(interval);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut connection, mut copied_id) = (None, None);
+    loop {
+        ticks.tick().await;
+        // The configuration, the topology and the certificate can all change while this runs.
+        let copy_present = async {
+            let cluster = Arc::new(cli.open_cluster(options)?);
+            cluster.check_started()?;
+            let admin = match connection.take() {
+                Some(admin) => admin,
+                None => cluster.connect_admin().await?,
+            };
+            let report = follower.copy_present(&cluster, &admin).await?;
+            follower.start_due_push(&cluster, &admin).await?;
+            connection = Some(admin);
+            anyhow::Ok(report)
+        };
+        match copy_present.await {
+            Ok(report) => {
+                print_warnings(&report.warnings);
+                if copied_id.replace(report.snapshot) != Some(report.snapshot) {
+                    let (time, size) =
+                        (format_time(report.unix_time_ms), HumanBytes(report.uploaded_bytes));
+                    let text = format!("Copied snapshot {} of {time} ({size}).", report.snapshot);
+                    print_result(options, &report, text)?;
+                }
+            }
+            Err(error) if copied_id.is_none() => return Err(error),
+            Err(error) => eprintln!("warning: the backup is not advancing: {error:#}"),
+        }
+    }
+}
+
 async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments { location, snapshot, is_clone, servers, mut hosts, zones, mut overrides } =
-        arguments;
+    let RestoreArguments {
+        location,
+        snapshot,
+        is_clone,
+        servers,
+        mut hosts,
+        zones,
+        token_secret,
+        mut overrides,
+    } = arguments;
     let directory = options.directory.display();
     ensure!(!Cluster::exists(&options.directory), "{directory} has a cluster; give a new --dir");
+    let token_secret = token_secret.as_deref().map(read_secret).transpose()?;
+    let token_secret =
+        token_secret.map(String::from_utf8).transpose().context("--token-secret is not text")?;
     let location = location.parse_location()?;
     let backup = location.open_backup()?;
     let manifest = backup.find_manifest(snapshot).await?;
@@ -216,13 +322,20 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
         ),
     };
     let value = json!(origin.restore);
+    let exception = if token_secret.is_some() { ", except token.secret" } else { "" };
     let source = (location, manifest, origin);
-    let cluster =
-        Cluster::create_from_backup(&options.directory, &config, &hosts, server_count, source)?;
+    let cluster = Cluster::create_from_backup(
+        &options.directory,
+        &config,
+        &hosts,
+        server_count,
+        source,
+        token_secret,
+    )?;
     print_warnings(&cluster.describe_zone_risk());
     let text = format!(
         "Created {directory} for snapshot {id} of {time}, with {server_count} servers on {} \
-         machines.\nRun `--dir {directory} {next_step}` to load it. The cluster has new credentials.\n\
+         machines.\nRun `--dir {directory} {next_step}` to load it. The cluster has new credentials{exception}.\n\
          {push_advice}",
         hosts.len()
     );
@@ -264,7 +377,7 @@ async fn select_config(
     apply_overrides(copied, overrides)
 }
 
-fn print_warnings<'a>(warnings: impl IntoIterator<Item = &'a String>) {
+pub(super) fn print_warnings<'a>(warnings: impl IntoIterator<Item = &'a String>) {
     warnings.into_iter().for_each(|warning| eprintln!("warning: {warning}"));
 }
 

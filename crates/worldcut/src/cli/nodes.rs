@@ -15,9 +15,11 @@ use worldcut_protocol::topology::MachineIndex;
 use super::arguments::{
     AdminCommand, MachineCommand, ManagerCommand, ServerCommand, TokenArguments,
 };
+use super::backup::print_warnings;
 use super::output::{format_table, print_result, start_progress};
 use super::{Options, drains, handlers, inspect, repair, snapshots, zones};
 use crate::admin::AdminClient;
+use crate::backup::{Backup, Follower};
 use crate::cluster::{
     Cluster, CommandEnvironment, NodeDetails, NodeReport, Status, format_machine,
 };
@@ -46,8 +48,8 @@ pub(super) async fn run_admin_command(
         cluster.follow_world_creation(admin).await;
     }
     match command {
-        AdminCommand::Down { machine, timeout } => {
-            run_down(cluster, admin, options, machine, *timeout).await
+        AdminCommand::Down { machine, timeout, push } => {
+            run_down(cluster, admin, options, machine, *timeout, push.open_backup()?).await
         }
         AdminCommand::Status => {
             let status = cluster.get_status(admin).await?;
@@ -100,6 +102,7 @@ pub(super) async fn run_down(
     options: &Options,
     machine: Option<MachineIndex>,
     timeout: Duration,
+    backup: Option<Backup>,
 ) -> Result<()> {
     if let Some(index) = machine {
         cluster.stop_machine(admin, index).await?;
@@ -107,8 +110,17 @@ pub(super) async fn run_down(
         return print_result(options, json!({"name": name}), format!("Stopped {name}."));
     }
     cluster.check_operator("down")?;
+    let mut follower = backup.map(|backup| Follower::new(backup, false));
+    let mut copy_present = async || {
+        let Some(follower) = &mut follower else { return Ok(()) };
+        cluster.check_started()?;
+        follower.copy_present(cluster, admin).await.map(|report| print_warnings(&report.warnings))
+    };
+    // This leaves only a moment's changes to copy while the clients are suspended.
+    copy_present().await.context("cannot push to the backup, so no node was stopped")?;
     let admin = admin.with_progress(start_progress("taking the final snapshot"));
-    let id = cluster.shut_down(&admin, timeout).await?.map(|snapshot| snapshot.id);
+    let snapshot = cluster.shut_down_and_copy(&admin, timeout, copy_present()).await?;
+    let id = snapshot.map(|snapshot| snapshot.id);
     drop(admin);
     let text =
         id.map_or("No node was running.".into(), |id| format!("Stopped after snapshot {id}."));

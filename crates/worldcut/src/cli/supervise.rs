@@ -98,7 +98,8 @@ impl Signals {
         let admin = cluster.connect_admin().await?;
         let Some(index) = machine else {
             return result.and(
-                nodes::run_down(cluster, &admin, options, None, nodes::SHUTDOWN_TIMEOUT).await,
+                nodes::run_down(cluster, &admin, options, None, nodes::SHUTDOWN_TIMEOUT, None)
+                    .await,
             );
         };
         let name = format_machine(index);

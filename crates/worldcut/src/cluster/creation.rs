@@ -51,7 +51,7 @@ impl Cluster {
         config: &Config,
         hosts: &[String],
         server_count: u32,
-        origin_files: Option<[(PathBuf, String); 2]>,
+        origin_files: Option<Vec<(PathBuf, String)>>,
     ) -> Result<Self> {
         hosts.iter().try_for_each(|host| check_host(host))?;
         let directory = create_directory(directory)?;

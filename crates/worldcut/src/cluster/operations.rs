@@ -25,10 +25,22 @@ impl Cluster {
         admin: &AdminClient,
         timeout: Duration,
     ) -> Result<Option<SnapshotInfo>> {
+        self.shut_down_and_copy(admin, timeout, async { Ok(()) }).await
+    }
+
+    /// Like [`Self::shut_down`], and runs `copy_snapshot` after the final snapshot.
+    pub(crate) async fn shut_down_and_copy(
+        &self,
+        admin: &AdminClient,
+        timeout: Duration,
+        copy_snapshot: impl Future<Output = Result<()>>,
+    ) -> Result<Option<SnapshotInfo>> {
         if self.is_stopped()? {
             return self.stop_all().map(|()| None);
         }
-        shutdown::shut_down(&CommandEnvironment::new(self, admin), timeout).await.map(Some)
+        shutdown::shut_down(&CommandEnvironment::new(self, admin), timeout, copy_snapshot)
+            .await
+            .map(Some)
     }
 
     /// Stops the supervisor and the nodes of `machine`, without a final snapshot.

@@ -11,6 +11,7 @@ use worldcut_protocol::origin::{Origin, OriginReader};
 
 use super::{CREDENTIALS_DIRECTORY, Cluster, Config, read_file};
 use crate::backup::{Location, Manifest};
+use crate::token::SECRET_FILE;
 
 /// Managers need it for the life of the cluster.
 pub(super) const ORIGIN_FILE: &str = "origin.json";
@@ -25,13 +26,15 @@ struct Source {
 
 impl Cluster {
     /// Creates a cluster of `server_count` servers, whose first `up` loads the snapshot of
-    /// `manifest` from `location` instead of creating a world.
+    /// `manifest` from `location` instead of creating a world. Without `token_secret`, it gets a
+    /// random one.
     pub(crate) fn create_from_backup(
         directory: &Path,
         config: &Config,
         hosts: &[String],
         server_count: u32,
         (location, manifest, origin): (Location, Manifest, Origin),
+        token_secret: Option<String>,
     ) -> Result<Self> {
         let map = config.get_shape().get_map();
         ensure!(
@@ -40,10 +43,12 @@ impl Cluster {
             manifest.map
         );
         let source = serde_json::to_string(&Source { location, manifest })?;
-        let files = [
+        let mut files = vec![
             (Path::new(CREDENTIALS_DIRECTORY).join(SOURCE_FILE), source),
             (ORIGIN_FILE.into(), serde_json::to_string(&origin)?),
         ];
+        let secret_path = Path::new(CREDENTIALS_DIRECTORY).join(SECRET_FILE);
+        files.extend(token_secret.map(|secret| (secret_path, secret)));
         Self::create_with_files(directory, config, hosts, server_count, Some(files))
     }
 

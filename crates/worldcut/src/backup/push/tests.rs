@@ -16,7 +16,11 @@ async fn check_push(check: impl AsyncFnOnce(Push, Manifest) -> Result<()>) -> Re
         cluster,
         admin: &cluster.connect_admin().await?,
         cluster_id: "test".into(),
-        may_take_over: false,
+        options: PushOptions {
+            scrub_duration: Duration::ZERO,
+            may_take_over: false,
+            required_id: None,
+        },
         end_id: 0,
         unchanged_since: None,
         disk_ids: BTreeSet::new(),
