@@ -69,7 +69,7 @@ groups:
         expr: max by (job, node) (worldcut_store_corrupt_blocks_total) > 0
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} has found corrupt blocks since it started. Check its disk." }
-      # Raise the age if retention.period_s or the period of the backup job is above 10 minutes.
+      # This suits pushes up to 10 minutes apart. With `backup follow`, 120 s for 5m is enough.
       - alert: WorldcutBackupStale
         expr: >-
           max by (job) (worldcut_backup_age_seconds) > 1800

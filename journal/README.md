@@ -22,6 +22,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A cold start continues the newest stored epoch](decisions/cold-start.md)
 - [Columns for gold and positions](decisions/columns.md)
 - [Consensus and the restart rule](decisions/consensus.md)
+- [A continuous backup is segments on top of ordinary copies](decisions/continuous-backup.md)
 - [Correlated storage faults in the simulator](decisions/correlated-storage-faults.md)
 - [What the fixes of the fourth to sixth releases cost together](decisions/cost-of-the-fixes.md)
 - [The core is four crates](decisions/crates.md)

@@ -12,7 +12,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { pipeline } from "node:stream";
-import { after, before, test } from "node:test";
+import { after, afterEach, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createServer } from "node:tls";
 
@@ -78,6 +78,15 @@ after(async () => {
   await rm(directory, { recursive: true });
   assert.deepEqual(pageErrors, []);
   assert.equal(exitCode, 0);
+});
+
+afterEach(async (context) => {
+  if (context.passed !== false) return;
+  // The demo takes snapshots only on request, so an unplanned rollback undoes much of a test.
+  context.diagnostic(`rollbacks: ${JSON.stringify((await runWorldcut("status")).rollbacks)}`);
+  for (const tab of await page.browserContext().pages()) {
+    context.diagnostic(`page: ${JSON.stringify((await tab.evaluate(() => document.body.innerText)).slice(0, 900))}`);
+  }
 });
 
 /** Opens the page, and stores its `client` and `scene` in globals for the tests to read. */
@@ -243,7 +252,9 @@ test("a login needs the key in the printed address", async () => {
 test("every short key tap is a step, and the server changes only where the character does", async () => {
   const actor = await readActor(page);
   await moveCharacter(page, { x: 195, y: 190 });
-  for (let count = 0; count < 3; count++) await page.keyboard.press("ArrowRight");
+  // On a busy host, `keyboard.press` can hold the key for several steps.
+  const tapKey = () => page.evaluate(() => ["keydown", "keyup"].forEach((type) => dispatchEvent(new KeyboardEvent(type, { key: "ArrowRight" }))));
+  for (let count = 0; count < 3; count++) await tapKey();
   await waitForPosition(actor, { x: 202.5, y: 190 });
   assert.match(await page.$eval("#location", (it) => it.textContent), /zone 3,/);
   await page.keyboard.press("ArrowRight");
