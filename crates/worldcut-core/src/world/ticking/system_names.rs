@@ -22,10 +22,15 @@ fn group_by_name(hashes: &[u64], remaining: &[usize]) -> BTreeMap<u64, Namesakes
     groups
 }
 
-/// Returns whether a system in `remaining`, a list of indexes, has a namesake that is not.
-pub(super) fn separates_namesakes(hashes: &[u64], remaining: &[usize]) -> bool {
-    let mut groups = group_by_name(hashes, remaining).into_values();
-    groups.any(|group| group.old_remaining.contains(&true) && group.old_remaining.contains(&false))
+/// Lists the names that have a system in `remaining`, a list of indexes, and one that is not.
+pub(super) fn list_separated_names(
+    hashes: &[u64],
+    remaining: &[usize],
+) -> impl Iterator<Item = u64> + use<> {
+    group_by_name(hashes, remaining).into_iter().filter_map(|(hash, group)| {
+        (group.old_remaining.contains(&true) && group.old_remaining.contains(&false))
+            .then_some(hash)
+    })
 }
 
 /// Returns the indexes in `new_hashes` of the systems that have the indexes `remaining` in

@@ -9,7 +9,7 @@ use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, Tick};
 use worldcut_protocol::rows::RowKey;
 
-use super::system_names::{find_remaining_systems, separates_namesakes};
+use super::system_names::{find_remaining_systems, list_separated_names};
 use super::{Phase, TickProgress, TickTask};
 use crate::api::Game;
 use crate::world::{Shard, Value};
@@ -45,7 +45,7 @@ impl TickProgress {
 
     /// Returns whether the tick has run some of the systems that share a name, and not all.
     pub(crate) fn is_between_namesakes(&self, game: &Game) -> bool {
-        separates_namesakes(&list_name_hashes(game), &list_systems(&self.tasks))
+        list_separated_names(&list_name_hashes(game), &list_systems(&self.tasks)).next().is_some()
     }
 
     /// Returns the next system, if the tick has run some of them and not all.
@@ -175,7 +175,7 @@ impl Shard {
 /// [`RowKey::UNFINISHED_TICK`] and [`RowKey::SYSTEM_NAMES`].
 ///
 /// Only its index identifies a system among its namesakes, and another build can have another order.
-/// So a tick that has run only some of them needs `is_same_build`.
+/// So a tick that has run only some of them needs `is_same_build`, or a build that has none of them.
 pub(crate) fn can_resume_systems(
     game: &Game,
     [tick_row, names_row]: [&[u8]; 2],
@@ -183,9 +183,10 @@ pub(crate) fn can_resume_systems(
 ) -> Result<bool, codec::DecodeError> {
     let UnfinishedTick { tick, tasks, .. } = codec::decode(tick_row)?;
     let (names_tick, old_hashes): (Tick, Vec<u64>) = codec::decode(names_row)?;
-    let remaining = list_systems(&tasks);
-    let is_ambiguous = !is_same_build && separates_namesakes(&old_hashes, &remaining)
-        || find_remaining_systems(&old_hashes, &remaining, &list_name_hashes(game)).is_none();
+    let (remaining, new_hashes) = (list_systems(&tasks), list_name_hashes(game));
+    let mut separated_names = list_separated_names(&old_hashes, &remaining);
+    let is_ambiguous = !is_same_build && separated_names.any(|hash| new_hashes.contains(&hash))
+        || find_remaining_systems(&old_hashes, &remaining, &new_hashes).is_none();
     Ok(tick != names_tick || !is_ambiguous)
 }
 
