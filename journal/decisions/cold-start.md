@@ -1,4 +1,4 @@
-# A cold start continues the newest stored epoch
+# A cold start completes the newest stored epoch
 
 ## Problem
 
@@ -15,11 +15,36 @@ only with the stores' watermarks, and a watermark reaches the disk with the next
 | Refuse a Raft restart with two empty disks | Old disks look like current ones, so the bug remains. |
 | Block whenever the stores have a later epoch | An ordinary crash of a busy world often leaves one. |
 | Start a catalog reconstruction whenever they do | It needs all stores but one, so a cold start without a rack would block. |
-| Continue the later epoch | Built. Every epoch whose layers all exist is a consistent cut. |
+| Continue the later epoch at once | Built first, and removed: see below. |
+| Complete the later epoch, then continue it | Built. |
 
-An epoch on a quorum is as durable as a complete snapshot, and lacks only the audit, which the next snapshot repeats. An epoch on one store is
-ambiguous: either it never completed, or the other disks are old. Continuing it would let one more lost disk block a world that has a
-complete snapshot on two others. So the catalog pins that snapshot as its `fallback`, and no client connects before a new one is complete.
+An epoch on one store is ambiguous: either it never completed, or the other disks are old. The first version started a generation on it,
+pinned the catalog's snapshot as a `fallback`, and kept clients out until the next snapshot. An epoch on a quorum became the base without an
+audit. That broke P1: timers and messages ran on an unaudited state, an epoch that failed its audit would have halted the world, and the
+benchmark's and the simulator's checks had to be loosened to accept it.
+
+Two repairs were considered:
+
+| Repair | Verdict |
+|---|---|
+| Start the generation, but cut once before any handler runs | No new message, but the base is still an incomplete epoch. If it fails its audit, stores may already have merged away the durable epoch before it. |
+| Finish the round in the old generation | Built. Each layer ends with the totals that its server would have reported, so stores can answer an `AuditRequest` by reading one block for each shard. The directive names the `candidate`, and stores that lack it repair it like any open epoch. The leader then commits an ordinary `Complete`. |
+
+The second removed `fallback`, the history that a cold start began for it, and every exception in the checks. `manager recover` has no old
+generation in which to replicate, so it uses both: the stores' audit chooses its base, and one cut precedes the first handler.
+
+## Misreads at the end of a log
+
+With old manager disks, stores that misread only the last frames still lost the last snapshot. They did report a `read_error`, until the stale
+leader's first directive: the store had that directive's `complete` for every shard, and concluded that the damage hid nothing newer.
+A directive now says whether its leader has cut or started the generation (`is_confirmed`).
+
+The first fix let only such a leader supersede damage. Four simulator tests then failed: any old corrupt file on two stores blocked a cold
+start for good. So an unconfirmed leader's snapshot still supersedes damage that cannot hide an open epoch: that outside the newest log, if
+no open delta lacks its parent. Two tests still failed, in which two stores had lost their newest logs. Nothing tells that from misreads, so the
+cold start waits for `--accept-data-loss`. The simulator's operator gives that only if the damage is permanent, and no loss is excused.
+
+## The stores' reports
 
 The first design asked the stores for inventories. Each has a whole placement, 68 kB at 1,000 machines, so the leader would have decoded 68 MB
 for each round of statuses. `StoredHead` is in every status instead, and lists epochs only until the leader's first cut.

@@ -8,7 +8,7 @@ use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role, ShardId, Tick};
 use worldcut_protocol::inventory::{CheckpointVersion, Inventory, Relation, can_join_fragments};
 use worldcut_protocol::lineage::{
-    Cause, History, HistoryId, Lineage, MAX_EPOCH_LAG, MIN_SKIPPED_EPOCH_COUNT,
+    Cause, History, HistoryId, Lineage, MAX_EPOCH_LAG, MIN_SKIPPED_EPOCH_COUNT, SnapshotRef,
 };
 use worldcut_protocol::placement::{Pins, Placement};
 use worldcut_protocol::protocol::admin::RecoveryChoice;
@@ -26,13 +26,16 @@ pub(super) struct Branch {
     pub generation: Generation,
     /// The snapshot from which the branch would continue.
     pub snapshot: Epoch,
+    /// The newest snapshot that a node has recorded as complete, or as a generation's base.
+    pub recorded_snapshot: Epoch,
     pub stores: Vec<NodeId>,
 }
 
 impl Branch {
     pub(super) fn new(placement: Placement, known: (Generation, Epoch)) -> Self {
         let (generation, snapshot) = known.max((placement.generation, placement.base));
-        Self { pins: placement.get_pins(), placement, generation, snapshot, stores: Vec::new() }
+        let (pins, stores) = (placement.get_pins(), Vec::new());
+        Self { pins, placement, generation, snapshot, recorded_snapshot: snapshot, stores }
     }
 
     pub(super) fn get_id(&self) -> HistoryId {
@@ -59,6 +62,7 @@ impl Branch {
         }
         (self.generation, self.snapshot) =
             (self.generation, self.snapshot).max((other.generation, other.snapshot));
+        self.recorded_snapshot = self.snapshot;
         self.stores.extend(other.stores);
     }
 }
@@ -90,6 +94,8 @@ pub(super) struct Branches<'a> {
     pub catalogs: BTreeMap<CheckpointVersion, Catalog>,
     /// The branches that no other accounts for. There is at least one.
     pub branches: Vec<Branch>,
+    /// The epochs that have failed their audit. They count as not whole.
+    failed_epochs: Vec<SnapshotRef>,
     defects: Defects,
 }
 
@@ -99,6 +105,7 @@ impl<'a> Branches<'a> {
         catalog: Branch,
         topology: &'a Topology,
         statuses: impl IntoIterator<Item = (NodeId, &'a StoreStatus)>,
+        failed_epochs: Vec<SnapshotRef>,
         defects: Defects,
     ) -> Self {
         let (mut inventories, mut witnesses) = (BTreeMap::new(), BTreeSet::new());
@@ -149,6 +156,7 @@ impl<'a> Branches<'a> {
             holders,
             catalogs: catalogs.collect(),
             branches: Vec::new(),
+            failed_epochs,
             defects,
         };
         for (id, branch) in &histories {
@@ -233,11 +241,35 @@ impl<'a> Branches<'a> {
                 .any(|epochs| epochs.contains(&epoch))
     }
 
+    /// Lists the stores that have layers of `shard`, and in which `epoch` is one of `branch`.
+    fn list_holders(
+        &self,
+        branch: &Branch,
+        shard: ShardId,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = (NodeId, &Inventory)> + Clone {
+        let holders = self.holders.get(&shard).into_iter().flatten();
+        let holders = holders.filter(move |store| !self.is_foreign(**store, branch, epoch));
+        holders.map(|store| (*store, self.inventories[store]))
+    }
+
+    /// Lists the stores that have a layer of `shard` that ends at the snapshot of `branch`.
+    pub(super) fn list_layer_holders(&self, branch: &Branch, shard: ShardId) -> Vec<NodeId> {
+        let epoch = branch.snapshot;
+        let holders = self.list_holders(branch, shard, epoch).filter(|(_, inventory)| {
+            let mut fragments = inventory.fragments.get(&shard).into_iter().flatten();
+            inventory.epochs[&shard].contains(epoch)
+                || fragments.any(|fragment| fragment.epochs.contains(&epoch))
+        });
+        holders.map(|(store, _)| store).collect()
+    }
+
     /// Returns whether a store has a path to `epoch` of `shard`, or repairs will join one.
     fn has_shard(&self, branch: &Branch, shard: ShardId, epoch: Epoch) -> bool {
-        let holders = self.holders.get(&shard).into_iter().flatten();
-        let holders = holders.filter(|store| !self.is_foreign(**store, branch, epoch));
-        let inventories = holders.map(|store| self.inventories[store]);
+        if self.failed_epochs.contains(&branch.placement.lineage.locate(epoch)) {
+            return false;
+        }
+        let inventories = self.list_holders(branch, shard, epoch).map(|(_, inventory)| inventory);
         let whole = inventories.clone().map(|inventory| &inventory.epochs[&shard]);
         if whole.clone().any(|epochs| epochs.contains(epoch)) {
             return true;

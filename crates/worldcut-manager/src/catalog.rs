@@ -24,6 +24,9 @@ const MAX_RECENT_SNAPSHOTS: usize = 320;
 const MAX_ROLLBACKS: usize = 128;
 const MAX_COMPLETIONS: usize = 1024;
 
+/// [`Catalog::id_count`] rises in steps of this size, so that few completions have to change it.
+const ID_COUNT_STEP: u64 = 1 << 24;
+
 pub(super) const SUPERSEDED_RESTORE: &str =
     "another restore or a recovery has superseded this restore before it finished";
 
@@ -174,8 +177,6 @@ pub(super) enum Change {
     SetRestartLease(Option<MachineIndex>),
     /// See [`Catalog::with_checkpoint`].
     AdoptCheckpoint(Box<Catalog>),
-    /// Sets [`Catalog::fallback`].
-    SetFallback(SnapshotInfo),
     /// See [`super::result_expiry`].
     ExpireResults {
         end_sequence: u64,
@@ -191,9 +192,6 @@ pub(super) struct Catalog {
     pub newest: SnapshotInfo,
     /// The highest epoch that ever completed. It is above `newest.id` only during a restore.
     pub highest_epoch: Epoch,
-    /// Present while `newest` may never have completed: the last snapshot that is known to have.
-    /// See [`super::cold_start`].
-    pub fallback: Option<SnapshotInfo>,
     pub completed_count: u64,
     pub recent_snapshots: VecDeque<SnapshotInfo>,
     pub rollbacks: VecDeque<RollbackInfo>,
@@ -306,7 +304,6 @@ impl Catalog {
             Change::SetRestartLease(machine) => self.restart_lease = machine,
             Change::SetFatalBuilds(hashes) => self.fatal_builds = hashes,
             Change::SetForkedBranch(placement) => self.forked_branch = Some(placement),
-            Change::SetFallback(info) => self.fallback = Some(info),
             Change::SetIdleTick(tick) => self.idle_tick = tick,
             Change::ExpireResults { end_sequence } => remove_expired_results(self, end_sequence),
             Change::SetProbation(server, probation) => {
@@ -328,7 +325,7 @@ impl Catalog {
     }
 
     fn set_newest(&mut self, info: SnapshotInfo) {
-        (self.idle_tick, self.fallback) = (0, None);
+        self.idle_tick = 0;
         if let Some(placement) = self.placement.as_ref().filter(|_| info.id > self.highest_epoch) {
             let shards = placement.topology.map.list_shards();
             let owners: Vec<_> = shards.map(|shard| placement.get_owner(shard, info.id)).collect();
@@ -366,8 +363,7 @@ impl Catalog {
         let handoffs = self.placement.iter().flat_map(|placement| placement.list_handoffs());
         let restored = Some(self.newest.id).filter(|id| *id < self.highest_epoch);
         let preloads = handoffs.map(|handoff| handoff.preload);
-        let fallback = self.fallback.as_ref().map(|info| info.id);
-        self.kept.keys().copied().chain(preloads).chain(restored).chain(fallback).collect()
+        self.kept.keys().copied().chain(preloads).chain(restored).collect()
     }
 
     fn prune_owners(&mut self, pinned: &BTreeSet<Epoch>) {
@@ -378,6 +374,12 @@ impl Catalog {
                 self.owners.remove(&range[0]);
             }
         }
+    }
+
+    /// Returns the change that makes `id_count` cover a snapshot's `max_id_count`, if it does not.
+    pub(super) fn plan_id_count(&self, max_id_count: u64) -> Option<Change> {
+        let is_exceeded = max_id_count > self.id_count;
+        is_exceeded.then(|| Change::SetIdCount(max_id_count.next_multiple_of(ID_COUNT_STEP)))
     }
 
     pub(super) fn get_placement_version(&self) -> u64 {

@@ -17,7 +17,6 @@ impl Catalog {
             placement: self.placement,
             newest: self.newest,
             highest_epoch: self.highest_epoch,
-            fallback: self.fallback,
             recent_snapshots: self.recent_snapshots,
             owners: self.owners,
             operations: self.operations,

@@ -26,7 +26,7 @@ use super::{builds, join_names, lost_chains};
 /// A second fault within this time halts the world.
 const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
 
-pub(super) const COLD_START: &str = "cold start: no server has survived";
+const COLD_START: &str = "cold start: no server has survived";
 
 /// Why a generation that is due cannot start.
 #[derive(Clone, Debug)]

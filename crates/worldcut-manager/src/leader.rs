@@ -18,7 +18,7 @@ use worldcut_protocol::protocol::probe::Probe;
 pub(super) use self::checkpoint_sender::CheckpointSender;
 use super::admin::Admin;
 use super::broadcast::Broadcaster;
-use super::catalog::{Catalog, RequestKey};
+use super::catalog::RequestKey;
 use super::confirmations::ConfirmationQueue;
 use super::consensus::RaftNode;
 use super::deletion_proofs::DeletionProofs;
@@ -27,7 +27,7 @@ use super::handoff::Handoffs;
 use super::health::Health;
 use super::histories::LeaderId;
 use super::identity::Identity;
-use super::observations::Observations;
+use super::observations::{LeaderContext, Observations};
 use super::planned_stops::PlannedStops;
 use super::probation::Probations;
 use super::queries::Queries;
@@ -200,6 +200,12 @@ impl Leader {
                 }
                 return;
             }
+            (Role::Store, Message::ShardAudit(reply)) if is_known => {
+                if self.recovery.audits.handle_reply(*reply) {
+                    self.next_reconciliation_time = Time::ZERO;
+                }
+                return;
+            }
             (Role::Gateway, Message::GatewayStatus(status)) if is_known => {
                 self.observed.health.record_gateway(from, status);
                 status.placement_version
@@ -316,7 +322,7 @@ impl Leader {
             self.is_placement_pending = false;
             self.propose_next_entry(now, raft_node, effects);
             let Observations { config, health, .. } = &self.observed;
-            self.recovery.send_probes(config.id, health, effects);
+            self.recovery.send_requests(config.id, health, effects);
             for (link, path) in self.handoffs.links.due_probes.drain(..) {
                 Probe::new(config.id, link, path, health.clock).forward(effects);
             }
@@ -341,7 +347,8 @@ impl Leader {
             raft_node,
             effects,
         );
-        let directive = build_directive(now, self.term, rounds, &raft_node.catalog);
+        let context = self.observed.get_context(&raft_node.catalog).filter(|_| is_authoritative);
+        let directive = build_directive(now, self.term, context, &self.recovery);
         if now >= self.next_state_time {
             let state =
                 super::status::get_state(&self.observed, &self.recovery, &raft_node.catalog);
@@ -385,27 +392,30 @@ impl Leader {
     }
 }
 
-/// Without `rounds`, the directive only tells nodes where to send their status.
+/// Without `context`, the directive only tells nodes where to send their status.
 fn build_directive(
     send_time: Time,
     term: u64,
-    rounds: Option<&Rounds>,
-    catalog: &Catalog,
+    context: Option<LeaderContext>,
+    recovery: &Recovery,
 ) -> Directive {
-    let Some(rounds) = rounds else { return Directive { term, send_time, ..Directive::default() } };
-    let placement = &rounds.placement;
+    let Some(context @ LeaderContext { catalog, placement, rounds, .. }) = context else {
+        return Directive { term, send_time, ..Directive::default() };
+    };
     let if_announced = |epoch| if epoch >= placement.first_epoch { epoch } else { 0 };
     Directive {
         term,
         history: placement.lineage.get_current().id,
         generation: placement.generation,
         placement_version: placement.version,
-        is_running: rounds.is_running,
+        is_running: context.is_running(),
         is_idle: rounds.is_idle,
         is_blocked: false,
         cut: if_announced(rounds.cut),
         sealed: if_announced(rounds.sealed),
         complete: catalog.newest.id,
+        is_confirmed: rounds.is_cut_known,
+        candidate: recovery.cold_start.candidate.unwrap_or(0),
         tick: rounds.tick,
         idle_tick: catalog.idle_tick,
         min_interval_ms: rounds.pacer.get_min_interval().as_millis() as u32,

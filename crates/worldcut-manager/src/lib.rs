@@ -87,6 +87,7 @@ mod standbys;
 mod starvation;
 mod status;
 mod store_links;
+mod stored_audits;
 #[cfg(test)]
 mod tests;
 mod tick_rate;

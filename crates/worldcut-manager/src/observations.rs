@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use worldcut_protocol::defect::Defect;
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::node::NodeConfig;
 use worldcut_protocol::placement::Placement;
@@ -33,6 +34,14 @@ pub(super) struct LeaderContext<'a> {
 impl<'a> LeaderContext<'a> {
     pub(super) fn get_replicas(&self) -> Replicas<'a> {
         Replicas { placement: self.placement, statuses: self.health }
+    }
+
+    /// Returns whether servers may run handlers. The base that a catalog reconstruction has adopted may
+    /// lack a quorum, so the generation first completes a snapshot of it without any change.
+    pub(super) fn is_running(&self) -> bool {
+        self.rounds.is_running
+            && (!self.placement.lineage.is_recovered(self.catalog.newest.id)
+                || self.leader_id.defects.contains(Defect::ConfirmRecoveredSnapshot))
     }
 
     /// Returns whether `server` owns a shard or is about to.

@@ -29,6 +29,7 @@ use super::generations::{
 use super::health::Health;
 use super::join_names;
 use super::observations::Observations;
+use super::stored_audits::StoredAudits;
 use super::topology_change::compute_recovered_target;
 
 /// A reconstruction skips this many generations and placement versions, in case the lost managers used
@@ -52,7 +53,7 @@ fn check_stores(
 ) -> Result<(), String> {
     let empty = Branch::new(build_empty_placement(topology, settings), (0, 0));
     let statuses = statuses.iter().map(|(store, status)| (*store, status));
-    let branches = Branches::new(empty, topology, statuses, Defects::default());
+    let branches = Branches::new(empty, topology, statuses, Vec::new(), Defects::default());
     select_branch(&branches, choice, false).map(drop)
 }
 
@@ -60,7 +61,11 @@ fn build_empty_placement(topology: &Arc<Topology>, settings: &Settings) -> Place
     Placement { generation: 0, version: 0, ..build_initial_placement(topology, settings) }
 }
 
-fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branches<'a> {
+fn collect_branches<'a>(
+    observed: &'a Observations,
+    catalog: &Catalog,
+    audits: &StoredAudits,
+) -> Branches<'a> {
     let Observations { config, health, .. } = observed;
     let placement = catalog.placement.as_deref().cloned();
     let placement =
@@ -70,6 +75,7 @@ fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branch
         Branch::new(placement, (catalog.get_generation(), catalog.newest.id)),
         &config.topology,
         stores.map(|(store, record)| (*store, &record.status)),
+        audits.list_failed(),
         config.defects,
     );
     if catalog.get_generation() > 0 {
@@ -83,8 +89,9 @@ pub(super) fn check_choice(
     observed: &Observations,
     catalog: &Catalog,
     choice: RecoveryChoice,
+    audits: &StoredAudits,
 ) -> Result<(), String> {
-    let branches = collect_branches(observed, catalog);
+    let branches = collect_branches(observed, catalog, audits);
     if plan_topology_extension(&observed.config, catalog, &branches).is_some() {
         return Ok(());
     }
@@ -133,11 +140,12 @@ fn select_snapshot(
 }
 
 /// The lost managers may have committed more than the catalog has, so the world continues from the
-/// newest snapshot that the stores hold.
+/// newest epoch that the stores hold and that passes its audit.
 pub(super) fn plan_generation(
     observed: &Observations,
     catalog: &Catalog,
     choice: Option<RecoveryChoice>,
+    audits: &mut StoredAudits,
 ) -> Result<Vec<Change>, StartError> {
     let (health, topology) = (&observed.health, observed.get_topology());
     let has_reported = |node: NodeId| match node.role {
@@ -150,13 +158,18 @@ pub(super) fn plan_generation(
     if !missing.is_empty() && health.clock < observed.inventory_request_time + 2 * health.timeout {
         return Err(waiting);
     }
-    let branches = collect_branches(observed, catalog);
+    let branches = collect_branches(observed, catalog, audits);
     if let Some(changes) = plan_topology_extension(&observed.config, catalog, &branches) {
         return Ok(changes);
     }
     let (branch, cause) =
         select_branch(&branches, choice, catalog.is_forked).map_err(StartError::Blocked)?;
     let branch = &branch;
+    if branch.snapshot > branch.recorded_snapshot {
+        let snapshot = branch.placement.lineage.locate(branch.snapshot);
+        let list_holders = |shard| branches.list_layer_holders(branch, shard);
+        audits.poll_audit(health.clock, snapshot, &branch.placement, list_holders)?;
+    }
     let mut next = build_placement(observed, catalog, &branches, branch, cause);
     let member_plan = list_live_servers(&next.topology, health);
     next.members = member_plan.list_members(health, next.version);

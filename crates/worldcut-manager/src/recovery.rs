@@ -12,6 +12,7 @@ use worldcut_protocol::protocol::admin::{OPERATOR_RESTORED, RecoveryChoice, Snap
 use worldcut_protocol::protocol::probe::{Probe, ProbePath};
 
 use super::catalog::{Catalog, Change, edit_placement};
+use super::cold_start::ColdStart;
 use super::eviction::Evictions;
 use super::exits::ExitCheck;
 use super::failover::{Preloads, Targets};
@@ -25,6 +26,7 @@ use super::lost_chains::{LostChains, has_needed_spare};
 use super::observations::{LeaderContext, Observations};
 use super::quarantine::Quarantine;
 use super::store_links::StoreLinks;
+use super::stored_audits::StoredAudits;
 use super::{ManagerOptions, builds, cold_start, reconstruction};
 
 /// How long a rollback waits for the failure of the other servers of a failed machine.
@@ -38,6 +40,8 @@ pub(super) struct Recovery {
     pub preloads: Preloads,
     pub quarantine: Quarantine,
     pub lost_chains: LostChains,
+    pub cold_start: ColdStart,
+    pub audits: StoredAudits,
     store_links: StoreLinks,
     /// Present while a new generation is due, whatever the cause and the error.
     exit_check: Option<ExitCheck>,
@@ -66,7 +70,7 @@ impl Recovery {
         delays.min().unwrap_or(Duration::MAX)
     }
 
-    pub(super) fn send_probes<E>(
+    pub(super) fn send_requests<E>(
         &mut self,
         leader: NodeId,
         health: &Health,
@@ -75,6 +79,7 @@ impl Recovery {
         for (link, path) in self.due_probes.drain(..) {
             Probe::new(leader, link, path, health.clock).forward(effects);
         }
+        self.audits.send_requests(effects);
     }
 
     /// Takes a probe that has returned, and returns whether a rollback was waiting only for it.
@@ -91,11 +96,11 @@ impl Recovery {
         options: &ManagerOptions,
     ) -> Option<Vec<Change>> {
         let health = &observed.health;
-        self.is_gathering = false;
+        (self.is_gathering, self.cold_start.candidate) = (false, None);
 
         let plan = match observed.get_context(catalog) {
             _ if catalog.needs_reconstruction => {
-                reconstruction::plan_generation(observed, catalog, self.choice)
+                reconstruction::plan_generation(observed, catalog, self.choice, &mut self.audits)
             }
             _ if catalog.highest_epoch == 0 && !options.may_create_world => Err(StartError::Blocked(
                 "the catalog has no snapshot although the world exists; restore a manager's data \
@@ -117,8 +122,7 @@ impl Recovery {
                 self.due_probes.extend(probes);
                 let fault = self.find_fault(context);
                 let repair = self.lost_chains.reconcile(context);
-                let has_other_cause = fault.is_some() || repair.is_some()
-                    || cold_start::find_due_fallback(context).is_some();
+                let has_other_cause = fault.is_some() || repair.is_some();
                 if !has_other_cause
                     && !member_plan.lost.keys().any(|lost| context.rounds.is_essential(*lost))
                 {
@@ -153,7 +157,10 @@ impl Recovery {
         repair: Option<String>,
     ) -> Result<Vec<Change>, StartError> {
         let accepts_data_loss = self.choice.is_some_and(|choice| choice.accepts_data_loss);
-        if let Some(changes) = cold_start::plan_base(context, member_plan, accepts_data_loss)? {
+        let Self { cold_start, audits, .. } = self;
+        if let Some(changes) =
+            cold_start.plan_completion(context, member_plan, audits, accepts_data_loss)?
+        {
             return Ok(changes);
         }
         let (preloaded, links) = (&self.preloads.targets, mem::take(&mut self.store_links));
@@ -167,6 +174,7 @@ impl Recovery {
             .get_context(catalog)
             .filter(|_| self.start_error.is_some() && observed.staleness.is_none());
         catalog.needs_reconstruction
+            || context.is_some() && self.cold_start.candidate.is_some()
             || context.is_some_and(|it| !cold_start::list_required_stores(it).is_empty())
     }
 

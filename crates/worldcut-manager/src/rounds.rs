@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_protocol::defect::{Defect, Defects};
-use worldcut_protocol::ids::{Currency, Epoch, NodeId, Tick};
+use worldcut_protocol::ids::{Epoch, NodeId, Tick};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::SnapshotInfo;
@@ -20,6 +20,7 @@ use worldcut_protocol::settings::TICK_PERIOD;
 use super::catalog::{Catalog, Change};
 use super::open_snapshot::{OpenSnapshot, Ownership};
 use super::pacing::{Pacer, find_median};
+use super::stored_audits::add_totals;
 use super::trace::Tracer;
 
 /// The most snapshots that are open while no server needs a cut. The rest are reserved for those.
@@ -40,9 +41,6 @@ const IDLE_DELAY: Duration = TICK_PERIOD.saturating_mul(2);
 
 /// The catalog records the tick of an idle world whenever that has advanced this far.
 const IDLE_TICK_STEP: Tick = 20;
-
-/// [`Catalog::id_count`] rises in steps of this size, so that few completions have to change it.
-const ID_COUNT_STEP: u64 = 1 << 24;
 
 pub(super) struct Rounds {
     pub placement: Arc<Placement>,
@@ -335,12 +333,7 @@ impl Rounds {
         }
         self.is_paused = snapshot.cut_time >= *change_time + IDLE_DELAY;
         self.is_idle = self.is_paused && epoch == self.cut;
-        self.audited = Some(SnapshotInfo {
-            in_flight_count: audit.in_flight.count as u64,
-            object_count: audit.actual.objects.count as u64,
-            gold_supply: audit.actual.get_amount(Currency::GOLD).try_into().unwrap_or(u64::MAX),
-            ..snapshot.info.clone()
-        });
+        self.audited = Some(add_totals(snapshot.info.clone(), audit));
     }
 
     /// Returns whether nothing is known to have changed since the newest complete snapshot.
@@ -378,8 +371,7 @@ impl Rounds {
 
     /// Returns the change that makes [`Catalog::id_count`] cover the audited snapshots, if needed.
     pub(super) fn plan_id_count(&self, catalog: &Catalog) -> Option<Change> {
-        let is_exceeded = self.max_id_count > catalog.id_count;
-        is_exceeded.then(|| Change::SetIdCount(self.max_id_count.next_multiple_of(ID_COUNT_STEP)))
+        catalog.plan_id_count(self.max_id_count)
     }
 
     /// Returns the change that saves the time of a world that takes no snapshots, if one is due.

@@ -139,10 +139,7 @@ pub(super) fn get_state(
                     && context.health.describe_loss(*server, member).is_some()
             })
         };
-        context.rounds.is_running
-            && context.rounds.is_fenced()
-            && !recovery.is_pending()
-            && !has_loss()
+        context.is_running() && context.rounds.is_fenced() && !recovery.is_pending() && !has_loss()
     });
     match find_blockage(observed, recovery, catalog) {
         Some((cause, reason)) => ClusterState::Blocked { cause, reason },

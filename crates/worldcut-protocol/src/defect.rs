@@ -51,7 +51,7 @@ pub enum Defect {
     RecoverRecordedSnapshot,
     /// A cold start ignores the epochs that its catalog does not know to be complete.
     IgnoreOpenEpochs,
-    /// Gateways report actions as durable that only a recovered snapshot has.
+    /// A generation runs on the epoch that a catalog reconstruction has adopted, before it is complete.
     ConfirmRecoveredSnapshot,
     /// A generation runs before stores have recorded it.
     RunUnrecordedGeneration,

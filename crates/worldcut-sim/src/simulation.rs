@@ -198,9 +198,11 @@ impl Simulation {
             self.set_player_online(player, true);
             self.submit_action(player, Operation::Loot { amount: 1 });
         }
-        let deadline = self.get_time() + LIVENESS_TIMEOUT;
+        let mut deadline = self.get_time() + LIVENESS_TIMEOUT;
         while let Some(work) = self.find_unfinished_work() {
-            if self.get_time() >= deadline {
+            if self.get_time() >= deadline && self.give_up_lost_logs()? {
+                deadline = self.get_time() + LIVENESS_TIMEOUT;
+            } else if self.get_time() >= deadline {
                 let status = self.get_status().map(|status| (status.state, status.warnings));
                 return Err(Check::Liveness.fail(format!("{work}; the status is {status:?}")));
             }

@@ -191,6 +191,8 @@ impl ClusterView {
             }
         };
         requirements.placement = placement.clone();
+        requirements.is_confirmed = directive.is_confirmed;
+        requirements.candidate = directive.candidate;
         repairer.is_schedule_due |= requirements.record_handoff(directive.complete);
         requirements.record_complete(now, directive.complete);
         self.completions.record_complete(placement.first_epoch, requirements.complete);

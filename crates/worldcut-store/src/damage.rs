@@ -19,7 +19,7 @@ use worldcut_protocol::archive::LayerId;
 use worldcut_protocol::ids::{Epoch, ShardId};
 use worldcut_protocol::node::{Effects, JobClass, Time};
 
-use super::file::{File, ReadError, StoredBlock};
+use super::file::{File, FileKind, ReadError, StoredBlock};
 use super::frame::{ReadFault, Record};
 use super::index::Index;
 use super::requirements::Requirements;
@@ -34,6 +34,8 @@ struct DamagedFile {
     file: Arc<File>,
     /// The offset from which this process has never read the frames, and why. They may have any layer.
     unread_frames: Option<(u64, ReadFault)>,
+    /// The highest epoch in this file and the earlier ones, if the startup scan has found a later file.
+    highest_epoch: Option<Epoch>,
     /// The blocks whose last read failed.
     bad_blocks: BadBlocks,
     /// `Time::MAX` while a verification runs that started after the last anomaly.
@@ -108,7 +110,9 @@ impl Damage {
 
     /// Advances `superseding_epoch`, if every shard that the store holds has a recent snapshot.
     pub(super) fn record_heads(&mut self, requirements: &Requirements, index: &Index) {
-        if !self.has_unindexed_data() {
+        if !self.has_unindexed_data()
+            || !requirements.is_confirmed && self.may_hide_open_epoch(requirements, index)
+        {
             return;
         }
         let shards = requirements.placement.topology.map.list_shards();
@@ -117,6 +121,24 @@ impl Damage {
             Some(oldest.min(requirements.find_head(index.get_graph(shard))?))
         });
         self.superseding_epoch = oldest_head.or(self.superseding_epoch);
+    }
+
+    /// Returns whether unread frames may hide an epoch after `requirements.complete`, which a catalog
+    /// from old disks would not know to be complete.
+    ///
+    /// Servers' deltas go to logs in about the order of their epochs. So that is not the case if a later
+    /// log has a newer delta than the damaged one, and every open delta has its parent.
+    fn may_hide_open_epoch(&self, requirements: &Requirements, index: &Index) -> bool {
+        let layers = || index.graphs.values().flat_map(|graph| graph.list_layers());
+        let has_logged_after = |epoch| {
+            layers().any(|it| it.key.id.to > epoch && it.blocks[0].file.kind == FileKind::Log)
+        };
+        let mut unread = self.files.values().filter(|it| it.unread_frames.is_some());
+        unread.any(|damaged| {
+            damaged.file.kind == FileKind::Log
+                && !damaged.highest_epoch.is_some_and(has_logged_after)
+                || index.graphs.values().any(|graph| requirements.find_open_gap(graph).is_some())
+        })
     }
 
     /// Marks `file` as damaged, with nothing verified, and makes its verification due.
@@ -128,6 +150,7 @@ impl Damage {
         let damaged = self.files.entry(file.name.clone()).or_insert_with(|| DamagedFile {
             file: file.clone(),
             unread_frames: None,
+            highest_epoch: None,
             bad_blocks: BadBlocks::new(),
             next_verification: Time::ZERO,
             verification_delay: Duration::ZERO,
@@ -138,6 +161,10 @@ impl Damage {
 
     /// Takes the findings of a file's startup scan, whose blocks are not in `index` yet.
     pub(super) fn add_startup_scan(&mut self, scan: &mut FileScan, index: &mut Index) {
+        for damaged in self.files.values_mut().filter(|it| it.highest_epoch.is_none()) {
+            let layers = index.graphs.values().filter_map(|graph| graph.list_layers().next_back());
+            damaged.highest_epoch = Some(layers.map(|it| it.key.id.to).max().unwrap_or(0));
+        }
         if !scan.is_intact() || scan.file.is_damaged() {
             log_damage(&scan.file, scan.get_first_fault());
             let damaged = self.mark_file(&scan.file, index);

@@ -18,6 +18,7 @@
 
 mod appender;
 mod archive;
+mod auditor;
 mod authorization;
 mod batching;
 mod catalog_copy;
@@ -77,6 +78,7 @@ use worldcut_protocol::topology::Topology;
 
 use self::appender::{Commit, Waiter};
 use self::archive::Archive;
+use self::auditor::{AuditResults, Auditor};
 use self::cluster_view::ClusterView;
 use self::compaction::Outcome;
 use self::deletion::Deletions;
@@ -99,6 +101,7 @@ const STATUS_HEARTBEATS: u64 = 2;
 pub struct StoreEvent(Event);
 
 enum Event {
+    Audited(AuditResults),
     Committed(Commit),
     ChunkRead(ChunkRead),
     Compacted(Outcome),
@@ -117,6 +120,7 @@ enum Event {
 pub struct Store {
     config: NodeConfig,
     archive: Archive,
+    auditor: Auditor,
     view: ClusterView,
     record_retry: RecordRetry,
     writer: Writer,
@@ -139,6 +143,7 @@ impl Store {
         let StartupScan { files, index, damage, .. } = scan;
         let mut store = Self {
             archive: Archive { files, index, damage, deletions: Deletions::default() },
+            auditor: Auditor::default(),
             view: ClusterView::open(config.id, disk, scan.watermark)?,
             record_retry: RecordRetry::default(),
             writer: Writer::new(&config, (scan.watermark, scan.watermark_file), &mut random),
@@ -351,6 +356,9 @@ impl Node for Store {
                 writer.handle_write(now, (from, write), archive, view, repairer, effects);
             }
             Message::Fetch(request) => self.handle_fetch(now, from, request, effects),
+            Message::AuditRequest(request) => {
+                self.auditor.handle_request(from, request, &self.archive.index, effects);
+            }
             Message::BulkReport(report) => {
                 let grant = self.pacer.budget.handle_report(now, from, report);
                 effects.sends.extend(grant.map(|grant| (from, Message::BulkGrant(grant))));
@@ -380,6 +388,11 @@ impl Node for Store {
 
     fn handle_event(&mut self, now: Time, event: StoreEvent, effects: &mut Effects<StoreEvent>) {
         match event.0 {
+            Event::Audited(results) => {
+                if self.auditor.handle_results(results, &mut self.archive, effects) {
+                    self.check_disk_after_damage();
+                }
+            }
             Event::Committed(commit) => self.handle_commit(now, commit, effects),
             Event::ChunkRead(read) => {
                 if let Err(error) = self.streams.handle_read(read, effects) {

@@ -66,7 +66,10 @@ fn list_missing_targets(
     let lacks_head = requirements.find_head(graph).is_none()
         || requirements.find_late_source(shard, graph).is_some();
     let head = lacks_head.then_some(Target::Head);
-    let open_gap = requirements.find_open_gap(graph).map(Target::Open);
+    let open_gap = requirements
+        .find_missing_candidate(graph)
+        .or_else(|| requirements.find_open_gap(graph))
+        .map(Target::Open);
     head.into_iter().chain(open_gap).chain(requirements.list_missing_pins(graph).map(Target::Pin))
 }
 

@@ -20,6 +20,10 @@ const PARTIAL_LAYER_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) struct Requirements {
     pub placement: Arc<Placement>,
     pub complete: Epoch,
+    /// See [`worldcut_protocol::protocol::control::Directive::is_confirmed`].
+    pub is_confirmed: bool,
+    /// See [`worldcut_protocol::protocol::control::Directive::candidate`].
+    pub candidate: Epoch,
     /// The shards whose group lists this store in `stores`.
     pub assigned_shards: Vec<ShardId>,
     /// When `complete` last increased.
@@ -56,6 +60,8 @@ impl Requirements {
         Self {
             placement,
             complete,
+            is_confirmed: false,
+            candidate: 0,
             assigned_shards,
             last_completion: now,
             is_low_on_space: false,
@@ -167,6 +173,12 @@ impl Requirements {
         let open_layers = layers.take_while(|id| self.is_after(id.to, self.complete));
         let gaps = open_layers.filter(|id| !graph.is_reachable(id.to)).map(|id| id.from);
         gaps.filter(|from| self.is_after(*from, self.complete)).last()
+    }
+
+    /// Returns `candidate` if it is still open and `graph` lacks it.
+    pub(super) fn find_missing_candidate(&self, graph: &Graph) -> Option<Epoch> {
+        Some(self.candidate)
+            .filter(|it| self.is_after(*it, self.complete) && !graph.is_reachable(*it))
     }
 
     /// Returns whether verified blocks lead to a recent snapshot and to every pin.

@@ -103,12 +103,8 @@ impl StatusMonitor {
         let is_replaced = status.rollbacks.iter().any(|it| {
             it.generation > generation && it.base < base && it.cause.starts_with(OPERATOR_RESTORED)
         });
-        // A cold start may continue a stored epoch that follows every earlier snapshot.
-        let mut histories = status.placement.iter().flat_map(|it| it.lineage.list_histories());
-        let is_adopted = histories.any(|it| it.base.epoch == base && !it.cause.is_revoking())
-            && status.recent_snapshots.iter().all(|it| it.generation >= generation || it.id < base);
         if base > status.newest_complete_snapshot && !is_replaced
-            || is_in_range && !is_adopted && !completed.any(|id| id == base)
+            || is_in_range && !completed.any(|id| id == base)
         {
             let example =
                 format_args!("generation {generation} has base {base}, which never completed");

@@ -169,11 +169,8 @@ impl ClusterState {
 
     fn get_running_placement(&self) -> Option<&Placement> {
         let placement = self.get_followed_placement()?;
-        // A `sync` would report the actions of a recovered snapshot as durable.
-        let is_saved = !placement.lineage.is_recovered(self.epochs.complete)
-            || self.defects.contains(Defect::ConfirmRecoveredSnapshot);
         let is_running = self.epochs.is_running && placement.generation == self.generation;
-        (is_running && is_saved).then_some(placement)
+        is_running.then_some(placement)
     }
 
     /// Returns the color of requests: no client of this gateway has seen a later epoch.

@@ -78,10 +78,6 @@ impl Evaluator<'_> {
             }
         };
         changes.push(retention::retain_replaced(self.find_snapshot(catalog.newest.id)?, id));
-        // With a fallback, the newest snapshot may have only one copy.
-        let fallback =
-            catalog.fallback.as_ref().map(|it| catalog.find_snapshot(it.id).unwrap_or(it));
-        changes.extend(fallback.map(|info| retention::retain_replaced(info, id)));
         let stage = RequestStage::Cutting { first_epoch: catalog.highest_epoch + 1 };
         let order = SnapshotRequest {
             stage,

@@ -91,7 +91,12 @@ impl Leader {
                 Some(AdminReply::Snapshots(retention::list_snapshots(&raft_node.catalog)))
             }
             AdminRequest::FinishRecovery(choice) if raft_node.catalog.needs_reconstruction => {
-                let result = reconstruction::check_choice(observed, &raft_node.catalog, choice);
+                let result = reconstruction::check_choice(
+                    observed,
+                    &raft_node.catalog,
+                    choice,
+                    &recovery.audits,
+                );
                 let has_inventory_timed_out = observed.health.clock
                     > observed.inventory_request_time + observed.health.timeout;
                 self.recovery.choice = result.is_ok().then_some(choice);
@@ -107,7 +112,7 @@ impl Leader {
                 Some(match choice.accepts_data_loss {
                     true => AdminReply::Pending { finished_steps: 0, total_steps: 1 },
                     false => AdminReply::Failed(
-                        "a cold start without every store needs `--accept-data-loss`".into(),
+                        "this cold start continues only with `--accept-data-loss`".into(),
                     ),
                 })
             }

@@ -161,7 +161,7 @@ fn build_branch_status(id: u64, epochs: RangeInclusive<Epoch>) -> StoreStatus {
 fn build_branches<'a>(topology: &'a Arc<Topology>, statuses: &'a [StoreStatus]) -> Branches<'a> {
     let empty = Branch::new(build_empty_placement(topology, &Settings::default()), (0, 0));
     let statuses = topology.list_nodes(Role::Store).zip(statuses);
-    Branches::new(empty, topology, statuses, Defects::default())
+    Branches::new(empty, topology, statuses, Vec::new(), Defects::default())
 }
 
 #[test]

@@ -38,8 +38,8 @@ pub struct Directive {
     pub history: HistoryId,
     pub generation: Generation,
     pub placement_version: u64,
-    /// Every shard is loaded and a complete snapshot exists, so servers run handlers. Once true,
-    /// it holds for the rest of the generation.
+    /// Every shard is loaded, and `complete` has been audited and on a quorum, so servers run handlers.
+    /// Once true, it holds for the rest of the generation.
     pub is_running: bool,
     /// The last snapshot had no changes, so the leader waits for a server that `has_changes`.
     pub is_idle: bool,
@@ -52,6 +52,11 @@ pub struct Directive {
     pub sealed: Epoch,
     /// The newest complete snapshot; the generation's base until one of its own completes.
     pub complete: Epoch,
+    /// The leader has started this generation or cut in it, so no store has a complete snapshot
+    /// after `complete`. Until then the leader's catalog may be from old disks.
+    pub is_confirmed: bool,
+    /// When nonzero, an open epoch that a cold start will complete. Stores that lack it copy it.
+    pub candidate: Epoch,
     /// The highest tick that a server has reported in this generation.
     pub tick: Tick,
     /// Snapshot `complete` lacks no change up to this tick, so no shard starts a generation before it.

@@ -11,6 +11,7 @@ pub mod save_stall;
 pub mod session;
 pub mod storage;
 pub mod store_status;
+pub mod stored_audit;
 pub mod telemetry;
 pub mod tick_gap;
 pub mod trace;
@@ -55,6 +56,10 @@ pub enum Message {
     DeletionProof(Box<store_status::DeletionProof>),
     /// Store to the leader, after each sync that adds to it.
     StoreReport(control::StoreReport),
+    /// Leader to a store, until it has the audit of each shard.
+    AuditRequest(stored_audit::AuditRequest),
+    /// Store to the sender of an `AuditRequest`.
+    ShardAudit(Box<stored_audit::ShardAudit>),
     /// Gateway to the leader, on each heartbeat.
     GatewayStatus(control::GatewayStatus),
     /// Gateway to the leader: asks for `count` tickets.

@@ -128,28 +128,12 @@ impl Catalog {
     /// Returns the snapshots that stores must keep.
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|it| self.list_pins(it));
-        let adopted = self.get_placement().and_then(|it| self.recovered_cuts.get(&it.base));
-        let newest = self.snapshots.keys().next_back().max(adopted).copied();
-        let newest = newest.filter(|epoch| !self.is_adoption_restored_after(*epoch));
+        let newest = self.snapshots.keys().next_back().max(self.recovered_cuts.last()).copied();
         let head = newest.map(|newest| match self.find_given_up_epochs() {
             Some(given_up) if given_up.contains(&newest) => given_up.start - 1,
             _ => newest,
         });
         pinned.chain(head).collect()
-    }
-
-    /// Returns whether an epoch after `epoch` was adopted, and a restore has then replaced and pinned
-    /// it, and `epoch` too if that was its fallback. From then on the pins alone say what is kept.
-    fn is_adoption_restored_after(&self, epoch: Epoch) -> bool {
-        self.recovered_cuts.range(epoch + 1..).any(|cut| {
-            let mut placements = self.generations.range(cut..).map(|(_, it)| it).peekable();
-            let is_fallback = placements.peek().is_some_and(|it| it.pinned.contains(&epoch));
-            placements.any(|placement| {
-                placement.lineage.get_current().cause == Cause::Restore
-                    && placement.pinned.contains(cut)
-                    && (!is_fallback || placement.pinned.contains(&epoch))
-            })
-        })
     }
 
     /// Returns the epochs between the current history and its base, if an operator has given up a

@@ -44,10 +44,6 @@ pub(crate) struct Causes {
     /// An operator has agreed to lose durable actions.
     has_choice: bool,
     unexplained: BTreeSet<Generation>,
-    /// The base of the last generation, if a cold start adopted it without a quorum.
-    adopted_base: Option<Epoch>,
-    /// The incarnations of the servers with which the last generation started.
-    incarnations: BTreeSet<u64>,
     /// The generations that started while some group had two `wiped_stores`, or that a stopped
     /// group explains.
     rewrite_generations: BTreeSet<Generation>,
@@ -73,8 +69,6 @@ impl Causes {
             store_ahead_time: None,
             has_choice: false,
             unexplained: BTreeSet::new(),
-            adopted_base: None,
-            incarnations: BTreeSet::new(),
             rewrite_generations: BTreeSet::new(),
         }
     }
@@ -164,20 +158,7 @@ impl Causes {
         let generation = placement.generation;
         let history = placement.lineage.get_current();
         let cause = (history.first_generation == generation).then_some(history.cause);
-        // A cold start may adopt an open epoch, and a later generation may return from it.
-        let is_fallback =
-            self.adopted_base.take_if(|it| *it != placement.base) > Some(placement.base);
-        let mut owners = placement.shards.iter().map(|shard| placement.members[&shard.server]);
-        let is_cold_start = owners.all(|owner| !self.incarnations.contains(&owner.incarnation));
-        self.incarnations = placement.members.values().map(|it| it.incarnation).collect();
-        let is_requested =
-            self.is_recovery_expected || self.has_choice || self.store_ahead_time.is_some();
-        if cause == Some(Cause::Recovery)
-            && !is_requested
-            && (is_fallback || is_cold_start && self.outage_duration >= self.timeout / 2)
-        {
-            self.adopted_base = Some(placement.base);
-        } else if matches!(cause, Some(Cause::Recovery | Cause::Fork)) {
+        if matches!(cause, Some(Cause::Recovery | Cause::Fork)) {
             let is_recovery = std::mem::take(&mut self.is_recovery_expected)
                 | self.store_ahead_time.take().is_some();
             let is_expected = std::mem::take(&mut self.has_choice)

@@ -187,6 +187,12 @@ impl Checker {
                 {
                     self.check_snapshot(directive.complete, cluster)?;
                 }
+                let Directive { is_running, complete, .. } = *directive;
+                ensure!(
+                    !is_running || complete == 0 || self.completed_epochs.contains(&complete),
+                    Replication,
+                    "handlers may run on epoch {complete}, which has never had a quorum"
+                );
             }
             Message::Placement(placement) => self.check_placement(placement, cluster)?,
             Message::AdminReply { reply, .. } => match reply {
@@ -279,8 +285,7 @@ impl Checker {
                     self.adopted_base = Some(AdoptedBase::new(history.base.epoch));
                 }
             }
-            let has_fallback = placement.pinned.contains(&self.catalog.get_newest_epoch());
-            self.check_recovered_cut(history.base.epoch, history.cause, has_fallback, cluster)?;
+            self.check_recovered_cut(history.base.epoch, history.cause, cluster)?;
             self.catalog.add_recovery(placement, history)?;
             self.ticks = Default::default();
         }
@@ -309,7 +314,7 @@ impl Checker {
             }
         }
         pins.iter().try_for_each(|epoch| match is_recovery {
-            true => self.check_recovered_cut(*epoch, Cause::Fork, false, cluster),
+            true => self.check_recovered_cut(*epoch, Cause::Fork, cluster),
             false => self.check_snapshot(*epoch, cluster),
         })
     }
@@ -342,13 +347,11 @@ impl Checker {
     }
 
     /// Checks an epoch that a recovery has adopted. It may have only one copy, so no action may be
-    /// reported as durable because of it. After a fork, it may be of any branch. That copy need not
-    /// be synced if the recovery `has_fallback`: it pins the newest complete snapshot.
+    /// reported as durable because of it. After a fork, it may be of any branch.
     fn check_recovered_cut(
         &mut self,
         epoch: Epoch,
         cause: Cause,
-        has_fallback: bool,
         cluster: &Cluster,
     ) -> Result<(), Violation> {
         if self.catalog.is_known(epoch) {
@@ -358,12 +361,7 @@ impl Checker {
         self.replicas.read_disks(cluster);
         // A recovery may keep a snapshot that completed on another branch, and is now in pieces.
         let may_join = self.completed_epochs.contains(&epoch);
-        if has_fallback {
-            self.replicas.read_unsynced_disks(cluster);
-        }
         let snapshot = self.read_snapshot(epoch, generation, may_join)?;
-        self.replicas.forget_disks();
-        self.replicas.read_disks(cluster);
         let parent = self.catalog.get_snapshot(parent).filter(|_| cause != Cause::Fork);
         history::check_descent(&snapshot, parent)?;
         self.catalog.add_recovered_cut(snapshot);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use worldcut_protocol::archive::{Block, ShardImage};
-use worldcut_protocol::disk::{Disk, MemoryDisk};
+use worldcut_protocol::disk::MemoryDisk;
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::topology::Topology;
@@ -81,23 +81,6 @@ impl Replicas {
             let index = self.disks.entry(store).or_default();
             index.read_disk(cluster.get_disk(store));
         }
-    }
-
-    /// Makes the reads until [`Self::forget_disks`] include the bytes that are not synced.
-    pub(super) fn read_unsynced_disks(&mut self, cluster: &Cluster) {
-        for store in cluster.topology.list_nodes(Role::Store) {
-            let disk = MemoryDisk::clone(cluster.get_disk(store));
-            disk.set_error_probability(0.0);
-            for (name, _) in disk.list_files().expect("no fault fails a listing") {
-                disk.sync_file(&name).expect("the copy has no faults");
-            }
-            disk.commit_directory();
-            self.disks.entry(store).or_default().read_disk(&disk);
-        }
-    }
-
-    pub(super) fn forget_disks(&mut self) {
-        self.disks.clear();
     }
 
     /// Returns the index of each store's disk, as of the last [`Self::read_disks`].

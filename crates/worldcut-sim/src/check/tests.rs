@@ -397,7 +397,7 @@ fn a_recovery_may_join_the_disks_only_for_a_snapshot_that_has_completed() {
         checker.switch_branch(branch);
         checker.images.fill(Default::default());
         checker.completed_epochs.retain(|_| has_completed);
-        let result = checker.check_recovered_cut(snapshot.epoch, Cause::Fork, false, &cluster);
+        let result = checker.check_recovered_cut(snapshot.epoch, Cause::Fork, &cluster);
         let expected = (!has_completed).then_some(Check::Replication);
         assert_eq!(result.as_ref().err().map(|it| it.check), expected, "{result:?}");
     }

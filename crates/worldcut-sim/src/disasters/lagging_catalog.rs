@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, Role};
-use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState, RecoveryChoice};
 
 use super::DiskImages;
 use crate::check::{Violation, ensure};
@@ -68,6 +68,24 @@ impl Simulation {
             }
         }
         self.recover_without_loss(managers)
+    }
+
+    /// Returns whether an operator has ended a cold start's wait for stores whose newest logs are lost
+    /// for good. No node can tell those from misread logs that have a snapshot which the catalog lacks.
+    /// The checkers still require the world to continue the newest complete snapshot.
+    pub(crate) fn give_up_lost_logs(&mut self) -> Result<bool, Violation> {
+        let status = self.get_status()?;
+        let ClusterState::Blocked { reason, .. } = &status.state else { return Ok(false) };
+        let stores = status.nodes.iter().filter_map(|(id, it)| Some((*id, it.store.as_ref()?)));
+        let stores = Vec::from_iter(stores.filter(|(_, it)| it.read_error.is_some()));
+        if !reason.starts_with("the cold start waits")
+            || stores.len() < 2
+            || !stores.iter().all(|(store, _)| self.checker.is_damaged(*store, &self.cluster))
+        {
+            return Ok(false);
+        }
+        let choice = RecoveryChoice { history: None, accepts_data_loss: true };
+        Ok(self.finish_recovery(choice)?.is_ok())
     }
 
     /// Runs until the instant at which the next snapshot is announced as complete.

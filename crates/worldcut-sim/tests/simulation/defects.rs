@@ -60,7 +60,7 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         Defect::IgnoreOpenEpochs => {
             (Check::Catalog, Scenario(histories::cold_starts::start_one_snapshot_behind))
         }
-        Defect::ConfirmRecoveredSnapshot => (Check::DurableResult, SeedsWith(Disaster::LostQuorum)),
+        Defect::ConfirmRecoveredSnapshot => (Check::Replication, SeedsWith(Disaster::LostQuorum)),
         Defect::RunUnrecordedGeneration => {
             (Check::LostAction, Scenario(histories::lose_the_catalog_after_an_unrecorded_rollback))
         }

@@ -314,6 +314,7 @@ impl Cluster {
 
     fn broadcast_catalog(&mut self) {
         let directive = Directive {
+            is_confirmed: true,
             term: 1,
             history: self.placement.lineage.get_current().id,
             is_running: self.cut.is_some(),

@@ -180,6 +180,9 @@ fn remove_machine_without_record(added_count: usize) -> (TestCluster, TestCluste
     for entry in directory.join("data").read_dir().unwrap().map(Result::unwrap) {
         if entry.file_name().to_string_lossy().starts_with("manager-") {
             fs::remove_dir_all(entry.path()).unwrap();
+        } else {
+            // A store's checkpoint of the catalog has the record too.
+            _ = fs::remove_file(entry.path().join("recovery"));
         }
     }
     for name in ["credentials/trust.json", "trust-copy.json"] {

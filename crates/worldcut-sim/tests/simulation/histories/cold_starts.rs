@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::protocol::admin::{AdminRequest, RecoveryChoice};
 use worldcut_sim::{DiskImages, Fault, Plan, Simulation};
 
 use super::pay_durably;
@@ -82,8 +83,7 @@ fn a_cold_start_waits_for_stores_that_cannot_read_the_last_snapshot() -> Result 
 
 /// The log is readable up to the catalog's snapshot.
 #[test]
-#[should_panic(expected = "generation 2 starts from snapshot 2, not from 3")]
-fn known_issue_a_cold_start_waits_for_stores_that_misread_only_the_end_of_their_logs() {
+fn a_cold_start_waits_for_stores_that_misread_only_the_end_of_their_logs() {
     for offset in (0..800).step_by(50) {
         let (mut simulation, _) = lose_last_completion(build_manual_plan()).unwrap();
         for node in STORES {
@@ -133,52 +133,128 @@ fn a_catalog_that_lacks_a_saved_placement_blocks_until_it_is_reconstructed() -> 
     Ok(())
 }
 
-/// Returns a cluster whose cold start has adopted an epoch that only store 0 has, and the last
-/// complete snapshot. No node can read the epoch.
-fn adopt_single_copy(plan: Plan) -> Result<(Simulation, Epoch)> {
+/// Returns a cluster whose cold start has found an open epoch that only store 0 has, and the last
+/// complete snapshot. No store can copy the epoch.
+fn find_single_copy(plan: Plan) -> Result<(Simulation, Epoch)> {
     let mut simulation = start_cluster(plan)?;
     pay_durably(&mut simulation, 0)?;
     let complete = simulation.get_newest_snapshot().epoch;
     simulation.run_for(milliseconds(1_000))?;
-    simulation.hold_messages(|_, to, message| match message {
+    simulation.hold_messages(|from, to, message| match message {
         Message::Write(_) => to != STORES[0],
-        message => matches!(message, Message::Fetch(_)),
+        message => matches!(message, Message::Fetch(_)) && from.role == Role::Store,
     });
     cut_servers(&mut simulation, &SERVERS)?;
     simulation.run_for(milliseconds(200))?;
     simulation.power_off(&simulation.list_nodes());
     start_without(&mut simulation, &[]);
-    simulation.run_until("the open epoch is adopted", |it| it.get_placement().base > complete)?;
+    simulation.run_for(milliseconds(5_000))?;
+    assert!(get_blocked_reason(&mut simulation)?.contains("store-1, store-2 to copy epoch"));
+    assert_eq!(simulation.get_placement().generation, 1);
+    assert_eq!(simulation.get_status()?.newest_complete_snapshot, complete);
     Ok((simulation, complete))
 }
 
-#[test]
-fn a_restore_that_replaces_an_adopted_epoch_retains_the_last_complete_snapshot() -> Result {
-    let (mut simulation, complete) = adopt_single_copy(build_manual_plan())?;
-    let id = *simulation.get_placement().pinned.first().expect("the first snapshot is retained");
-    simulation.hold_messages(|_, _, message| matches!(message, Message::Write(_)));
-    simulation.send_admin_request(AdminRequest::RestoreSnapshot { id });
-    simulation.run_until("the restore begins", |it| it.get_placement().base == id)?;
-    assert!(id < complete && simulation.get_placement().pinned.contains(&complete));
-    Ok(())
+fn wait_for_second_generation(simulation: &mut Simulation) -> Result<Epoch> {
+    simulation.run_until("a generation starts", |it| it.get_placement().generation > 1)?;
+    Ok(simulation.get_placement().base)
 }
 
-fn lose_only_copy_of_base(plan: Plan) -> Result<(Simulation, Epoch)> {
-    let (mut simulation, complete) = adopt_single_copy(plan)?;
+#[test]
+fn an_epoch_with_one_copy_becomes_the_base_once_it_is_complete() -> Result {
+    let (mut simulation, complete) = find_single_copy(build_manual_plan())?;
+    simulation.discard_messages();
+    assert_eq!(wait_for_second_generation(&mut simulation)?, complete + 1);
+    let snapshots = simulation.get_status()?.recent_snapshots;
+    let [previous, base] = [complete, complete + 1]
+        .map(|id| snapshots.iter().find(|it| it.id == id).expect("the snapshot is complete"));
+    assert_eq!(
+        (base.gold_supply, base.object_count),
+        (previous.gold_supply, previous.object_count)
+    );
+    simulation.finish().map(drop)
+}
+
+fn lose_only_copy_of_candidate(plan: Plan) -> Result<(Simulation, Epoch)> {
+    let (mut simulation, complete) = find_single_copy(plan)?;
     simulation.power_off(&STORES[..1]);
     simulation.discard_messages();
     Ok((simulation, complete))
 }
 
 #[test]
-fn the_loss_of_an_adopted_epoch_returns_to_the_last_complete_snapshot() -> Result {
+fn the_loss_of_an_open_epoch_leaves_the_last_complete_snapshot() -> Result {
     for is_disk_lost in [false, true] {
-        let (mut simulation, complete) = lose_only_copy_of_base(build_manual_plan())?;
-        wait_for_completion(&mut simulation)?;
-        assert_eq!(simulation.get_placement().base, complete);
+        let (mut simulation, complete) = lose_only_copy_of_candidate(build_manual_plan())?;
+        assert_eq!(wait_for_second_generation(&mut simulation)?, complete);
         simulation.replace_disks(&STORES[..usize::from(is_disk_lost)], None);
         simulation.power_on(&STORES[..1], Duration::ZERO);
         simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_operator_gives_up_an_open_epoch_that_no_store_can_copy() -> Result {
+    let (mut simulation, complete) = find_single_copy(build_manual_plan())?;
+    assert!(simulation.get_status()?.is_recovery_pending);
+    assert_eq!(simulation.finish_recovery(DATA_LOSS)?, Ok(()));
+    assert_eq!(wait_for_second_generation(&mut simulation)?, complete);
+    simulation.discard_messages();
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn an_operator_ends_the_wait_for_stores_that_misread_their_logs() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    pay_durably(&mut simulation, 0)?;
+    let complete = simulation.get_newest_snapshot().epoch;
+    simulation.power_off(&simulation.list_nodes());
+    for node in [STORES[0], STORES[1]] {
+        let fault = Fault::MisreadDisk { node, suffix: ".log".into(), offset: 0 };
+        simulation.inject_fault(fault, milliseconds(60_000));
+    }
+    start_without(&mut simulation, &[]);
+    simulation.run_for(milliseconds(20_000))?;
+    assert!(get_blocked_reason(&mut simulation)?.contains("waits for store-0, store-1,"));
+    let choice = RecoveryChoice::from_history(simulation.get_placement().get_id().0);
+    let refusal = simulation.finish_recovery(choice)?.unwrap_err();
+    assert!(refusal.contains("--accept-data-loss"), "{refusal}");
+    assert_eq!(simulation.recover_managers(&[], Some(DATA_LOSS))?, Ok(()));
+    assert_eq!(wait_for_second_generation(&mut simulation)?, complete);
+    simulation.run_for(milliseconds(40_000))?;
+    simulation.finish().map(drop)
+}
+
+/// The stores have an open epoch whose in-flight log has lost a payment.
+#[test]
+fn a_stored_epoch_that_fails_its_audit_is_not_used() -> Result {
+    for is_catalog_lost in [false, true] {
+        let defects = Defects(Some(Defect::SkipLateMessages));
+        let mut simulation = start_cluster(Plan { defects, ..build_manual_plan() })?;
+        pay_durably(&mut simulation, 0)?;
+        let complete = simulation.get_newest_snapshot().epoch;
+        simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
+        submit_payment(&mut simulation, 0, 1);
+        simulation.run_for(milliseconds(100))?;
+        cut_servers(&mut simulation, &SERVERS)?;
+        simulation.release_messages();
+        simulation.hold_messages(|_, _, message| {
+            matches!(message, Message::StoreReport(_) | Message::Written(_))
+        });
+        simulation.run_for(milliseconds(200))?;
+        simulation.power_off(&simulation.list_nodes());
+        simulation.discard_messages();
+        simulation.replace_disks(&MANAGERS[..if is_catalog_lost { 3 } else { 0 }], None);
+        simulation.hold_messages(|_, _, message| matches!(message, Message::ShardAudit(_)));
+        start_without(&mut simulation, &[]);
+        if is_catalog_lost {
+            simulation.run_for(milliseconds(5_000))?;
+            assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+        }
+        wait_for_held_message(&mut simulation)?;
+        simulation.release_messages();
+        assert_eq!(wait_for_second_generation(&mut simulation)?, complete);
     }
     Ok(())
 }
@@ -205,7 +281,7 @@ fn only_an_operator_gives_up_a_store_that_the_cold_start_needs() -> Result {
     let mut waiting = start_cluster(build_strict_plan())?;
     waiting.power_off(&waiting.list_nodes());
     start_without(&mut waiting, &STORES[..1]);
-    for mut simulation in [waiting, lose_only_copy_of_base(build_strict_plan())?.0] {
+    for mut simulation in [waiting, lose_only_copy_of_candidate(build_strict_plan())?.0] {
         assert!(!has_progress(&mut simulation, milliseconds(20_000))?);
         assert!(simulation.get_status()?.is_recovery_pending);
         assert_eq!(simulation.finish_recovery(DATA_LOSS)?, Ok(()));

@@ -45,6 +45,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         | Message::Preload(_)
         | Message::ChainVerdict(_)
         | Message::DeletionProof(_)
+        | Message::AuditRequest(_)
         | Message::Checkpoint(_)
         | Message::RepairPlan(_)
         | Message::Routing(_)
@@ -55,6 +56,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         Message::ServerStatus(_) | Message::Write(_) => role == Role::Server,
         Message::StoreStatus(_)
         | Message::StoreReport(_)
+        | Message::ShardAudit(_)
         | Message::Superseded { .. }
         | Message::Written(_)
         | Message::Fetched(_) => role == Role::Store,
