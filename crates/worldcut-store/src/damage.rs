@@ -101,10 +101,9 @@ impl Damage {
         });
         let layers = self.list_bad_layers().filter(|(_, layer, _)| !is_superseded(*layer));
         let mut faults = files.chain(layers.map(|(file, _, fault)| (file, fault)));
-        faults.find_map(|(file, fault)| match fault {
-            ReadFault::PossiblyTorn => None,
-            ReadFault::Corrupt => Some(format!("{} is corrupt", file.name)),
-            _ => Some(format!("cannot read {}: {fault}", file.name)),
+        faults.next().map(|(file, fault)| match fault {
+            ReadFault::Corrupt => format!("{} is corrupt", file.name),
+            _ => format!("cannot read {}: {fault}", file.name),
         })
     }
 

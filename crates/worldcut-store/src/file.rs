@@ -107,10 +107,11 @@ impl File {
         read_once().or_else(|_: ReadFault| read_once())
     }
 
-    pub(super) fn append(&self, slices: &[&[u8]]) -> io::Result<()> {
+    /// Appends to the file under `name`, which is its own name or its temporary one.
+    pub(super) fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
         let byte_count = slices.iter().map(|slice| slice.len() as u64).sum();
         self.space.check_append(&*self.disk, self.kind, byte_count)?;
-        self.disk.append(&self.name, slices)?;
+        self.disk.append(name, slices)?;
         self.length.fetch_add(byte_count, Relaxed);
         self.shared.written_bytes.fetch_add(byte_count, Relaxed);
         Ok(())
@@ -152,33 +153,35 @@ impl File {
     }
 
     fn remove_entry(&self, name: &str) -> io::Result<()> {
-        match self.disk.remove_file(name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
+        ignore_not_found(self.disk.remove_file(name))
     }
 
-    /// Removes `files`, and returns those that remain. Their sync markers go first, because a marker
-    /// without its file proves a loss.
-    pub(super) fn remove_all(files: Vec<Arc<Self>>) -> Vec<Arc<Self>> {
-        let results =
-            Vec::from_iter(files.iter().map(|it| it.remove_entry(&it.get_sync_marker_name())));
-        if let Some(Err(error)) = files.first().map(|file| file.disk.sync_directory()) {
-            tracing::warn!(%error, "cannot sync the removal of sync markers");
-            // A full disk must still free space. At worst, the next startup scan then reports damage.
-            if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
-                return files;
+    /// Removes `files`, and returns those that remain.
+    ///
+    /// A file without its sync marker, or a marker without its file, may count as damage. So each file
+    /// first gets its temporary name, then loses its marker, and is removed last.
+    pub(super) fn remove_all(mut files: Vec<Arc<Self>>) -> Vec<Arc<Self>> {
+        let steps: [fn(&Self) -> io::Result<()>; 2] = [
+            |file| ignore_not_found(file.disk.rename_file(&file.name, &file.get_temporary_name())),
+            |file| file.remove_entry(&file.get_sync_marker_name()),
+        ];
+        let mut failed_files = Vec::new();
+        for step in steps {
+            let has_failed = |file: &mut Arc<Self>| !may_continue_removal(&file.name, step(file));
+            failed_files.extend(files.extract_if(.., has_failed));
+            if files.first().is_some_and(|it| !may_continue_removal(".", it.disk.sync_directory()))
+            {
+                failed_files.append(&mut files);
             }
         }
-        let results = files.into_iter().zip(results);
-        results.filter_map(|(file, result)| (!file.remove(result)).then_some(file)).collect()
+        failed_files.extend(files.into_iter().filter(|file| !file.remove()));
+        failed_files
     }
 
-    /// Removes the file, unless `marker_result` is an error. Every layer is a true statement about the
-    /// past, so a removal that a power loss undoes is harmless, and needs no directory sync.
-    /// Returns whether the file is gone.
-    fn remove(&self, marker_result: io::Result<()>) -> bool {
-        let mut result = marker_result.and_then(|()| self.remove_entry(&self.name));
+    /// Removes the file under either name, and returns whether it is gone.
+    fn remove(&self) -> bool {
+        let names = [self.get_sync_marker_name(), self.name.clone(), self.get_temporary_name()];
+        let mut result = names.iter().try_for_each(|name| self.remove_entry(name));
         if self.is_damaged() || self.lock_holes().has_record() {
             // The file must not come back without its marker, or the record of its holes.
             result = result.and_then(|()| self.disk.sync_directory());
@@ -191,6 +194,19 @@ impl File {
         }
         result.is_ok()
     }
+}
+
+fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    result
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Returns whether a removal continues after a step on the directory entry `name` had `result`.
+/// A full disk must still free space. At worst, the next startup scan then reports damage.
+fn may_continue_removal(name: &str, result: io::Result<()>) -> bool {
+    let Err(error) = result else { return true };
+    tracing::warn!(file = name, %error, "cannot prepare the removal of an archive file");
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// The location of a block. It counts as live data of its file until it is dropped.
@@ -289,7 +305,7 @@ impl FileTable {
         file
     }
 
-    /// Schedules the removal of the markers that remain of file `name`. Another may have its `number`.
+    /// Schedules the removal of the markers and the temporary file of `name`. Another may have its `number`.
     pub(super) fn add_orphan(&mut self, number: u64, name: String, kind: FileKind) {
         let file = Arc::new(self.build_file(number, name, kind));
         self.reserve_numbers(number);

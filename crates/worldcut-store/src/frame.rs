@@ -145,9 +145,13 @@ pub(super) fn write_frame(
     let prefix = encode_prefix(&directory);
     let start = file.length.load(Relaxed);
     let slices = std::iter::once(&prefix[..]).chain(blocks.iter().map(|bytes| &bytes[..]));
-    file.append(&slices.collect::<Vec<_>>())?;
+    let name = if start == 0 { &file.get_temporary_name() } else { &file.name };
+    file.append(name, &slices.collect::<Vec<_>>())?;
     if !defects.contains(Defect::SkipFsync) {
-        file.disk.sync_file(&file.name)?;
+        file.disk.sync_file(name)?;
+    }
+    if start == 0 {
+        file.disk.rename_file(name, &file.name)?;
     }
     if has_repaired_blocks || file.shared.must_read_back.load(Relaxed) {
         file.disk.release_cache(&file.name);
@@ -163,7 +167,7 @@ pub(super) fn write_frame(
 /// Marks a file whose frames were all synced as closed. The mark only saves work at a restart, so
 /// it may fail. It is synced because a disk keeps the descriptor of a file with unsynced bytes.
 pub(super) fn write_trailer(file: &File) {
-    let result = file.append(&[&encode_prefix(&Directory::default())]);
+    let result = file.append(&file.name, &[&encode_prefix(&Directory::default())]);
     let result = result.and_then(|()| file.disk.sync_file(&file.name));
     if let Err(error) = result.and(file.finish_sync_marker()) {
         tracing::debug!(file = file.name, %error, "cannot append a trailer");
@@ -239,9 +243,6 @@ pub(super) enum ReadFault {
     UnsupportedVersion(u8),
     #[error("the bytes are missing or fail their checksum")]
     Corrupt,
-    /// Like `Corrupt`, but a power loss during the file's last write can leave such bytes.
-    #[error("the last frame is torn or corrupt")]
-    PossiblyTorn,
     #[error(transparent)]
     Io(#[from] io::Error),
 }

@@ -50,11 +50,6 @@ impl FileScan {
             ReadFault::Io(error) if is_removed(file, &error) => ReadFault::Corrupt,
             fault => fault,
         });
-        // A frame that the marker does not count was never acknowledged.
-        if file.has_sync_marker() {
-            scan.frame_fault.take_if(|fault| matches!(fault, ReadFault::PossiblyTorn));
-            scan.bad_blocks.retain(|_, (_, fault)| !matches!(fault, ReadFault::PossiblyTorn));
-        }
         scan
     }
 
@@ -77,15 +72,21 @@ impl FileScan {
                 frame_count += 1;
             });
         }
+        // Only the sync marker can prove that a frame was never acknowledged.
+        let may_be_torn = |frame_count| (1..frame_count).contains(&marked_frame_count);
         match self.last_offset < synced_length {
             true => self.add_synced_blocks(last_entries, must_verify),
-            false => self.add_unconfirmed_blocks(last_entries, frame_count <= marked_frame_count),
+            false => self.add_unconfirmed_blocks(last_entries, may_be_torn(frame_count)),
         }
-        let lacks_synced_frames = frame_count < marked_frame_count || self.end < synced_length;
+        // A file gets its name only after the sync of its first frame.
+        let lacks_synced_frames =
+            frame_count < marked_frame_count.max(1) || self.end < synced_length;
         match result {
             Ok(()) | Err(ReadFault::Corrupt) if lacks_synced_frames => Err(ReadFault::Corrupt),
-            Err(ReadFault::Corrupt) if !is_frame_corrupt(file, self.end, length)? => {
-                Err(ReadFault::PossiblyTorn)
+            Err(ReadFault::Corrupt)
+                if may_be_torn(frame_count + 1) && !is_frame_corrupt(file, self.end, length)? =>
+            {
+                Ok(())
             }
             result => result,
         }
@@ -103,18 +104,18 @@ impl FileScan {
         }
     }
 
-    /// Adds the `entries` of the last frame. `is_marked` says whether the sync marker counts it.
-    fn add_unconfirmed_blocks(&mut self, entries: Vec<(u64, Entry)>, is_marked: bool) {
+    /// Adds the `entries` of the last frame. If it `may_be_torn`, a torn block is ignored.
+    fn add_unconfirmed_blocks(&mut self, entries: Vec<(u64, Entry)>, may_be_torn: bool) {
         for (offset, entry, result) in read_blocks(&self.file, entries) {
             let fault = match result {
                 Ok(block) => {
                     self.unconfirmed_blocks.push((offset, Record { entry, bytes: block.bytes }));
                     continue;
                 }
-                Err(ReadFault::Corrupt) if !is_marked => {
+                Err(ReadFault::Corrupt) if may_be_torn => {
                     let range = offset..offset + u64::from(entry.length);
                     match has_torn_sector(&self.file, self.last_offset, range) {
-                        Ok(true) => ReadFault::PossiblyTorn,
+                        Ok(true) => continue,
                         Ok(false) => ReadFault::Corrupt,
                         Err(error) => ReadFault::Io(error),
                     }

@@ -66,10 +66,19 @@ impl StartupScan {
         if let Some((number, _)) = name.strip_suffix(holes::EXTENSION).and_then(parse_file_name) {
             self.files.reserve_numbers(number);
         }
+        if let Some(file_name) = name.strip_suffix(sync_marker::TEMPORARY_EXTENSION) {
+            let (number, kind) = parse_file_name(file_name)?;
+            // The removal would take a `FILE` with it, which a copy of a live directory can have too.
+            if !lengths.contains_key(file_name) {
+                self.files.add_orphan(number, file_name.into(), kind);
+            }
+            return None;
+        }
         // A file whose marker remains is lost, and is scanned as an empty one. Only before the
         // marker's first byte can a power loss undo the creation of the file alone.
         if let Some(file_name) = name.strip_suffix(sync_marker::EXTENSION)
             && !lengths.contains_key(file_name)
+            && !lengths.contains_key(&format!("{file_name}{}", sync_marker::TEMPORARY_EXTENSION))
         {
             let (number, kind) = parse_file_name(file_name)?;
             if lengths[name] == 0 || self.files.list_files_from(number).next().is_some() {

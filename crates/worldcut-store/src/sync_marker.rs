@@ -2,6 +2,9 @@
 //!
 //! `FILE.synced` grows by one byte for each frame, after the frame's sync and before anything relies
 //! on it. Only its length counts, which no read can get wrong. An empty one counts the first frame.
+//!
+//! No marker exists before the first frame is synced, or late in a removal. The file is named
+//! `FILE.tmp` during those times, so an invalid `FILE` without a marker is damaged, and not torn.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,14 +12,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::file::File;
 
 pub(super) const EXTENSION: &str = ".synced";
+pub(super) const TEMPORARY_EXTENSION: &str = ".tmp";
 
 impl File {
     pub(super) fn get_sync_marker_name(&self) -> String {
         format!("{}{EXTENSION}", self.name)
     }
 
-    pub(super) fn has_sync_marker(&self) -> bool {
-        self.marked_frame_count.load(Relaxed) > 0
+    pub(super) fn get_temporary_name(&self) -> String {
+        format!("{}{TEMPORARY_EXTENSION}", self.name)
     }
 
     /// Durably counts the synced frame at `offset`. For the first one, that also makes the file's

@@ -249,7 +249,6 @@ fn a_proof_that_was_requested_before_a_failed_read_deletes_nothing() {
     assert!(has_file(&cluster, 0, &name));
 }
 
-/// Without its marker, a file that reads as zeros looks like a torn first write.
 #[test]
 fn misread_files_without_sync_markers_stay_on_a_full_disk_and_are_later_served() {
     for (first_index, value) in (0..12).flat_map(|index| [(index, 0), (index, 0x55)]) {

@@ -1,11 +1,10 @@
-//! A store that has the last copy of a snapshot keeps it through temporary damage, and reports that damage.
+//! A store that has the last copy of a snapshot keeps it through temporary damage.
 
 use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::Epoch;
 
 use super::SECOND;
 use super::cluster::Cluster;
-use super::read_errors::build_cluster_with_last_copy;
 use crate::file::parse_file_name;
 use crate::space::SHARED_RESERVE_BYTES;
 
@@ -64,24 +63,4 @@ fn garbage_collection_on_a_trailing_store_keeps_every_snapshot_whichever_file_is
             }
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "the store omits snapshots without a read_error")]
-fn known_issue_a_file_that_reads_as_zeros_is_reported_without_its_sync_marker() {
-    let mut cluster = build_cluster_with_last_copy();
-    cluster.start_store(0);
-    let expected = cluster.get_status(0).inventory.unwrap().epochs;
-    let disk = cluster.disks[0].clone();
-    let files = disk.list_files().unwrap();
-    let (name, length) = files.iter().rfind(|(name, _)| name.ends_with(".log")).unwrap();
-    disk.remove_file(&format!("{name}.synced")).unwrap();
-    disk.remove_file(name).unwrap();
-    disk.append(name, &[&vec![0; *length as usize]]).unwrap();
-    cluster.start_store(0);
-    let status = cluster.get_status(0);
-    assert!(
-        status.read_error.is_some() || status.inventory.unwrap().epochs == expected,
-        "the store omits snapshots without a read_error"
-    );
 }

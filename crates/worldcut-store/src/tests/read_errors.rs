@@ -1,5 +1,6 @@
 //! A read that fails proves neither that data is missing nor that it is corrupt.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use worldcut_protocol::lineage::HistoryId;
 use super::cluster::{Cluster, get_store_id};
 use super::{SECOND, build_cluster};
 use crate::file::{File, FileKind, FileTable};
+use crate::frame::write_frame;
 use crate::record_retry::ADOPTION_DELAY;
 use crate::space::SHARED_RESERVE_BYTES;
 use crate::startup_scan::StartupScan;
@@ -310,10 +312,14 @@ fn no_power_loss_during_a_write_is_reported_as_corruption() {
     let (name, offsets) = write_last_frame(&mut cluster);
     let bytes = cluster.disks[0].read_at(&name, 0, offsets.end as usize).unwrap();
     let (synced, unsynced) = bytes.split_at(offsets.start as usize);
+    let files = BTreeMap::from_iter(cluster.disks[0].list_files().unwrap());
+    let marker = vec![0; files[&format!("{name}.synced")] as usize - 1];
     for seed in 0..2_000 {
         let disk = MemoryDisk::new(seed);
         disk.set_sector_bytes(512);
         disk.append(&name, &[synced]).unwrap();
+        let marker_name = format!("{name}.synced");
+        disk.append(&marker_name, &[&marker]).and_then(|()| disk.sync_file(&marker_name)).unwrap();
         disk.sync_file(&name).and_then(|()| disk.sync_directory()).unwrap();
         disk.append(&name, &[unsynced]).unwrap();
         disk.lose_power();
@@ -341,15 +347,20 @@ fn a_last_frame_whose_sectors_were_erased_is_reported() {
         |bytes, _| bytes.truncate(bytes.len() - 1),
         |bytes, _| bytes.fill(0),
     ];
-    for (index, edit) in edits.into_iter().enumerate() {
-        let mut cluster = Cluster::new(1);
+    // Without a marker, a file that ends between two frames is that of an old disk.
+    let cases = (0..6).map(|index| (index, true)).chain([0, 1, 2, 4, 5].map(|it| (it, false)));
+    for (index, has_marker) in cases {
+        let (mut cluster, edit) = (Cluster::new(1), edits[index]);
         cluster.max_row_bytes = 1_000;
         let (name, offsets) = write_last_frame(&mut cluster);
         cluster.disks[0].lose_power();
+        if !has_marker {
+            cluster.disks[0].remove_file(&format!("{name}.synced")).unwrap();
+        }
         edit_file(&cluster, &name, |bytes| edit(bytes, offsets.start as usize));
         (0..3).for_each(|store| cluster.start_store(store));
         let read_error = cluster.get_status(0).read_error;
-        assert!(read_error.is_some(), "the store reports no loss after edit {index}");
+        assert!(read_error.is_some(), "no loss after edit {index}, has_marker = {has_marker}");
         cluster.run_for(15 * SECOND);
         cluster.assert_replicas_converge();
         assert_eq!(cluster.get_status(0).read_error, None, "edit {index}");
@@ -422,5 +433,32 @@ fn a_removal_that_fails_before_a_power_loss_leaves_no_marker_without_its_file() 
         disk.set_error_probability(0.0);
         disk.lose_power();
         assert_ne!(disk.list_files().unwrap(), [(file.get_sync_marker_name(), 1)], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_file_without_a_valid_frame_is_reported_without_its_sync_marker() {
+    for length in [0, 1, 5_000] {
+        let disk = MemoryDisk::new(0);
+        disk.append("0000000001.log", &[&vec![0; length]]).unwrap();
+        assert!(has_scanned_corruption(disk), "length = {length}");
+    }
+}
+
+#[test]
+fn no_interrupted_first_write_or_removal_of_a_torn_file_is_reported() {
+    for seed in 0..2_000 {
+        let disk = Arc::new(MemoryDisk::new(seed));
+        let file = FileTable::new(disk.clone()).create_file(FileKind::Log);
+        disk.set_error_probability(0.2);
+        if write_frame(&file, Default::default(), Vec::new(), Default::default()).is_ok() {
+            _ = disk.append(&file.name, &[&[0; 40]]);
+        }
+        if seed % 2 == 0 {
+            File::remove_all(vec![file]);
+        }
+        disk.set_error_probability(0.0);
+        disk.lose_power();
+        assert!(!has_scanned_corruption(MemoryDisk::clone(&disk)), "seed {seed}");
     }
 }
