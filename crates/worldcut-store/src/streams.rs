@@ -185,7 +185,13 @@ impl Streams {
             let pending = stream.pending.iter().copied().collect();
             send_reply(
                 key,
-                FetchReplyBody::Open { sequence, stream_id, chunk_count, pending },
+                FetchReplyBody::Open {
+                    sequence,
+                    stream_id,
+                    chunk_count,
+                    omits_cold_rows: false,
+                    pending,
+                },
                 effects,
             );
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::{Block, LayerId};
+use super::{Block, LayerId, Selection};
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::lineage::{HistoryId, SnapshotRef};
 use crate::node::Time;
@@ -39,6 +39,8 @@ pub struct Fetch {
     origins: Vec<Epoch>,
     to: Epoch,
     history: HistoryId,
+    selection: Selection,
+    is_urgent: bool,
     stores: Vec<Candidate>,
     next_store_index: usize,
     /// The sequence number of the last request.
@@ -79,6 +81,7 @@ struct Stream {
     id: u64,
     /// It replaces an unfinished stream of the same store.
     is_reopened: bool,
+    omits_cold_rows: bool,
     chunk_count: u32,
     /// The index of the next chunk to hand to the caller.
     next_index: u32,
@@ -137,6 +140,8 @@ impl Fetch {
             origins,
             to: to.epoch,
             history: to.history,
+            selection: Selection::All,
+            is_urgent: false,
             stores: stores.into_iter().map(Candidate::new).collect(),
             next_store_index: 0,
             sequence: 0,
@@ -149,6 +154,23 @@ impl Fetch {
             needs_restart: false,
             is_done: false,
         }
+    }
+
+    /// Limits the fetch to `selection`. It must precede the first [`Self::poll`].
+    pub fn with_selection(self, selection: Selection) -> Self {
+        Self { selection, ..self }
+    }
+
+    /// Sets whether play or a person waits for a [`Selection::Rows`]. The store then reads it before
+    /// all other fetches, and otherwise within its bulk budget.
+    pub fn set_urgent(&mut self, is_urgent: bool) {
+        self.is_urgent = is_urgent;
+    }
+
+    /// Returns whether the blocks since the last [`FetchEvent::Restart`] may lack cold rows. It must
+    /// be called before the next [`Self::handle_reply`] after [`FetchEvent::Blocks`].
+    pub fn omits_cold_rows(&self) -> bool {
+        self.stream.as_ref().is_some_and(|stream| stream.omits_cold_rows)
     }
 
     /// Adds those of `stores` that are new, with the lowest preference.
@@ -251,9 +273,19 @@ impl Fetch {
         sends: &mut Vec<(NodeId, Message)>,
     ) {
         self.sequence += 1;
-        let Self { fetch_id, sequence, shard, to, history, .. } = *self;
-        let origins = self.origins.clone();
-        let request = FetchRequest { fetch_id, sequence, shard, origins, to, history, chunks };
+        let Self { fetch_id, sequence, shard, to, history, is_urgent, .. } = *self;
+        let (origins, selection) = (self.origins.clone(), self.selection.clone());
+        let request = FetchRequest {
+            fetch_id,
+            sequence,
+            shard,
+            origins,
+            to,
+            history,
+            selection,
+            is_urgent,
+            chunks,
+        };
         sends.push((store, Message::Fetch(request)));
     }
 
@@ -263,13 +295,14 @@ impl Fetch {
         let Some(store) = store.filter(|_| is_expected) else { return };
         let fresh_sequences = store.stale_sequence + 1..=self.sequence;
         match reply.body {
-            FetchReplyBody::Open { sequence, stream_id, chunk_count, pending }
+            FetchReplyBody::Open { sequence, stream_id, chunk_count, omits_cold_rows, pending }
                 if fresh_sequences.contains(&sequence) =>
             {
                 (store.stale_sequence, store.unanswered_count) = (sequence, 0);
                 (store.has_failed, store.lacks_path) = (false, false);
                 self.select_stream(from, stream_id, chunk_count, sequence);
                 if let Some(stream) = self.stream.as_mut().filter(|stream| stream.store == from) {
+                    stream.omits_cold_rows = omits_cold_rows;
                     let requested = &mut stream.requested;
                     requested.retain(|index, sent| *sent > sequence || pending.contains(index));
                 }
@@ -320,6 +353,7 @@ impl Fetch {
             store,
             id,
             is_reopened,
+            omits_cold_rows: false,
             chunk_count: chunk_count.max(1),
             next_index: 0,
             received: BTreeMap::new(),

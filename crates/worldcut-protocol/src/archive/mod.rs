@@ -10,6 +10,7 @@ mod change;
 mod fetch;
 mod image;
 mod message_log;
+mod selection;
 mod tail_parts;
 
 pub use block::{
@@ -20,4 +21,5 @@ pub use change::{Change, Operation};
 pub use fetch::{Fetch, FetchEvent};
 pub use image::{ImageError, ShardImage};
 pub use message_log::{MessageLog, Messages};
+pub use selection::{HotTags, ObjectSet, RowFilter, RowQuery, Selection};
 pub use tail_parts::TailParts;

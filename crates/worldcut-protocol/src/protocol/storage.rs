@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{Block, LayerId};
+use crate::archive::{Block, LayerId, Selection};
 use crate::ids::{Epoch, Generation, ShardId};
 use crate::lineage::HistoryId;
 
@@ -54,6 +54,9 @@ pub struct FetchRequest {
     pub to: Epoch,
     /// The history of snapshot `to`. A sibling history may have a snapshot of the same number.
     pub history: HistoryId,
+    pub selection: Selection,
+    /// See [`crate::archive::Fetch::set_urgent`].
+    pub is_urgent: bool,
     /// The chunks to send; `None` closes the stream and has no reply.
     pub chunks: Option<Vec<u32>>,
 }
@@ -68,7 +71,13 @@ pub struct FetchReply {
 pub enum FetchReplyBody {
     /// Answers request `sequence` at once. Every chunk requested so far is either `pending` or was
     /// sent before this reply, so a client detects a lost chunk without a timeout.
-    Open { sequence: u64, stream_id: u64, chunk_count: u32, pending: Vec<u32> },
+    Open {
+        sequence: u64,
+        stream_id: u64,
+        chunk_count: u32,
+        omits_cold_rows: bool,
+        pending: Vec<u32>,
+    },
     /// Answers request `sequence`: the store has no intact path. `nearest` is the highest epoch before
     /// the requested one to which it has a path, if that is above the origins.
     Unavailable { sequence: u64, nearest: Option<Epoch> },

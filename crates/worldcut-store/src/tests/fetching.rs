@@ -79,7 +79,13 @@ fn urgent_fetches_share_the_widest_window() {
         fetch.share_max_window(fetch_count);
         fetch.poll(Time::ZERO, &mut sends);
         let pending = vec![0, 1, 2, 3];
-        let body = FetchReplyBody::Open { sequence: 1, stream_id: 1, chunk_count: 100, pending };
+        let body = FetchReplyBody::Open {
+            sequence: 1,
+            stream_id: 1,
+            chunk_count: 100,
+            omits_cold_rows: false,
+            pending,
+        };
         fetch.handle_reply(Time::ZERO, store, FetchReply { fetch_id: 1, body });
         fetch.poll(Time::ZERO, &mut sends);
         let requests = sends.into_iter().filter_map(|(_, message)| match message {
@@ -104,7 +110,13 @@ fn a_fetch_leaves_a_store_that_keeps_replacing_its_stream() {
             let Message::Fetch(request) = message else { unreachable!() };
             let (sequence, Some(pending)) = (request.sequence, request.chunks) else { continue };
             let stream_id = if store == stores[0] { sequence } else { 0 };
-            let body = FetchReplyBody::Open { sequence, stream_id, chunk_count: 1, pending };
+            let body = FetchReplyBody::Open {
+                sequence,
+                stream_id,
+                chunk_count: 1,
+                omits_cold_rows: false,
+                pending,
+            };
             fetch.handle_reply(now, store, FetchReply { fetch_id: 1, body });
             asked_stores.push(store.index);
         }

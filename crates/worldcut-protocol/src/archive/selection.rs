@@ -1,0 +1,94 @@
+//! The two classes of rows, and the subsets of a shard that a fetch can request.
+//!
+//! A shard can run once it has its *hot* rows. All other rows are *cold*. Each request carries its
+//! own [`HotTags`], so the tags with which a layer was written affect only the cost of a read.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Epoch, ObjectId};
+use crate::rows::tag;
+
+/// The row tags of the components that are hot, in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u32>")]
+pub struct HotTags(Arc<[u32]>);
+
+impl HotTags {
+    /// Returns whether the rows of `object` with `row_tag` are hot. The engine's rows, and all rows
+    /// of a zone object, always are.
+    #[inline]
+    pub fn is_hot(&self, object: ObjectId, row_tag: u32) -> bool {
+        !(tag::FIRST_COMPONENT..=tag::LAST_COMPONENT).contains(&row_tag)
+            || object == ObjectId::from_zone(object.get_home())
+            || self.0.binary_search(&row_tag).is_ok()
+    }
+
+    /// Returns whether every row that is hot under `other` is hot under `self`.
+    pub fn is_superset(&self, other: &Self) -> bool {
+        other.0.iter().all(|row_tag| self.0.binary_search(row_tag).is_ok())
+    }
+}
+
+impl From<Vec<u32>> for HotTags {
+    fn from(mut row_tags: Vec<u32>) -> Self {
+        row_tags.sort_unstable();
+        row_tags.dedup();
+        Self(row_tags.into())
+    }
+}
+
+impl FromIterator<u32> for HotTags {
+    fn from_iter<I: IntoIterator<Item = u32>>(row_tags: I) -> Self {
+        Vec::from_iter(row_tags).into()
+    }
+}
+
+/// What a [`super::Fetch`] yields.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Selection {
+    /// Every block of a path of layers.
+    #[default]
+    All,
+    /// The same path, with an empty block in place of each one that has only cold rows. Other blocks
+    /// may still have changes to cold rows, which the reader must skip if
+    /// [`super::Fetch::omits_cold_rows`] holds.
+    Hot(HotTags),
+    /// One layer from epoch 0 that has a `Put` for each matching row, in ascending order of object
+    /// and key. An object's rows are all in one block.
+    Rows(RowQuery),
+}
+
+/// Selects rows of a shard as of one snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowQuery {
+    pub objects: ObjectSet,
+    pub filter: RowFilter,
+    /// The store may read any complete snapshot of the same history from `min_epoch` up to the
+    /// requested one, so the matching rows must be equal in all of those.
+    pub min_epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObjectSet {
+    Listed(Vec<ObjectId>),
+    /// Every object with this id or a higher one.
+    From(ObjectId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowFilter {
+    All,
+    Cold(HotTags),
+}
+
+impl RowFilter {
+    #[inline]
+    pub fn matches(&self, object: ObjectId, row_tag: u32) -> bool {
+        match self {
+            Self::All => true,
+            Self::Cold(hot_tags) => !hot_tags.is_hot(object, row_tag),
+        }
+    }
+}
