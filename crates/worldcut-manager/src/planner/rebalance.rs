@@ -39,8 +39,8 @@ impl ReplicaPlanner<'_> {
             self.groups[*index].stores.len() <= self.group_size && !self.is_steady(*index)
         };
         let mut members = self.groups.iter().flat_map(|group| &group.stores);
-        if self.usage.copies.keys().any(is_in_repair) || members.any(|it| !health.is_writable(*it))
-        {
+        let has_failed = |store: &NodeId| !health.is_writable(*store) && !self.is_flapping(*store);
+        if self.usage.copies.keys().any(is_in_repair) || members.any(has_failed) {
             return;
         }
         let (mut steady, changing): (Vec<_>, Vec<_>) =
@@ -91,11 +91,21 @@ impl ReplicaPlanner<'_> {
         }
     }
 
+    /// Returns whether `store` reports a disk error now, as it has often done recently. Its replacement
+    /// must not wait for a plan that falls between two errors.
+    fn is_flapping(&self, store: NodeId) -> bool {
+        let health = self.context.health;
+        health.is_up(store)
+            && !health.is_writable(store)
+            && health.get_store_outage(store) < health.timeout
+            && self.history.disk_scores.is_degraded(store)
+    }
+
     /// Returns whether the group at `index` has all its replicas, and no move is under way.
     fn is_steady(&self, index: usize) -> bool {
         let (group, lagging) = (&self.groups[index], self.list_lagging_stores(index));
         let is_intact = |store: &NodeId| {
-            self.stores[store].is_candidate
+            (self.stores[store].is_candidate || self.is_flapping(*store))
                 && (is_in_sync(self.context, index, *store) || lagging.contains(store))
         };
         group.retiring.is_empty()
