@@ -303,6 +303,13 @@ def send_marked_gold(run: Run, target: str) -> None:
     run.exports[7][3].update(to=target, gold=777)
 
 
+def set_skills(run: Run, skills_by_snapshot: dict[int, tuple[int, int]]) -> None:
+    """Gives A a number of skills, and a sum of experience that should be 5."""
+    for snapshot_id, (count, experience) in skills_by_snapshot.items():
+        skills = {"count": count, "expected_counts": [3], "total": 5, "sum": experience}
+        run.exports[snapshot_id][0]["payload"] = {"size": 4, "skills": skills}
+
+
 def restore_backup(run: Run, state: str, generation: int) -> None:
     command = {"event": "command_start", "arguments": ["backup", "restore"]}
     first_status = build_status(0, 0)
@@ -322,6 +329,9 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("a record of snapshot 2 has the wrong", lambda run: run.exports[2][0].update(gold=-1)),
     ("no snapshots with assets in flight", lambda run: run.exports.pop(2)),
     ("another payload size for ['A']", lambda run: run.exports[8][0].update(payload={"size": 3})),
+    ("outdated components of ['A']", lambda run: set_skills(run, {2: (3, 4), 7: (3, 4), 8: (3, 4), 10: (3, 4)})),
+    ("outdated components of ['A']", lambda run: set_skills(run, {2: (2, 5), 7: (2, 5), 8: (2, 5), 10: (2, 5)})),
+    ("outdated components of ['A']", lambda run: set_skills(run, {2: (3, 5)})),
     ("P1: snapshot 7 differs", lambda run: run.insert_events("steal", OTHER_EXPORT)),
     ("shard 1 differs", lambda run: fail_verification(run, "shard 1 differs on a and b")),
     # Holdings: a lost action applied, a durable one undone, half of one, and a revoked one kept.

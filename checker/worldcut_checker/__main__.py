@@ -15,7 +15,7 @@ from .cluster import Cluster
 from .faults import FAULTS, GAME_FAULTS, HOST_FAULTS, OVERLAP_FAULTS, SATURATION_FAULTS
 from .history import History
 from .hosts import HostCluster, enter_namespaces
-from .runs import run_attached, run_faults
+from .runs import COMPONENT_OPTIONS, run_attached, run_faults
 from .tls import enable_tls
 from .upgrade import run_upgrade
 
@@ -91,7 +91,7 @@ async def record_history(arguments: argparse.Namespace, directory: Path) -> None
             if getattr(arguments, "tls", False):
                 options += enable_tls(cluster)
             faults = [(name, table[name]) for name in names[arguments.part]]
-            await run_faults(cluster, arguments.seed, faults, options)
+            await run_faults(cluster, arguments.seed, faults, COMPONENT_OPTIONS + options)
         elif arguments.command == "upgrade":
             await run_upgrade(cluster, arguments.seed, arguments.earlier_binary.resolve())
         elif arguments.command == "attach":

@@ -23,6 +23,8 @@ MAX_EXPORTED_MESSAGE_COUNT = 50_000
 SNAPSHOT_INTERVAL_MS = 63
 # Odd seeds use the transport of a large cluster, in which many more messages cross each cut.
 RELAY_OVERRIDES = {"transport.mode": "relay", "transport.linger_us": 15_000}
+# This key is not in the workload file, because earlier releases read that too.
+COMPONENT_OPTIONS = build_overrides({"world.components_per_character": 4})
 # A node ignores a fault file that it cannot parse, and the fault would then test nothing.
 FORBIDDEN_LOG_PATTERNS = {
     "P6": "panicked at (?!checker/game)",

@@ -11,7 +11,7 @@ from .economy import HoldingsModel, check_failures, check_results
 from .outbox import check_outbox
 from .report import Report
 from .sessions import Action, replay_sessions
-from .snapshots import audit_snapshot, check_digests, check_payload_sizes
+from .snapshots import audit_snapshot, check_components, check_digests, check_payload_sizes
 
 # As in `checker/game`. No player transfers this much.
 MARKER_GOLD = 777
@@ -64,6 +64,7 @@ def check_exports(
     senders = {e[end]: e["sender"] for e in marked_requests for end in ("sender", "target")}
     models: dict[int, HoldingsModel] = {}
     payload_sizes: dict[str, int] = {}
+    row_counts: dict[str, int] = {}
     for snapshot_id in sorted({e["snapshot"] for e in events if e["event"] == "export"}):
         records = read_json_lines(get_export_path(directory, snapshot_id))
         characters = audit_snapshot(snapshot_id, records, report)
@@ -75,6 +76,7 @@ def check_exports(
                 models[index] = HoldingsModel(characters, descendants)
         if (index := tree.find_by_snapshot(snapshot_id)) >= 0:
             check_payload_sizes(snapshot_id, records, payload_sizes, report)
+            check_components(snapshot_id, records, row_counts, report)
             models[index].check_snapshot(snapshot_id, characters, report)
 
 

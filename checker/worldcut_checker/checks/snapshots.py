@@ -56,6 +56,24 @@ def check_payload_sizes(
     report.require(not changed_ids, "P3", description)
 
 
+def check_components(
+    snapshot_id: int, records: list[Json], row_counts: dict[str, int], report: Report
+) -> None:
+    """A character keeps its skills, which add up. `row_counts` holds each one's first number."""
+    wrong_ids = []
+    for record in (record for record in records if "payload" in record):
+        skills = record["payload"].get("skills")
+        row_count = skills["count"] if skills else 0
+        report.counts["components"] += row_count
+        is_consistent = not skills or (
+            skills["expected_counts"] == [row_count] and skills["total"] == skills["sum"]
+        )
+        if not is_consistent or row_counts.setdefault(record["id"], row_count) != row_count:
+            wrong_ids.append(record["id"])
+    description = f"snapshot {snapshot_id} has lost or outdated components of {wrong_ids[:5]}"
+    report.require(not wrong_ids, "P3", description)
+
+
 def check_digests(events: list[Json], report: Report) -> None:
     """A snapshot never changes, whichever replica, compaction or binary it is read through."""
     digests: dict[int, str] = {}

@@ -18,6 +18,7 @@ use super::handoff_links::{HandoffLinks, MoveStep};
 use super::join_names;
 use super::observations::LeaderContext;
 use super::planner::shards::MemoryPlan;
+use super::residency::{find_resident_owner, has_partial_shards};
 
 /// A preload that takes this many failure timeouts is cancelled, so that others can proceed.
 const PRELOAD_TIMEOUTS: u32 = 150;
@@ -184,7 +185,7 @@ impl Handoffs {
         {
             return None;
         }
-        Some(start_handoff(context, std::mem::take(&mut self.evacuation)))
+        Some(start_handoff(context, std::mem::take(&mut self.evacuation), true))
     }
 
     fn start_balancing(
@@ -197,6 +198,7 @@ impl Handoffs {
             || !self.evacuation.is_empty()
             || !has_snapshot(context)
             || context.catalog.get_rewrite_id().is_some()
+            || has_partial_shards(context)
         {
             return None;
         }
@@ -212,7 +214,7 @@ impl Handoffs {
         }
         self.is_queue_started = true;
         let targets = self.take_batch(context);
-        (!targets.is_empty()).then(|| start_handoff(context, targets))
+        (!targets.is_empty()).then(|| start_handoff(context, targets, false))
     }
 
     /// Takes at least one move for each target from the queue, and drops those that no longer fit.
@@ -265,21 +267,24 @@ fn has_snapshot(context: LeaderContext) -> bool {
     context.catalog.newest.id >= context.placement.first_epoch
 }
 
-fn start_handoff(context: LeaderContext, targets: Moves) -> Change {
+fn start_handoff(context: LeaderContext, targets: Moves, is_evacuation: bool) -> Change {
     let preload = context.catalog.newest.id;
     let servers = join_names(targets.values().collect::<BTreeSet<_>>());
     tracing::info!("preloading snapshot {preload} to move {} shards to {servers}", targets.len());
-    let handoff = Handoff { targets, preload, last_epoch: None };
+    let handoff = Handoff { targets, preload, last_epoch: None, is_evacuation };
     let handoffs = context.placement.list_handoffs().cloned().chain([handoff]);
     edit_placement(context.placement, |next| next.set_handoffs(handoffs))
 }
 
-fn is_preloaded(LeaderContext { placement, health, .. }: LeaderContext, handoff: &Handoff) -> bool {
+/// Each source must have all of its shard too, since it supplies the target if the stores cannot.
+fn is_preloaded(context: LeaderContext, handoff: &Handoff) -> bool {
+    let LeaderContext { placement, health, .. } = context;
     handoff.targets.iter().all(|(shard, target)| {
-        health.get_member_status(placement, *target).is_some_and(|status| {
+        let has_preload = health.get_member_status(placement, *target).is_some_and(|status| {
             status.placement_version == placement.version
                 && (status.is_preloaded || status.preloaded_shards.contains(shard))
-        })
+        });
+        has_preload && find_resident_owner(context, *shard).is_some()
     })
 }
 

@@ -74,6 +74,7 @@ mod quarantine;
 mod queries;
 mod reconstruction;
 mod recovery;
+mod residency;
 mod result_expiry;
 mod retention;
 mod retirement;

@@ -60,6 +60,7 @@ impl LostChains {
             return;
         }
         self.next_verdict_time = health.clock + HEARTBEAT_PERIOD;
+        super::residency::send_releases(context, effects);
         let (generation, complete) = (placement.generation, catalog.newest.id);
         if self.verdict.generation != generation && is_rewrite_rollback(context) {
             self.tried_conditions.retain(|(snapshot, _)| *snapshot == complete);

@@ -44,10 +44,11 @@ impl<'a> LeaderContext<'a> {
                 || self.leader_id.defects.contains(Defect::ConfirmRecoveredSnapshot))
     }
 
-    /// Returns whether `server` owns a shard or is about to.
+    /// Returns whether `server` owns a shard, is about to, or retains one for its new owner.
     pub(super) fn is_in_use(&self, server: NodeId) -> bool {
         self.rounds.is_essential(server)
             || self.placement.list_moves().any(|(_, target)| target == server)
+            || super::residency::has_retained_copies(*self, server)
     }
 }
 

@@ -21,6 +21,18 @@ pub enum Defect {
     SkipMirrorColor,
     /// A rollback keeps the mirrors of the abandoned generation.
     KeepMirrors,
+    /// A server runs handlers on an object whose cold rows have not loaded.
+    RunNonresident,
+    /// A server leaves out of its part the messages that wait for cold rows.
+    SkipWaitingMessages,
+    /// A server writes a base of a shard that has nonresident objects.
+    RewriteNonresident,
+    /// A server installs cold rows in an object that is already resident.
+    InstallLateRows,
+    /// A server reads cold rows from a snapshot before the one that it loaded.
+    ReadBelowMinEpoch,
+    /// A server frees a shard that has left before its new owner has every row.
+    FreeOldCopy,
     /// A directory home parks a bounced message whatever its migration count.
     ParkStaleBounce,
     /// A player's object accepts a connection that is older than its current one.

@@ -92,6 +92,9 @@ pub struct Handoff {
     pub targets: BTreeMap<ShardId, NodeId>,
     pub preload: Epoch,
     pub last_epoch: Option<Epoch>,
+    /// The shards must leave their servers, so the targets load only hot rows before they take over.
+    #[serde(default)]
+    pub is_evacuation: bool,
 }
 
 /// The pinned snapshots of one placement.

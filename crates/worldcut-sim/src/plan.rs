@@ -30,6 +30,8 @@ pub struct Plan {
     pub has_views: bool,
     /// The messages that each shard sends to other shards on every tick, without any action.
     pub credits_per_tick: u32,
+    /// If the game allows lazy loading, how long each shard has only the cold rows of its misses.
+    pub stream_delay: Option<Duration>,
     pub settings: Settings,
     pub defects: Defects,
     pub network: NetworkProfile,
@@ -81,6 +83,7 @@ impl Plan {
             canvas_bytes: 600,
             has_views: true,
             credits_per_tick: 0,
+            stream_delay: None,
             settings: build_direct_settings(),
             defects: Defects::default(),
             network: NetworkProfile::RELIABLE,
@@ -124,6 +127,7 @@ impl Plan {
             canvas_bytes: canvas_bytes.expect("the weights are positive"),
             has_views: random.draw_bool(0.3),
             credits_per_tick: 0,
+            stream_delay: None,
             settings: draw_settings(random),
             defects: Defects::default(),
             network: draw_network(random),
@@ -206,6 +210,11 @@ impl Plan {
     pub fn get_player(&self, index: usize) -> ObjectId {
         let shard_count = self.get_map().get_shard_count();
         ObjectId::from_genesis(ShardId((index % shard_count) as u16), (index / shard_count) as u32)
+    }
+
+    /// Returns the number of objects in each shard that have cold rows, and that no action uses.
+    pub fn get_statue_count(&self) -> usize {
+        if self.stream_delay.is_some() && self.canvas_bytes < 100_000 { 2 } else { 0 }
     }
 
     pub fn list_players(&self) -> impl Iterator<Item = ObjectId> + '_ {

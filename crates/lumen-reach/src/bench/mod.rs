@@ -20,6 +20,7 @@ mod readings;
 mod recording;
 mod recounts;
 mod report;
+mod residency;
 mod run;
 mod saturation;
 mod scratch;

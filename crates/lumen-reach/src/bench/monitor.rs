@@ -130,6 +130,7 @@ impl StatusMonitor {
             let interval = Interval::new(start_s, end_s);
             if let Some(sample) = subtract_loads(server, interval, &state.load, load) {
                 clock_offset_s = offset_s;
+                self.observations.residency.add_load(&state.load.residency, &load.residency);
                 if (0.0..self.duration_s).contains(&start_s.midpoint(end_s)) {
                     self.observations.server_samples.push(sample);
                 }

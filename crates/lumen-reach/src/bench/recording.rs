@@ -256,6 +256,7 @@ pub struct Observations {
     /// Each rollback of the run, with the time at which the status first listed it.
     pub rollbacks: BTreeMap<Generation, (RollbackInfo, f64)>,
     pub usage: Usage,
+    pub residency: super::residency::ResidencyLog,
     pub violations: Violations,
 }
 

@@ -15,6 +15,7 @@ use super::cohorts::Cohort;
 use super::control::{ControlReport, ControlSummary};
 use super::latency::{Latencies, WINDOW_S, Window};
 use super::recording::{ActionCounts, ClientSummary, ClusterSummary, Interval, Rate, Usage};
+use super::residency::ResidencyReport;
 use super::saturation::{GeneratorReport, HostHandshakes};
 
 /// `docs/benchmark.md` defines each field. One that nothing measured is `null`.
@@ -43,6 +44,7 @@ pub struct Report {
     #[serde(flatten)]
     usage: Usage,
     events: Vec<EventReport>,
+    residency: Option<ResidencyReport>,
     rates_reached: BTreeMap<Rate, f64>,
     checked_snapshots: Vec<SnapshotReport>,
 }
@@ -163,6 +165,7 @@ impl Report {
             rollbacks: observations.rollbacks.len(),
             usage: observations.usage.clone(),
             events: timeline.report_events(),
+            residency: observations.residency.build_report(),
             rates_reached,
             checked_snapshots: input.snapshots,
         }
@@ -260,7 +263,7 @@ impl WindowReport {
     }
 }
 
-fn format_ms(value_ms: Option<f64>) -> String {
+pub fn format_ms(value_ms: Option<f64>) -> String {
     value_ms.map_or("-".to_owned(), |value_ms| format!("{value_ms:.0} ms"))
 }
 
@@ -357,6 +360,9 @@ impl fmt::Display for Report {
                     format!("sync {sync}; median sync {median_sync}, resume {median_resume}"),
                 )?;
             }
+        }
+        if let Some(residency) = &self.residency {
+            write_row("residency", residency.to_string())?;
         }
         self.violations
             .iter()

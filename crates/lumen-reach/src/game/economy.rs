@@ -13,6 +13,7 @@ use super::actions::{
 };
 use super::error::{RuleError, check_amount, check_target};
 use super::objects::mint_item;
+use super::skills::train_skill;
 use super::{GOLD, add_character_action, reason, trade};
 use crate::workload::Kind;
 
@@ -49,6 +50,11 @@ pub fn register(game: &mut Game) {
         game.add_handler(kind, store_goods);
         game.add_handler(kind, release_goods);
     }
+    // Shops and storage only move assets. The handlers that run on characters wait for all their rows.
+    game.declare_hot_handler::<Buy>();
+    game.declare_hot_handler::<Resale>();
+    game.declare_hot_handler::<Deposit>();
+    game.declare_hot_handler::<Withdraw>();
 }
 
 fn inspect_actor(context: &mut Context, _: Inspect) -> Outcome<Inspect> {
@@ -68,6 +74,7 @@ fn send_payment(context: &mut Context, pay: Pay) -> Outcome<Pay> {
 
 fn receive_payment(context: &mut Context, Pay { amount, .. }: Pay) -> Outcome<Pay> {
     context.move_assets(Attached, Main, &[Asset::Amount(GOLD, amount)])?;
+    train_skill(context)?;
     context.reply(Payment { amount })
 }
 
@@ -145,6 +152,7 @@ fn mint_loot(context: &mut Context, _: Loot) -> Outcome<Loot> {
     let gold = 1 + context.generate_random() % MAX_LOOT_GOLD;
     context.mint_currency(GOLD, gold, reason::LOOT)?;
     let item = mint_item(context, reason::LOOT)?;
+    train_skill(context)?;
     context.reply(Goods { gold, items: vec![item] })
 }
 

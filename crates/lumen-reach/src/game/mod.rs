@@ -1,6 +1,6 @@
 //! The reference game, written on the engine's public API only.
 //!
-//! Tags of stored types: 1-39 in [`actions`], 40-49 in `objects`, 50-59 in `economy`, 60-69 in
+//! Tags of stored types: 1-39 in [`actions`], 40-49 in `objects` and `skills`, 50-59 in `economy`, 60-69 in
 //! `trade`, 70-89 in `simulation`, and 90-99 in `presence`.
 
 pub mod actions;
@@ -11,6 +11,7 @@ mod objects;
 mod payload;
 mod presence;
 mod simulation;
+mod skills;
 #[cfg(test)]
 mod tests;
 mod trade;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use worldcut::{Context, Game, ItemId, Position, Result, Stored, WorldMap, ZONE_SIZE, Zone};
 
 use super::payload::{Payload, PayloadWriter};
-use super::{GOLD, reason};
+use super::{GOLD, reason, skills};
 use crate::workload::{Kind, Layout, Workload};
 
 /// The data of a unique item.
@@ -29,6 +29,9 @@ pub struct Blueprint {
 pub fn register(game: &mut Game, blueprint: &Arc<Blueprint>) {
     game.add_type::<Item>();
     game.add_blob::<Payload>();
+    skills::register(game);
+    // The systems handle `not_resident`.
+    game.allow_lazy_loading();
     let blueprint = Arc::clone(blueprint);
     game.set_genesis(move |zone| blueprint.populate_zone(zone));
 }
@@ -59,7 +62,7 @@ impl Blueprint {
         }
     }
 
-    /// Gives a new object of `kind` its items, its payload and perhaps a position.
+    /// Gives a new object of `kind` its items, its skills, its payload and perhaps a position.
     pub fn equip_object(
         &self,
         context: &mut Context,
@@ -72,6 +75,9 @@ impl Blueprint {
         let item_count = world.get_mean_item_count(kind) * generator.random_range(0.5..1.5);
         for _ in 0..(item_count + generator.random::<f64>()) as u32 {
             mint_item(context, reason)?;
+        }
+        if kind == Kind::Character {
+            skills::create_skills(context, world.components_per_character.into(), generator);
         }
         let (sigma, deviation) = (world.payload_sigma, generator.sample::<f64, _>(StandardNormal));
         let size = world.payload_mean_bytes * (sigma * deviation - sigma * sigma / 2.0).exp();

@@ -71,6 +71,8 @@ pub struct World {
     pub payload_compression_ratio: f64,
     pub items_per_object: f64,
     pub items_by_kind: BTreeMap<Kind, f64>,
+    /// The small component rows of each character.
+    pub components_per_character: u32,
     pub placement_zipf: PlacementZipf,
     /// The share of objects that are created at a uniformly random point of their zone.
     pub positioned_fraction: f64,
@@ -87,6 +89,7 @@ impl Default for World {
             payload_compression_ratio: 1.0,
             items_per_object: 0.0,
             items_by_kind: BTreeMap::new(),
+            components_per_character: 0,
             placement_zipf: PlacementZipf::default(),
             positioned_fraction: 0.0,
         }
@@ -238,6 +241,8 @@ impl World {
         for count in self.items_by_kind.values() {
             check_range("world.items_by_kind", *count, 0.0, 10_000.0)?;
         }
+        let component_count = self.components_per_character.into();
+        check_range("world.components_per_character", component_count, 0.0, 10_000.0)?;
         check_fraction("world.positioned_fraction", self.positioned_fraction)?;
         check_exponent("world.placement_zipf.objects", self.placement_zipf.objects)?;
         check_exponent("world.placement_zipf.players", self.placement_zipf.players)

@@ -1,5 +1,6 @@
 //! Lets a game run before its objects' cold rows have loaded.
 
+use worldcut_protocol::archive::HotTags;
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::rows::tag;
 
@@ -24,6 +25,15 @@ impl Game {
     /// if it migrates or destroys its object. It does so whether or not the object has loaded.
     pub fn declare_hot_handler<M: Message>(&mut self) {
         self.hot_handler_tags.insert(M::TAG);
+    }
+
+    pub(crate) fn allows_lazy_loading(&self) -> bool {
+        self.has_allowed_lazy_loading
+            || self.space_systems.is_empty() && !self.systems.iter().any(|it| it.is_from_game)
+    }
+
+    pub(crate) fn get_hot_tags(&self) -> HotTags {
+        self.visible_tags.iter().map(|type_tag| tag::FIRST_COMPONENT + type_tag).collect()
     }
 
     #[inline]

@@ -15,7 +15,7 @@ pub(crate) struct System {
     /// The hash of its name, by which another build resumes an interrupted tick.
     pub name_hash: u64,
     /// The game registered it, so it may expect to see exactly the objects of its zone.
-    is_from_game: bool,
+    pub(super) is_from_game: bool,
 }
 
 impl System {

@@ -52,6 +52,11 @@ impl OwnedShard {
         self.checkpoints.iter().find(|checkpoint| checkpoint.epoch == epoch)?.tail.clone()
     }
 
+    /// Returns the last epoch that the shard has cut, or else the one that it was loaded at.
+    pub(super) fn get_last_epoch(&self) -> Epoch {
+        self.checkpoints.back().map_or(0, |checkpoint| checkpoint.epoch)
+    }
+
     /// Returns the memory that the current journal and the checkpoints' journals hold.
     pub(super) fn get_journal_bytes(&self) -> usize {
         let journals = self.checkpoints.iter().flat_map(|checkpoint| &checkpoint.journal);

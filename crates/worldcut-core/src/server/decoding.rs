@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use worldcut_protocol::archive::{Block, BlockError, FetchEvent};
+use worldcut_protocol::archive::{Block, BlockError, FetchEvent, HotTags};
 use worldcut_protocol::ids::Epoch;
 
 use crate::world::DecodedBlock;
@@ -30,6 +30,10 @@ pub(super) struct DecodedStep {
 pub(super) struct DecodeQueue {
     /// The snapshot to which the fetch leads. Only its tail is decoded.
     goal: Epoch,
+    /// Those of a fetch with [`worldcut_protocol::archive::Selection::Hot`].
+    hot_tags: Option<HotTags>,
+    /// Whether the current stream's changes to cold rows are dropped. `None` before its first block.
+    drops_cold_rows: Option<bool>,
     /// The blocks of the last event that no job has taken yet.
     pending_blocks: VecDeque<Block>,
     /// By sequence number. A step is `None` while a job has it.
@@ -38,15 +42,17 @@ pub(super) struct DecodeQueue {
 }
 
 impl DecodeQueue {
-    pub(super) fn new(goal: Epoch) -> Self {
-        Self { goal, pending_blocks: VecDeque::new(), steps: BTreeMap::new(), last_sequence: 0 }
+    pub(super) fn new(goal: Epoch, hot_tags: Option<HotTags>) -> Self {
+        let (pending_blocks, steps) = Default::default();
+        Self { goal, hot_tags, drops_cold_rows: None, pending_blocks, steps, last_sequence: 0 }
     }
 
     /// Appends the events of `take_event` until there are `max_step_count` steps, and returns the jobs
-    /// that those need.
+    /// that those need. `omits_cold_rows` is that of the fetch.
     pub(super) fn start_jobs(
         &mut self,
         max_step_count: usize,
+        omits_cold_rows: bool,
         take_event: &mut dyn FnMut() -> Option<FetchEvent>,
     ) -> Vec<impl FnOnce() -> DecodedStep + use<>> {
         let mut jobs = Vec::new();
@@ -56,8 +62,16 @@ impl DecodeQueue {
                 continue;
             }
             match take_event() {
-                Some(FetchEvent::Blocks(blocks)) => self.pending_blocks = blocks.into(),
-                Some(FetchEvent::Restart) => self.push_step(Some(LoadStep::Restart)),
+                Some(FetchEvent::Blocks(blocks)) => {
+                    // Deltas alone extend a table that has no cold rows, whatever they have.
+                    let has_base = blocks.first().is_some_and(|block| block.layer.from == 0);
+                    self.drops_cold_rows.get_or_insert(omits_cold_rows || !has_base);
+                    self.pending_blocks = blocks.into();
+                }
+                Some(FetchEvent::Restart) => {
+                    self.drops_cold_rows = None;
+                    self.push_step(Some(LoadStep::Restart));
+                }
                 Some(FetchEvent::Done) => self.push_step(Some(LoadStep::Done)),
                 None => break,
             }
@@ -80,14 +94,22 @@ impl DecodeQueue {
         }
         self.push_step(None);
         let (sequence, goal) = (self.last_sequence, self.goal);
+        let hot_tags = self.hot_tags.clone().filter(|_| self.drops_cold_rows == Some(true));
         move || {
-            let decode = |block: &Block| DecodedBlock::decode(block, block.layer.to == goal);
+            let decode = |block: &Block| {
+                DecodedBlock::decode_filtered(block, block.layer.to == goal, hot_tags.as_ref())
+            };
             DecodedStep { sequence, step: LoadStep::Blocks(blocks.iter().map(decode).collect()) }
         }
     }
 
     pub(super) fn handle_decoded(&mut self, DecodedStep { sequence, step }: DecodedStep) {
         self.steps.insert(sequence, Some(step));
+    }
+
+    /// Returns whether [`Self::pop_step`] would return a step.
+    pub(super) fn has_step(&self) -> bool {
+        self.steps.first_key_value().is_some_and(|(_, step)| step.is_some())
     }
 
     /// Returns the oldest step, unless a job still has it.
@@ -111,8 +133,8 @@ mod tests {
             FetchEvent::Blocks(vec![writer.finish(&Tail::default())])
         });
         let (mut queue, mut events) =
-            (DecodeQueue::new(2), [base, delta, FetchEvent::Done].into_iter());
-        let mut jobs = queue.start_jobs(3, &mut || events.next());
+            (DecodeQueue::new(2, None), [base, delta, FetchEvent::Done].into_iter());
+        let mut jobs = queue.start_jobs(3, false, &mut || events.next());
         let [delta_job, base_job] = [(); 2].map(|()| jobs.pop().unwrap());
         assert!(jobs.is_empty());
         queue.handle_decoded(delta_job());
@@ -134,10 +156,10 @@ mod tests {
             LayerWriter::new(LayerId { shard: ShardId(0), from, to: from + 1 }).finish(&tail)
         });
         let (mut queue, mut event) =
-            (DecodeQueue::new(GOAL), Some(FetchEvent::Blocks(blocks.collect())));
+            (DecodeQueue::new(GOAL, None), Some(FetchEvent::Blocks(blocks.collect())));
         let (mut shard, mut block_counts, mut tails) =
             (Shard::new(ShardId(0)), Vec::new(), Vec::new());
-        while let Some(job) = queue.start_jobs(1, &mut || event.take()).pop() {
+        while let Some(job) = queue.start_jobs(1, false, &mut || event.take()).pop() {
             queue.handle_decoded(job());
             let Some(LoadStep::Blocks(Ok(blocks))) = queue.pop_step() else { panic!("no blocks") };
             block_counts.push(blocks.len());

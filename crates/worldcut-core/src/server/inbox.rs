@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use worldcut_protocol::codec;
+use worldcut_protocol::defect::Defect;
 use worldcut_protocol::envelope::{
     list_messages, peek_credit, peek_destination, peek_shard, push_message, split_message,
 };
@@ -57,6 +58,8 @@ pub(super) struct Inbox {
     /// Batches of one message each, by the nonresident object that they wait for.
     waiting: BTreeMap<(ShardId, ObjectId), Vec<Bytes>>,
     waiting_count: usize,
+    /// See [`Defect::SkipWaitingMessages`].
+    omits_waiting_messages: bool,
     waiting_byte_count: usize,
     pub deferred: FairQueue<Flow, DeferredMessage>,
     deferred_count: usize,
@@ -96,7 +99,8 @@ impl Inbox {
         let mut list = self.arrivals.clone();
         let deferred = self.deferred.list_backlogs().flat_map(|(_, messages)| messages);
         deferred.for_each(|message| list.push_shared(&message.batch));
-        self.waiting.values().flatten().for_each(|batch| list.push_shared(batch));
+        let waiting = self.waiting.values().filter(|_| !self.omits_waiting_messages);
+        waiting.flatten().for_each(|batch| list.push_shared(batch));
         list
     }
 
@@ -125,6 +129,17 @@ impl Inbox {
         self.waiting_count += 1;
         self.waiting_byte_count += batch.len();
         self.waiting.entry(object).or_default().push(batch.into());
+    }
+
+    /// Returns the waiting messages whose object `is_ready` to the arrivals.
+    pub(super) fn resume_messages(&mut self, is_ready: impl Fn(ShardId, ObjectId) -> bool) {
+        let ready = self.waiting.extract_if(.., |(shard, object), _| is_ready(*shard, *object));
+        let batches = Vec::from_iter(ready.flat_map(|(_, batches)| batches));
+        for batch in &batches {
+            self.waiting_count -= 1;
+            self.waiting_byte_count -= batch.len();
+            self.push_batch(batch);
+        }
     }
 
     /// Drops the messages for shards that `is_kept` rejects.
@@ -280,6 +295,8 @@ impl Server {
     ) -> (Duration, Option<u32>) {
         if let Some(owned) = self.shards.get(&shard) {
             if let Some(object) = owned.shard.find_awaited_object(&self.game, message) {
+                self.run.inbox.omits_waiting_messages =
+                    self.config.defects.contains(Defect::SkipWaitingMessages);
                 self.run.inbox.push_waiting((shard, object), message);
                 return (step.measure_cost(), None);
             }

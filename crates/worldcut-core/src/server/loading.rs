@@ -1,12 +1,15 @@
 //! Brings shards into memory, many at once: from the archive, from an origin, by creating them, or
 //! by undoing their journals.
+//!
+//! A *lazy* load from the archive fetches only the hot rows. [`super::cold_loading`] adds the rest.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_protocol::archive::{BlockError, Fetch, Tail, TailParts};
+use worldcut_protocol::archive::{BlockError, Fetch, Selection, Tail, TailParts};
+use worldcut_protocol::defect::Defects;
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
-use worldcut_protocol::lineage::Cause;
+use worldcut_protocol::lineage::{Cause, SnapshotRef};
 use worldcut_protocol::node::{JobClass, Time};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::control::LoadFailure;
@@ -36,6 +39,12 @@ pub(super) struct Loader {
     image: Option<Box<Image>>,
     /// A job is returning the image to `origin`, which cannot fail.
     is_undoing: bool,
+    /// The table had nonresident objects when that job started.
+    was_partial: bool,
+    /// The image is the table with which this server ran the shard, at this snapshot.
+    spare_snapshot: Option<SnapshotRef>,
+    /// Another build wrote the shard, so its cold rows must be checked before it runs.
+    needs_cold_rows: bool,
     download: Option<Download>,
     failure_count: usize,
     retry_at: Time,
@@ -55,12 +64,14 @@ struct Image {
     tail_parts: TailParts,
     /// The snapshot that the rows were last verified to be.
     epoch: Option<Epoch>,
+    /// Every block since the base was applied without its cold rows.
+    is_lazy: bool,
 }
 
 impl Image {
     fn new(shard: ShardId) -> Box<Self> {
         let (tail, tail_parts) = Default::default();
-        Box::new(Self { shard: Shard::new(shard), tail, tail_parts, epoch: None })
+        Box::new(Self { shard: Shard::new(shard), tail, tail_parts, epoch: None, is_lazy: false })
     }
 
     fn apply_blocks(
@@ -69,7 +80,7 @@ impl Image {
     ) -> Result<(), String> {
         for block in blocks.map_err(|error| error.to_string())? {
             if block.starts_base {
-                self.shard = Shard::new(self.shard.id);
+                (self.shard, self.is_lazy) = (Shard::new(self.shard.id), block.is_hot_only);
             }
             let (is_last, part) = (block.is_last, self.shard.apply_block(block));
             if let Some(tail) = part.and_then(|part| self.tail_parts.add_part(part, is_last)) {
@@ -94,6 +105,9 @@ impl Image {
         if self.shard.find_new_build(game).is_none() {
             return Ok(());
         }
+        if !self.shard.residency.is_complete() {
+            return Err(LoadError::NeedsColdRows);
+        }
         let rows = self.shard.table.list_rows().map(|(object, key, row)| (object, key, &row[..]));
         let report = CompatibilityReport::check_shard(game, rows, &self.tail.in_flight);
         let failure = report.map_err(|error| error.to_string())?.describe_failure();
@@ -108,6 +122,8 @@ enum LoadError {
     Origin(String),
     /// This build cannot read the shard, so another try is useless.
     Incompatible(String),
+    /// See [`Loader::needs_cold_rows`].
+    NeedsColdRows,
 }
 
 impl From<String> for LoadError {
@@ -130,6 +146,9 @@ impl Loader {
             origin,
             image,
             is_undoing: false,
+            was_partial: false,
+            spare_snapshot: None,
+            needs_cold_rows: false,
             download: None,
             failure_count: 0,
             retry_at: Time::ZERO,
@@ -137,15 +156,39 @@ impl Loader {
         }
     }
 
-    /// Returns whether the loader holds the whole of `origin` or a later snapshot, and is fetching no other.
+    /// Returns whether the loader could run `origin` or a later snapshot, and is fetching no other.
     pub(super) fn is_ready(&self) -> bool {
         self.download.is_none() && self.get_epoch() >= Some(self.origin)
     }
 
-    /// Returns whether the loader needs no store to supply snapshot `epoch`.
+    /// Returns whether the loader needs no store to supply the hot rows of snapshot `epoch`.
     pub(super) fn has_snapshot(&self, epoch: Epoch) -> bool {
         self.origin == epoch
             && (self.is_undoing || self.download.is_none() && self.get_epoch() == Some(epoch))
+    }
+
+    pub(super) fn is_undoing(&self) -> bool {
+        self.is_undoing
+    }
+
+    /// Returns whether the image has nonresident objects, also while a job undoes its journals.
+    pub(super) fn is_partial(&self) -> bool {
+        self.image.as_ref().map_or(self.is_undoing && self.was_partial, |image| {
+            !image.shard.residency.is_complete()
+        })
+    }
+
+    /// Returns the table and its snapshot, if the loader [is ready](Self::is_ready).
+    pub(super) fn get_idle_table(&mut self) -> Option<(&mut Shard, Epoch)> {
+        let is_ready = self.is_ready();
+        let image = self.image.as_mut().filter(|_| is_ready)?;
+        Some((&mut image.shard, image.epoch?))
+    }
+
+    /// Returns the table if it is a spare copy of `snapshot`.
+    pub(super) fn get_spare_table(&self, snapshot: SnapshotRef) -> Option<&Shard> {
+        let image = self.image.as_ref().filter(|_| self.spare_snapshot == Some(snapshot))?;
+        Some(&image.shard)
     }
 
     pub(super) fn is_missing(&self) -> bool {
@@ -182,14 +225,15 @@ impl Loader {
     fn poll_fetch(
         &mut self,
         now: Time,
-        game: &Arc<Game>,
+        (game, defects): (&Arc<Game>, Defects),
         class: JobClass,
         batch_count: usize,
         effects: &mut Effects,
     ) -> Time {
         let Some(Download { fetch, goal, queue }) = &mut self.download else { return Time::MAX };
         let (loader_id, step) = (self.id, self.image.as_ref().and_then(|_| queue.pop_step()));
-        for decode in queue.start_jobs(batch_count, &mut || fetch.take_event()) {
+        let omits_cold_rows = fetch.omits_cold_rows();
+        for decode in queue.start_jobs(batch_count, omits_cold_rows, &mut || fetch.take_event()) {
             effects.spawn(class, move || Event(JobResult::Decoded { loader_id, step: decode() }));
         }
         // A new step that needs no decoding causes no further poll.
@@ -215,6 +259,9 @@ impl Loader {
                 let game = game.clone();
                 self.spawn_job(class, effects, move |image| {
                     image.verify(goal)?;
+                    if image.is_lazy {
+                        image.shard.mark_nonresident(goal, defects);
+                    }
                     image.check_compatibility(&game)
                 });
             }
@@ -227,12 +274,16 @@ impl Server {
     pub(super) fn handle_fetched(&mut self, now: Time, from: NodeId, reply: FetchReply) {
         if let Some(download) = self.find_download(reply.fetch_id) {
             download.fetch.handle_reply(now, from, reply);
+        } else {
+            self.run.cold.handle_reply(now, from, reply);
         }
     }
 
     pub(super) fn handle_decoded(&mut self, loader_id: u64, step: DecodedStep) {
         if let Some(download) = self.find_download(loader_id) {
             download.queue.handle_decoded(step);
+        } else if let Some(read) = self.run.cold.find_read(loader_id) {
+            read.queue.handle_decoded(step);
         }
     }
 
@@ -248,8 +299,13 @@ impl Server {
         effects: &mut Effects,
     ) {
         let (shard, defects) = (owned.shard.id, self.config.defects);
-        let mut loader =
-            Loader { id: self.generate_id(), is_undoing: true, ..Loader::new(shard, base) };
+        let mut loader = Loader {
+            id: self.generate_id(),
+            is_undoing: true,
+            was_partial: !owned.shard.residency.is_complete(),
+            spare_snapshot: Some(self.executor.lineage.locate(base)),
+            ..Loader::new(shard, base)
+        };
         loader.spawn_job(JobClass::Urgent, effects, move |image| {
             let tail = Tail::clone(&owned.roll_back(base, defects));
             // A spare copy may go on to load the layers of a handoff.
@@ -268,6 +324,9 @@ impl Server {
         };
         match result {
             Ok(image) => (loader.image, loader.is_undoing) = (Some(image), false),
+            Err(LoadError::NeedsColdRows) => {
+                *loader = Loader { needs_cold_rows: true, ..Loader::new(shard, loader.origin) };
+            }
             Err(error) => {
                 let (failure_count, mut retry_at) = (loader.failure_count + 1, now + RETRY_DELAY);
                 let blockage = match error {
@@ -275,6 +334,7 @@ impl Server {
                         tracing::error!(%shard, cause, "cannot load a shard from the archive");
                         None
                     }
+                    LoadError::NeedsColdRows => None,
                     LoadError::Origin(cause) => Some(LoadFailure::Import { shard, cause }),
                     LoadError::Incompatible(cause) => {
                         retry_at = Time::MAX;
@@ -332,9 +392,14 @@ impl Server {
                 }
             }
             let class = if is_owned { JobClass::Urgent } else { JobClass::Background };
-            deadline =
-                deadline.min(loader.poll_fetch(now, &self.game, class, batch_count, effects));
+            let context = (&self.game, self.config.defects);
+            deadline = deadline.min(loader.poll_fetch(now, context, class, batch_count, effects));
+            // A handoff's target would have to fetch the rows again after the source's last cut.
+            let needs_stream = handoff.is_none() && loader.is_partial();
             self.loaders.insert(shard, loader);
+            if needs_stream {
+                self.start_cold_loading(shard);
+            }
         }
         deadline
     }
@@ -349,6 +414,8 @@ impl Server {
     ) {
         loader.id = self.generate_id();
         if goal != 0 {
+            loader.spare_snapshot = None;
+            let is_lazy = self.prepare_image(loader, shard, placement, effects);
             let stores = rank_stores(self.config.id, shard, loader.failure_count, placement);
             // Compaction or repair may have left a store with only a base that is past the preload.
             let origins = [0].into_iter().chain(loader.get_epoch()).collect();
@@ -359,7 +426,11 @@ impl Server {
                 placement.lineage.locate(goal),
                 stores,
             );
-            loader.download = Some(Download { fetch, goal, queue: DecodeQueue::new(goal) });
+            let hot_tags = is_lazy.then(|| self.game.get_hot_tags());
+            let fetch =
+                fetch.with_selection(hot_tags.clone().map_or(Selection::All, Selection::Hot));
+            loader.download =
+                Some(Download { fetch, goal, queue: DecodeQueue::new(goal, hot_tags) });
             return;
         }
         let (game, owners) = (self.game.clone(), self.executor.owners.clone());
@@ -390,14 +461,46 @@ impl Server {
         });
     }
 
-    /// Drops the loaders that `is_needed` rejects.
+    /// Returns whether the next fetch of `loader` is lazy. Deltas apply only to a table that has all
+    /// of its cold rows or none, so any other one is discarded.
+    fn prepare_image(
+        &self,
+        loader: &mut Loader,
+        shard: ShardId,
+        placement: &Placement,
+        effects: &mut Effects,
+    ) -> bool {
+        let image = loader.image.as_mut().expect("the loader is idle");
+        if image.epoch.is_some() {
+            let residency = &image.shard.residency;
+            if image.is_lazy && !residency.has_installed_objects() {
+                return true;
+            } else if residency.is_complete() {
+                image.is_lazy = false;
+                return false;
+            }
+            free_image(loader.image.replace(Image::new(shard)), effects);
+        }
+        // A move that only balances has the time to spare its players every miss.
+        let is_urgent = placement.find_move(shard).is_none_or(|(it, _)| it.is_evacuation);
+        is_urgent
+            && !loader.needs_cold_rows
+            && self.game.allows_lazy_loading()
+            && self.config.settings.server.load_lazily
+    }
+
+    /// Drops the loaders that `is_needed` rejects. Spare copies among them are retained.
     pub(super) fn retain_loaders(
         &mut self,
         effects: &mut Effects,
         is_needed: impl Fn(ShardId, &Loader) -> bool,
     ) {
-        for (_, loader) in self.loaders.extract_if(.., |shard, loader| !is_needed(*shard, loader)) {
-            free_image(loader.image, effects);
+        let dropped = self.loaders.extract_if(.., |shard, loader| !is_needed(*shard, loader));
+        for (_, loader) in Vec::from_iter(dropped) {
+            match (loader.image, loader.spare_snapshot) {
+                (Some(image), Some(snapshot)) => self.retain_copy(image.shard, snapshot, effects),
+                (image, _) => free_image(image, effects),
+            }
         }
     }
 }
@@ -424,7 +527,7 @@ fn free_image(image: Option<Box<Image>>, effects: &mut Effects) {
 /// Orders the holders of `shard`: this machine's store first, then the others in an order that
 /// differs between shards, and last those on a machine that may be down: it has no member left, or
 /// it is that of the shard's current owner.
-fn rank_stores(
+pub(super) fn rank_stores(
     server: NodeId,
     shard: ShardId,
     failure_count: usize,

@@ -7,6 +7,8 @@ mod actor_limits;
 mod admission;
 mod batch_list;
 mod channel;
+mod cold_loading;
+mod cold_read;
 mod counter;
 mod cut;
 mod decoding;
@@ -19,6 +21,7 @@ mod meter;
 mod part;
 mod recovery;
 mod requests;
+mod retained_copies;
 mod rewrite;
 mod scheduler;
 mod spare_copies;
@@ -48,12 +51,14 @@ use worldcut_protocol::split::FencedOrder;
 
 use self::admission::Admission;
 use self::channel::Channels;
+use self::cold_loading::{ColdLoaders, ResidencyMeter};
 use self::cut::{Cuts, OwnedShard};
 use self::grants::Grants;
 use self::inbox::Inbox;
 use self::loading::Loader;
 use self::meter::Meter;
 use self::requests::RequestQueue;
+use self::retained_copies::RetainedCopy;
 use self::rewrite::Rewrite;
 use self::scheduler::Scheduler;
 use self::status::Reporter;
@@ -95,6 +100,9 @@ pub struct Server {
     /// Sorted by id. Every message looks one up.
     shards: IndexMap<ShardId, OwnedShard, FixedState>,
     loaders: BTreeMap<ShardId, Loader>,
+    retained_copies: BTreeMap<ShardId, RetainedCopy>,
+    residency_meter: ResidencyMeter,
+    stream_delay: Duration,
     executor: Executor,
     run: Run,
     meter: Meter,
@@ -123,6 +131,7 @@ struct Run {
     scheduler: Scheduler,
     admission: Admission,
     cuts: Cuts,
+    cold: ColdLoaders,
     uploader: Uploader,
     rewrite: Rewrite,
     grants: Grants,
@@ -148,6 +157,9 @@ impl Server {
             placement: None,
             shards: IndexMap::default(),
             loaders: BTreeMap::new(),
+            retained_copies: BTreeMap::new(),
+            residency_meter: ResidencyMeter::default(),
+            stream_delay: Duration::ZERO,
             run: Run::default(),
             meter: Meter::default(),
             reporter: Reporter::default(),
@@ -300,6 +312,10 @@ impl Node for Server {
             }
             Message::BulkGrant(grant) => self.run.grants.handle_grant(now, from, grant),
             Message::Probe(probe) => probe.forward(effects),
+            Message::RetainedRows(rows) => self.handle_retained_rows(now, from, rows, effects),
+            Message::ReleaseCopies(copies) => {
+                self.release_retained_copies(effects, |shard, it| copies.contains(&(shard, it)));
+            }
             Message::Fetched(reply) => self.handle_fetched(now, from, reply),
             _ => {}
         }
@@ -319,6 +335,7 @@ impl Node for Server {
 
     fn handle_refusal(&mut self, now: Time, peer: NodeId) {
         self.loaders.values_mut().for_each(|loader| loader.handle_refusal(now, peer));
+        self.run.cold.handle_refusal(now, peer);
     }
 
     fn set_transport_delay(&mut self, delay: Duration) {
@@ -336,6 +353,8 @@ impl Node for Server {
             deadline = self.poll_loaders(now, &placement, effects);
             self.run_world(now);
             self.flush_outputs(effects);
+            deadline = deadline.min(self.poll_cold_loaders(now, &placement, effects));
+            self.resume_waiting_work();
             deadline = deadline.min(self.get_work_deadline(now));
             let sealed = match self.config.defects.contains(Defect::AcknowledgeByOwnSeal) {
                 true => self.run.cuts.counter.get_sealed(),

@@ -67,11 +67,14 @@ impl Server {
     ) {
         let id = self.generate_id();
         let run = Run { id, is_member, spare_epoch, uploader: Uploader::new(id), ..Run::default() };
-        let abandoned = std::mem::replace(&mut self.run, run);
+        let mut abandoned = std::mem::replace(&mut self.run, run);
+        abandoned.cold.cancel_reads(effects);
         let byte_count = abandoned.inbox.get_cost()
             + abandoned.channels.get_unacknowledged_bytes()
             + abandoned.ticker.journal_bytes;
         free_value(abandoned, byte_count, effects);
+        // This server has missed the placement that ended their handoff.
+        self.retain_given_shards(effects, |_, owned| owned.get_last_epoch() < placement.base);
         self.executor.start_generation(placement);
         self.update_owners();
 
@@ -128,7 +131,7 @@ impl Server {
         }
     }
 
-    /// Frees the shards that have left, and starts loading those that are or may be this server's.
+    /// Gives up the shards that have left, and starts loading those that are or may be this server's.
     pub(super) fn reconcile_shards(&mut self, placement: &Placement, effects: &mut Effects) {
         let (own_id, preload) = (self.config.id, self.run.preload.clone());
         // The snapshot from which this server would load `shard`, if it is to have it at all.
@@ -138,13 +141,7 @@ impl Server {
             _ => preload.as_ref().and_then(|(it, _)| it.shards.contains(&shard).then_some(it.base)),
         };
         // A source keeps its shard until the handoff ends, in case a rollback undoes the move.
-        let executor = &self.executor;
-        let has_left = |shard: &ShardId, _: &mut OwnedShard| {
-            !executor.owns_shard(*shard) && placement.shards[shard.to_index()].server != own_id
-        };
-        for (_, owned) in self.shards.extract_if(.., has_left) {
-            free_shard(owned, effects);
-        }
+        self.retain_given_shards(effects, |it, _| placement.shards[it.to_index()].server != own_id);
         // A finished preload continues to a newer snapshot.
         for (shard, loader) in self.loaders.iter_mut().filter(|(_, loader)| loader.is_ready()) {
             loader.origin = loader.origin.max(get_origin(*shard).unwrap_or(0));
@@ -158,6 +155,22 @@ impl Server {
             if let Some(origin) = get_origin(shard).filter(|_| !self.shards.contains_key(&shard)) {
                 self.loaders.entry(shard).or_insert_with(|| Loader::new(shard, origin));
             }
+        }
+    }
+
+    /// Retains the shards whose last cut on this server has passed, and for which `has_left` holds.
+    fn retain_given_shards(
+        &mut self,
+        effects: &mut Effects,
+        has_left: impl Fn(ShardId, &OwnedShard) -> bool,
+    ) {
+        let executor = &self.executor;
+        let given = self
+            .shards
+            .extract_if(.., |id, owned| !executor.owns_shard(*id) && has_left(*id, owned));
+        for (_, owned) in Vec::from_iter(given) {
+            let snapshot = self.executor.lineage.locate(owned.get_last_epoch());
+            self.retain_copy(owned.shard, snapshot, effects);
         }
     }
 
@@ -176,7 +189,9 @@ impl Server {
             owned.shard.mark_moved(&self.game);
         }
         self.resume_unfinished_tick(&mut owned.shard);
-        self.shards.insert_sorted(owned.shard.id, owned);
+        let shard = owned.shard.id;
+        self.shards.insert_sorted(shard, owned);
+        self.start_cold_loading(shard);
         self.run.inbox.release_held();
         self.reporter.request_status();
     }

@@ -3,9 +3,10 @@
 //! Every actor therefore makes progress however long the backlog is, so that its gateway's
 //! timer repeats nothing, and one with many or slow actions delays no other.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use worldcut_protocol::ids::{NodeId, ObjectId};
+use worldcut_protocol::ids::{NodeId, ObjectId, ShardId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::session::{
     ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal, RequestKind, SessionEvent,
@@ -52,6 +53,8 @@ pub(super) struct RequestQueue {
     pub queues: FairQueue<RequestFlow, (NodeId, SessionRequest)>,
     cost: usize,
     limits: ActorLimits,
+    /// The flows that are suspended until the actor of their oldest request is resident.
+    waiting_flows: BTreeMap<RequestFlow, (ShardId, ObjectId)>,
 }
 
 impl RequestQueue {
@@ -60,6 +63,12 @@ impl RequestQueue {
             self.queues.set_suspended(RequestFlow::Actor(actor), false)
         });
         self.queues.decay_costs();
+    }
+
+    /// Resumes the waiting flows whose actor `is_ready`.
+    pub(super) fn resume_flows(&mut self, is_ready: impl Fn(ShardId, ObjectId) -> bool) {
+        let ready = self.waiting_flows.extract_if(.., |_, (shard, actor)| is_ready(*shard, *actor));
+        ready.for_each(|(flow, _)| self.queues.set_suspended(flow, false));
     }
 
     /// Drops `request`, for its gateway to repeat, if the queues are above `max_cost`. As much again
@@ -138,8 +147,38 @@ impl Server {
         }
     }
 
+    /// Suspends `flow` if its oldest request would run game code on a nonresident actor, so that the
+    /// later ones keep their order. Returns whether it has.
+    fn suspend_for_residency(&mut self, flow: RequestFlow) -> bool {
+        if self.run.cold.loaders.is_empty() {
+            return false;
+        }
+        let (shards, requests) = (&self.shards, &mut self.run.requests);
+        let awaited = requests.queues.update_items(flow, |queue| {
+            let (_, SessionRequest { shard, actor, kind, .. }) = queue.front()?;
+            let runs_handler = !matches!(
+                kind,
+                RequestKind::Attach { .. }
+                    | RequestKind::Query { .. }
+                    | RequestKind::Detach
+                    | RequestKind::Keyframe
+            );
+            (runs_handler && !shards.get(shard)?.shard.request_residency(*actor))
+                .then_some((*shard, *actor))
+        });
+        if let Some(actor) = awaited {
+            requests.queues.set_suspended(flow, true);
+            requests.waiting_flows.insert(flow, actor);
+        }
+        awaited.is_some()
+    }
+
     /// Serves the oldest request of `flow`.
     pub(super) fn serve_request(&mut self, flow: RequestFlow, step: &mut Step) {
+        if self.suspend_for_residency(flow) {
+            step.measure_cost();
+            return;
+        }
         let Some((gateway, request)) = self.run.requests.pop_request(flow) else { return };
         let SessionRequest { shard, actor, connection, .. } = request;
         let (start_time, mut started_by) = (step.now, None);

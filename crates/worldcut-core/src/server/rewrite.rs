@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use worldcut_protocol::archive::{Block, Change, LayerId, LayerWriter, Operation, Tail};
 use worldcut_protocol::codec::Slice;
+use worldcut_protocol::defect::Defect;
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, ShardId};
 use worldcut_protocol::node::{JobClass, Time};
 use worldcut_protocol::placement::{Placement, ReplicaGroup};
@@ -19,6 +20,7 @@ use worldcut_protocol::protocol::control::ChainVerdict;
 use worldcut_protocol::protocol::storage::Written;
 use worldcut_protocol::rows::RowKey;
 
+use super::cut::OwnedShard;
 use super::part::OpenPart;
 use super::upload::Upload;
 use super::{Effects, Event, JobResult, Server};
@@ -44,7 +46,10 @@ pub(super) struct Rewrite {
     requested_id: u64,
     pub finished_id: u64,
     /// The stores lack a chain, so snapshots wait for a base.
-    is_awaited: bool,
+    pub is_awaited: bool,
+    /// `waiting` has shards, and all of their objects are resident. Few cuts may remain, so none is
+    /// requested before.
+    can_start_scans: bool,
     /// The newest complete snapshot, and the groups whose shards were queued because it is lost.
     lost_groups: (Epoch, BTreeSet<u32>),
     /// When to ask for the cut that starts the bases of the lost shards in `waiting`.
@@ -82,20 +87,27 @@ impl Rewrite {
     pub(super) fn needs_cut(&self) -> bool {
         match self.is_awaited {
             true => self.needs_repair_cut,
-            false => self.are_cuts_rare && !self.waiting.is_empty(),
+            false => self.are_cuts_rare && self.can_start_scans,
         }
     }
 
-    /// Returns the shards whose scans start at this cut: all, if the next cut may be far off.
-    fn take_next_shards(&mut self) -> BTreeSet<ShardId> {
-        (self.needs_repair_cut, self.repair_cut_time) = (false, None);
-        if self.are_cuts_rare || self.is_awaited {
-            std::mem::take(&mut self.waiting)
-        } else if self.bases.is_empty() {
-            self.waiting.pop_first().into_iter().collect()
-        } else {
-            BTreeSet::new()
-        }
+    /// Returns whether the scan of `shard` has yet to start.
+    pub(super) fn is_waiting(&self, shard: ShardId) -> bool {
+        self.waiting.contains(&shard)
+    }
+
+    /// Returns the shards whose scans start at this cut: all that `is_resident` accepts, if the next
+    /// cut may be far off.
+    fn take_next_shards(&mut self, is_resident: impl Fn(ShardId) -> bool) -> BTreeSet<ShardId> {
+        let max_count = match self.are_cuts_rare || self.is_awaited {
+            true => usize::MAX,
+            false => usize::from(self.bases.is_empty()),
+        };
+        let shards = self.waiting.extract_if(.., |shard| is_resident(*shard));
+        let shards = shards.take(max_count).collect();
+        (self.needs_repair_cut, self.can_start_scans) = (false, false);
+        self.repair_cut_time.take_if(|_| self.waiting.is_empty() || !self.is_awaited);
+        shards
     }
 
     /// Ends the verdict on any snapshot other than `complete`.
@@ -220,7 +232,10 @@ impl Server {
 
     /// At a cut, starts the scans of the next queued shards and of those that have no base yet.
     pub(super) fn start_bases(&mut self, part: &OpenPart) {
-        let shards = self.run.rewrite.take_next_shards();
+        let (owned_shards, defects) = (&self.shards, self.config.defects);
+        let shards = self.run.rewrite.take_next_shards(|shard| {
+            is_resident(owned_shards.get(&shard)) || defects.contains(Defect::RewriteNonresident)
+        });
         for cut in part.shards.iter().filter(|cut| cut.parent == 0 || shards.contains(&cut.shard)) {
             let layer = LayerId { shard: cut.shard, from: 0, to: part.epoch };
             let (id, state) = (self.generate_id(), EncoderState::Idle(LayerWriter::new(layer)));
@@ -243,7 +258,10 @@ impl Server {
         rewrite.is_awaited = !rewrite.lost_groups.1.is_empty()
             || !self.run.uploader.list_broken_groups(placement).is_empty();
         rewrite.repair_cut_time.take_if(|_| rewrite.waiting.is_empty());
-        rewrite.needs_repair_cut = rewrite.repair_cut_time.is_some_and(|time| now >= time);
+        rewrite.can_start_scans = !rewrite.waiting.is_empty()
+            && rewrite.waiting.iter().all(|shard| is_resident(self.shards.get(shard)));
+        rewrite.needs_repair_cut =
+            rewrite.can_start_scans && rewrite.repair_cut_time.is_some_and(|time| now >= time);
         rewrite.are_cuts_rare = !self.run.is_running
             || self.directive.is_some_and(|(_, directive)| directive.is_idle)
             || self.config.settings.snapshot.interval_ms > MAX_AWAITED_INTERVAL_MS;
@@ -333,6 +351,11 @@ impl Server {
         });
         Time::MAX
     }
+}
+
+/// A scan yields only the rows in memory, so it must not start before this holds.
+fn is_resident(owned: Option<&OwnedShard>) -> bool {
+    owned.is_none_or(|owned| owned.shard.residency.is_complete())
 }
 
 /// Stops writing to stores that left the group or lost a block, and to those that only delay it.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::control::{PartReport, ServerStatus};
+use worldcut_protocol::protocol::residency::ResidencyStatus;
 use worldcut_protocol::protocol::{Lane, Message};
 use worldcut_protocol::router::compute_cut_interval;
 use worldcut_protocol::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, Settings};
@@ -153,7 +154,8 @@ impl Server {
             .loaders
             .iter()
             .filter(|(id, loader)| self.executor.owns_shard(**id) && loader.is_missing());
-        let missing_shards: Vec<_> = missing.map(|(shard, _)| *shard).collect();
+        let missing = missing.map(|(shard, _)| *shard);
+        let missing_shards = Vec::from_iter(missing.chain(self.list_unsupplied_shards(now)));
         let unreachable = self.list_unreachable(now);
         self.update_failed_stores(&missing_shards, &unreachable);
         let directive_age = (now - self.reporter.last_directive).min(2 * HEARTBEAT_PERIOD);
@@ -176,6 +178,10 @@ impl Server {
             preloaded_shards: preloaded.map(|(shard, _)| *shard).collect(),
             missing_shards,
             spare_shards: self.list_spare_shards(),
+            residency: ResidencyStatus {
+                partial_shards: self.list_partial_shards(),
+                retained_shards: self.list_retained_shards(),
+            },
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             program_hash: build.map(|build| build.program_hash),
             type_hash: build.map(|build| build.type_hash),

@@ -10,6 +10,7 @@ mod large_objects;
 mod mirrors;
 mod misuse;
 mod presence;
+mod residency;
 mod sessions;
 mod spaces;
 mod splits;

@@ -1,6 +1,8 @@
 //! The part of loading a block that needs no table, and so can run for several blocks at once.
 
-use worldcut_protocol::archive::{Block, BlockError, Change, Operation, Tail};
+use std::collections::VecDeque;
+
+use worldcut_protocol::archive::{Block, BlockError, Change, HotTags, Operation, Tail};
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::rows::RowKey;
 
@@ -11,6 +13,8 @@ pub(crate) struct DecodedBlock {
     /// It is the first block of a base, which replaces all earlier rows.
     pub starts_base: bool,
     pub is_last: bool,
+    /// The changes to cold rows were left out.
+    pub is_hot_only: bool,
     pub(super) changes: Vec<(ObjectId, RowKey, OwnedOperation)>,
     pub(super) tail: Option<Tail>,
 }
@@ -28,6 +32,15 @@ impl DecodedBlock {
     /// Leaves out the block's tail unless `needs_tail`. Each layer's tail replaces the one before, and
     /// can have megabytes of messages.
     pub(crate) fn decode(block: &Block, needs_tail: bool) -> Result<Self, BlockError> {
+        Self::decode_filtered(block, needs_tail, None)
+    }
+
+    /// Like [`Self::decode`]. With `hot_tags`, it keeps only the changes to hot rows.
+    pub(crate) fn decode_filtered(
+        block: &Block,
+        needs_tail: bool,
+        hot_tags: Option<&HotTags>,
+    ) -> Result<Self, BlockError> {
         let contents = match needs_tail {
             true => block.open()?,
             false => block.verify().and_then(|()| block.open_changes())?,
@@ -35,6 +48,9 @@ impl DecodedBlock {
         let mut changes = Vec::new();
         for change in contents.list_changes() {
             let Change { object, key, operation } = change?;
+            if hot_tags.is_some_and(|hot_tags| !hot_tags.is_hot(object, key.tag)) {
+                continue;
+            }
             let operation = match operation {
                 Operation::Put(bytes) => OwnedOperation::Write(Some(bytes.0.into())),
                 Operation::Remove => OwnedOperation::Write(None),
@@ -45,6 +61,43 @@ impl DecodedBlock {
             changes.push((object, key, operation));
         }
         let starts_base = (block.layer.from, block.index) == (0, 0);
-        Ok(Self { starts_base, is_last: block.is_last, changes, tail: contents.tail })
+        let (is_last, is_hot_only) = (block.is_last, hot_tags.is_some());
+        Ok(Self { starts_base, is_last, is_hot_only, changes, tail: contents.tail })
+    }
+}
+
+/// Consecutive blocks of a [`worldcut_protocol::archive::Selection::Rows`], so in ascending order of
+/// object, and with each object's rows in one block.
+#[derive(Default)]
+pub(crate) struct ColdRows(VecDeque<VecDeque<(ObjectId, RowKey, OwnedOperation)>>);
+
+impl ColdRows {
+    pub(crate) fn from_blocks(blocks: Vec<DecodedBlock>) -> Self {
+        let changes = blocks.into_iter().map(|block| VecDeque::from(block.changes));
+        Self(changes.filter(|changes| !changes.is_empty()).collect())
+    }
+
+    pub(crate) fn get_last_object(&self) -> Option<ObjectId> {
+        self.0.back()?.back().map(|(object, ..)| *object)
+    }
+
+    /// Returns the lowest object from `first` on that has a row.
+    pub(crate) fn find_object(&self, first: ObjectId) -> Option<ObjectId> {
+        let rows = self.0.iter().map(|it| it.get(it.partition_point(|(id, ..)| *id < first)));
+        rows.flatten().next().map(|(object, ..)| *object)
+    }
+
+    /// Removes the rows of every object up to `object`, and returns those of `object`.
+    pub(crate) fn take_object(&mut self, object: ObjectId) -> Vec<(RowKey, Value)> {
+        while self.0.pop_front_if(|it| it.back().is_none_or(|(id, ..)| *id < object)).is_some() {}
+        let Some(changes) = self.0.front_mut() else { return Vec::new() };
+        changes.drain(..changes.partition_point(|(id, ..)| *id < object));
+        let rows = changes.drain(..changes.partition_point(|(id, ..)| *id == object));
+        Vec::from_iter(rows.map(|(_, key, operation)| match operation {
+            OwnedOperation::Write(Some(value)) => (key, value),
+            _ => {
+                panic!("a store has answered a query for object {object} with a change to {key:?}")
+            }
+        }))
     }
 }

@@ -38,7 +38,7 @@ mod table;
 mod ticking;
 mod view;
 
-pub(crate) use decoded_block::DecodedBlock;
+pub(crate) use decoded_block::{ColdRows, DecodedBlock};
 pub(crate) use dispatch::{Dispatcher, Invocation};
 pub(crate) use executor::Executor;
 pub(crate) use grid::Circle;

@@ -170,6 +170,11 @@ impl Object {
         }
     }
 
+    /// Makes room for `row_count` more rows.
+    pub(super) fn reserve_rows(&mut self, row_count: usize) {
+        self.rows.reserve(row_count);
+    }
+
     #[inline]
     pub(crate) fn get_word(&self, column: Column) -> Word {
         self.words[column as usize]

@@ -8,11 +8,15 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use worldcut_protocol::codec;
-use worldcut_protocol::ids::{ObjectId, Tick};
+use worldcut_protocol::defect::{Defect, Defects};
+use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
 use worldcut_protocol::rows::{Body, Envelope, RowKey, tag};
 
-use super::{Dispatcher, Shard};
+use super::{Dispatcher, Shard, Value};
 use crate::api::{Error, Game, Result};
+
+/// The objects whose timers are due within this many ticks are loaded ahead of the stream.
+const PREFETCHED_TICK_COUNT: Tick = 40;
 
 /// The urgency of a request for an object's cold rows, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,13 +29,19 @@ pub(crate) enum LoadPriority {
 
 #[derive(Default)]
 pub(crate) struct Residency {
+    /// The snapshot whose hot rows the shard was loaded with.
+    pub min_epoch: Epoch,
     nonresident_objects: BTreeSet<ObjectId>,
+    /// The objects that have become resident since the server last took them.
+    installed_objects: Vec<ObjectId>,
+    has_installed_objects: bool,
     /// The objects that work has needed since the server last took them.
     misses: RefCell<BTreeMap<ObjectId, LoadPriority>>,
     /// The handlers of systems that were refused since the server last took this count.
     refusal_count: Cell<u64>,
     /// The due tick and the id of each object's first timer that has had to wait.
     waiting_timers: BTreeMap<ObjectId, (Tick, u64)>,
+    defects: Defects,
 }
 
 impl Residency {
@@ -47,10 +57,41 @@ impl Residency {
         self.nonresident_objects.is_empty()
     }
 
+    /// Returns whether any object has become resident since [`Shard::mark_nonresident`].
+    pub(crate) fn has_installed_objects(&self) -> bool {
+        self.has_installed_objects
+    }
+
+    pub(crate) fn count_nonresident(&self) -> usize {
+        self.nonresident_objects.len()
+    }
+
+    /// Lists the nonresident objects from `first` on, in ascending order.
+    pub(crate) fn list_nonresident(&self, first: ObjectId) -> impl Iterator<Item = ObjectId> {
+        self.nonresident_objects.range(first..).copied()
+    }
+
+    /// Holds only with a defect: handlers may have changed a resident object since its rows were read.
+    pub(crate) fn accepts_late_rows(&self) -> bool {
+        self.defects.contains(Defect::InstallLateRows)
+    }
+
+    pub(crate) fn take_misses(&mut self) -> BTreeMap<ObjectId, LoadPriority> {
+        std::mem::take(self.misses.get_mut())
+    }
+
+    pub(crate) fn take_refusal_count(&mut self) -> u64 {
+        self.refusal_count.take()
+    }
+
+    pub(crate) fn take_installed_objects(&mut self) -> Vec<ObjectId> {
+        std::mem::take(&mut self.installed_objects)
+    }
+
     /// Returns whether work on `object` may start. If not, records a miss with `priority`.
     #[inline]
     pub(crate) fn request_object(&self, object: ObjectId, priority: LoadPriority) -> bool {
-        if self.is_resident(object) {
+        if self.is_resident(object) || self.defects.contains(Defect::RunNonresident) {
             return true;
         }
         let mut misses = self.misses.borrow_mut();
@@ -63,12 +104,42 @@ impl Residency {
     /// check that makes the work wait.
     #[inline]
     pub(crate) fn assert_resident(&self, object: ObjectId) {
-        let is_allowed = self.is_resident(object);
+        let is_allowed = self.is_resident(object) || self.defects.contains(Defect::RunNonresident);
         assert!(is_allowed, "object {object} is used before its cold rows have loaded");
     }
 }
 
 impl Shard {
+    /// Records that the table has exactly the hot rows of snapshot `min_epoch`.
+    pub(crate) fn mark_nonresident(&mut self, min_epoch: Epoch, defects: Defects) {
+        let objects = self.table.get_objects().iter().filter(|(_, object)| object.is_present());
+        let ids = objects.map(|(id, _)| id).filter(|id| *id != ObjectId::from_zone(self.id));
+        let nonresident_objects = ids.collect();
+        self.residency =
+            Residency { min_epoch, nonresident_objects, defects, ..Residency::default() };
+    }
+
+    /// Makes `object` resident with `rows`, which are all of its cold ones, unless it is already.
+    pub(crate) fn install_cold_rows(&mut self, object: ObjectId, rows: Vec<(RowKey, Value)>) {
+        if !self.residency.is_resident(object) || self.residency.accepts_late_rows() {
+            self.table.load_rows(object, rows);
+            self.residency.nonresident_objects.remove(&object);
+            self.residency.installed_objects.push(object);
+            self.residency.has_installed_objects = true;
+        }
+    }
+
+    /// Lists the nonresident objects that work will soon need. The last entry of each one counts.
+    pub(crate) fn list_prefetched_objects(&self) -> impl Iterator<Item = (ObjectId, LoadPriority)> {
+        let (indexes, last_tick) = (&self.table.indexes, self.summary.tick + PREFETCHED_TICK_COUNT);
+        let timers = indexes.timers.iter().take_while(move |(due, ..)| *due <= last_tick);
+        let ticking = self.table.list_ticking().map(|(id, _)| id);
+        let objects =
+            timers.map(|(_, id, _)| *id).chain(ticking).map(|id| (id, LoadPriority::Tick));
+        let players = indexes.connections.keys().map(|id| (*id, LoadPriority::Request));
+        objects.chain(players).filter(|(id, _)| !self.residency.is_resident(*id))
+    }
+
     /// Returns whether the cold rows of `object` may be read or written. If not, the server fetches
     /// them ahead of its stream, and the caller must try again later.
     #[inline]

@@ -60,6 +60,13 @@ impl<T: Keyed> SortedList<T> {
         Self::Flat(Vec::with_capacity(capacity.min(MAX_LEAF_LENGTH)))
     }
 
+    /// Makes room for `count` more elements, as far as they fit in a flat list.
+    pub(super) fn reserve(&mut self, count: usize) {
+        if let Self::Flat(leaf) = self {
+            leaf.reserve_exact(count.min(MAX_LEAF_LENGTH + 1 - leaf.len()));
+        }
+    }
+
     pub(super) fn is_flat(&self) -> bool {
         matches!(self, Self::Flat(_))
     }

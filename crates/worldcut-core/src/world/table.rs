@@ -213,6 +213,15 @@ impl Table {
         }
     }
 
+    /// Adds rows that the object `id` has had since before the oldest journal, so no journal gets them.
+    pub(super) fn load_rows(&mut self, id: ObjectId, rows: Vec<(RowKey, Value)>) {
+        let Some(slot) = self.find_object(id).filter(|_| !rows.is_empty()) else { return };
+        self.objects[slot].reserve_rows(rows.len());
+        let journal = self.journal.take();
+        self.write_rows(id, rows.into_iter().map(|(key, value)| (key, Some(value))));
+        self.journal = journal;
+    }
+
     /// Sets or removes a row that is in no [`Column`].
     #[inline]
     fn write_listed_row(&mut self, slot: usize, key: RowKey, after: Option<Value>) {

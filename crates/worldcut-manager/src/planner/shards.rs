@@ -28,7 +28,10 @@ impl ShardSizes {
         for shard in &load.shards {
             let overhead_bytes = shard.live_bytes / LIVE_BYTES_PER_OVERHEAD_BYTE
                 + u64::from(shard.object_count) * OBJECT_OVERHEAD_BYTES;
-            let byte_count = shard.live_bytes.saturating_add(overhead_bytes);
+            let mut byte_count = shard.live_bytes.saturating_add(overhead_bytes);
+            if load.residency.nonresident_count > 0 {
+                byte_count = byte_count.max(self.get_memory_bytes(shard.shard));
+            }
             let old_count = self.byte_counts.insert(shard.shard, byte_count).unwrap_or(0);
             self.total_bytes = self.total_bytes + u128::from(byte_count) - u128::from(old_count);
         }
@@ -60,7 +63,14 @@ impl<'a> MemoryPlan<'a> {
             topology.get_machine(*gateway).zip(status.available_memory_bytes)
         });
         let available_bytes = available_bytes.collect();
-        Self { topology, health, available_bytes, reserved_bytes: BTreeMap::new() }
+        let mut plan = Self { topology, health, available_bytes, reserved_bytes: BTreeMap::new() };
+        // The measured memory lacks the cold rows that are still to arrive.
+        for (server, record) in health.servers.iter().filter(|(it, _)| health.is_up(**it)) {
+            for shard in &record.status.residency.partial_shards {
+                plan.reserve_bytes(health.shard_sizes.get_memory_bytes(*shard), *server);
+            }
+        }
+        plan
     }
 
     /// Returns a plan with the moves that are under way in `placement`.
@@ -90,7 +100,10 @@ impl<'a> MemoryPlan<'a> {
 
     /// Records a move that has been decided already.
     pub(crate) fn reserve_memory(&mut self, shard: ShardId, server: NodeId) {
-        let byte_count = self.get_missing_bytes(shard, server);
+        self.reserve_bytes(self.get_missing_bytes(shard, server), server);
+    }
+
+    fn reserve_bytes(&mut self, byte_count: u64, server: NodeId) {
         if let Some((_, host)) = self.find_limit(server) {
             let reserved_bytes = self.reserved_bytes.entry(host).or_default();
             *reserved_bytes = reserved_bytes.saturating_add(byte_count);

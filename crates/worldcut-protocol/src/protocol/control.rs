@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lane;
 use super::latency::LatencyHistogram;
+use super::residency::{ResidencyLoad, ResidencyStatus};
 use super::tick_gap::LongTickGap;
 use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
@@ -114,10 +115,11 @@ pub struct ServerStatus {
     /// Those of them that have been preloaded so far.
     #[serde(default)]
     pub preloaded_shards: Vec<ShardId>,
-    /// Shards that the server must load and that no store can supply.
+    /// Shards whose hot or cold rows the server must load, and that nobody can supply.
     pub missing_shards: Vec<ShardId>,
     /// Other servers' shards that this one has in memory at the generation's base.
     pub spare_shards: Vec<ShardId>,
+    pub residency: ResidencyStatus,
     /// Why the server cannot load a shard, if the stores are not the cause.
     pub load_error: Option<LoadFailure>,
     /// See `worldcut_core::compatibility::Build`.
@@ -272,6 +274,8 @@ pub struct ServerLoad {
     pub overloaded_count: u64,
     /// The bytes of row values that handlers changed.
     pub changed_bytes: u64,
+    #[serde(default)]
+    pub residency: ResidencyLoad,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

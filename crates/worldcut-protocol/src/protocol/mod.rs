@@ -7,6 +7,7 @@ pub mod difference;
 pub mod latency;
 pub mod marker;
 pub mod probe;
+pub mod residency;
 pub mod save_stall;
 pub mod session;
 pub mod storage;
@@ -42,6 +43,10 @@ pub enum Message {
     Preload(control::Preload),
     /// Leader to the owners of the shards that it concerns, on each heartbeat.
     ChainVerdict(Arc<control::ChainVerdict>),
+    /// Leader to a server that retains these shards and snapshots, whose owners have all their rows.
+    ReleaseCopies(Vec<(crate::ids::ShardId, crate::ids::Epoch)>),
+    /// Server to server.
+    RetainedRows(residency::RetainedRows),
     /// Leader to the server of a zone, until its load report shows the effect.
     SplitOrder(crate::split::FencedOrder),
     /// Server to the leader, on each change and each heartbeat.
@@ -170,7 +175,7 @@ impl Message {
             Self::Write(write) if write.is_bulk() => Lane::Bulk,
             Self::Write(_) | Self::Written(_) => Lane::Archive,
             Self::BulkReport(_) | Self::BulkGrant(_) => Lane::Archive,
-            Self::Fetch(_) | Self::Fetched(_) => Lane::Bulk,
+            Self::Fetch(_) | Self::Fetched(_) | Self::RetainedRows(_) => Lane::Bulk,
             Self::Probe(probe) => probe.lane,
             _ => Lane::Control,
         }

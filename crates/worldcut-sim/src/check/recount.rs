@@ -14,10 +14,13 @@ use worldcut_protocol::split::Split;
 
 use super::splits::check_splits;
 use super::{Check, Violation, ensure};
-use crate::game::{self, ActionIndex, Canvas, CanvasDigest, Change, Effect, Receipt, Stage, Visit};
+use crate::game::{
+    self, ActionIndex, Canvas, CanvasDigest, Change, Effect, Receipt, ReceiptCount, Stage, Visit,
+};
 use crate::plan::Plan;
 
 const RECEIPT_TAG: u32 = tag::FIRST_COMPONENT + Receipt::TAG;
+const RECEIPT_COUNT_TAG: u32 = tag::FIRST_COMPONENT + ReceiptCount::TAG;
 const CANVAS_TAG: u32 = tag::FIRST_COMPONENT + Canvas::TAG;
 const CANVAS_DIGEST_TAG: u32 = tag::FIRST_COMPONENT + CanvasDigest::TAG;
 
@@ -109,6 +112,9 @@ struct Recount {
     items: BTreeSet<ItemId>,
     /// The hash of the canvas row that was counted last. Its digest row follows it.
     canvas_digest: u64,
+    /// For each object, the number of its receipts minus its [`ReceiptCount`].
+    uncounted_receipts: BTreeMap<ObjectId, i64>,
+    canvas_count: usize,
     /// The steps whose effects a step in the snapshot has read from a replica.
     seen_stages: Vec<Stage>,
 }
@@ -126,6 +132,7 @@ pub(super) fn recount_snapshot<'a>(
     let result = result.and_then(|()| recount.check_objects(plan));
     let result = result.and_then(|()| recount.check_actions(plan));
     let result = result.and_then(|()| recount.check_replica_reads());
+    let result = result.and_then(|()| recount.check_components(plan));
     let result =
         result.and_then(|()| check_splits(plan.get_map(), images.clone(), &mut recount.snapshot));
     match result.and_then(|()| recount.check_ledgers(images)) {
@@ -209,16 +216,22 @@ impl Recount {
             RECEIPT_TAG => {
                 let Receipt { run_count, effect, seen_stages } = decode_component(value)?;
                 self.seen_stages.extend(seen_stages);
+                *self.uncounted_receipts.entry(object).or_default() += 1;
                 let stage = Stage::from_key(key.key);
                 ensure!(run_count == 1, ConsistentCut, "{stage:?} ran {run_count} times");
                 let trace = self.find_trace_without(stage)?;
                 trace.applied_steps |= 1 << stage.step;
                 trace.effect = trace.effect.take().or(effect);
             }
+            RECEIPT_COUNT_TAG => {
+                let ReceiptCount(count) = decode_component(value)?;
+                *self.uncounted_receipts.entry(object).or_default() -= i64::from(count);
+            }
             CANVAS_TAG => self.canvas_digest = game::hash_canvas(&value[1..]),
             CANVAS_DIGEST_TAG => {
                 let is_intact = decode_component::<CanvasDigest>(value)?.0 == self.canvas_digest;
                 ensure!(is_intact, ConsistentCut, "the canvas of {object} differs from its digest");
+                self.canvas_count += 1;
             }
             _ => {}
         }
@@ -268,6 +281,21 @@ impl Recount {
                 self.snapshot.objects.contains_key(&object),
                 ObjectCount,
                 "{object} is missing"
+            );
+        }
+        Ok(())
+    }
+
+    /// The engine's audit counts no components, so only this finds an object that has lost some.
+    fn check_components(&self, plan: &Plan) -> Result<(), Violation> {
+        let statue_count = plan.get_statue_count() * plan.get_map().get_shard_count();
+        let (found, expected) = (self.canvas_count, plan.player_count + statue_count);
+        ensure!(found == expected, ConsistentCut, "{found} of {expected} objects have a canvas");
+        for (object, count) in &self.uncounted_receipts {
+            ensure!(
+                *count == 0,
+                ConsistentCut,
+                "{object} has {count} more receipts than it counted"
             );
         }
         Ok(())

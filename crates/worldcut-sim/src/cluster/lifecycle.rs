@@ -98,6 +98,7 @@ impl Cluster {
                 server.set_coarse_clock(Arc::new(move || {
                     Duration::from_millis(clock.get_time().as_millis() as u64 / 4 * 4)
                 }));
+                server.set_stream_delay(self.plan.stream_delay.unwrap_or_default());
                 if self.plan.limits_cut_rate {
                     server.set_core_count(self.plan.core_count);
                 }

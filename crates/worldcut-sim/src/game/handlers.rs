@@ -14,7 +14,7 @@ use super::work::{WorkClock, register_work, run_work};
 use super::{
     Action, Behavior, CHEST_KIND, CONTINUATION_TAG, Canvas, CanvasDigest, Change, Effect,
     FINAL_STEP, FIRST_MESSAGE_TAG, Hop, INITIAL_GOLD, LastStage, NewId, Operation, PLAYER_KIND,
-    Receipt, Stage, Visit, hash_canvas,
+    Receipt, ReceiptCount, Stage, Visit, hash_canvas,
 };
 use crate::plan::Plan;
 
@@ -97,17 +97,21 @@ pub(crate) fn build_game(
 ) -> Game {
     let (mut game, plan) = (Game::new(serde_json::Value::Null), Arc::clone(plan));
     game.add_component::<Receipt>();
+    game.add_component::<ReceiptCount>();
     game.add_component::<CanvasDigest>();
     game.add_component::<LastStage>();
     game.add_blob::<Canvas>();
     if plan.has_views {
         game.add_system(|zone| zone.refresh_views(MAX_VIEW_RADIUS, 1));
     }
-    let credit_count = plan.credits_per_tick;
+    let (credit_count, loads_lazily) = (plan.credits_per_tick, plan.stream_delay.is_some());
     game.add_system(move |zone| (0..credit_count).for_each(|_| send_credit(zone)));
-    game.set_genesis(move |zone| create_players(zone, &plan));
+    game.set_genesis(move |zone| create_objects(zone, &plan));
     game.add_system(move |_| _ = system_run_count.fetch_add(1, Ordering::Relaxed));
     game.allow_zone_splits();
+    if loads_lazily {
+        game.allow_lazy_loading();
+    }
     register_work(&mut game, &clock);
     game.add_action("run", move |cx, action| start_action(cx, action, &clock));
     game.add_handler(PLAYER_KIND, visit_player);
@@ -138,24 +142,31 @@ fn send_credit(zone: &mut Zone) {
     });
 }
 
-fn create_players(zone: &mut Zone, plan: &Plan) {
+fn create_objects(zone: &mut Zone, plan: &Plan) {
     let shard = zone.get_shard();
     for player in plan.list_players().filter(|player| player.get_home() == shard) {
         let id = zone.create_object(PLAYER_KIND, |cx| {
-            // Random bytes do not compress.
-            let words = std::iter::repeat_with(|| cx.generate_random().to_le_bytes());
-            let canvas: Vec<_> = words.flatten().take(plan.canvas_bytes).collect();
-            cx.set_blob::<Canvas>(0, &canvas);
-            cx.set((), CanvasDigest(hash_canvas(&canvas)));
-            let origin = cx.get_map().get_zone_origin(shard);
-            // Players in shards 0 and 1 always see each other.
-            let x = if shard.0.is_multiple_of(2) { 75.0 } else { 25.0 };
-            let y = (20 + cx.generate_random() % 60) as f32;
-            cx.set_position(Position { x: origin.x + x, y: origin.y + y })?;
+            initialize_object(cx, plan)?;
             cx.mint_currency(Currency::GOLD, INITIAL_GOLD as u64, REASON)
         });
         assert_eq!(id, Ok(player));
     }
+    for _ in 0..plan.get_statue_count() {
+        zone.create_object("statue", |cx| initialize_object(cx, plan)).expect("its rows are valid");
+    }
+}
+
+fn initialize_object(cx: &mut Context, plan: &Plan) -> Result<()> {
+    // Random bytes do not compress.
+    let words = std::iter::repeat_with(|| cx.generate_random().to_le_bytes());
+    let canvas: Vec<_> = words.flatten().take(plan.canvas_bytes).collect();
+    cx.set_blob::<Canvas>(0, &canvas);
+    cx.set((), CanvasDigest(hash_canvas(&canvas)));
+    let (shard, y) = (cx.get_shard(), (20 + cx.generate_random() % 60) as f32);
+    let origin = cx.get_map().get_zone_origin(shard);
+    // Players in shards 0 and 1 always see each other.
+    let x = if shard.0.is_multiple_of(2) { 75.0 } else { 25.0 };
+    cx.set_position(Position { x: origin.x + x, y: origin.y + y })
 }
 
 fn start_action(
@@ -316,6 +327,8 @@ fn write_receipt(cx: &mut Context, stage: Stage, effect: Option<Effect>) -> Resu
     let seen_stages = seen.map(|LastStage(stage)| stage).collect();
     cx.set(stage.to_key(), Receipt { run_count, effect, seen_stages });
     cx.set((), LastStage(stage));
+    let earlier_count = cx.find(())?.map_or(0, |ReceiptCount(count)| count);
+    cx.set((), ReceiptCount(earlier_count + 1));
     Ok(())
 }
 

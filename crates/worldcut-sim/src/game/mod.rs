@@ -148,6 +148,11 @@ pub(crate) struct Receipt {
     pub seen_stages: Vec<Stage>,
 }
 
+/// The number of an object's [`Receipt`]s. A step that runs on missing or outdated rows miscounts.
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(crate = worldcut_core::api, tag = 21)]
+pub(crate) struct ReceiptCount(pub u32);
+
 /// The newest step that ran on a player. Replicas carry it to other servers.
 #[derive(Serialize, Deserialize, Component)]
 #[worldcut(crate = worldcut_core::api, tag = 20, visible)]

@@ -4,7 +4,7 @@ use worldcut_protocol::defect::Defect;
 use worldcut_sim::{Check, Disaster, Plan, run_plan};
 
 use crate::support::*;
-use crate::{histories, managers, routers, rules};
+use crate::{histories, managers, residency, routers, rules};
 
 /// Every defect that random seeds find needs far fewer than this.
 const MAX_SEED_COUNT: u64 = 1_000;
@@ -32,6 +32,22 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         }
         Defect::KeepMessageCounts => (Check::CommitAudit, Scenario(rules::abandon_a_message)),
         Defect::CoalesceUndo => (Check::DurableResult, Scenario(rules::undo_several_open_epochs)),
+        Defect::RunNonresident => {
+            (Check::ConsistentCut, Scenario(residency::use_a_nonresident_player))
+        }
+        Defect::SkipWaitingMessages => {
+            (Check::CommitAudit, Scenario(residency::use_a_nonresident_player))
+        }
+        Defect::RewriteNonresident => {
+            (Check::ReplicaContents, Scenario(residency::rewrite_a_partial_shard))
+        }
+        Defect::InstallLateRows => {
+            (Check::ConsistentCut, Scenario(residency::deliver_a_stream_late))
+        }
+        Defect::ReadBelowMinEpoch => {
+            (Check::ConsistentCut, Scenario(residency::miss_beside_an_older_snapshot))
+        }
+        Defect::FreeOldCopy => (Check::Liveness, Scenario(residency::lose_the_disks_after_a_drain)),
         Defect::ParkStaleBounce => {
             (Check::Liveness, Scenario(rules::bounce_a_message_while_its_object_returns))
         }

@@ -9,7 +9,7 @@ use worldcut_sim::{Fault, Outage, Plan, Simulation, StopMode};
 
 use crate::support::*;
 
-fn wipe_stores(simulation: &mut Simulation) -> Result {
+pub fn wipe_stores(simulation: &mut Simulation) -> Result {
     for store in STORES {
         simulation.inject_fault(Fault::WipeDisk(store), milliseconds(500));
     }
@@ -17,7 +17,11 @@ fn wipe_stores(simulation: &mut Simulation) -> Result {
 }
 
 /// Checks that saving resumes within `timeout_s`, and that the stores can supply every shard again.
-fn check_rewrite(mut simulation: Simulation, timeout_s: u64, max_rollback_count: u32) -> Result {
+pub fn check_rewrite(
+    mut simulation: Simulation,
+    timeout_s: u64,
+    max_rollback_count: u32,
+) -> Result {
     assert!(has_progress(&mut simulation, Duration::from_secs(timeout_s))?, "nothing is saved");
     let generation = simulation.get_placement().generation;
     assert!(generation <= 1 + max_rollback_count);

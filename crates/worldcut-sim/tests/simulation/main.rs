@@ -20,6 +20,7 @@ mod quarantines;
 mod reads;
 mod regressions;
 mod reports;
+mod residency;
 mod rewrites;
 mod rounds;
 mod routers;

@@ -97,7 +97,7 @@ fn the_source_of_a_handoff_writes_up_to_its_last_epoch_and_the_target_afterwards
     let mut cluster = build_cluster(5, 1);
     let (source, preload) = (cluster.writer, cluster.complete);
     let targets = BTreeMap::from(SHARDS.map(|shard| (shard, OTHER_SERVER)));
-    let handoff = Handoff { targets, preload, last_epoch: Some(preload + 1) };
+    let handoff = Handoff { targets, preload, last_epoch: Some(preload + 1), is_evacuation: false };
     cluster.change_placement(|placement| placement.handoff = Some(handoff));
     for (owner, other) in [(source, OTHER_SERVER), (OTHER_SERVER, source)] {
         let delta = cluster.build_snapshot(false);
@@ -128,7 +128,9 @@ fn a_store_that_misses_the_last_write_before_a_handoff_repairs_it_at_once() {
     let mut cluster = build_cluster(5, 1);
     let (preload, last_epoch) = (cluster.complete, Some(cluster.complete + 1));
     let targets = BTreeMap::from(SHARDS.map(|shard| (shard, OTHER_SERVER)));
-    cluster.change_placement(|it| it.handoff = Some(Handoff { targets, preload, last_epoch }));
+    cluster.change_placement(|it| {
+        it.handoff = Some(Handoff { targets, preload, last_epoch, is_evacuation: false })
+    });
     cluster.run_for(SECOND);
     let delta = cluster.build_snapshot(false);
     assert_eq!(cluster.send_write(&[1, 2], &delta).len(), 2);

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
-use worldcut::{Asset, Game, Message, ObjectId, Pocket};
+use worldcut::{Asset, Error, Game, Message, ObjectId, Pocket};
 
 use super::{MAX_PICK_COUNT, ZoneTick};
 use crate::game::GOLD;
@@ -31,7 +31,7 @@ impl ZoneTick<'_, '_> {
         }
         let source = self.pick_object(|_, kind| kind != Kind::Character)?;
         let target = self.choose_remote_target()?;
-        let result = self.zone.run_handler(source, |context| {
+        let result = self.zone.run_hot_handler(source, |context| {
             context.credit_assets(target, Pocket::Main, &[Asset::Amount(GOLD, 1)])
         });
         result.ok()
@@ -66,6 +66,12 @@ impl ZoneTick<'_, '_> {
         let result = self.zone.run_handler(object, |context| {
             writer.patch_payload(context, load.payload_write_bytes as usize, &mut self.generator)
         });
-        result.ok()
+        match result {
+            // A message waits for the object, so the write is late and not lost.
+            Err(error) if error.code == Error::NOT_RESIDENT => {
+                self.send_message(object, WritePayload(load.payload_write_bytes))
+            }
+            result => result.ok(),
+        }
     }
 }

@@ -3,7 +3,9 @@
 use std::f32::consts::TAU;
 
 use serde::{Deserialize, Serialize};
-use worldcut::{Component, Context, Game, Message, ObjectId, Position, Result, ZONE_KIND, Zone};
+use worldcut::{
+    Component, Context, Error, Game, Message, ObjectId, Position, Result, ZONE_KIND, Zone,
+};
 
 use crate::game::{CHARACTER, TICKS_PER_SECOND};
 use crate::workload::Kind;
@@ -85,11 +87,13 @@ pub fn report_despawn(context: &mut Context) -> Result<()> {
 /// Returns false if a randomly chosen object cannot start to walk.
 fn start_walker(zone: &mut Zone) -> Result<bool> {
     let (zone_object, (object, kind)) = (zone.get_zone_object(), zone.pick_random_object());
-    if kind == CHARACTER
-        || zone.get_position(object).is_none()
-        || zone.run_handler(object, |context| context.find::<Walk>(()))?.is_some()
-    {
+    if kind == CHARACTER || zone.get_position(object).is_none() {
         return Ok(false);
+    }
+    match zone.run_handler(object, |context| context.find::<Walk>(())) {
+        Ok(None) => {}
+        Err(error) if error.code != Error::NOT_RESIDENT => return Err(error),
+        _ => return Ok(false),
     }
     zone.run_handler(object, |context| {
         choose_direction(context, zone_object);

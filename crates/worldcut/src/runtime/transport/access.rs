@@ -44,6 +44,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         | Message::Placement(_)
         | Message::Preload(_)
         | Message::ChainVerdict(_)
+        | Message::ReleaseCopies(_)
         | Message::DeletionProof(_)
         | Message::AuditRequest(_)
         | Message::Checkpoint(_)
@@ -53,7 +54,9 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         | Message::BatchTotal(_)
         | Message::Tickets { .. }
         | Message::Consensus(_) => role == Role::Manager,
-        Message::ServerStatus(_) | Message::Write(_) => role == Role::Server,
+        Message::ServerStatus(_) | Message::Write(_) | Message::RetainedRows(_) => {
+            role == Role::Server
+        }
         Message::StoreStatus(_)
         | Message::StoreReport(_)
         | Message::ShardAudit(_)

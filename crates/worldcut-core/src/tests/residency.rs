@@ -1,0 +1,181 @@
+//! What a game sees of nonresident objects.
+
+use serde::{Deserialize, Serialize};
+use worldcut_derive::{Component, Message};
+use worldcut_protocol::rows::{RowKey, tag};
+
+use super::*;
+use crate::api::{Blob, Error};
+use crate::world::Value;
+
+const SHARD: ShardId = ShardId(0);
+
+/// The ticks and timers that an object has seen. It is cold.
+#[derive(Default, Serialize, Deserialize, Component)]
+#[worldcut(crate = crate::api, tag = 1)]
+struct Log(Vec<u64>);
+
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(crate = crate::api, tag = 2, visible)]
+struct Color(u8);
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(crate = crate::api, tag = 3)]
+struct Append(u64);
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(crate = crate::api, tag = 4)]
+struct Paint(u8);
+
+struct Canvas;
+
+impl Blob for Canvas {
+    const TAG: u32 = 5;
+}
+
+fn append_entry(context: &mut Context, entry: u64) -> Result<()> {
+    let Log(mut entries) = context.get(())?;
+    entries.push(entry);
+    context.set((), Log(entries));
+    Ok(())
+}
+
+fn create_world() -> (TestWorld, ObjectId) {
+    let mut world = TestWorld::new(|game| {
+        game.add_component::<Log>();
+        game.add_component::<Color>();
+        game.add_blob::<Canvas>();
+        game.add_tick_handler("mule", |context| append_entry(context, context.get_tick()));
+        game.add_handler("mule", |context, Append(entry)| {
+            append_entry(context, entry)?;
+            context.reply(())
+        });
+        game.add_handler("mule", |context, Paint(color)| {
+            context.set((), Color(color));
+            context.reply(())
+        });
+        game.declare_hot_handler::<Paint>();
+    });
+    let object = world.create_object(SHARD, "mule", |context| {
+        context.set((), Log::default());
+        Ok(())
+    });
+    (world, object)
+}
+
+/// Leaves the shard as a lazy load would, and returns the cold rows of `object`.
+fn unload_object(world: &mut TestWorld, object: ObjectId) -> Vec<(RowKey, Value)> {
+    let (shard, key) = (&mut world.shards[0], RowKey::new(tag::FIRST_COMPONENT + 1, 0));
+    let row = shard.table.get_row(object, key).unwrap().clone();
+    shard.table.write_row(object, key, None);
+    shard.mark_nonresident(1, Default::default());
+    world.take_snapshot();
+    vec![(key, row)]
+}
+
+fn read_log(world: &mut TestWorld, object: ObjectId) -> Vec<u64> {
+    world.get_component::<Log>(object, ()).unwrap().0
+}
+
+#[test]
+fn a_system_is_refused_and_causes_a_miss_unless_its_handler_is_hot() {
+    let (mut world, object) = create_world();
+    let rows = unload_object(&mut world, object);
+    let paint = |context: &mut Context| {
+        context.set((), Color(1));
+        Ok(())
+    };
+    world.run_system(SHARD, |zone| zone.run_hot_handler(object, paint)).unwrap();
+    world.run_handler(ObjectId::from_zone(SHARD), |context| context.find::<Log>(())).unwrap();
+    assert!(world.shards[0].residency.take_misses().is_empty());
+    assert_eq!(world.run_handler(object, paint).unwrap_err().code, Error::NOT_RESIDENT);
+    assert!(world.shards[0].residency.take_misses().keys().eq([&object]));
+    world.shards[0].install_cold_rows(object, rows);
+    world.run_handler(object, paint).unwrap();
+}
+
+#[test]
+fn a_hot_handler_fails_on_any_use_of_cold_rows_even_if_they_are_resident() {
+    let (mut world, object) = create_world();
+    let handlers: [fn(&mut Context) -> Result<()>; 8] = [
+        |context| context.find::<Log>(()).map(drop),
+        |context| context.get_next::<Log>(None).map(drop),
+        |context| {
+            context.set((), Log::default());
+            Ok(())
+        },
+        |context| {
+            context.set_blob::<Canvas>(0, b"new");
+            Ok(())
+        },
+        |context| {
+            context.remove_blob::<Canvas>(0);
+            Ok(())
+        },
+        |context| context.patch_blob::<Canvas>(0, 0, b"new"),
+        |context| context.migrate_to(ShardId(1)),
+        |context| context.destroy_object(),
+    ];
+    for (index, handler) in handlers.into_iter().enumerate() {
+        let result = world.run_system(SHARD, |zone| zone.run_hot_handler(object, handler));
+        assert_eq!(result.unwrap_err().code, Error::INTERNAL, "handler {index}");
+    }
+    assert!(read_log(&mut world, object).is_empty());
+}
+
+#[test]
+fn only_the_messages_of_a_hot_handler_do_not_wait() {
+    let (mut world, object) = create_world();
+    unload_object(&mut world, object);
+    let send_messages = |context: &mut Context| {
+        context.send(object, Append(1), &[])?;
+        context.send(object, Paint(1), &[])
+    };
+    world.run_handler(ObjectId::from_zone(SHARD), send_messages).unwrap();
+    let awaited =
+        world.in_flight.iter().map(|it| world.shards[0].find_awaited_object(&world.game, it));
+    assert!(awaited.eq([Some(object), None]));
+}
+
+#[test]
+fn a_tick_handler_makes_up_for_each_tick_that_it_waited() {
+    let (mut world, object) = create_world();
+    world
+        .run_handler(object, |context| {
+            context.set_ticking(true);
+            Ok(())
+        })
+        .unwrap();
+    world.run_ticks(2);
+    let rows = unload_object(&mut world, object);
+    world.run_ticks(3);
+    world.shards[0].install_cold_rows(object, rows);
+    world.run_ticks(1);
+    assert_eq!(read_log(&mut world, object), [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn timers_keep_their_order_if_the_rows_arrive_between_two_of_them() {
+    let (mut world, object) = create_world();
+    for entry in [1, 2] {
+        world.run_handler(object, |context| Ok(context.start_timer(1, Append(entry)))).unwrap();
+    }
+    let (rows, mut progress) = (unload_object(&mut world, object), TickProgress::default());
+    world.run_system(SHARD, |zone| zone.dispatcher.run_tick_step(&mut progress));
+    world.shards[0].install_cold_rows(object, rows);
+    world.run_system(SHARD, |zone| while !zone.dispatcher.run_tick_step(&mut progress) {});
+    world.run_ticks(1);
+    assert_eq!(read_log(&mut world, object), [1, 2]);
+}
+
+#[test]
+fn a_rollback_keeps_installed_rows_and_undoes_later_changes() {
+    let (mut world, object) = create_world();
+    world.run_handler(object, |context| append_entry(context, 1)).unwrap();
+    let rows = unload_object(&mut world, object);
+    world.shards[0].install_cold_rows(object, rows);
+    world.run_handler(object, |context| append_entry(context, 2)).unwrap();
+    world.run_handler(object, |context| context.migrate_to(ShardId(1))).unwrap();
+    world.roll_back();
+    assert_eq!(read_log(&mut world, object), [1]);
+}

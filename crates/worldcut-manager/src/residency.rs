@@ -1,0 +1,55 @@
+//! Follows which shards lack cold rows, and releases the copies that their old owners retain until
+//! then (`server/retained_copies.rs`).
+
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::node::Effects;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::control::ServerStatus;
+
+use super::Event;
+use super::observations::LeaderContext;
+
+/// Returns the status of the server that owns `shard` after any handoff's last cut, if that server
+/// has every row of the shard in memory.
+pub(super) fn find_resident_owner(
+    LeaderContext { placement, health, .. }: LeaderContext<'_>,
+    shard: ShardId,
+) -> Option<&ServerStatus> {
+    let owner = placement.get_owner(shard, Epoch::MAX);
+    health.get_member_status(placement, owner).filter(|status| {
+        status.is_loaded
+            && placement.get_owner(shard, status.epoch) == owner
+            && !status.residency.partial_shards.contains(&shard)
+    })
+}
+
+/// Returns whether any member has nonresident objects, so that its load report understates its shards.
+pub(super) fn has_partial_shards(LeaderContext { placement, health, .. }: LeaderContext) -> bool {
+    let mut statuses =
+        placement.members.keys().filter_map(|server| health.get_member_status(placement, *server));
+    statuses.any(|status| !status.residency.partial_shards.is_empty())
+}
+
+/// Returns whether `server` runs, and retains a shard whose owner may still need it.
+pub(super) fn has_retained_copies(context: LeaderContext, server: NodeId) -> bool {
+    let record = context.health.servers.get(&server).filter(|_| context.health.is_up(server));
+    let mut copies = record.into_iter().flat_map(|it| &it.status.residency.retained_shards);
+    copies.any(|copy| !is_superseded(context, *copy))
+}
+
+/// Tells each server which of its retained copies to free.
+pub(super) fn send_releases(context: LeaderContext, effects: &mut Effects<Event>) {
+    for (server, record) in context.health.servers.iter().filter(|it| context.health.is_up(*it.0)) {
+        let copies = record.status.residency.retained_shards.iter().copied();
+        let copies = Vec::from_iter(copies.filter(|copy| is_superseded(context, *copy)));
+        if !copies.is_empty() {
+            effects.send(*server, Message::ReleaseCopies(copies));
+        }
+    }
+}
+
+/// Returns whether the owner of `shard` has all of its rows, as of an epoch after `snapshot`.
+fn is_superseded(context: LeaderContext, (shard, snapshot): (ShardId, Epoch)) -> bool {
+    shard.to_index() >= context.placement.shards.len()
+        || find_resident_owner(context, shard).is_some_and(|status| status.epoch > snapshot)
+}
