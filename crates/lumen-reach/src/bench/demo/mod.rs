@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use worldcut::cli::{Options, UpOptions, run_foreground};
 use worldcut::cluster::{Cluster, Config};
 
-use super::load::{Assignment, Order, Share, run_worker};
+use super::load::{Assignment, Order, Share, Steps, run_worker};
 use crate::workload::Workload;
 
 const WORKLOAD: &str = include_str!("world.toml");
@@ -29,8 +29,9 @@ pub async fn run_demo(options: &Options, overrides: &[String]) -> Result<()> {
         drain_timeout: Duration::MAX,
     };
     let (sender, orders) = mpsc::channel(1);
-    let bots =
-        run_worker(assignment, orders, || _ = sender.try_send(Order::Start(SystemTime::now())));
+    let bots = run_worker(assignment, Steps::Waiting, orders, || {
+        _ = sender.try_send(Order::Start(SystemTime::now()))
+    });
     let up = UpOptions { machine: None, restarts_nodes: true };
     let play = async { tokio::try_join!(http::serve_page(&cluster, options), bots).map(drop) };
     run_foreground(&cluster, options, up, play).await

@@ -10,12 +10,14 @@ mod player;
 mod pool;
 mod recorder;
 mod schedule;
+mod steps;
 mod worker;
 
 use std::str::FromStr;
 
 pub use pool::WorkerPool;
 use serde::{Deserialize, Serialize};
+pub use steps::Steps;
 pub use worker::{Assignment, Order, run_worker, serve_standard_input};
 
 /// Every `count`-th player, starting with the one of rank `index`.

@@ -86,11 +86,14 @@ impl WorkerPool {
 }
 
 fn estimate_workers(load: &Load) -> f64 {
-    let players = f64::from(load.players);
+    let by_frames = estimate_frames_per_s(load) / FRAMES_PER_WORKER_PER_S;
+    (f64::from(load.players) / PLAYERS_PER_WORKER).max(by_frames)
+}
+
+pub(super) fn estimate_frames_per_s(load: &Load) -> f64 {
     // An action has three frames: itself, its result and its `durable`.
     let action_frames = 3.0 * load.actions_per_s * load.burst.get_factor(0.0).max(1.0);
-    let frames_per_s = action_frames + players * load.view_updates_per_s;
-    (players / PLAYERS_PER_WORKER).max(frames_per_s / FRAMES_PER_WORKER_PER_S)
+    action_frames + f64::from(load.players) * load.view_updates_per_s
 }
 
 async fn write_line(input: &mut ChildStdin, value: &impl Serialize) -> Result<()> {

@@ -20,17 +20,13 @@ use super::link::{Delivery, Gateways};
 use super::player::Player;
 use super::recorder::Recorder;
 use super::schedule::Schedule;
+use super::steps::Steps;
 use crate::bench::TOKEN_LIFETIME;
 use crate::bench::clock::RunClock;
 use crate::bench::recording::RecordingWriter;
 use crate::workload::{EventKind, Layout, Workload};
 
-const STEP_PERIOD: Duration = Duration::from_millis(1);
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(50);
-/// A worker with this many players sleeps for a step instead of waiting in `epoll`. Otherwise a
-/// gateway on its host pays for waking it with each frame, which it would not for remote clients.
-/// The sleeps count in the measured latencies.
-const MIN_POLLING_PLAYER_COUNT: u32 = 2_000;
 const INBOX_CAPACITY: usize = 4096;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -66,26 +62,22 @@ pub fn serve_standard_input() -> Result<()> {
         orders.try_for_each(|order| sender.blocking_send(order).ok())
     });
     let assignment: Assignment = serde_json::from_str(&first_line)?;
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let player_count = Workload::parse(&assignment.parameters)?.get_max_player_count();
-    if player_count / assignment.share.count >= MIN_POLLING_PLAYER_COUNT {
-        runtime.on_thread_park(|| std::thread::sleep(STEP_PERIOD));
-    }
-    runtime.enable_all().build()?.block_on(run_worker(assignment, orders, || println!("ready")))
+    let steps = Steps::choose(&Workload::parse(&assignment.parameters)?, assignment.share);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(run_worker(assignment, steps, orders, || println!("ready")))
 }
 
 /// Logs the players in, calls `report_login`, and plays from [`Order::Start`] on.
 pub async fn run_worker(
     assignment: Assignment,
+    mut steps: Steps,
     mut orders: mpsc::Receiver<Order>,
     report_login: impl FnOnce(),
 ) -> Result<()> {
     let (mut worker, mut inbox) = Worker::new(&assignment)?;
     let mut report_login = Some(report_login);
     let mut deliveries = Vec::new();
-    let mut steps = tokio::time::interval(STEP_PERIOD);
     let mut maintenance = tokio::time::interval(MAINTENANCE_PERIOD);
-    steps.set_missed_tick_behavior(MissedTickBehavior::Skip);
     maintenance.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let login_deadline = Instant::now() + LOGIN_TIMEOUT;
     loop {
@@ -93,8 +85,14 @@ pub async fn run_worker(
             _ = inbox.recv_many(&mut deliveries, INBOX_CAPACITY) => {
                 let now = worker.update_time();
                 deliveries.drain(..).try_for_each(|it| worker.group.handle_delivery(it, now))?;
+                worker.run_step();
             }
-            _ = steps.tick() => worker.run_step(),
+            () = steps.wait_for_step() => {
+                if inbox.is_empty() {
+                    steps.finish_step();
+                }
+                worker.run_step();
+            }
             order = orders.recv() => match order {
                 Some(order) => worker.handle_order(order),
                 None => return Ok(()),

@@ -1,0 +1,55 @@
+//! When a worker looks at its sockets and its schedule.
+
+use std::time::{Duration, Instant};
+
+use tokio::task::yield_now;
+
+use super::Share;
+use super::pool::estimate_frames_per_s;
+use crate::workload::Workload;
+
+const STEP_PERIOD: Duration = Duration::from_millis(1);
+/// At a lower rate, most polls would find no frame.
+const MIN_POLLING_FRAMES_PER_S: f64 = 2_000.0;
+/// A worker with fewer players has the time to poll twice in each [`STEP_PERIOD`].
+const LARGE_PLAYER_COUNT: u32 = 2_000;
+
+pub enum Steps {
+    /// The thread waits in `epoll`, and each frame wakes it.
+    Waiting,
+    /// The thread sleeps between its steps, which counts in the measured latencies. Otherwise a
+    /// gateway on its host would pay for waking it, as it does not for a remote client.
+    Polling { period: Duration, start: Instant },
+}
+
+impl Steps {
+    pub(super) fn choose(workload: &Workload, share: Share) -> Self {
+        let frames_per_s = estimate_frames_per_s(&workload.load) / f64::from(share.count);
+        let is_large = workload.get_max_player_count() / share.count >= LARGE_PLAYER_COUNT;
+        if frames_per_s < MIN_POLLING_FRAMES_PER_S {
+            return Self::Waiting;
+        }
+        let period = if is_large { STEP_PERIOD } else { STEP_PERIOD / 2 };
+        Self::Polling { period, start: Instant::now() }
+    }
+
+    pub(super) async fn wait_for_step(&self) {
+        match self {
+            // The timer rounds this up to the next millisecond.
+            Self::Waiting => tokio::time::sleep(Duration::from_nanos(1)).await,
+            Self::Polling { .. } => {
+                // The first runs the writers and polls the sockets, and the second runs the readers.
+                yield_now().await;
+                yield_now().await;
+            }
+        }
+    }
+
+    /// Blocks a polling thread for the rest of its period.
+    pub(super) fn finish_step(&mut self) {
+        if let Self::Polling { period, start } = self {
+            std::thread::sleep(period.saturating_sub(start.elapsed()));
+            *start = Instant::now();
+        }
+    }
+}
