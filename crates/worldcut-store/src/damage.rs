@@ -9,6 +9,9 @@
 //!   the mark if the whole file is intact.
 //! - Compaction moves its intact blocks if there is space, and repair replaces the others.
 //! - It stays on disk. Only [`Damage::release_files`] ends that, which needs the leader's proof.
+//!
+//! A misread can also look like a torn write, so a file with a torn last frame is marked too. It is
+//! no sign of a failing disk: the earlier blocks count and stay in place, and no `read_error` follows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -40,8 +43,11 @@ struct DamagedFile {
     bad_blocks: BadBlocks,
     /// `Time::MAX` while a verification runs that started after the last anomaly.
     next_verification: Time,
-    /// Zero until a verification has found damage.
     verification_delay: Duration,
+    /// The last scan has found no fault but [`ReadFault::Torn`], and no read has failed since.
+    is_only_torn: bool,
+    /// The last verification has found another fault, and has created `FILE.damaged`.
+    is_confirmed: bool,
 }
 
 #[derive(Default)]
@@ -60,6 +66,11 @@ pub(super) struct Damage {
 impl Damage {
     pub(super) fn is_empty(&self) -> bool {
         self.files.is_empty()
+    }
+
+    /// Returns whether a file has a fault that no torn write explains.
+    pub(super) fn has_read_fault(&self) -> bool {
+        self.files.values().any(|damaged| !damaged.is_only_torn)
     }
 
     fn list_bad_layers(&self) -> impl Iterator<Item = (&File, LayerId, &ReadFault)> {
@@ -101,9 +112,10 @@ impl Damage {
         });
         let layers = self.list_bad_layers().filter(|(_, layer, _)| !is_superseded(*layer));
         let mut faults = files.chain(layers.map(|(file, _, fault)| (file, fault)));
-        faults.next().map(|(file, fault)| match fault {
-            ReadFault::Corrupt => format!("{} is corrupt", file.name),
-            _ => format!("cannot read {}: {fault}", file.name),
+        faults.find_map(|(file, fault)| match fault {
+            ReadFault::Torn => None,
+            ReadFault::Corrupt => Some(format!("{} is corrupt", file.name)),
+            _ => Some(format!("cannot read {}: {fault}", file.name)),
         })
     }
 
@@ -132,7 +144,8 @@ impl Damage {
         let has_logged_after = |epoch| {
             layers().any(|it| it.key.id.to > epoch && it.blocks[0].file.kind == FileKind::Log)
         };
-        let mut unread = self.files.values().filter(|it| it.unread_frames.is_some());
+        let mut unread =
+            self.files.values().filter(|it| it.unread_frames.is_some() && !it.is_only_torn);
         unread.any(|damaged| {
             damaged.file.kind == FileKind::Log
                 && !damaged.highest_epoch.is_some_and(has_logged_after)
@@ -153,8 +166,10 @@ impl Damage {
             bad_blocks: BadBlocks::new(),
             next_verification: Time::ZERO,
             verification_delay: Duration::ZERO,
+            is_only_torn: false,
+            is_confirmed: false,
         });
-        damaged.next_verification = Time::ZERO;
+        (damaged.next_verification, damaged.is_only_torn) = (Time::ZERO, false);
         damaged
     }
 
@@ -164,17 +179,25 @@ impl Damage {
             let layers = index.graphs.values().filter_map(|graph| graph.list_layers().next_back());
             damaged.highest_epoch = Some(layers.map(|it| it.key.id.to).max().unwrap_or(0));
         }
-        if !scan.is_intact() || scan.file.is_damaged() {
-            log_damage(&scan.file, scan.get_first_fault());
-            let damaged = self.mark_file(&scan.file, index);
-            damaged.unread_frames = scan.frame_fault.take().map(|fault| (scan.end, fault));
-            damaged.bad_blocks = std::mem::take(&mut scan.bad_blocks);
+        let has_damage = scan.find_damage().is_some() || scan.file.is_damaged();
+        if scan.is_intact() && !has_damage {
+            return;
         }
+        let damaged = self.mark_file(&scan.file, index);
+        if has_damage {
+            log_damage(&scan.file, scan.find_damage());
+        } else {
+            tracing::info!(file = scan.file.name, "a file ends with a torn frame");
+            damaged.is_only_torn = true;
+            scan.file.verified_length.store(scan.end, Relaxed);
+        }
+        damaged.unread_frames = scan.frame_fault.take().map(|fault| (scan.end, fault));
+        damaged.bad_blocks = std::mem::take(&mut scan.bad_blocks);
     }
 
     /// Marks a file in which scrubbing has met `fault`. Its verification finds the bad blocks.
     pub(super) fn handle_fault(&mut self, file: &Arc<File>, fault: &ReadFault, index: &mut Index) {
-        if !file.is_damaged() {
+        if self.files.get(&file.name).is_none_or(|damaged| damaged.is_only_torn) {
             log_damage(file, Some(fault));
             self.mark_file(file, index);
         }
@@ -201,37 +224,42 @@ impl Damage {
             .filter(|it| now >= it.next_verification && !it.file.is_open.load(Relaxed));
         let Some(damaged) = due_files.min_by_key(|it| it.next_verification) else { return };
         (self.verification_start, damaged.next_verification) = (Some(now), Time::MAX);
-        let (file, is_first) = (damaged.file.clone(), damaged.verification_delay.is_zero());
+        let (file, was_only_torn, was_confirmed) =
+            (damaged.file.clone(), damaged.is_only_torn, damaged.is_confirmed);
         let bad_offsets = BTreeSet::from_iter(damaged.bad_blocks.keys().copied());
         effects.spawn(JobClass::Urgent, move || {
             // The page cache would repeat the wrong bytes of an earlier read.
             file.disk.release_cache(&file.name);
             let scan = FileScan::read(&file, &bad_offsets);
-            if is_first || scan.is_intact() {
-                file.set_damage_marker(!scan.is_intact());
+            let has_damage = scan.find_damage().is_some();
+            let is_marker_current = if has_damage { was_confirmed } else { was_only_torn };
+            if !is_marker_current {
+                file.set_damage_marker(has_damage);
             }
             StoreEvent(Event::Verified(scan))
         });
     }
 
-    /// Applies a verification to `index`. Returns the blocks that the log must write again.
+    /// Applies a verification to `index`. Returns the result of [`FileScan::index_blocks`].
     pub(super) fn finish_verification(
         &mut self,
         now: Time,
         mut scan: FileScan,
         index: &mut Index,
-    ) -> Vec<Record> {
+    ) -> (Vec<Record>, Vec<Arc<StoredBlock>>) {
         self.verification_start = None;
         let file = scan.file.clone();
         let damaged = self.files.get_mut(&file.name);
         let Some(damaged) = damaged.filter(|it| it.next_verification == Time::MAX) else {
-            return Vec::new();
+            return Default::default();
         };
-        // Any other block that the index lacks is garbage.
+        // The index has had every other block, so it lacks one only after garbage collection. An
+        // indexed copy makes a block redundant only if it is verified: an intact file needs no proof.
         let unread_offset = damaged.unread_frames.as_ref().map_or(u64::MAX, |(offset, _)| *offset);
         scan.retain_blocks(|offset, entry| {
             (offset >= unread_offset || damaged.bad_blocks.contains_key(&offset))
-                && index.find_block(entry).is_none()
+                && !index.find_block(entry).is_some_and(|copy| copy.is_verified())
+                && !index.has_block_at(&file, offset, entry)
         });
         let old_length = file.verified_length.load(Relaxed);
         if scan.is_intact() {
@@ -242,10 +270,12 @@ impl Damage {
             let loss_count = damaged.record_findings(now, &mut scan, index);
             self.corrupt_block_count += loss_count;
             self.superseding_epoch.take_if(|_| loss_count > 0);
-            self.drain_if_space_allows(&file);
+            if !damaged.is_only_torn {
+                self.drain_if_space_allows(&file);
+            }
         }
         let has_new_blocks = scan.has_blocks();
-        let (unconfirmed, _) = scan.index_blocks(now, index);
+        let unconfirmed = scan.index_blocks(now, index);
         if has_new_blocks || file.verified_length.load(Relaxed) != old_length {
             index.update_verification();
         }
@@ -269,10 +299,14 @@ impl Damage {
         }
     }
 
-    /// Gives up the unindexed data, and the files that have no live block. The caller must have the
-    /// leader's proof for every group.
+    /// Gives up the unindexed data: torn frames, and the files that have no live block. The caller must
+    /// have the leader's proof for every group.
     pub(super) fn release_files(&mut self, index: &mut Index) {
         index.protect_partial_layers(false);
+        for (_, damaged) in self.files.extract_if(.., |_, damaged| damaged.is_only_torn) {
+            damaged.file.verified_length.store(File::INTACT, Relaxed);
+            index.update_verification();
+        }
         self.files.retain(|_, it| it.file.has_live_blocks() || it.file.is_open.load(Relaxed));
     }
 }
@@ -280,9 +314,11 @@ impl Damage {
 impl DamagedFile {
     /// Takes the findings of a failed verification. Returns how many blocks and frames it has lost.
     fn record_findings(&mut self, now: Time, scan: &mut FileScan, index: &mut Index) -> u64 {
+        self.is_only_torn = scan.find_damage().is_none();
         let has_new_frame_fault = scan.frame_fault.is_some()
             && self.unread_frames.is_none()
-            && self.verification_delay.is_zero();
+            && !(self.is_only_torn || self.is_confirmed);
+        self.is_confirmed = !self.is_only_torn;
         let (mut loss_count, mut verified_length) = (u64::from(has_new_frame_fault), scan.end);
         for (offset, (entry, _)) in &scan.bad_blocks {
             // A block leaves the index at its second failure in a row. On a disk with intermittent

@@ -243,6 +243,10 @@ pub(super) enum ReadFault {
     UnsupportedVersion(u8),
     #[error("the bytes are missing or fail their checksum")]
     Corrupt,
+    /// Like `Corrupt`, for a last frame that a power loss can have left and that `FILE.synced` does not
+    /// count. It was never acknowledged, unless both the read and the marker are wrong.
+    #[error("the last frame is torn")]
+    Torn,
     #[error(transparent)]
     Io(#[from] io::Error),
 }

@@ -156,7 +156,7 @@ impl Store {
             config,
         };
         store.writer.confirm_blocks(scan.unconfirmed, scan.displaced_blocks);
-        if !store.archive.damage.is_empty() {
+        if store.archive.damage.has_read_fault() {
             store.check_disk_after_damage();
         }
         Ok(store)
@@ -269,8 +269,9 @@ impl Store {
                 writer.synced_watermark = (watermark, Some(file.clone()));
             }
         }
-        let records = archive.damage.finish_verification(now, scan, &mut archive.index);
-        writer.confirm_blocks(records, Vec::new());
+        let (records, displaced_blocks) =
+            archive.damage.finish_verification(now, scan, &mut archive.index);
+        writer.confirm_blocks(records, displaced_blocks);
         if file.is_draining.load(Relaxed) && file.has_live_blocks() {
             // The blocks behind a damaged frame count again only once they have been moved.
             self.maintenance.compactor.resume_plans();

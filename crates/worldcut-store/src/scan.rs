@@ -23,7 +23,7 @@ pub(super) struct FileScan {
     last_offset: u64,
     /// The end of that frame.
     pub end: u64,
-    /// Why the frame at `end` could not be read. `None` if there is none that anything has relied on.
+    /// Why the frame at `end` could not be read. `None` if the file ends there.
     pub frame_fault: Option<ReadFault>,
     pub bad_blocks: BadBlocks,
     /// The other blocks of the frames that are known to have been synced, with their offsets.
@@ -86,7 +86,7 @@ impl FileScan {
             Err(ReadFault::Corrupt)
                 if may_be_torn(frame_count + 1) && !is_frame_corrupt(file, self.end, length)? =>
             {
-                Ok(())
+                Err(ReadFault::Torn)
             }
             result => result,
         }
@@ -104,7 +104,7 @@ impl FileScan {
         }
     }
 
-    /// Adds the `entries` of the last frame. If it `may_be_torn`, a torn block is ignored.
+    /// Adds the `entries` of the last frame. It `may_be_torn` if the sync marker does not count it.
     fn add_unconfirmed_blocks(&mut self, entries: Vec<(u64, Entry)>, may_be_torn: bool) {
         for (offset, entry, result) in read_blocks(&self.file, entries) {
             let fault = match result {
@@ -115,7 +115,7 @@ impl FileScan {
                 Err(ReadFault::Corrupt) if may_be_torn => {
                     let range = offset..offset + u64::from(entry.length);
                     match has_torn_sector(&self.file, self.last_offset, range) {
-                        Ok(true) => continue,
+                        Ok(true) => ReadFault::Torn,
                         Ok(false) => ReadFault::Corrupt,
                         Err(error) => ReadFault::Io(error),
                     }
@@ -126,12 +126,18 @@ impl FileScan {
         }
     }
 
-    pub(super) fn get_first_fault(&self) -> Option<&ReadFault> {
-        self.bad_blocks.values().map(|(_, fault)| fault).chain(&self.frame_fault).next()
+    fn list_faults(&self) -> impl Iterator<Item = &ReadFault> {
+        self.bad_blocks.values().map(|(_, fault)| fault).chain(&self.frame_fault)
     }
 
+    /// Returns the first fault that a torn write does not explain.
+    pub(super) fn find_damage(&self) -> Option<&ReadFault> {
+        self.list_faults().find(|fault| !matches!(fault, ReadFault::Torn))
+    }
+
+    /// Returns whether the scan has read the file to its end without a fault.
     pub(super) fn is_intact(&self) -> bool {
-        self.get_first_fault().is_none()
+        self.list_faults().next().is_none()
     }
 
     pub(super) fn has_blocks(&self) -> bool {

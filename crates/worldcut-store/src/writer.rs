@@ -107,7 +107,7 @@ impl Writer {
         view: &ClusterView,
         effects: &mut Effects<StoreEvent>,
     ) -> Time {
-        let must_read_back = !archive.damage.is_empty() || !self.health.is_readable();
+        let must_read_back = archive.damage.has_read_fault() || !self.health.is_readable();
         archive.files.shared.must_read_back.store(must_read_back, Relaxed);
         let watermark = if view.catalog.is_generation_synced() {
             view.watermark

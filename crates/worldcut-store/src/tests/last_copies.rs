@@ -5,6 +5,7 @@ use worldcut_protocol::ids::Epoch;
 
 use super::SECOND;
 use super::cluster::Cluster;
+use super::read_errors::{assert_store_resumes, build_cluster_with_last_copy};
 use crate::file::parse_file_name;
 use crate::space::SHARED_RESERVE_BYTES;
 
@@ -63,4 +64,69 @@ fn garbage_collection_on_a_trailing_store_keeps_every_snapshot_whichever_file_is
             }
         }
     }
+}
+
+/// With the short marker, each kind of misread of the last frames looks like a torn write.
+#[test]
+fn misread_frames_that_a_truncated_sync_marker_omits_are_kept_and_later_served() {
+    for (sixteenth, is_full) in (0..16).flat_map(|it| [(it, false), (it, true)]) {
+        eprintln!("sixteenth = {sixteenth}, is_full = {is_full}");
+        let mut cluster = build_cluster_with_last_copy();
+        cluster.start_generation(cluster.complete);
+        let disk = cluster.disks[0].clone();
+        let files = disk.list_files().unwrap();
+        let (name, length) = files.iter().rfind(|(name, _)| name.ends_with(".log")).unwrap();
+        let marker_name = format!("{name}.synced");
+        disk.remove_file(&marker_name).unwrap();
+        disk.append(&marker_name, &[&[0]]).unwrap();
+        if is_full {
+            disk.set_capacity(SHARED_RESERVE_BYTES);
+        }
+        disk.set_misread_bytes(name, length * sixteenth / 16..u64::MAX);
+        cluster.start_store(0);
+        cluster.run_for(10 * SECOND);
+        disk.set_misread_bytes("", 0..0);
+        disk.set_capacity(1 << 30);
+        assert_store_resumes(&mut cluster);
+    }
+}
+
+#[test]
+fn a_torn_write_moves_no_block_and_reports_no_damage() {
+    let mut cluster = super::build_cluster(1, 0);
+    cluster.kill_store(0);
+    let name = cluster.list_file_names(0).into_iter().find(|it| it.ends_with(".bulk")).unwrap();
+    cluster.disks[0].append(&name, &[&[0; 40]]).unwrap();
+    cluster.start_store(0);
+    for _ in 0..50 {
+        cluster.run_for(SECOND / 10);
+        let status = cluster.get_status(0);
+        assert_eq!((status.read_error, status.corrupt_block_count), (None, 0));
+        assert!(!cluster.list_file_names(0).iter().any(|it| it.ends_with(".damaged")));
+    }
+    assert!(cluster.list_file_names(0).contains(&name));
+    assert_eq!(cluster.list_in_sync_groups(0), [0]);
+    assert!(!cluster.get_status(0).replicas[&0].has_unverified_data);
+}
+
+/// Store 0 has each block twice. It reads the older file only after the newer one has become corrupt.
+#[test]
+fn a_block_that_becomes_readable_replaces_its_unverified_copy() {
+    let mut cluster = build_cluster_with_last_copy();
+    cluster.start_generation(cluster.complete);
+    let disk = cluster.disks[0].clone();
+    let files = disk.list_files().unwrap();
+    let (name, length) = files.iter().rfind(|(name, _)| name.ends_with(".log")).unwrap();
+    let copy_name = "0000000900.log";
+    disk.append(copy_name, &[&disk.read_at(name, 0, *length as usize).unwrap()]).unwrap();
+    disk.set_capacity(SHARED_RESERVE_BYTES);
+    disk.set_unreadable(name, 0..u64::MAX);
+    cluster.start_store(0);
+    disk.corrupt_byte(copy_name, 0);
+    cluster.run_for(5 * SECOND);
+    disk.set_unreadable("", 0..0);
+    cluster.run_for(10 * SECOND);
+    disk.set_capacity(1 << 30);
+    cluster.start_store(0);
+    assert!(cluster.can_restore(&[0], cluster.complete));
 }

@@ -382,7 +382,7 @@ fn a_power_loss_before_the_acknowledgement_of_a_write_is_no_loss() {
 }
 
 #[test]
-fn a_store_that_is_behind_removes_an_emptied_file_with_a_torn_write() {
+fn an_emptied_file_with_a_torn_write_is_removed_once_the_group_has_a_quorum() {
     let mut cluster = Cluster::new(1);
     let (name, _) = write_last_frame(&mut cluster);
     cluster.disks[0].append(&name, &[&[0; 40]]).unwrap();
@@ -393,6 +393,9 @@ fn a_store_that_is_behind_removes_an_emptied_file_with_a_torn_write() {
     cluster.start_store(0);
     cluster.run_for(60 * SECOND);
     assert!(cluster.list_in_sync_groups(0).is_empty());
+    assert!(cluster.list_file_names(0).contains(&name));
+    (1..3).for_each(|store| cluster.start_store(store));
+    cluster.run_for(5 * SECOND);
     let names = cluster.list_file_names(0);
     assert!(!names.iter().any(|other| other.starts_with(&name)), "{name} is in {names:?}");
 }

@@ -306,8 +306,7 @@ fn the_loss_of_both_disks_of_a_durable_action_and_of_its_server_blocks_the_clust
 
 /// The stores' disks are full, and they misread for over a minute after a cold start.
 #[test]
-#[should_panic(expected = "without which shard 0 of snapshot 3 is lost")]
-fn known_issue_full_stores_keep_the_last_copy_of_the_base_through_long_misreads() {
+fn full_stores_keep_the_last_copy_of_the_base_through_long_misreads() {
     let disasters = vec![worldcut_sim::Disaster::LaggingCatalog];
     worldcut_sim::run_plan(Plan { disasters, ..Plan::from_seed(720_370) }).unwrap();
 }
