@@ -17,7 +17,7 @@ use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::split::MAX_CELL_COUNT;
-use worldcut_protocol::topology::Topology;
+use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use self::restores::RestoreProgress;
 use self::retention_sync::RetentionSync;
@@ -94,6 +94,8 @@ pub(super) struct Admin {
     pub awaited_epoch: Epoch,
     /// A restore waits for the stores to confirm the newest snapshot, so no other may complete.
     pub are_completions_paused: bool,
+    /// The machines that were drained when the managers' votes last needed no change.
+    pub settled_drains: BTreeSet<MachineIndex>,
 }
 
 impl Admin {
@@ -173,6 +175,7 @@ impl Admin {
             retention,
             checkpoint_sender,
             blocked_reason: &blocked_reason,
+            settled_drains: &self.settled_drains,
             claimed_zones: BTreeSet::new(),
             are_completions_paused: false,
             is_restore_saving: false,
@@ -228,6 +231,7 @@ struct Evaluator<'a> {
     retention: &'a mut Retention,
     checkpoint_sender: &'a mut CheckpointSender,
     blocked_reason: &'a Option<String>,
+    settled_drains: &'a BTreeSet<MachineIndex>,
     /// The zones of the requests evaluated so far. Two for one zone could undo each other forever.
     claimed_zones: BTreeSet<ShardId>,
     /// See [`Admin::are_completions_paused`].
@@ -542,7 +546,11 @@ impl<'a> Evaluator<'a> {
         stores.retain(|store| !is_for_restart && placement.topology.get_machine(*store) == machine);
         let finished_steps = (moved_count + placement.groups.len() - stores.len()) as u64;
         let total_steps = (placement.shards.len() + placement.groups.len()) as u64;
-        Ok(match self.context.is_in_use(server) || !stores.is_empty() {
+        let is_vote_moving = machine.is_some_and(|machine| {
+            catalog.list_drained_machines().contains(&machine)
+                && !self.settled_drains.contains(&machine)
+        });
+        Ok(match self.context.is_in_use(server) || !stores.is_empty() || is_vote_moving {
             true => Step::Wait { finished_steps, total_steps },
             false => Step::Reply(AdminReply::Done),
         })

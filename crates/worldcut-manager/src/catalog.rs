@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, Tick};
+use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, Role, Tick};
 use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{Conflict, RollbackInfo, SnapshotInfo};
@@ -461,6 +461,22 @@ impl Catalog {
     /// Returns whether `server` should have shards, unless it is on probation.
     pub(super) fn is_in_service(&self, server: NodeId) -> bool {
         !self.drained.contains(&server) && !self.is_departing(server) && !self.is_stopping(server)
+    }
+
+    /// Lists the machines whose servers an operator has all drained, other than for a restart.
+    pub(super) fn list_drained_machines(&self) -> BTreeSet<MachineIndex> {
+        let Some(placement) = self.placement.as_ref().filter(|_| !self.drained.is_empty()) else {
+            return BTreeSet::new();
+        };
+        let topology = &placement.topology;
+        let list_machines = |is_drained: bool| {
+            let servers = topology.list_nodes(Role::Server).filter(|server| {
+                is_drained
+                    == (self.drained.contains(server) && !self.restart_drains.contains(server))
+            });
+            BTreeSet::from_iter(servers.filter_map(|server| topology.get_machine(server)))
+        };
+        &list_machines(true) - &list_machines(false)
     }
 
     /// Returns whether the machine of `node` has a [`PlannedStop`].

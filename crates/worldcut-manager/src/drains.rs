@@ -20,18 +20,10 @@ pub(super) struct DrainedStores {
 impl DrainedStores {
     pub(super) fn new(LeaderContext { catalog, placement, health, .. }: LeaderContext) -> Self {
         let topology = &placement.topology;
-        let list_machines = |is_drained: bool| {
-            let servers = topology.list_nodes(Role::Server).filter(|server| {
-                is_drained
-                    == (catalog.drained.contains(server)
-                        && !catalog.restart_drains.contains(server))
-            });
-            BTreeSet::from_iter(servers.map(|server| topology.get_machine(server)))
-        };
-        let machines = &list_machines(true) - &list_machines(false);
+        let machines = catalog.list_drained_machines();
         let (stores, others): (BTreeSet<_>, BTreeSet<_>) = (topology.list_nodes(Role::Store))
             .partition(|store| {
-                machines.contains(&topology.get_machine(*store)) || catalog.is_stopping(*store)
+                machines.contains(&topology.nodes[store].machine) || catalog.is_stopping(*store)
             });
         let others =
             others.into_iter().filter(|it| health.is_up(*it) && !catalog.is_departing(*it));

@@ -98,10 +98,13 @@ fn choose_machine(
     let remaining =
         Vec::from_iter(managers().filter(|it| is_in_contact(*it) || has_live_machine(*it)))
             .into_iter();
-    // A stopping machine usually returns soon, so its manager is replaced only for the sake of a quorum.
-    let staying_count = remaining.clone().filter(|manager| !catalog.is_stopping(*manager)).count();
+    // A stopping or drained machine often returns, so its manager is replaced only for a quorum's sake.
+    let drained_machines = catalog.list_drained_machines();
+    let is_leaving =
+        |node| catalog.is_stopping(node) || drained_machines.contains(&get_machine(node));
+    let staying_count = remaining.clone().filter(|manager| !is_leaving(*manager)).count();
     let remaining =
-        remaining.filter(|it| staying_count >= *VOTER_COUNTS.start() || !catalog.is_stopping(*it));
+        remaining.filter(|it| staying_count >= *VOTER_COUNTS.start() || !is_leaving(*it));
     let get_rack = |machine: MachineIndex| topology.machines[&machine].rack;
     let machines = BTreeSet::from_iter(remaining.map(get_machine));
     let mut rack_counts = BTreeMap::<u32, usize>::new();
@@ -110,7 +113,7 @@ fn choose_machine(
     let machine = topology
         .list_nodes(Role::Store)
         .filter(|store| health.is_writable(*store) && health.is_responsive(*store))
-        .filter(|store| allocator.allows_manager_beside(*store) && !catalog.is_stopping(*store))
+        .filter(|store| allocator.allows_manager_beside(*store) && !is_leaving(*store))
         .map(get_machine)
         .filter(|machine| managers().all(|manager| get_machine(manager) != *machine))
         .min_by_key(|machine| count_in_rack(*machine))?;

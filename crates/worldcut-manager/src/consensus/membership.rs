@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use raft::prelude::{ConfChange, ConfChangeType};
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::node::Time;
+use worldcut_protocol::topology::MachineIndex;
 
 use super::voters::{Member, VoterPlanner};
 use super::{RaftNode, to_node_id, to_raft_id};
@@ -67,19 +68,22 @@ impl RaftNode {
     }
 
     /// Proposes the next step towards a membership of `managers`, if the leader can propose.
+    /// Returns whether none is left.
     pub(crate) fn update_membership(
         &mut self,
         now: Time,
         observed: &Observations,
         managers: &BTreeSet<NodeId>,
-    ) {
+        drained_machines: &BTreeSet<MachineIndex>,
+    ) -> bool {
         let term = self.get_term();
         let pending = self.pending_demotion.take().filter(|pending| pending.term == term);
         if !self.can_propose() || self.node.raft.has_pending_conf() {
-            return;
+            return false;
         }
         if self.last_change.is_some() {
-            return self.propose_changes(&[]);
+            self.propose_changes(&[]);
+            return false;
         }
         let (voters, members) = (self.list_voters(), self.list_members());
         let leader = to_node_id(self.node.raft.id);
@@ -87,6 +91,10 @@ impl RaftNode {
             is_voter: voters.contains(&id),
             is_removed: !managers.contains(&id),
             is_stopping: self.catalog.is_stopping(id),
+            is_drained: observed
+                .get_topology()
+                .get_machine(id)
+                .is_some_and(|it| drained_machines.contains(&it)),
             is_in_contact: self.is_in_contact(now, id),
             is_current: id == leader || self.is_current(now, id),
             silence: self.get_silence(now, id),
@@ -118,7 +126,10 @@ impl RaftNode {
             self.propose_membership(ConfChangeType::AddNode, successor);
         } else if let Some(removed) = members.difference(managers).find(|it| !voters.contains(it)) {
             self.propose_membership(ConfChangeType::RemoveNode, *removed);
+        } else {
+            return true;
         }
+        false
     }
 
     fn is_current(&self, now: Time, standby: NodeId) -> bool {

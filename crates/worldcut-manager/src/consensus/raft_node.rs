@@ -271,7 +271,12 @@ impl RaftNode {
         let get_rank = |peer: &NodeId| {
             let id = to_raft_id(*peer);
             let is_behind = self.node.raft.prs().get(id).is_some_and(|it| it.matched < min_index);
-            (is_on_slow_machine(&self.catalog, *peer), is_behind, id < self.node.raft.id)
+            (
+                self.catalog.is_stopping(*peer),
+                is_on_slow_machine(&self.catalog, *peer),
+                is_behind,
+                id < self.node.raft.id,
+            )
         };
         if let Some(successor) = peers.min_by_key(get_rank) {
             tracing::info!("transferring leadership to {successor}");

@@ -23,6 +23,8 @@ pub(super) struct Member {
     pub is_removed: bool,
     /// Its machine has announced a stop.
     pub is_stopping: bool,
+    /// An operator has drained its machine, and may destroy it.
+    pub is_drained: bool,
     pub is_in_contact: bool,
     /// It is in contact, and has nearly every entry.
     pub is_current: bool,
@@ -46,14 +48,34 @@ impl VoterPlanner<'_> {
     }
 
     fn list_successors(&self) -> impl Iterator<Item = NodeId> + Clone {
-        let is_ready =
-            |it: &Member| !it.is_voter && !it.is_removed && !it.is_stopping && it.is_current;
+        let voter_count = self.list_voters().count();
+        let allows_drained = voter_count < *VOTER_COUNTS.start()
+            || 2 * (self.count_drained_voters() + 1) < voter_count + 1;
+        let is_ready = move |it: &Member| {
+            !it.is_voter
+                && !it.is_removed
+                && !it.is_stopping
+                && it.is_current
+                && (allows_drained || !it.is_drained)
+        };
         self.members.iter().filter(move |(_, member)| is_ready(member)).map(|(id, _)| *id)
+    }
+
+    fn count_drained_voters(&self) -> usize {
+        self.members.values().filter(|it| it.is_voter && it.is_drained).count()
+    }
+
+    /// Returns whether `manager` must give up its vote because its machine is stopping. That gains
+    /// nothing unless two other managers can go on without the stopping ones.
+    fn must_yield(&self, manager: NodeId) -> bool {
+        let can_stay = |it: &&Member| it.is_in_contact && !it.is_stopping && !it.is_removed;
+        self.members[&manager].is_stopping && self.members.values().filter(can_stay).count() >= 2
     }
 
     /// By default no machine gets a second vote, unless fewer than three could vote otherwise.
     fn get_voter_count(&self) -> usize {
-        let managers = self.list_voters().chain(self.list_successors());
+        let managers =
+            self.list_voters().filter(|it| !self.must_yield(*it)).chain(self.list_successors());
         let machines = BTreeSet::from_iter(managers.map(|it| self.topology.get_machine(it)));
         self.settings.get_voter_count(machines.len().min(self.topology.machines.len()))
     }
@@ -76,19 +98,24 @@ impl VoterPlanner<'_> {
     }
 
     /// A dead voter uses up the one absence that the restart rule tolerates. So it is demoted before
-    /// its successor is promoted, and also without a successor.
+    /// its successor is promoted, and also without a successor. A live one first gets its successor,
+    /// and is then the surplus voter: two remaining voters could not survive the loss of either.
     fn is_departing(&self, voter: NodeId) -> bool {
-        let Member { is_removed, is_stopping, silence, .. } = self.members[&voter];
-        // A demotion gains nothing unless two other managers can go on without the stopping ones.
-        let can_stay = |it: &&Member| it.is_in_contact && !it.is_stopping && !it.is_removed;
-        if is_stopping
-            && self.list_voters().count() > 2
-            && self.members.values().filter(can_stay).count() >= 2
+        let Member { is_removed, is_drained, is_in_contact, silence, .. } = self.members[&voter];
+        let (voter_count, has_successor) =
+            (self.list_voters().count(), self.list_successors().next().is_some());
+        if self.must_yield(voter) && voter_count > 2 && !(is_in_contact && has_successor) {
+            return true;
+        }
+        // The destruction of the drained machines must leave a majority.
+        if is_drained
+            && voter_count > *VOTER_COUNTS.start()
+            && 2 * self.count_drained_voters() >= voter_count
+            && self.members.values().filter(|it| it.is_voter && !it.is_drained).count() >= 2
         {
             return true;
         }
-        let has_successor = self.list_successors().next().is_some();
-        let remaining_count = self.list_voters().count() - 1 + usize::from(has_successor);
+        let remaining_count = voter_count - 1 + usize::from(has_successor);
         let is_silent_too = |it: &Member| {
             !it.is_voter && !it.is_removed && it.silence.abs_diff(silence) < self.timeout
         };
@@ -107,8 +134,15 @@ impl VoterPlanner<'_> {
     pub(super) fn choose_demotion(&self) -> Option<NodeId> {
         let demotable = self.list_voters().filter(|voter| self.has_quorum_without(*voter));
         let surplus = demotable.clone().max_by_key(|voter| {
-            let is_silent = !self.members[voter].is_in_contact;
-            (is_silent, self.count_colocated(*voter, *voter), *voter != self.leader)
+            let Member { is_in_contact, is_drained, .. } = self.members[voter];
+            let colocated_counts = self.count_colocated(*voter, *voter);
+            (
+                !is_in_contact,
+                self.must_yield(*voter),
+                is_drained,
+                colocated_counts,
+                *voter != self.leader,
+            )
         });
         let departing = demotable.clone().filter(|voter| self.is_departing(*voter));
         // The leader is last, so that its successor is not a departing voter too.
@@ -116,19 +150,29 @@ impl VoterPlanner<'_> {
         departing.or(surplus.filter(|_| self.list_voters().count() > self.get_voter_count()))
     }
 
-    /// Without a vacancy, a standby is promoted if it would share less than a voter does. That voter
-    /// is then the surplus one, so the number of live voters never drops.
+    /// Without a vacancy, a standby is promoted if it would share less than a voter does, or replace a
+    /// stopping or drained one. That voter is then the surplus one, so the number of live voters never drops.
     pub(super) fn choose_promotion(&self) -> Option<NodeId> {
         let is_steady = self.list_voters().all(|voter| self.members[&voter].is_current);
-        let improves_spread = |standby: NodeId| {
-            self.list_voters().any(|voter| {
-                self.count_colocated(standby, voter) < self.count_colocated(voter, voter)
-            })
+        let is_improvement = |standby: NodeId, voter: NodeId| {
+            let colocated_counts = self.count_colocated(standby, voter);
+            match (self.members[&standby].is_drained, self.members[&voter].is_drained) {
+                (false, true) => colocated_counts.0 == 0,
+                (false, false) => {
+                    self.count_drained_voters() == 0
+                        && colocated_counts < self.count_colocated(voter, voter)
+                }
+                (true, _) => false,
+            }
+        };
+        let replaces_voter = |standby| {
+            self.list_voters()
+                .any(|voter| self.must_yield(voter) || is_steady && is_improvement(standby, voter))
         };
         let (count, expected) = (self.list_voters().count(), self.get_voter_count());
-        let successors = self.list_successors().filter(|standby| {
-            count < expected || count == expected && is_steady && improves_spread(*standby)
-        });
-        successors.min_by_key(|standby| self.count_colocated(*standby, *standby))
+        let successors = self
+            .list_successors()
+            .filter(|standby| count < expected || count == expected && replaces_voter(*standby));
+        successors.min_by_key(|it| (self.members[it].is_drained, self.count_colocated(*it, *it)))
     }
 }

@@ -101,7 +101,10 @@ impl Leader {
         let managers = self.observed.get_topology().list_nodes(Role::Manager);
         let managers: BTreeSet<_> =
             managers.filter(|manager| !raft_node.catalog.is_departing(*manager)).collect();
-        raft_node.update_membership(now, &self.observed, &managers);
+        let drained = raft_node.catalog.list_drained_machines();
+        if raft_node.update_membership(now, &self.observed, &managers, &drained) {
+            self.admin.settled_drains = drained;
+        }
     }
 
     fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {

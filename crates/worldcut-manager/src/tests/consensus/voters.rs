@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, Role};
-use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use super::{Cluster, SECOND, to_manager};
@@ -279,4 +279,81 @@ fn known_issue_a_voter_whose_disk_became_slow_after_the_last_entry_blocks_no_ele
     cluster.kill_node(cluster.get_leader());
     cluster.run_for(60 * SECOND);
     assert!(cluster.newest.term > term, "the managers have elected no leader");
+}
+
+/// Repeats the announcement that `machine` is about to stop, until `is_done` holds.
+fn prepare_stop(cluster: &mut Cluster, machine: MachineIndex, is_done: impl Fn(&Cluster) -> bool) {
+    for request_id in 0..5 {
+        cluster.ask_managers(request_id, &AdminRequest::PrepareStop { machine });
+        for _ in 0..1_000 {
+            cluster.run_for(SECOND / 1_000);
+            if is_done(cluster) {
+                return;
+            }
+        }
+    }
+    panic!("the condition is still false 5 s after machine-{machine} announced its stop");
+}
+
+#[test]
+fn the_leader_may_crash_as_soon_as_a_stopping_voter_is_demoted() {
+    let mut cluster = Cluster::new(1, 4, 4).with_voter_count(3).create_world();
+    cluster.run_for(2 * SECOND);
+    let (leader, voters) = (cluster.get_leader(), cluster.get_status().voters);
+    let stopping = voters.into_iter().find(|voter| *voter != leader).unwrap();
+    let machine = cluster.topology.nodes[&stopping].machine;
+    prepare_stop(&mut cluster, machine, |cluster| {
+        let disks =
+            cluster.disks.iter().filter(|(id, _)| id.role == Role::Manager && **id != leader);
+        let sets = read_voter_sets(disks.map(|(_, disk)| &**disk as _));
+        sets.iter().any(|voters| !voters.contains(&stopping))
+    });
+    cluster.kill_node(leader);
+    cluster.run_for(2 * SECOND);
+    cluster.expect_progress(2 * SECOND);
+}
+
+fn set_drained(cluster: &mut Cluster, machines: &[MachineIndex], is_drained: bool) {
+    for server in machines.iter().map(|index| NodeId::new(Role::Server, *index)) {
+        let reply = cluster.run_request(match is_drained {
+            true => AdminRequest::DrainServer { server },
+            false => AdminRequest::UndrainServer { server },
+        });
+        assert!(matches!(reply, AdminReply::Done), "{reply:?}");
+    }
+}
+
+#[test]
+fn a_drain_ends_once_its_vote_has_moved_to_a_standby() {
+    for index in 0..3 {
+        let mut cluster = Cluster::new(1, 4, 4).with_voter_count(3).create_world();
+        let machine = list_voter_machines(&mut cluster)[index];
+        set_drained(&mut cluster, &[machine], true);
+        for _ in 0..2 {
+            let machines = list_voter_machines(&mut cluster);
+            assert!(machines.len() == 3 && !machines.contains(&machine), "{machines:?}");
+            cluster.run_for(10 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn drained_machines_keep_only_a_minority_of_the_votes() {
+    for (machine_count, drained, expected_count) in
+        [(3, &[0][..], 3), (5, &[0, 1], 5), (5, &[0, 1, 2], 3), (6, &[0, 1, 2, 3], 3)]
+    {
+        let mut cluster = Cluster::launch(machine_count, machine_count);
+        set_drained(&mut cluster, drained, true);
+        let machines = list_voter_machines(&mut cluster);
+        let drained_count = machines.iter().filter(|it| drained.contains(it)).count();
+        assert!(
+            machines.len() == expected_count && 2 * drained_count < expected_count,
+            "{machines:?}"
+        );
+        cluster.run_for(10 * SECOND);
+        assert_eq!(list_voter_machines(&mut cluster), machines);
+        set_drained(&mut cluster, drained, false);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(list_voter_machines(&mut cluster).len(), machine_count.min(5) as usize);
+    }
 }
