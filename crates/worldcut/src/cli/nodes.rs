@@ -144,8 +144,7 @@ pub(super) fn print_token(
 
 pub(super) async fn start_node(cluster: &Cluster, options: &Options, node: NodeId) -> Result<()> {
     cluster.check_can_listen(&[node])?;
-    let lock =
-        cluster.supervisors.replace_passive_supervisor(cluster.get_topology().get_machine(node))?;
+    let lock = cluster.supervisors.replace_passive_supervisor(&cluster.get_topology(), node)?;
     cluster.start_node(node)?;
     drop(lock);
     let admin = cluster.connect_admin().await?;

@@ -163,13 +163,23 @@ fn wait_until_released(pid: u32) -> Result<()> {
     Ok(())
 }
 
+/// Returns a function that looks up a field of `/proc/PID/status`. A missing one is empty.
+fn read_process_status(pid: u32) -> impl Fn(&str) -> String {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    move |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("").trim().into()
+}
+
 /// Returns whether process `pid` has been sent SIGKILL and is not yet a zombie without threads.
 /// It keeps its locks and sockets until the kernel has freed all its memory.
 pub(super) fn is_exiting(pid: u32) -> bool {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let get_field =
-        |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("").trim();
-    let pending_signals = u64::from_str_radix(get_field("ShdPnd:"), 16).unwrap_or(0);
+    let get_field = read_process_status(pid);
+    let pending_signals = u64::from_str_radix(&get_field("ShdPnd:"), 16).unwrap_or(0);
     let has_exited = get_field("State:").starts_with('Z') && get_field("Threads:") == "1";
     pending_signals & 1 << (Signal::KILL.as_raw() - 1) != 0 && !has_exited
+}
+
+/// Returns whether a signal has stopped process `pid`, and it is a child of `parent_pid`.
+pub(super) fn is_stopped_child(pid: u32, parent_pid: u32) -> bool {
+    let get_field = read_process_status(pid);
+    get_field("State:").starts_with('T') && get_field("PPid:") == parent_pid.to_string()
 }

@@ -22,7 +22,7 @@ use super::processes::{EXIT_ON_EOF_OPTION, build_command, describe_failure, spaw
 use super::socket::Connection;
 use super::{RELEASE_SIGNAL, get_supervisor_name};
 use crate::cluster::directory::ClusterDirectory;
-use crate::cluster::lock::{POLL_PERIOD, ProcessLock, terminate_holders};
+use crate::cluster::lock::{POLL_PERIOD, ProcessLock, is_stopped_child, terminate_holders};
 
 /// How long a supervisor that holds its lock may refuse connections, as it starts or exits.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -170,15 +170,26 @@ impl SupervisorClient {
         self.end_supervisors(&[Some(machine)])
     }
 
-    /// Replaces a passive supervisor of `machine` by a child of this process, so that the next node
+    /// Replaces a passive supervisor of `node` by a child of this process, so that the node
     /// inherits this process's limits, control group and debugger. Until the returned file is closed,
     /// no other command does the same.
-    pub(crate) fn replace_passive_supervisor(&self, machine: Scope) -> Result<File> {
+    ///
+    /// A supervisor with a paused child in `topology` stays: its exit would orphan that child's process
+    /// group, and the kernel would then send it SIGHUP and SIGCONT.
+    pub(crate) fn replace_passive_supervisor(
+        &self,
+        topology: &Topology,
+        node: NodeId,
+    ) -> Result<File> {
         let run_directory = File::open(self.directory.join("run"))?;
         run_directory.lock()?;
-        if let Some(scope) = self.find_scope(machine)?
-            && self.get_lock(scope).get_pid()?.is_some()
+        if let Some(scope) = self.find_scope(topology.get_machine(node))?
+            && let Some(pid) = self.get_lock(scope).get_pid()?
             && self.get_state(scope)?.is_some_and(|state| state.is_passive)
+            && !topology.nodes.keys().any(|node| {
+                let node_pid = self.directory.get_lock(node).get_pid().ok().flatten();
+                node_pid.is_some_and(|node_pid| is_stopped_child(node_pid, pid))
+            })
         {
             self.end_supervisors(&[scope])?;
             self.spawn_supervisor(scope, false)?;
