@@ -9,10 +9,15 @@ its standard input as an action, numbered from 0. It prints one JSON object a li
     {"event": "outcome", "id": 0, "status": "durable", "result": {...}}
     {"event": "details", "id": 0, "start_epoch": 7, "value_error": null}
     {"event": "stream", "action_id": 0, "status": "revoked", "result": null, "restored": 8}
+    {"event": "input", "id": 0, "number": 1}
+    {"event": "changes", "id": 0, "rows": {"0": 5}, "removed": ["1"], "all_rows": {"0": 5},
+     "messages": [], "has_gap": false, "error": null}
     {"event": "history_lost"}
     {"event": "closed", "code": "replaced"}
 
 `stream` is an event of the outcome stream; `result`, `outcome` and `details` are from the handle.
+The line `input {...}` sends an input. `subscribe {...}` has `name`, and may have `object`,
+`first_key` and `last_key`; `unsubscribe 5` ends the subscription of line 5.
 The line `forget 5` forgets the outcomes before that `action_id`.
 For the line `reread`, it waits for the outcome of the last action again, and prints
 `{"event": "reread", "status": "revoked", "has_result": false}`.

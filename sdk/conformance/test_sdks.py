@@ -26,7 +26,8 @@ class Player:
 
     def __init__(self, cluster: Cluster, language: str, cleanup: ExitStack) -> None:
         self._cluster, self._language, self._cleanup = cluster, language, cleanup
-        self.token = cluster.issue_token(cluster.take_character())
+        self.actor = cluster.take_character()
+        self.token = cluster.issue_token(self.actor)
         self.payee = cluster.take_character()
 
     def start_driver(self, **overrides: Any) -> Driver:

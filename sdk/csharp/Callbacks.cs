@@ -6,7 +6,7 @@ using System.Threading;
 namespace Worldcut
 {
     /// <summary>
-    /// Runs OnOutcome, OnSync and OnUpdate in order, on the synchronization context of its creator. The
+    /// Runs the game's callbacks in order, on the synchronization context of its creator. The
     /// connection never waits for that context, which in Unity runs once per frame, or not at all while a
     /// scene loads. Without a context, RunQueued runs them.
     /// </summary>
@@ -40,7 +40,11 @@ namespace Worldcut
         public void PostUpdate(string text) =>
             PostCallback(() => InvokeUnlessDisposed(options.OnUpdate, text), text.Length, startsBatch: false);
 
-        /// <summary>Cancels the calls of OnSync and OnUpdate that have not started. No outcome is dropped.</summary>
+        /// <summary>A subscription has at most one of these queued.</summary>
+        public void PostChanges(Action deliverChanges) =>
+            PostCallback(() => InvokeUnlessDisposed(deliver => deliver(), deliverChanges), 0, startsBatch: false);
+
+        /// <summary>Cancels the calls of OnSync, OnUpdate and OnChanges that have not started. No outcome is dropped.</summary>
         public void Dispose() => isDisposed = true;
 
         /// <summary>

@@ -17,9 +17,10 @@ namespace Worldcut
     public sealed class Client : IDisposable
     {
         private readonly ClientOptions options;
-        /// <summary>Also the lock for itself, outcomes, socket, stopReason, isPingDue and releasing hasOutput.</summary>
+        /// <summary>Also the lock for itself, outcomes, subscriptions, socket, stopReason, isPingDue and releasing hasOutput.</summary>
         private readonly Session session;
         private readonly OutcomeLog outcomes;
+        private readonly Subscriptions subscriptions;
         private readonly Callbacks callbacks;
         private readonly SemaphoreSlim hasOutput = new(0);
         private readonly CancellationTokenSource stopping = new();
@@ -42,7 +43,8 @@ namespace Worldcut
             timeouts = new Timeouts(options.SilenceTimeout.TotalMilliseconds);
             callbacks = new Callbacks(options);
             outcomes = new OutcomeLog(options.OnOutcome == null ? null : callbacks.PostOutcome);
-            session = new Session(options.ResubmitLost, affinity: options.Gateways.Count > 1, outcomes);
+            subscriptions = new Subscriptions(callbacks.PostChanges);
+            session = new Session(options.ResubmitLost, affinity: options.Gateways.Count > 1, outcomes, subscriptions);
             Closed = Task.Run(RunAsync);
         }
 
@@ -73,6 +75,41 @@ namespace Worldcut
             }
         }
 
+        /// <summary>Sends an input, which replaces any that is unsent. Returns the number that views echo.</summary>
+        /// <exception cref="ArgumentException">inputJson is not valid JSON, or has over 4 KiB.</exception>
+        /// <exception cref="ClientException">The client has stopped.</exception>
+        public long SendInput(string inputJson)
+        {
+            Json.CheckAction(inputJson);
+            lock (session)
+            {
+                if (stopReason != null) throw stopReason;
+                SignalOutput();
+                return session.SetInput(inputJson);
+            }
+        }
+
+        /// <summary>Starts a subscription.</summary>
+        /// <exception cref="ClientException">The client has stopped.</exception>
+        public Subscription Subscribe(SubscriptionOptions subscriptionOptions)
+        {
+            lock (session)
+            {
+                if (stopReason != null) throw stopReason;
+                SignalOutput();
+                return subscriptions.AddSubscription(subscriptionOptions, Unsubscribe);
+            }
+        }
+
+        private void Unsubscribe(long id)
+        {
+            lock (session)
+            {
+                subscriptions.RemoveSubscription(id);
+                SignalOutput();
+            }
+        }
+
         /// <summary>Frees the finished actions below actionId. OnOutcome gets no revision of them.</summary>
         public void ForgetOutcomesBefore(long actionId)
         {
@@ -93,6 +130,7 @@ namespace Worldcut
             {
                 reason = stopReason ??= reason;
                 session.Close();
+                subscriptions.Close();
             }
             callbacks.RunQueued();
             stopping.Cancel();
@@ -331,6 +369,9 @@ namespace Worldcut
                         session.HandleDurable(frame);
                         SignalOutput();
                         break;
+                    case "changes":
+                        subscriptions.HandleFrame(frame);
+                        break;
                     case "pong" when timeouts.IsKeepaliveDue(clock.ElapsedMilliseconds):
                         QueuePing();
                         break;
@@ -343,11 +384,8 @@ namespace Worldcut
                 }
             }
             if (error != null) throw error;
-            if (type == "update")
-            {
-                callbacks.PostUpdate(text);
-                callbacks.RunQueued();
-            }
+            if (type == "update") callbacks.PostUpdate(text);
+            if (type is "update" or "changes") callbacks.RunQueued();
             if (type == "affinity") FollowHint((string)frame["url"]!, (int)frame["location"]!, token);
             return type;
         }

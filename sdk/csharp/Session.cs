@@ -1,6 +1,7 @@
 #nullable enable
 using System;
 using System.Collections.Generic;
+using System.Text;
 using Newtonsoft.Json;
 using Newtonsoft.Json.Linq;
 
@@ -15,6 +16,7 @@ namespace Worldcut
         /// <summary>Half the gateway's limit on unacknowledged actions.</summary>
         private const int MaxSentActions = 8_192;
         private const int MaxUnfinishedActions = 16_384;
+        private const int MaxInputBytes = 4 << 10;
 
         private readonly bool resubmitLost;
         private readonly bool affinity;
@@ -22,6 +24,11 @@ namespace Worldcut
         private readonly Dictionary<long, ActionHandle> sent = new();
         private readonly LinkedList<ActionHandle> unsent = new();
         private readonly OutcomeLog outcomes;
+        private readonly Subscriptions subscriptions;
+        private long inputNumber;
+        /// <summary>The newest input. It is sent again after each sync, and runs only if the world lacks it.</summary>
+        private string? inputJson;
+        private bool isInputDue;
         private long nextActionId;
         private Sync? lastSync;
         private Guid id = Guid.NewGuid();
@@ -40,8 +47,18 @@ namespace Worldcut
         /// <summary>The lowest epoch that the cluster can be in, given the frames so far.</summary>
         private long earliestEpoch;
 
-        public Session(bool resubmitLost, bool affinity, OutcomeLog outcomes) =>
-            (this.resubmitLost, this.affinity, this.outcomes) = (resubmitLost, affinity, outcomes);
+        public Session(bool resubmitLost, bool affinity, OutcomeLog outcomes, Subscriptions subscriptions) =>
+            (this.resubmitLost, this.affinity, this.outcomes, this.subscriptions) = (resubmitLost, affinity, outcomes, subscriptions);
+
+        public long SetInput(string json)
+        {
+            if (Encoding.UTF8.GetByteCount(json) > MaxInputBytes)
+            {
+                throw new ArgumentException($"the input has over {MaxInputBytes} bytes");
+            }
+            (inputJson, isInputDue) = (json, true);
+            return ++inputNumber;
+        }
 
         public ActionHandle Submit(string json)
         {
@@ -77,10 +94,20 @@ namespace Worldcut
         /// <summary>Continues on the connection from before StartMove.</summary>
         public void CancelMove() => (generation, moveGeneration) = (moveGeneration, null);
 
-        /// <summary>Returns the next action frame, if one may be sent now.</summary>
-        public string? PollFrame()
+        /// <summary>Returns the next frame, if one may be sent now.</summary>
+        public string? PollFrame() =>
+            generation == null ? null : subscriptions.PollFrame(generation.Value) ?? PollAction() ?? PollInput();
+
+        private string? PollInput()
         {
-            if (generation == null || unsent.Count == 0 || sent.Count >= MaxSentActions) return null;
+            if (!isInputDue || inputJson == null) return null;
+            isInputDue = false;
+            return $"{{\"type\":\"input\",\"generation\":{generation},\"number\":{inputNumber},\"input\":{inputJson}}}";
+        }
+
+        private string? PollAction()
+        {
+            if (unsent.Count == 0 || sent.Count >= MaxSentActions) return null;
             var (action, seq) = (unsent.First!.Value, ackSeq + sent.Count + 1);
             unsent.RemoveFirst();
             sent.Add(seq, action);
@@ -114,6 +141,8 @@ namespace Worldcut
             else for (var index = missing.Count - 1; index >= 0; index--) unsent.AddFirst(missing[index]);
             generation = (long)frame["generation"]!;
             (resume, expiredResume) = ((string?)frame["resume"], null);
+            subscriptions.HandleSync();
+            isInputDue = true;
             var actor = (string)frame["actor"]!;
             var sync = new Sync { Generation = generation.Value, Actor = actor, Restored = restored };
             (sync.IsHistoryLost, isHistoryLost) = (isHistoryLost, false);
@@ -196,7 +225,8 @@ namespace Worldcut
                 action.Finish(isRevoked(seq, action) ? Status.Revoked : Status.Unknown, restored);
             }
             sent.Clear();
-            ackSeq = 0;
+            // The next session has no record of the input, and would run it again.
+            (ackSeq, inputJson) = (0, null);
         }
     }
 }

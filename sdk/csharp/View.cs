@@ -13,6 +13,8 @@ namespace Worldcut
         public const string UpdatePrefix = "{\"type\":\"update\"";
 
         private const int Keyframe = 0, Fragment = 2, LastFragment = 3;
+        /// <summary>Added to the type of a frame that has the number of the last input.</summary>
+        private const int InputFlag = 4;
         private const int FlagBits = 3;
         private const int FlagEntered = 1, FlagMoved = 2, FlagEdited = 4;
         private const int EditRemove = 0, EditReplace = 1;
@@ -24,12 +26,12 @@ namespace Worldcut
         private MemoryStream fragments = new();
 
         public bool HasPartialFrame => fragments.Length > 0;
-        public bool HasPartialKeyframe => HasPartialFrame && fragments.GetBuffer()[0] == Keyframe;
+        public bool HasPartialKeyframe => HasPartialFrame && fragments.GetBuffer()[0] % InputFlag == Keyframe;
 
         /// <summary>Returns an update as JSON text if message is or completes a frame.</summary>
         public string AddMessage(byte[] message)
         {
-            if (message[0] < Fragment) return ConvertToUpdate(message);
+            if (message[0] % InputFlag < Fragment) return ConvertToUpdate(message);
             fragments.Write(message, 1, message.Length - 1);
             if (message[0] != LastFragment) return "{\"type\":\"fragment\"}";
             var frame = fragments.ToArray();
@@ -43,12 +45,13 @@ namespace Worldcut
             // BinaryReader.ReadString reads the protocol's texts: a varint length, and UTF-8.
             using var reader = new BinaryReader(new MemoryStream(frame));
             var (frameType, tick) = (ReadVarint(reader), ReadVarint(reader));
-            if (frameType == Keyframe)
+            if (frameType % InputFlag == Keyframe)
             {
                 (generation, ownHandle) = (ReadVarint(reader), ReadVarint(reader));
                 (mapWidth, mapHeight) = (reader.ReadSingle(), reader.ReadSingle());
                 objects.Clear();
             }
+            var inputField = frameType >= InputFlag ? $",\"input\":{ReadVarint(reader)}" : "";
             ulong handle = 0;
             while (reader.BaseStream.Position < frame.Length)
             {
@@ -59,7 +62,7 @@ namespace Worldcut
             objects.TryGetValue(ownHandle, out var own);
             var ranked = objects.Values.OrderBy(other => RankObject(own!, other)).ThenBy(other => other.Id);
             var entries = string.Join(",", ranked.Select(other => other.EncodeJson()));
-            return $"{UpdatePrefix},\"generation\":{generation},\"tick\":{tick},\"objects\":[{entries}]}}";
+            return $"{UpdatePrefix},\"generation\":{generation},\"tick\":{tick}{inputField},\"objects\":[{entries}]}}";
         }
 
         private void ApplyRecord(ulong handle, ulong flags, BinaryReader reader)

@@ -1,5 +1,6 @@
 //! Runs the Rust SDK under the conformance suite; see `sdk/conformance/harness.py`.
 
+use std::collections::HashMap;
 use std::error::Error;
 
 use serde::Deserialize;
@@ -8,7 +9,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinHandle;
 use worldcut_client::{
     ActionHandle, ActionResult, Client, ClientError, ClientOptions, Event, Outcome, OutcomeEvent,
-    OutcomeStream,
+    OutcomeStream, Subscription,
 };
 
 #[derive(Deserialize)]
@@ -54,10 +55,24 @@ async fn report_outcomes(mut outcomes: OutcomeStream) {
 async fn submit_actions(client: &Client) -> Result<(), Box<dyn Error>> {
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     let mut last_task: Option<JoinHandle<ActionHandle>> = None;
+    let mut subscriptions = HashMap::new();
     for id in 0.. {
         let line = lines.next_line().await?.ok_or("standard input was closed")?;
-        if let Some(action_id) = line.strip_prefix("forget ") {
-            client.forget_outcomes_before(action_id.parse()?);
+        if let Some((command, argument)) =
+            line.split_once(' ').filter(|_| line.starts_with(char::is_lowercase))
+        {
+            match command {
+                "forget" => client.forget_outcomes_before(argument.parse()?),
+                "input" => {
+                    let number = client.send_input(&serde_json::from_str::<Value>(argument)?)?;
+                    println!("{}", json!({"event": "input", "id": id, "number": number}));
+                }
+                "subscribe" => {
+                    let subscription = client.subscribe(serde_json::from_str(argument)?);
+                    subscriptions.insert(id, tokio::spawn(report_changes(id, subscription)));
+                }
+                _ => subscriptions[&argument.parse()?].abort(),
+            }
             continue;
         }
         if line == "reread" {
@@ -72,6 +87,22 @@ async fn submit_actions(client: &Client) -> Result<(), Box<dyn Error>> {
         last_task = Some(tokio::spawn(follow_action(id, handle)));
     }
     Ok(())
+}
+
+async fn report_changes(id: u64, mut subscription: Subscription) {
+    while let Some(changes) = subscription.receive_changes().await {
+        let line = json!({
+            "event": "changes",
+            "id": id,
+            "rows": changes.rows,
+            "removed": Vec::from_iter(changes.removed.iter().map(u64::to_string)),
+            "all_rows": subscription.copy_rows(),
+            "messages": changes.messages,
+            "has_gap": changes.has_gap,
+            "error": changes.error.map(|error| error.code),
+        });
+        println!("{line}");
+    }
 }
 
 fn split_outcome(outcome: Outcome) -> (&'static str, Option<ActionResult>) {

@@ -8,8 +8,12 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::events::{EventReceiver, create_event_channel};
 use crate::handle::{ActionHandle, Notices, Progress};
-use crate::worker::{Command, Status, Worker};
-use crate::{ActionId, Event, GatewayError, Json, OutcomeEvent, ProtocolError};
+use crate::protocol::MAX_INPUT_BYTES;
+use crate::worker::{Command, NewestInput, Status, Worker};
+use crate::{
+    ActionId, Event, GatewayError, Json, OutcomeEvent, ProtocolError, Subscription,
+    SubscriptionOptions,
+};
 
 /// [`Client::submit`] waits while this many actions have no outcome.
 const MAX_UNFINISHED_ACTIONS: usize = 16_384;
@@ -77,6 +81,7 @@ pub struct Client {
     /// Each unfinished action holds a permit.
     capacity: Arc<Semaphore>,
     token: watch::Sender<String>,
+    input: Arc<Mutex<NewestInput>>,
     status: watch::Receiver<Status>,
     events: EventReceiver,
     notices: Notices,
@@ -94,7 +99,7 @@ impl Client {
         let (token, connect_timeout) =
             (watch::Sender::new(options.token.clone()), options.connect_timeout);
         let worker = Worker::new(options, token.subscribe(), command_receiver, event_sender);
-        let mut status = worker.subscribe_status();
+        let (mut status, input) = (worker.subscribe_status(), worker.input.clone());
         let (notices, next_action_id) = (worker.notices.clone(), Mutex::new(0));
         tokio::spawn(worker.run());
 
@@ -102,9 +107,16 @@ impl Client {
         _ = tokio::time::timeout(connect_timeout, settled).await;
         let first_status = status.borrow().clone();
         match first_status {
-            Status::Started => {
-                Ok(Self { commands, next_action_id, capacity, token, status, events, notices })
-            }
+            Status::Started => Ok(Self {
+                commands,
+                next_action_id,
+                capacity,
+                token,
+                input,
+                status,
+                events,
+                notices,
+            }),
             Status::Connecting { last_failure } => Err(ClientError::Unreachable(last_failure)),
             Status::Failed(error) => Err(error),
         }
@@ -128,6 +140,30 @@ impl Client {
             notices: self.notices.clone(),
             _commands: self.commands.clone(),
         })
+    }
+
+    /// Sends an input, which replaces any that is unsent. Returns the number by which views echo it.
+    pub fn send_input(&self, input: &impl Serialize) -> Result<u64, ClientError> {
+        let json = Json::from_value(input)
+            .map_err(|error| ClientError::InvalidAction(error.to_string()))?;
+        if json.as_str().len() > MAX_INPUT_BYTES {
+            let message = format!("the input has over {MAX_INPUT_BYTES} bytes");
+            return Err(ClientError::InvalidAction(message));
+        }
+        let mut newest = self.input.lock().expect("no holder of the lock panics");
+        // One command at a time is queued, however long the client is disconnected.
+        if newest.json.is_none() || self.commands.is_closed() {
+            self.commands.send(Command::TakeInput).map_err(|_| self.get_failure())?;
+        }
+        *newest = NewestInput { number: newest.number + 1, json: Some(json) };
+        Ok(newest.number)
+    }
+
+    /// Starts a subscription. Dropping the result ends it.
+    pub fn subscribe(&self, options: SubscriptionOptions) -> Subscription {
+        let (subscription, sender) = Subscription::create_pair();
+        _ = self.commands.send(Command::Subscribe(options, sender));
+        subscription
     }
 
     /// Returns a stream with the outcome of every action that is submitted after this call, and each

@@ -38,6 +38,7 @@ mod handle;
 mod outcomes;
 pub mod protocol;
 mod session;
+pub mod subscription;
 #[cfg(feature = "async")]
 pub mod tcp;
 #[cfg(feature = "async")]
@@ -53,3 +54,4 @@ pub use handle::ActionHandle;
 pub use outcomes::OutcomeEvent;
 pub use protocol::{ActionError, ActionResult, ErrorCode, GatewayError, Json};
 pub use session::{ActionId, Event, Outcome, ProtocolError, Session, SessionOptions};
+pub use subscription::{Changes, Subscription, SubscriptionOptions};

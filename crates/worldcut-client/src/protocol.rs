@@ -9,6 +9,8 @@ use serde::de::Error as _;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::subscription::{ChangesFrame, Subscribe, SubscriptionId};
+
 /// The deepest nesting of arrays and objects in a client frame, the frame itself included.
 pub const MAX_NESTING_DEPTH: usize = 32;
 
@@ -65,6 +67,15 @@ pub enum ClientFrame {
     Hello(Hello),
     /// Submits an action.
     Action(Action),
+    /// Sends an input.
+    Input(InputFrame),
+    /// Starts a subscription.
+    Subscribe(Box<Subscribe>),
+    /// Ends a subscription.
+    Unsubscribe {
+        /// That of the [`Subscribe`].
+        id: SubscriptionId,
+    },
     /// Asks for [`GatewayFrame::Pong`]. Browsers cannot send WebSocket pings.
     Ping,
 }
@@ -121,6 +132,20 @@ pub struct Action {
     pub action: Json,
 }
 
+/// The most bytes of JSON in an input.
+pub const MAX_INPUT_BYTES: usize = 4 << 10;
+
+/// A request to run one of the game's input handlers. It has no result, and a later one may overtake it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InputFrame {
+    /// The generation of the last [`SyncFrame`]. An input of another one is dropped.
+    pub generation: u32,
+    /// The input runs only if this is above that of every input that has run in the session.
+    pub number: u64,
+    /// An object with the input's `kind` and fields.
+    pub input: Json,
+}
+
 /// A frame from a gateway to a client.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -131,6 +156,8 @@ pub enum GatewayFrame {
     Result(ResultFrame),
     /// Makes results final.
     Durable(Durable),
+    /// Has rows or messages of a subscription.
+    Changes(Box<ChangesFrame>),
     /// Says why the gateway stops serving the connection.
     Error(GatewayError),
     /// Suggests another gateway.
@@ -280,6 +307,10 @@ impl ClientFrame {
 
     /// Ignores unknown fields. An unknown type is an error.
     pub fn decode(text: &str) -> serde_json::Result<Self> {
+        #[derive(Deserialize)]
+        struct Unsubscribe {
+            id: SubscriptionId,
+        }
         if exceeds_nesting_depth(text) {
             let message = format!("the frame is nested more than {MAX_NESTING_DEPTH} levels deep");
             return Err(serde_json::Error::custom(message));
@@ -288,7 +319,15 @@ impl ClientFrame {
             "hello" => serde_json::from_str(text).map(Self::Hello),
             "action" => serde_json::from_str(text).map(Self::Action),
             "ping" => Ok(Self::Ping),
-            other => Err(serde_json::Error::unknown_variant(other, &["hello", "action", "ping"])),
+            "input" => serde_json::from_str(text).map(Self::Input),
+            "subscribe" => serde_json::from_str(text).map(Self::Subscribe),
+            "unsubscribe" => {
+                serde_json::from_str(text).map(|Unsubscribe { id }| Self::Unsubscribe { id })
+            }
+            other => {
+                let types = &["hello", "action", "input", "subscribe", "unsubscribe", "ping"];
+                Err(serde_json::Error::unknown_variant(other, types))
+            }
         }
     }
 }
@@ -329,6 +368,7 @@ impl GatewayFrame {
             "result" => Self::Result(serde_json::from_slice(&frame)?),
             "durable" => Self::Durable(serde_json::from_slice(&frame)?),
             "error" => Self::Error(serde_json::from_slice(&frame)?),
+            "changes" => Self::Changes(serde_json::from_slice(&frame)?),
             "affinity" => Self::Affinity(serde_json::from_slice(&frame)?),
             "pong" => Self::Pong,
             "update" => Self::Update(frame.clone()),
@@ -418,6 +458,9 @@ mod tests {
             r#"{"type":"hello","token":"t","session":"abc","ack_seq":3,"resume":"r"}"#,
             r#"{"type":"action","generation":1,"seq":1,"ack_seq":0,"action":{"kind":"inspect"}}"#,
             r#"{"type":"hello","token":"t","session":"a","ack_seq":0,"affinity":true,"location":7}"#,
+            r#"{"type":"input","generation":1,"number":9,"input":{"kind":"move"}}"#,
+            r#"{"type":"subscribe","generation":1,"id":0,"name":"orders","object":"7","last_key":"9"}"#,
+            r#"{"type":"unsubscribe","id":0}"#,
             r#"{"type":"ping"}"#,
         ] {
             assert_eq!(ClientFrame::decode(text).unwrap().encode(), text);
@@ -434,6 +477,9 @@ mod tests {
             r#"{"type":"durable","snapshot":17,"seqs":[1]}"#,
             r#"{"type":"error","code":"session_expired","message":"m"}"#,
             r#"{"type":"affinity","url":"wss://a.example:7410","location":7}"#,
+            r#"{"type":"changes","id":0,"keyframe":true,"rows":{"0":100}}"#,
+            r#"{"type":"changes","id":0,"rows":{"1":null},"removed":["0"]}"#,
+            r#"{"type":"changes","id":1,"stream":"55","seq":3,"messages":["hello",null]}"#,
             r#"{"type":"pong"}"#,
             r#"{"tick":3,"type":"update"}"#,
         ] {

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use crate::outcomes::{Notice, OutcomeEvent, OutcomeLog};
 use crate::protocol::{
     Action, ActionResult, AffinityHint, ClientFrame, Durable, ErrorCode, GatewayError,
-    GatewayFrame, Hello, Json, ResultFrame, SyncFrame,
+    GatewayFrame, Hello, InputFrame, Json, ResultFrame, SyncFrame,
 };
+use crate::subscription::{Registry, Subscription, SubscriptionOptions};
 use crate::view::{Fragments, View, ViewError};
 
 /// The most actions that a session sends ahead of its acknowledgement: half the gateway's limit.
@@ -161,6 +162,11 @@ pub struct Session {
     events: VecDeque<Event>,
     /// Present if the outcome stream is enabled.
     outcomes: Option<OutcomeLog>,
+    pub(crate) subscriptions: Registry,
+    last_input_number: u64,
+    /// The newest input. It is sent again after each `sync`, and runs only if the world lacks it.
+    input: Option<Json>,
+    is_input_due: bool,
 }
 
 impl Session {
@@ -184,6 +190,10 @@ impl Session {
             unsent: VecDeque::new(),
             events: VecDeque::new(),
             outcomes: None,
+            subscriptions: Registry::default(),
+            last_input_number: 0,
+            input: None,
+            is_input_due: false,
         }
     }
 
@@ -227,6 +237,24 @@ impl Session {
         self.unsent.push_back((self.next_id, action));
         self.next_id += 1;
         self.next_id - 1
+    }
+
+    /// Replaces any unsent input, and returns the number by which views echo this one. Its JSON must
+    /// have at most [`crate::protocol::MAX_INPUT_BYTES`].
+    pub fn send_input(&mut self, input: Json) -> u64 {
+        self.set_input(self.last_input_number + 1, input);
+        self.last_input_number
+    }
+
+    pub(crate) fn set_input(&mut self, number: u64, input: Json) {
+        (self.last_input_number, self.input, self.is_input_due) = (number, Some(input), true);
+    }
+
+    /// Starts a subscription. Dropping the result ends it.
+    pub fn subscribe(&mut self, options: SubscriptionOptions) -> Subscription {
+        let (subscription, sender) = Subscription::create_pair();
+        self.subscriptions.add_subscription(options, sender);
+        subscription
     }
 
     /// Returns the number of actions from the oldest one without an outcome to the newest.
@@ -289,7 +317,20 @@ impl Session {
 
     /// Returns the next frame to send.
     pub fn poll_frame(&mut self) -> Option<ClientFrame> {
-        let generation = self.generation.filter(|_| self.sent.len() < MAX_SENT_ACTIONS)?;
+        let generation = self.generation?;
+        let frame = self.subscriptions.poll_frame(generation);
+        frame.or_else(|| self.poll_action(generation)).or_else(|| self.poll_input(generation))
+    }
+
+    fn poll_input(&mut self, generation: u32) -> Option<ClientFrame> {
+        let input = self.input.as_ref().filter(|_| std::mem::take(&mut self.is_input_due))?.clone();
+        Some(ClientFrame::Input(InputFrame { generation, number: self.last_input_number, input }))
+    }
+
+    fn poll_action(&mut self, generation: u32) -> Option<ClientFrame> {
+        if self.sent.len() >= MAX_SENT_ACTIONS {
+            return None;
+        }
         let (id, action) = self.unsent.pop_front()?;
         let frame = Action {
             generation,
@@ -314,6 +355,7 @@ impl Session {
 
     /// Finishes every action: the sent ones as unknown, and the others as lost.
     pub fn close(&mut self) {
+        self.subscriptions.close();
         self.restart();
         for (id, _) in std::mem::take(&mut self.unsent) {
             self.finish_action(id, Outcome::Lost, None);
@@ -354,6 +396,7 @@ impl Session {
                 let update = update.map(|(view, frame)| view.convert_to_update(&frame));
                 self.events.extend(update.transpose()?.map(Event::Update));
             }
+            GatewayFrame::Changes(frame) => self.subscriptions.handle_frame(*frame),
             GatewayFrame::Pong | GatewayFrame::Affinity(_) => {}
         }
         Ok(())
@@ -381,6 +424,8 @@ impl Session {
         self.remove_lost(next_seq)?;
         (self.generation, self.resume, self.expired_resume) =
             (Some(generation), Some(resume), None);
+        self.subscriptions.handle_sync();
+        self.is_input_due = true;
         self.events.push_back(Event::Synced { generation, restored });
         Ok(())
     }
@@ -487,7 +532,8 @@ impl Session {
                 self.finish_action(action.id, get_outcome(seq, &action), restored);
             }
         }
-        self.ack_seq = 0;
+        // The next session has no record of the input, and would run it again.
+        (self.ack_seq, self.input) = (0, None);
     }
 
     /// Continues under a new session id.

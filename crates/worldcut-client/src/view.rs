@@ -36,6 +36,25 @@ pub enum Header {
     },
 }
 
+/// Added to the first byte of a [`Header`] that the number of the player's last input follows.
+const INPUT_TYPE_FLAG: u8 = 4;
+
+impl Header {
+    /// Appends the header to `frame`, with the number of the last input that the view accounts for.
+    pub fn encode_into(&self, input_number: Option<u64>, frame: &mut Vec<u8>) {
+        let start = frame.len();
+        append_value(self, frame);
+        if let Some(number) = input_number {
+            frame[start] |= INPUT_TYPE_FLAG;
+            append_value(&number, frame);
+        }
+    }
+}
+
+fn append_value(value: &impl Serialize, frame: &mut Vec<u8>) {
+    postcard::to_extend(value, frame).expect("a Vec takes every write");
+}
+
 /// The values that are constant from one keyframe to the next.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Scope {
@@ -97,12 +116,12 @@ impl Fragments {
 
 /// Returns whether `frame` starts with a [`Header`] or is a fragment, as no JSON text does.
 pub fn is_view_frame(frame: &[u8]) -> bool {
-    matches!(frame.first(), Some(0..=LAST_FRAGMENT_TYPE))
+    matches!(frame.first(), Some(0..=5))
 }
 
 /// Returns whether `frame` is a view frame that needs no earlier one.
 pub fn is_keyframe(frame: &[u8]) -> bool {
-    frame.first() == Some(&0)
+    matches!(frame.first(), Some(&(0 | INPUT_TYPE_FLAG)))
 }
 
 /// Why a view frame cannot be applied.
@@ -138,6 +157,7 @@ pub enum ViewError {
 pub struct View {
     scope: Option<Scope>,
     tick: u64,
+    input_number: Option<u64>,
     /// In order of handle.
     objects: Vec<Object>,
 }
@@ -176,15 +196,18 @@ impl View {
     /// keyframe succeeds.
     pub fn apply_frame(&mut self, mut frame: &[u8]) -> Result<(), ViewError> {
         let previous_scope = self.scope.take();
-        let (tick, scope) = match read_value(&mut frame)? {
-            Header::Keyframe { tick, scope } => {
+        let type_error = ViewError::InvalidValue { remaining_bytes: frame.len() };
+        let (frame_type, tick): (u8, u64) = read_value(&mut frame)?;
+        let scope = match frame_type & !INPUT_TYPE_FLAG {
+            0 => {
                 self.objects.clear();
-                (tick, scope)
+                read_value(&mut frame)?
             }
-            Header::Difference { tick } => {
-                (tick, previous_scope.ok_or(ViewError::MissingKeyframe)?)
-            }
+            1 => previous_scope.ok_or(ViewError::MissingKeyframe)?,
+            _ => return Err(type_error),
         };
+        let has_input = frame_type & INPUT_TYPE_FLAG != 0;
+        self.input_number = has_input.then(|| read_value(&mut frame)).transpose()?;
         let (mut handle, sorted_count, mut has_removals) = (0u32, self.objects.len(), false);
         while !frame.is_empty() {
             let prefix: u32 = read_value(&mut frame)?;
@@ -202,6 +225,11 @@ impl View {
         }
         (self.tick, self.scope) = (tick, Some(scope));
         Ok(())
+    }
+
+    /// Returns the number of the player's last input that had run when the last frame was built.
+    pub fn get_input_number(&self) -> Option<u64> {
+        self.input_number
     }
 
     /// The objects that enter in this frame follow the first `sorted_count`, and removed ones stay.
@@ -263,9 +291,11 @@ impl View {
         ranked.sort_unstable_by_key(|(rank, _)| *rank);
 
         let tick = self.tick;
-        let mut update =
-            format!(r#"{{"type":"update","generation":{generation},"tick":{tick},"objects":["#)
-                .into_bytes();
+        let input = self.input_number.map(|it| format!(r#""input":{it},"#)).unwrap_or_default();
+        let mut update = format!(
+            r#"{{"type":"update","generation":{generation},"tick":{tick},{input}"objects":["#
+        )
+        .into_bytes();
         update.reserve_exact(ranked.iter().map(|(_, json)| json.len() + 1).sum::<usize>() + 2);
         for (_, json) in ranked {
             update.extend_from_slice(json);

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::Fuse;
@@ -17,12 +18,13 @@ use crate::events::EventSender;
 use crate::handle::{Notices, Progress};
 use crate::outcomes::Notice;
 use crate::protocol::{AffinityHint, ClientFrame, GatewayFrame};
+use crate::subscription::InboxSender;
 use crate::tcp::{WebSocket, connect_websocket};
 use crate::timeouts::{FrameKind, Timeouts};
 use crate::view::{FRAGMENT_TYPE, is_keyframe};
 use crate::{
     ActionId, ClientError, ClientOptions, Event, Json, Outcome, OutcomeEvent, Session,
-    SessionOptions,
+    SessionOptions, SubscriptionOptions,
 };
 
 /// How long a socket is still read after a write has failed.
@@ -30,9 +32,23 @@ const LAST_FRAME_TIMEOUT: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 8 << 10;
 
 pub(crate) enum Command {
-    Submit { action: Json, progress: watch::Sender<Progress>, permit: OwnedSemaphorePermit },
+    Submit {
+        action: Json,
+        progress: watch::Sender<Progress>,
+        permit: OwnedSemaphorePermit,
+    },
     SubscribeOutcomes(mpsc::UnboundedSender<OutcomeEvent>),
     ForgetOutcomesBefore(ActionId),
+    Subscribe(SubscriptionOptions, InboxSender),
+    /// [`Worker::input`] has a new value.
+    TakeInput,
+}
+
+#[derive(Default)]
+pub(crate) struct NewestInput {
+    pub number: u64,
+    /// `None` once the session has it.
+    pub json: Option<Json>,
 }
 
 #[derive(Clone)]
@@ -66,6 +82,7 @@ pub(crate) struct Worker {
     events: EventSender,
     outcome_streams: Vec<mpsc::UnboundedSender<OutcomeEvent>>,
     pub notices: Notices,
+    pub input: Arc<Mutex<NewestInput>>,
     status: watch::Sender<Status>,
     timeouts: Timeouts,
     start_time: Instant,
@@ -100,6 +117,7 @@ impl Worker {
             events,
             outcome_streams: Vec::new(),
             notices: Notices::default(),
+            input: Arc::default(),
             status: watch::Sender::new(Status::Connecting { last_failure }),
             start_time: Instant::now(),
             is_partial_keyframe: None,
@@ -270,6 +288,9 @@ impl Worker {
     fn record_frame(&mut self, frame: &GatewayFrame) {
         let byte_count = match frame {
             GatewayFrame::View(bytes) | GatewayFrame::Update(bytes) => bytes.len(),
+            GatewayFrame::Changes(it) => {
+                it.rows.iter().chain(&it.messages).map(|it| it.as_str().len()).sum()
+            }
             GatewayFrame::Result(it) => it.result.value.as_ref().map_or(0, |it| it.as_str().len()),
             _ => 0,
         };
@@ -320,6 +341,15 @@ impl Worker {
                 self.outcome_streams.push(stream);
             }
             Command::ForgetOutcomesBefore(id) => self.session.forget_outcomes_before(id),
+            Command::Subscribe(options, sender) => {
+                self.session.subscriptions.add_subscription(options, sender);
+            }
+            Command::TakeInput => {
+                let mut newest = self.input.lock().expect("no holder of the lock panics");
+                if let Some(json) = newest.json.take() {
+                    self.session.set_input(newest.number, json);
+                }
+            }
         }
     }
 

@@ -1,17 +1,21 @@
 //! The players: each drives a real [`Session`] over simulated WebSocket connections.
 
+mod subscriber;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_client::protocol::{ClientFrame, GatewayFrame};
-use worldcut_client::{Session, SessionOptions};
+use worldcut_client::{ErrorCode, Event as SessionEvent, GatewayError, Session, SessionOptions};
 use worldcut_core::gateway::{Identity, Input, Output, SocketId};
-use worldcut_protocol::ids::{Incarnation, NodeId, Role};
+use worldcut_protocol::ids::{Incarnation, NodeId, Role, ShardId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::session::Principal;
 
-use crate::check::{Checker, Origin, Violation};
+pub use self::subscriber::Sightings;
+use self::subscriber::Subscriber;
+use crate::check::{Checker, Origin, Snapshot, Violation};
 use crate::cluster::{Cluster, NodeEvent, ProcessEvent};
 use crate::game::{ActionIndex, Operation};
 use crate::plan::Plan;
@@ -52,6 +56,8 @@ struct Socket {
 
 struct Player {
     session: Session,
+    /// Present if the plan has subscriptions.
+    subscriber: Option<Subscriber>,
     socket: Option<SocketId>,
     /// The history's index of each action that the session has numbered.
     actions: Vec<ActionIndex>,
@@ -76,8 +82,13 @@ impl Clients {
                 .queue
                 .schedule_event(RECONNECT_DELAY, Event::Client(ClientEvent::Connect { player }));
             let (token, session_id) = (String::new(), format!("s{player}"));
+            let mut session =
+                Session::new(SessionOptions { token, session_id, resubmit_lost: false });
             Player {
-                session: Session::new(SessionOptions { token, session_id, resubmit_lost: false }),
+                subscriber: plan
+                    .has_subscriptions
+                    .then(|| Subscriber::new(&plan, player, &mut session)),
+                session,
                 socket: None,
                 actions: Vec::new(),
                 sent_count: 0,
@@ -134,6 +145,33 @@ impl Clients {
         self.players[player].session.submit_action(operation.encode_action(index));
         self.send_actions(player, cluster, checker);
         index
+    }
+
+    /// Does nothing unless the plan has subscriptions. The input migrates the player to `shard`.
+    pub fn send_player_input(
+        &mut self,
+        player: usize,
+        shard: Option<ShardId>,
+        cluster: &mut Cluster,
+        checker: &mut Checker,
+    ) {
+        if let Player { session, subscriber: Some(subscriber), .. } = &mut self.players[player] {
+            subscriber.send_input(session, shard);
+            self.send_actions(player, cluster, checker);
+        }
+    }
+
+    pub fn get_sightings(&self, player: usize) -> &Sightings {
+        &self.players[player].subscriber.as_ref().expect("the plan has subscriptions").sightings
+    }
+
+    /// Describes a subscription or an input that differs from `snapshot`, which is at rest.
+    pub fn find_outdated_subscriber(&self, snapshot: &Snapshot) -> Option<String> {
+        let watched = self.plan.list_players().skip(1).chain([self.plan.get_player(0)]);
+        let mut pairs = self.players.iter().zip(watched);
+        pairs.find_map(|(player, watched)| {
+            player.subscriber.as_ref()?.find_difference(watched, snapshot)
+        })
     }
 
     /// Reconnects, and stalls what is in transit on the old connection for `delay`.
@@ -255,11 +293,7 @@ impl Clients {
         let id = self.players[player].socket.expect("a session sends only while it is connected");
         let identity =
             Identity { actor: self.plan.get_player(player), principal: Principal::Player };
-        let input = match frame {
-            ClientFrame::Hello(hello) => Input::Hello(identity, hello),
-            ClientFrame::Action(action) => Input::Action(action),
-            ClientFrame::Ping => Input::Ping,
-        };
+        let input = Input::from_frame(frame).unwrap_or_else(|hello| Input::Hello(identity, *hello));
         self.send_input(id, input, cluster);
     }
 
@@ -268,9 +302,11 @@ impl Clients {
             && let Some(id) = player.socket
             && let Some(frame) = player.session.poll_frame()
         {
-            let origin = self.sockets[id.0 as usize].origin;
-            checker.history.record_send(player.actions[player.sent_count], origin);
-            player.sent_count += 1;
+            if let ClientFrame::Action(_) = frame {
+                let origin = self.sockets[id.0 as usize].origin;
+                checker.history.record_send(player.actions[player.sent_count], origin);
+                player.sent_count += 1;
+            }
             self.send_frame(index, frame, cluster);
         }
     }
@@ -294,12 +330,27 @@ impl Clients {
             return Ok(());
         };
         let mut is_closed = matches!(frame, GatewayFrame::Error(_));
+        let mut has_new_session = false;
         if let Err(error) = player.session.handle_frame(frame) {
             checker.history.check_protocol_error(index, &error)?;
-            is_closed = true;
+            (is_closed, has_new_session) = (true, true);
         }
         while let Some(event) = player.session.poll_event() {
+            has_new_session |= matches!(
+                event,
+                SessionEvent::Synced { restored: Some(_), .. }
+                    | SessionEvent::Error(GatewayError { code: ErrorCode::SessionExpired, .. })
+            );
             checker.check_client_event(index, gateway, &player.actions, event)?;
+        }
+        if let Some(subscriber) = &mut player.subscriber {
+            for action in subscriber.read_changes()? {
+                checker.history.record_observation(index, gateway, action);
+            }
+            // A new session drops the last input, which must have run in the end.
+            if has_new_session {
+                subscriber.send_input(&mut player.session, None);
+            }
         }
         match is_closed {
             true => self.abandon_connection(index, Duration::ZERO, cluster),

@@ -32,6 +32,9 @@ struct Arguments {
     /// Starts the random faults only after each loss of a machine, and lets the managers never block.
     #[arg(long, global = true)]
     faults_after_losses: bool,
+    /// Gives the players of every seed inputs, a topic and subscriptions.
+    #[arg(long, global = true)]
+    subscriptions: bool,
     /// Gives every seed routers.
     #[arg(long, global = true)]
     routers: bool,
@@ -56,6 +59,7 @@ impl Arguments {
         if self.routers || self.server_count.is_some() {
             plan = plan.with_routers();
         }
+        plan.has_subscriptions = self.subscriptions;
         plan.has_faults_only_after_losses = self.faults_after_losses;
         if self.machine_losses { plan.with_machine_losses() } else { plan }
     }

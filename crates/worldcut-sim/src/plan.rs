@@ -28,6 +28,9 @@ pub struct Plan {
     pub canvas_bytes: usize,
     /// Whether replicas cross borders and clients get updates. That traffic forces cuts too.
     pub has_views: bool,
+    /// Whether each player sends inputs, and subscribes to its assets, a topic and another player's rows.
+    /// Inputs must run in order, messages arrive once, and all rows end as in the last snapshot.
+    pub has_subscriptions: bool,
     /// The messages that each shard sends to other shards on every tick, without any action.
     pub credits_per_tick: u32,
     /// If the game allows lazy loading, how long each shard has only the cold rows of its misses.
@@ -82,6 +85,7 @@ impl Plan {
             player_count: 4,
             canvas_bytes: 600,
             has_views: true,
+            has_subscriptions: false,
             credits_per_tick: 0,
             stream_delay: None,
             settings: build_direct_settings(),
@@ -126,6 +130,7 @@ impl Plan {
             player_count: random.choose_one(&[2, 3, 4, 6]),
             canvas_bytes: canvas_bytes.expect("the weights are positive"),
             has_views: random.draw_bool(0.3),
+            has_subscriptions: false,
             credits_per_tick: 0,
             stream_delay: None,
             settings: draw_settings(random),

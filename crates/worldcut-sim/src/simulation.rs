@@ -9,14 +9,14 @@ use foldhash::fast::{FixedState, FoldHasher};
 use worldcut_client::Outcome;
 use worldcut_protocol::codec;
 use worldcut_protocol::disk::MemoryDisk;
-use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState, ClusterStatus};
 
 use crate::check::{Check, Checker, Snapshot, Violation, ensure};
-use crate::clients::{ClientEvent, Clients};
+use crate::clients::{ClientEvent, Clients, Sightings};
 use crate::cluster::{Cluster, NodeEvent, Outputs};
 use crate::faults::{Fault, FaultGenerator, FaultKind};
 use crate::game::{ActionIndex, Operation};
@@ -197,6 +197,7 @@ impl Simulation {
         for player in 0..self.plan.player_count {
             self.set_player_online(player, true);
             self.submit_action(player, Operation::Loot { amount: 1 });
+            self.send_input(player, None);
         }
         let mut deadline = self.get_time() + LIVENESS_TIMEOUT;
         while let Some(work) = self.find_unfinished_work() {
@@ -231,6 +232,9 @@ impl Simulation {
         let (placement, snapshot) = (self.get_placement(), self.get_newest_snapshot());
         if snapshot.generation < placement.generation || snapshot.unfinished_count > 0 {
             return Some(format!("the world has not come to rest: {snapshot:?}"));
+        }
+        if let difference @ Some(_) = self.clients.find_outdated_subscriber(snapshot) {
+            return difference;
         }
         for store in placement.topology.list_nodes(Role::Store) {
             if let Some(name) = self.checker.lost_files.find_unrepaired_file(store, &self.cluster) {
@@ -314,6 +318,17 @@ impl Simulation {
 
     pub fn submit_action(&mut self, player: usize, operation: Operation) -> ActionIndex {
         self.clients.submit_action(player, operation, &mut self.cluster, &mut self.checker)
+    }
+
+    /// Sends an input that migrates `player` to `shard`, if the plan has subscriptions.
+    pub fn send_input(&mut self, player: usize, shard: Option<ShardId>) {
+        self.clients.send_player_input(player, shard, &mut self.cluster, &mut self.checker);
+    }
+
+    /// # Panics
+    /// Unless the plan has subscriptions.
+    pub fn get_sightings(&self, player: usize) -> &Sightings {
+        self.clients.get_sightings(player)
     }
 
     pub fn set_player_online(&mut self, player: usize, is_online: bool) {
@@ -420,6 +435,10 @@ impl Simulation {
                 // Disasters last long enough for a backlog that would outlast the liveness timeout.
                 if !self.faults.is_transient_only || !self.clients.has_backlog(player) {
                     self.submit_action(player, operation);
+                }
+                if self.plan.has_subscriptions {
+                    let (player, shard) = self.workload.draw_input();
+                    self.send_input(player, shard);
                 }
                 self.cluster.queue.schedule_event(self.get_time() + gap, Event::ActionTimer);
             }

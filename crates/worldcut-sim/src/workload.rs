@@ -57,6 +57,12 @@ impl Workload {
         (player, self.draw_operation(chests), self.random.draw_duration(gap_limit))
     }
 
+    /// Returns a player, and the shard to which its input migrates it, if any.
+    pub fn draw_input(&mut self) -> (usize, Option<ShardId>) {
+        let player = self.random.draw_index(self.plan.player_count);
+        (player, self.random.draw_bool(0.1).then(|| self.draw_shard()))
+    }
+
     fn draw_operation(&mut self, chests: &[ObjectId]) -> Operation {
         let kind = self.random.choose_weighted(&self.plan.operation_weights);
         let (to, amount) = (self.draw_player(), self.random.draw_between(1, 1_000));

@@ -2,6 +2,7 @@
 
 #nullable enable
 using System;
+using System.Collections.Generic;
 using System.Linq;
 using System.Text.Json;
 using System.Text.Json.Nodes;
@@ -50,6 +51,7 @@ void SubmitLines(Client client)
 {
     // The tasks are stored at the submission, so `reread` shows that they follow a revocation.
     (ActionHandle Handle, Task<ActionResult?> Result, Task<Outcome> Outcome) last = (null!, null!, null!);
+    var subscriptions = new Dictionary<int, Subscription>();
     for (var id = 0; Console.ReadLine() is string line; id++)
     {
         try
@@ -63,6 +65,9 @@ void SubmitLines(Client client)
             });
             else if (line == "block") mayRecord.Reset();
             else if (line == "unblock") mayRecord.Set();
+            else if (line.StartsWith("input ")) Report(new { @event = "input", id, number = client.SendInput(line[6..]) });
+            else if (line.StartsWith("subscribe ")) subscriptions[id] = Subscribe(client, id, JsonNode.Parse(line[10..])!);
+            else if (line.StartsWith("unsubscribe ")) subscriptions[int.Parse(line[12..])].Dispose();
             else if (line.StartsWith("forget ")) client.ForgetOutcomesBefore(long.Parse(line.Split(' ')[1]));
             else
             {
@@ -76,6 +81,34 @@ void SubmitLines(Client client)
             Report(new { @event = "rejected", id });
         }
     }
+}
+
+Subscription Subscribe(Client client, int id, JsonNode fields)
+{
+    static object ParseRows(IReadOnlyDictionary<ulong, string> rows) =>
+        rows.ToDictionary(row => row.Key, row => JsonNode.Parse(row.Value));
+
+    // Without a context, the first callback can precede the return of Subscribe.
+    var source = new TaskCompletionSource<Subscription>();
+    source.SetResult(client.Subscribe(new SubscriptionOptions
+    {
+        Name = (string)fields["name"]!,
+        Object = (string?)fields["object"],
+        FirstKey = (ulong?)fields["first_key"] ?? 0,
+        LastKey = (ulong?)fields["last_key"] ?? ulong.MaxValue,
+        OnChanges = changes => ReportCallback(new
+        {
+            @event = "changes",
+            id,
+            rows = ParseRows(changes.Rows),
+            removed = changes.Removed.Select(key => $"{key}"),
+            messages = changes.Messages.Select(json => JsonNode.Parse(json)),
+            has_gap = changes.HasGap,
+            all_rows = ParseRows(source.Task.Result.Rows),
+            error = changes.ErrorCode,
+        }),
+    }));
+    return source.Task.Result;
 }
 
 void ReportCallback(object line)

@@ -17,6 +17,15 @@ async function followAction(id, handle) {
   report("details", { id, start_epoch, value_error: value_error?.code ?? null });
 }
 
+function subscribe(client, id, { name, object, first_key: firstKey, last_key: lastKey }) {
+  const onChanges = (changes) => {
+    const all_rows = Object.fromEntries(subscription.rows);
+    report("changes", { id, ...changes, all_rows, error: changes.error?.code ?? null });
+  };
+  const subscription = client.subscribe({ name, object, firstKey, lastKey, onChanges });
+  return subscription;
+}
+
 const { gateways, token, resubmit_lost } = JSON.parse(process.argv[2]);
 try {
   const client = await Client.connect({
@@ -33,10 +42,17 @@ try {
   });
   client.closed.then(({ code }) => report("closed", { code }));
   let [id, last] = [0, undefined];
+  const subscriptions = new Map();
   for await (const line of createInterface({ input: process.stdin })) {
     if (line === "reread") {
       const { status } = await last.outcome;
       report("reread", { status, has_result: (await last.result) !== undefined });
+    } else if (line.startsWith("input ")) {
+      report("input", { id, number: client.sendInput(JSON.parse(line.slice(6))) });
+    } else if (line.startsWith("subscribe ")) {
+      subscriptions.set(id, subscribe(client, id, JSON.parse(line.slice(10))));
+    } else if (line.startsWith("unsubscribe ")) {
+      subscriptions.get(Number(line.split(" ")[1])).close();
     } else if (line.startsWith("forget ")) {
       client.forgetOutcomesBefore(Number(line.split(" ")[1]));
     } else {

@@ -4,8 +4,18 @@ import asyncio
 import itertools
 import json
 import sys
+from typing import Any
 
-from worldcut import ActionHandle, ActionResult, Client, ClientError, OutcomeEvent, Sync
+from worldcut import (
+    ActionHandle,
+    ActionResult,
+    Changes,
+    Client,
+    ClientError,
+    OutcomeEvent,
+    Subscription,
+    Sync,
+)
 
 
 def report(event: str, **fields: object) -> None:
@@ -41,6 +51,17 @@ def report_sync(sync: Sync) -> None:
     report("sync", generation=sync.generation, restored=sync.restored)
 
 
+def subscribe(client: Client, line_id: int, options: dict[str, Any]) -> Subscription:
+    def report_changes(changes: Changes) -> None:
+        removed, error = list(map(str, changes.removed)), changes.error and changes.error.code
+        fields = vars(changes) | {"removed": removed, "error": error}
+        report("changes", id=line_id, all_rows=subscription.rows, **fields)
+
+    options["object_id"] = options.pop("object", None)
+    subscription = client.subscribe(on_changes=report_changes, **options)
+    return subscription
+
+
 async def report_closure(client: Client) -> None:
     report("closed", code=(await client.wait_closed()).code)
 
@@ -57,10 +78,20 @@ async def main() -> None:
             async with client:
                 tasks.create_task(report_closure(client))
                 action_ids = itertools.count()
+                subscriptions = {}
                 while line := await asyncio.to_thread(sys.stdin.readline):
                     action_id = next(action_ids)
-                    if line.startswith("forget "):
-                        client.forget_outcomes_before(int(line.split()[1]))
+                    command, _, argument = line.partition(" ")
+                    if command == "forget":
+                        client.forget_outcomes_before(int(argument))
+                    elif command == "input":
+                        number = client.send_input(json.loads(argument))
+                        report("input", id=action_id, number=number)
+                    elif command == "subscribe":
+                        subscription = subscribe(client, action_id, json.loads(argument))
+                        subscriptions[action_id] = subscription
+                    elif command == "unsubscribe":
+                        subscriptions[int(argument)].close()
                     elif line.strip() != "reread":
                         handle = client.submit(json.loads(line))
                         tasks.create_task(follow_action(action_id, handle))

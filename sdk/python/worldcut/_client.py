@@ -16,6 +16,7 @@ from websockets.uri import parse_uri
 from ._json import decode_json
 from ._outcomes import OutcomeEvent, OutcomeLog
 from ._session import ActionHandle, Session, Sync
+from ._subscriptions import Changes, Subscription, Subscriptions
 from ._timeouts import Timeouts
 from ._view import View
 
@@ -97,13 +98,15 @@ class Client:
         self._on_sync = on_sync
         self._on_update = on_update
         self._outcomes = OutcomeLog(on_outcome)
-        self._session = Session(resubmit_lost, affinity=len(gateways) > 1, outcomes=self._outcomes)
+        self._has_output = asyncio.Event()
+        self._subscriptions = Subscriptions(self._has_output.set)
+        affinity = len(gateways) > 1
+        self._session = Session(resubmit_lost, affinity, self._outcomes, self._subscriptions)
         self._view = View()
         # The URL and `location` of each hint to follow.
         self._hints: asyncio.Queue[tuple[str, int]] = asyncio.Queue()
         self._timeouts = Timeouts(silence_timeout_s)
         self._decode_time_s = 0.0
-        self._has_output = asyncio.Event()
         self._is_ping_due = False
         self._has_started = asyncio.Event()
         self._has_stopped = asyncio.Event()
@@ -143,6 +146,42 @@ class Client:
         self._has_output.set()
         return self._session.submit(action)
 
+    def send_input(self, fields: Mapping[str, Any]) -> int:
+        """Sends an input, which replaces any that is unsent. Returns the number that views echo.
+
+        Raises:
+            ClientError: The client has stopped.
+            ValueError: The JSON has over 4 KiB.
+        """
+        if self._has_stopped.is_set():
+            raise self._error
+        self._has_output.set()
+        return self._session.set_input(fields)
+
+    def subscribe(
+        self,
+        name: str,
+        on_changes: Callable[[Changes], object],
+        *,
+        object_id: str | None = None,
+        first_key: int | None = None,
+        last_key: int | None = None,
+    ) -> Subscription:
+        """Starts a subscription. Raises ClientError if the client has stopped.
+
+        Args:
+            name: `balances`, `items`, or a name that the game has registered.
+            on_changes: Its first call has all the rows, and comes even if there are none.
+            object_id: By default the client's own actor.
+            first_key: The lowest key of the rows.
+            last_key: The highest key of the rows.
+        """
+        if self._has_stopped.is_set():
+            raise self._error
+        numbers = {"object": object_id, "first_key": first_key, "last_key": last_key}
+        fields = {key: str(it) for key, it in numbers.items() if it is not None}
+        return self._subscriptions.add_subscription({"name": name, **fields}, on_changes)
+
     def forget_outcomes_before(self, action_id: int) -> None:
         """Frees the finished actions below `action_id`. `on_outcome` gets no revision of them."""
         self._outcomes.forget_outcomes_before(action_id)
@@ -154,6 +193,7 @@ class Client:
 
     def _handle_stop(self, task: asyncio.Task[None]) -> None:
         self._session.close()
+        self._subscriptions.close()
         self._has_started.set()
         self._has_stopped.set()
         if not task.cancelled():
@@ -316,6 +356,8 @@ class Client:
                 self._queue_ping()
             case "update" if self._on_update:
                 call_soon(self._on_update, frame)
+            case "changes":
+                self._subscriptions.handle_frame(frame)
             case "affinity":
                 self._handle_hint(frame["url"], frame["location"])
             case "error":

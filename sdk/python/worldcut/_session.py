@@ -11,10 +11,12 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from ._outcomes import ActionError, ActionResult, Outcome, OutcomeLog, Status
+from ._subscriptions import Subscriptions
 
 # The most actions sent ahead of the acknowledgement: half the gateway's limit.
 MAX_SENT_ACTIONS = 8_192
 MAX_UNFINISHED_ACTIONS = 16_384
+MAX_INPUT_BYTES = 4 << 10
 
 
 @dataclass(frozen=True)
@@ -90,10 +92,23 @@ class ActionHandle:
         return self._action.get_current_outcome()
 
 
+def _encode_fields(fields: Mapping[str, Any]) -> str:
+    text = json.dumps(dict(fields), allow_nan=False, ensure_ascii=False, separators=(",", ":"))
+    # Only a lone surrogate has no UTF-8, and its escape in Python is also that of JSON.
+    return text.encode(errors="backslashreplace").decode()
+
+
 class Session:
     """Numbers one actor's actions and tracks each to its outcome, across connections."""
 
-    def __init__(self, resubmit_lost: bool, affinity: bool, outcomes: OutcomeLog) -> None:
+    def __init__(
+        self,
+        resubmit_lost: bool,
+        affinity: bool,
+        outcomes: OutcomeLog,
+        subscriptions: Subscriptions,
+    ) -> None:
+        self._subscriptions = subscriptions
         self._outcomes = outcomes
         self._action_ids = itertools.count()
         self._affinity = affinity
@@ -117,15 +132,25 @@ class Session:
         # By `seq`, from `_ack_seq + 1` on.
         self._sent: dict[int, _Action] = {}
         self._unsent: deque[_Action] = deque()
+        self._input_number = 0
+        # The newest input. It is sent again after each `sync`, and runs only if the world lacks it.
+        self._input_text: str | None = None
+        self._is_input_due = False
 
     def submit(self, action: Mapping[str, Any]) -> ActionHandle:
         if len(self._sent) + len(self._unsent) >= MAX_UNFINISHED_ACTIONS:
             raise asyncio.QueueFull(f"the session has {MAX_UNFINISHED_ACTIONS} unfinished actions")
-        text = json.dumps(dict(action), allow_nan=False, ensure_ascii=False, separators=(",", ":"))
-        # Only a lone surrogate has no UTF-8, and its escape in Python is also that of JSON.
-        text = text.encode(errors="backslashreplace").decode()
+        text = _encode_fields(action)
         self._unsent.append(_Action(next(self._action_ids), text, self._outcomes))
         return ActionHandle(self._unsent[-1])
+
+    def set_input(self, fields: Mapping[str, Any]) -> int:
+        text = _encode_fields(fields)
+        if len(text.encode()) > MAX_INPUT_BYTES:
+            raise ValueError(f"the input has over {MAX_INPUT_BYTES} bytes")
+        self._input_text, self._is_input_due = text, True
+        self._input_number += 1
+        return self._input_number
 
     def start_connection(self, token: str, location: int | None = None) -> str:
         """Holds actions back until the next `sync`, and returns the `hello` frame."""
@@ -147,8 +172,21 @@ class Session:
         self._generation, self._move_generation = self._move_generation, None
 
     def poll_frame(self) -> str | None:
-        """Returns the next action frame, if one may be sent now."""
-        if self._generation is None or not self._unsent or len(self._sent) >= MAX_SENT_ACTIONS:
+        """Returns the next frame, if one may be sent now."""
+        if self._generation is None:
+            return None
+        frame = self._subscriptions.poll_frame(self._generation)
+        return frame or self._poll_action() or self._poll_input()
+
+    def _poll_input(self) -> str | None:
+        if not self._is_input_due or self._input_text is None:
+            return None
+        self._is_input_due = False
+        numbers = f'"generation":{self._generation},"number":{self._input_number}'
+        return f'{{"type":"input",{numbers},"input":{self._input_text}}}'
+
+    def _poll_action(self) -> str | None:
+        if not self._unsent or len(self._sent) >= MAX_SENT_ACTIONS:
             return None
         seq = self._ack_seq + len(self._sent) + 1
         action = self._sent[seq] = self._unsent.popleft()
@@ -180,6 +218,8 @@ class Session:
                 action.finish(Status.LOST)
         self._generation, self._resume = frame["generation"], frame["resume"]
         self._expired_resume = None
+        self._subscriptions.handle_sync()
+        self._is_input_due = True
         self._last_sync = Sync(frame["generation"], frame["actor"], restored, history_lost)
         return self._last_sync
 
@@ -239,3 +279,5 @@ class Session:
             action.finish(Status.REVOKED if is_revoked(seq, action) else Status.UNKNOWN, restored)
         self._sent.clear()
         self._ack_seq = 0
+        # The next session has no record of the input, and would run it again.
+        self._input_text = None

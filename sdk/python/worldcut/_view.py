@@ -8,6 +8,8 @@ from typing import Any
 from ._json import decode_json
 
 KEYFRAME, FRAGMENT, LAST_FRAGMENT = 0, 2, 3
+# Added to the type of a frame that has the number of the last input.
+INPUT_FLAG = 4
 FLAG_BITS = 3
 FLAG_ENTERED, FLAG_MOVED, FLAG_EDITED = 1, 2, 4
 EDIT_REMOVE, EDIT_REPLACE = 0, 1
@@ -81,11 +83,14 @@ class View:
         self.fragments: list[bytes] = []
 
     def has_partial_keyframe(self) -> bool:
-        return bool(self.fragments) and self.fragments[0].startswith(bytes([KEYFRAME]))
+        return bool(self.fragments) and self.fragments[0][:1] in (
+            bytes([KEYFRAME]),
+            bytes([INPUT_FLAG]),
+        )
 
     def add_message(self, message: bytes) -> dict[str, Any]:
         """Returns an `update` if `message` is or completes a frame."""
-        if message[0] < FRAGMENT:
+        if message[0] % INPUT_FLAG < FRAGMENT:
             return self._convert_to_update(message)
         self.fragments.append(message[1:])
         if message[0] != LAST_FRAGMENT:
@@ -97,17 +102,20 @@ class View:
         """Applies `frame`, and returns the whole view."""
         reader = Reader(frame)
         frame_type, tick = reader.read_varint(), reader.read_varint()
-        if frame_type == KEYFRAME:
+        if frame_type % INPUT_FLAG == KEYFRAME:
             self._generation, self._own_handle = reader.read_varint(), reader.read_varint()
             self._map_size = struct.unpack("<2f", reader.read(8))
             self._objects.clear()
+        update = {"type": "update", "generation": self._generation, "tick": tick}
+        if frame_type >= INPUT_FLAG:
+            update["input"] = reader.read_varint()
         handle = 0
         while reader.tell() < len(frame):
             gap, flags = divmod(reader.read_varint(), 1 << FLAG_BITS)
             handle += gap
             self._apply_record(handle, flags, reader)
         objects = [it.build_entry() for it in sorted(self._objects.values(), key=self._rank_object)]
-        return {"type": "update", "generation": self._generation, "tick": tick, "objects": objects}
+        return update | {"objects": objects}
 
     def _apply_record(self, handle: int, flags: int, reader: Reader) -> None:
         if flags & FLAG_ENTERED:

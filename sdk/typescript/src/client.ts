@@ -3,11 +3,18 @@
 import { type ActionResult, type OutcomeEvent, OutcomeLog } from "./outcomes.js";
 import { type ActionHandle, Session, type Sync } from "./session.js";
 import { createSocket, discardSocket, loadSocketClass } from "./socket.js";
+import {
+  type ChangesFrame,
+  type Subscription,
+  type SubscriptionOptions,
+  Subscriptions,
+} from "./subscriptions.js";
 import { Timeouts } from "./timeouts.js";
 import { View } from "./view.js";
 
 export type { ActionResult, Outcome, OutcomeEvent } from "./outcomes.js";
 export type { ActionHandle, Sync } from "./session.js";
+export type { Changes, Subscription, SubscriptionOptions } from "./subscriptions.js";
 
 /** After these, a reconnect would fail again or displace the actor's newer client. */
 const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
@@ -49,6 +56,7 @@ type Frame =
   | ({ type: "sync" } & Omit<Sync, "history_lost">)
   | ({ type: "result"; seq: number } & ActionResult)
   | { type: "durable"; snapshot: number; seqs: number[] }
+  | ({ type: "changes" } & ChangesFrame)
   | { type: "update" | "fragment" | "pong" }
   | { type: "affinity"; url: string; location: number }
   | { type: "error"; code: string; message: string; history_lost?: boolean };
@@ -63,6 +71,7 @@ export class Client {
   readonly #options: ClientOptions;
   readonly #outcomes: OutcomeLog;
   readonly #session: Session;
+  readonly #subscriptions = new Subscriptions(runCallback, () => this.#sendFrames());
   readonly #timeouts: Timeouts;
   readonly #view = new View();
   #resolveClosed!: (error: ClientError) => void;
@@ -98,7 +107,12 @@ export class Client {
     this.#options = options;
     const { onOutcome, resubmitLost = false } = options;
     this.#outcomes = new OutcomeLog(onOutcome && ((event) => runCallback(() => onOutcome(event))));
-    this.#session = new Session(resubmitLost, options.gateways.length > 1, this.#outcomes);
+    this.#session = new Session(
+      resubmitLost,
+      options.gateways.length > 1,
+      this.#outcomes,
+      this.#subscriptions,
+    );
     this.#timeouts = new Timeouts(options.silenceTimeoutMs ?? 2_000);
     this.#gatewayIndex = Math.floor(Math.random() * options.gateways.length);
   }
@@ -110,8 +124,25 @@ export class Client {
   submit<T = unknown>(action: { kind: string; [field: string]: unknown }): ActionHandle<T> {
     if (this.#error) throw this.#error;
     const handle = this.#session.submit(action);
-    this.#sendActions();
+    this.#sendFrames();
     return handle as ActionHandle<T>;
+  }
+
+  /**
+   * Sends an input, which replaces any that is unsent. Returns the number by which views echo it.
+   * Throws if the client has stopped, or if the JSON has over 4 KiB.
+   */
+  sendInput(input: { kind: string; [field: string]: unknown }): number {
+    if (this.#error) throw this.#error;
+    const number = this.#session.setInput(input);
+    this.#sendFrames();
+    return number;
+  }
+
+  /** Starts a subscription. Throws if the client has stopped. */
+  subscribe<T = unknown>(options: SubscriptionOptions<T>): Subscription<T> {
+    if (this.#error) throw this.#error;
+    return this.#subscriptions.addSubscription(options as SubscriptionOptions) as Subscription<T>;
   }
 
   /** Frees the finished actions below `actionId`. `onOutcome` gets no revision of them. */
@@ -190,7 +221,7 @@ export class Client {
         const sync = this.#session.handleSync(frame);
         // The previous connection may have ended within a frame.
         this.#view.fragments = [];
-        this.#sendActions();
+        this.#sendFrames();
         this.#resolveStarted?.();
         this.#outcomes.deliverEvents();
         return runCallback(() => this.#options.onSync?.(sync));
@@ -201,9 +232,11 @@ export class Client {
         return this.#session.handleResult(frame.seq, frame);
       case "durable":
         this.#session.handleDurable(frame.snapshot, frame.seqs);
-        return this.#sendActions();
+        return this.#sendFrames();
       case "update":
         return runCallback(() => this.#options.onUpdate?.(frame));
+      case "changes":
+        return this.#subscriptions.handleFrame(frame);
       case "affinity":
         return this.#followHint(frame.url, frame.location);
       case "error":
@@ -245,12 +278,12 @@ export class Client {
       [this.#socket, this.#moveTarget] = [socket, undefined];
       this.#readFrames(socket);
       this.#restartSilenceTimer(socket);
-      this.#sendActions();
+      this.#sendFrames();
       for (const message of isRefused ? deferred : [answer]) socket.onmessage?.(message);
     };
   }
 
-  #sendActions(): void {
+  #sendFrames(): void {
     for (const frame of this.#session.takeFrames()) this.#socket?.send(frame);
   }
 
@@ -267,6 +300,7 @@ export class Client {
     this.#closeSocket();
     this.#session.close();
     this.#outcomes.deliverEvents();
+    this.#subscriptions.close();
     this.#resolveClosed(this.#error);
   }
 

@@ -1,10 +1,12 @@
 /** The client's side of the protocol, without I/O. */
 
 import type { ActionResult, Outcome, OutcomeLog } from "./outcomes.js";
+import type { Subscriptions } from "./subscriptions.js";
 
 /** The most actions sent ahead of the acknowledgement: half the gateway's limit. */
 const MAX_SENT_ACTIONS = 8_192;
 const MAX_UNFINISHED_ACTIONS = 16_384;
+const MAX_INPUT_BYTES = 4 << 10;
 
 /** Reports the current state of one action to each wait. Neither promise rejects. */
 export interface ActionHandle<T = unknown> {
@@ -115,12 +117,26 @@ export class Session {
   /** The actions from `ackSeq + 1` on. */
   #sent: Action[] = [];
   #unsent: Action[] = [];
+  #inputNumber = 0;
+  /** The newest input. It is sent again after each `sync`, and runs only if the world lacks it. */
+  #inputJson: string | undefined;
+  #isInputDue = false;
 
   constructor(
     private readonly resubmitLost: boolean,
     private readonly affinity: boolean,
     private readonly outcomes: OutcomeLog,
+    private readonly subscriptions: Subscriptions,
   ) {}
+
+  setInput(input: object): number {
+    const json = JSON.stringify(input);
+    if (new TextEncoder().encode(json).length > MAX_INPUT_BYTES) {
+      throw new RangeError(`the input has over ${MAX_INPUT_BYTES} bytes`);
+    }
+    [this.#inputJson, this.#isInputDue] = [json, true];
+    return ++this.#inputNumber;
+  }
 
   submit(action: object): ActionHandle {
     if (this.#sent.length + this.#unsent.length >= MAX_UNFINISHED_ACTIONS) {
@@ -156,9 +172,19 @@ export class Session {
     [this.#generation, this.#moveGeneration] = [this.#moveGeneration, undefined];
   }
 
-  /** Returns the action frames that may be sent now. */
+  /** Returns the frames that may be sent now. */
   takeFrames(): string[] {
     if (this.#generation === undefined) return [];
+    const frames = [...this.subscriptions.takeFrames(this.#generation), ...this.#takeActions()];
+    if (this.#isInputDue && this.#inputJson !== undefined) {
+      const numbers = `"generation":${this.#generation},"number":${this.#inputNumber}`;
+      frames.push(`{"type":"input",${numbers},"input":${this.#inputJson}}`);
+    }
+    this.#isInputDue = false;
+    return frames;
+  }
+
+  #takeActions(): string[] {
     return this.#unsent.splice(0, MAX_SENT_ACTIONS - this.#sent.length).map((action) => {
       action.earliestEpoch = this.#earliestEpoch;
       const seq = this.#ackSeq + this.#sent.push(action);
@@ -189,6 +215,8 @@ export class Session {
     else for (const action of lost) action.finish({ status: "lost" });
     this.#generation = generation;
     [this.#resume, this.#expiredResume] = [resume, undefined];
+    this.subscriptions.handleSync();
+    this.#isInputDue = true;
     this.#lastSync = { generation, next_seq, actor: frame.actor, resume };
     return { ...frame, history_lost };
   }
@@ -259,6 +287,8 @@ export class Session {
       action.finish({ status }, restored);
     }
     this.#ackSeq = 0;
+    // The next session has no record of the input, and would run it again.
+    this.#inputJson = undefined;
   }
 }
 

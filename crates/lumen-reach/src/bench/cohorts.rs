@@ -10,7 +10,7 @@ use super::latency::Latencies;
 /// Durations are rounded up to this many bits, which adds less than 1.6%.
 const SIGNIFICANT_BIT_COUNT: u32 = 7;
 
-/// A set of actions. The latency is that to `durable` of the economic ones, except for `Moves`.
+/// A set of actions. The latency is that to `durable` of the economic ones, unless the variant names another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cohort {
     /// This gateway sent their `durable`.
@@ -21,6 +21,11 @@ pub enum Cohort {
     ConnectedClients,
     /// `move` actions, with the latency to their result.
     Moves,
+    /// Inputs, with the latency to the view that echoes them.
+    Inputs,
+    /// Chat lines and quotes, with the latency to each subscriber.
+    ChatLines,
+    Quotes,
 }
 
 /// For each cohort and window index, the count of each duration in microseconds. It is sparse

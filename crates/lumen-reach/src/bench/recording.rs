@@ -66,6 +66,8 @@ pub struct ClientSummary {
     pub cohorts: CohortLatencies,
     /// How often a player followed an affinity hint, the login and the warm-up included.
     pub gateway_move_count: u64,
+    /// How often a subscriber was told that it may have missed chat lines.
+    pub chat_gap_count: u64,
     pub actions: ActionCounts,
     /// The number of durable failures with each error code.
     pub failures: BTreeMap<String, u64>,
@@ -111,6 +113,7 @@ pub enum Rate {
     Migrations,
     Spawns,
     Despawns,
+    Inputs,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

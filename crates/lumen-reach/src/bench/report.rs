@@ -56,6 +56,10 @@ struct CohortReport {
     hot_object_durable_latency_ms: LatencyReport,
     connected_client_durable_latency_ms: LatencyReport,
     move_result_latency_ms: LatencyReport,
+    input_latency_ms: LatencyReport,
+    chat_latency_ms: LatencyReport,
+    chat_gaps: u64,
+    quote_latency_ms: LatencyReport,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -223,6 +227,10 @@ impl CohortReport {
             hot_object_durable_latency_ms: report_cohort(Cohort::HotObjects),
             connected_client_durable_latency_ms: report_cohort(Cohort::ConnectedClients),
             move_result_latency_ms: report_cohort(Cohort::Moves),
+            input_latency_ms: report_cohort(Cohort::Inputs),
+            chat_latency_ms: report_cohort(Cohort::ChatLines),
+            chat_gaps: clients.iter().map(|summary| summary.chat_gap_count).sum(),
+            quote_latency_ms: report_cohort(Cohort::Quotes),
         }
     }
 }
@@ -292,6 +300,15 @@ impl fmt::Display for Report {
         write_row("  connected", cohorts.connected_client_durable_latency_ms.to_string())?;
         write_row("result latency", self.result_latency_ms.to_string())?;
         write_row("  move", cohorts.move_result_latency_ms.to_string())?;
+        for (label, latency, suffix) in [
+            ("input to view", &cohorts.input_latency_ms, String::new()),
+            ("chat line", &cohorts.chat_latency_ms, format!("; {} gaps", cohorts.chat_gaps)),
+            ("quote", &cohorts.quote_latency_ms, String::new()),
+        ] {
+            if latency.p99.is_some() {
+                write_row(label, format!("{latency}{suffix}"))?;
+            }
+        }
         if self.rollbacks > 0 {
             let excluded_count = self.windows.iter().filter(|window| window.has_rollback).count();
             let (outage_s, window_count) = (self.outage_s, self.windows.len());

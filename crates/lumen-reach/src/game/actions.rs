@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use worldcut::{ItemId, Message, ObjectId, Position, ShardId, Stored, Tick, UniqueId};
 
+use super::social::{Say, SetQuote};
 use crate::workload::Load;
 
 /// What a shop charges for an item.
@@ -30,6 +31,8 @@ pub enum Action {
     Loot(Loot),
     Consume(Consume),
     Move(Move),
+    Say(Say),
+    SetQuote(SetQuote),
     SetLoad(SetLoad),
     Rewrite(Rewrite),
     GetCounters(GetCounters),

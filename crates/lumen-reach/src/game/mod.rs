@@ -1,7 +1,7 @@
 //! The reference game, written on the engine's public API only.
 //!
 //! Tags of stored types: 1-39 in [`actions`], 40-49 in `objects` and `skills`, 50-59 in `economy`, 60-69 in
-//! `trade`, 70-89 in `simulation`, and 90-99 in `presence`.
+//! `trade`, 70-89 in `simulation`, 90-99 in `presence`, and 120-129 in [`social`].
 
 pub mod actions;
 mod economy;
@@ -12,6 +12,7 @@ mod payload;
 mod presence;
 mod simulation;
 mod skills;
+pub mod social;
 #[cfg(test)]
 mod tests;
 mod trade;
@@ -50,6 +51,7 @@ pub fn register(game: &mut Game) {
     trade::register(game);
     movement::register(game);
     presence::register(game);
+    social::register(game);
     simulation::register(game, &blueprint);
     // No system depends on which zone the objects of its shard are in.
     game.allow_zone_splits();

@@ -1,6 +1,6 @@
 //! Characters' positions. A character has none until it first moves or logs in.
 
-use worldcut::{Context, Game, Outcome, Position, ZONE_SIZE, Zone};
+use worldcut::{Context, Game, Outcome, Position, Result, ZONE_SIZE, Zone};
 
 use super::actions::{Destination, Move};
 use super::error::RuleError;
@@ -8,17 +8,26 @@ use super::{CHARACTER, add_character_action};
 
 pub fn register(game: &mut Game) {
     add_character_action(game, "move", move_actor);
+    game.add_input("move", |context, input| match context.get_kind() {
+        CHARACTER => move_character(context, input).map(drop),
+        _ => Err(RuleError::NotACharacter(context.get_id()).into()),
+    });
     game.add_system(position_new_players);
 }
 
-fn move_actor(context: &mut Context, Move { x, y, is_relative }: Move) -> Outcome<Move> {
+fn move_actor(context: &mut Context, action: Move) -> Outcome<Move> {
+    let Position { x, y } = move_character(context, action)?;
+    context.reply(Destination { x, y })
+}
+
+fn move_character(context: &mut Context, Move { x, y, is_relative }: Move) -> Result<Position> {
     if !(x.is_finite() && y.is_finite()) {
         return Err(RuleError::InvalidPosition.into());
     }
     let origin = if is_relative { get_or_choose_position(context) } else { Position::default() };
     let position = context.get_map().wrap_position(Position { x: origin.x + x, y: origin.y + y });
     context.set_position(position)?;
-    context.reply(Destination { x: position.x, y: position.y })
+    Ok(position)
 }
 
 fn position_new_players(zone: &mut Zone) {

@@ -4,6 +4,7 @@
 
 mod event;
 mod layout;
+mod live;
 mod load;
 mod population;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, anyhow, ensure};
 pub use event::{Event, EventKind, Target};
 pub use layout::Layout;
+pub use live::Live;
 pub use load::{Burst, Hotspot, Load, MixedAction, Phase};
 pub use population::{Population, TargetChoice};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -40,6 +42,8 @@ pub struct Workload {
     /// The load before the first phase. See [`Workload::get_load`].
     #[serde(default)]
     pub load: Load,
+    #[serde(default)]
+    pub live: Live,
     /// In order of `at_s`.
     #[serde(default, rename = "phase")]
     pub phases: Vec<Phase>,
@@ -177,6 +181,11 @@ impl Workload {
         check_non_negative("duration_s", self.duration_s)?;
         validate_shape(&self.cluster)?;
         self.world.validate()?;
+        self.live.validate()?;
+        ensure!(
+            self.live.inputs_per_s == 0.0 || self.load.view_updates_per_s > 0.0,
+            "`live.inputs_per_s` needs `load.view_updates_per_s`, since views echo the inputs"
+        );
         let added = self.events.iter().filter(|event| event.kind == EventKind::AddServer {});
         let server_count = self.cluster.servers + added.count() as u32;
         let mut load = self.load.clone();

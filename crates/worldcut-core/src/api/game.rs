@@ -17,7 +17,7 @@ use crate::compatibility::{Build, Layouts, Sampler, Signatures};
 /// The kind of the engine's own object in each zone. See [`super::ObjectId::from_zone`].
 pub const ZONE_KIND: &str = "zone";
 
-type Map<K, V> = HashMap<K, V, FixedState>;
+pub(super) type Map<K, V> = HashMap<K, V, FixedState>;
 pub(super) type ZoneFunction = Box<dyn Fn(&mut Zone) + Send + Sync>;
 
 /// A game: its stored types, handlers and systems.
@@ -40,6 +40,10 @@ pub struct Game {
     pub(crate) view_names: super::view_names::ViewNames,
     pub(crate) view_policy: Option<super::ViewPolicy>,
     pub(super) actions: Map<&'static str, ActionHandler>,
+    pub(crate) inputs: Map<&'static str, ActionHandler>,
+    /// What clients can subscribe to.
+    pub(crate) sources: Vec<super::Source>,
+    pub(crate) has_credit_handlers: bool,
     /// By message tag, then by kind; `None` matches every kind.
     pub(super) handlers: Map<u32, Vec<(Option<&'static str>, MessageHandler)>>,
     pub(super) continuations: Map<u32, Continuation>,
@@ -77,6 +81,9 @@ impl Game {
             view_names: Default::default(),
             view_policy: None,
             actions: Map::default(),
+            inputs: Map::default(),
+            sources: super::subscriptions::list_builtin_sources(),
+            has_credit_handlers: false,
             handlers: Map::default(),
             continuations: Map::default(),
             tick_handlers: Map::default(),
@@ -97,6 +104,7 @@ impl Game {
         super::output::register_output(&mut game);
         super::presence::register_presence(&mut game);
         super::spaces::register_spaces(&mut game);
+        game.add_type::<super::Credit>();
         game.has_builtins = true;
         game
     }

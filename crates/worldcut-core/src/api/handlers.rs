@@ -184,15 +184,8 @@ impl Game {
     }
 
     pub(crate) fn run_action(&self, context: &mut Context, json: &[u8]) -> Result<()> {
-        let reject = |message: String| Error::new(Error::INVALID_ACTION, message);
-        let mut fields: serde_json::Map<String, Json> = serde_json::from_slice(json)
-            .map_err(|error| reject(format!("an action must be a JSON object: {error}")))?;
-        let kind = fields.remove("kind").unwrap_or_default();
-        let handler = kind.as_str().and_then(|kind| self.actions.get(kind));
-        handler.ok_or_else(|| reject(format!("unknown action kind {kind}")))?(
-            context,
-            fields.into(),
-        )
+        let (handler, fields) = split_kind(&self.actions, "action", json)?;
+        handler(context, fields)
     }
 
     pub(crate) fn run_handler(&self, context: &mut Context, message: Typed) -> Result<()> {
@@ -232,8 +225,22 @@ impl Game {
     }
 }
 
+/// Returns the handler for the `kind` of an action or an input, which `subject` names, and the other fields.
+pub(super) fn split_kind<'a>(
+    handlers: &'a super::game::Map<&'static str, ActionHandler>,
+    subject: &str,
+    json: &[u8],
+) -> Result<(&'a ActionHandler, Json)> {
+    let reject = |message: String| Error::new(Error::INVALID_ACTION, message);
+    let mut fields: serde_json::Map<String, Json> = serde_json::from_slice(json)
+        .map_err(|error| reject(format!("an {subject} must be a JSON object: {error}")))?;
+    let kind = fields.remove("kind").unwrap_or_default();
+    let handler = kind.as_str().and_then(|kind| handlers.get(kind));
+    Ok((handler.ok_or_else(|| reject(format!("unknown {subject} kind {kind}")))?, fields.into()))
+}
+
 /// Parses an action's `fields`. The error names the field at fault.
-fn parse_action<M: Message>(
+pub(super) fn parse_action<M: serde::de::DeserializeOwned>(
     fields: &Json,
 ) -> Result<M, serde_path_to_error::Error<serde_json::Error>> {
     // A unit struct deserializes from null, not from an object.

@@ -201,6 +201,12 @@ pub(super) fn format_event_name(path: &str) -> String {
 fn encode_event<E: Serialize>(event: &E) -> Result<Notification> {
     let path = type_name::<E>();
     let name = if path.len() > MAX_PATH_BYTES { format_event_name(path) } else { path.into() };
+    Ok(Notification { name, value: JsonText(encode_json(event)?) })
+}
+
+/// Returns the JSON of a notification, an event or a topic's message.
+pub(super) fn encode_json<E: Serialize>(event: &E) -> Result<String> {
+    let name = type_name::<E>();
     let json = serde_json::to_string(event)
         .map_err(|error| Error::new(Error::INTERNAL, format!("cannot encode {name}: {error}")))?;
     check_json(json.as_bytes())?;
@@ -208,7 +214,7 @@ fn encode_event<E: Serialize>(event: &E) -> Result<Notification> {
         let message = format!("{name} has {} bytes of JSON, above {MAX_EVENT_BYTES}", json.len());
         return Err(Error::new(Error::LIMIT_EXCEEDED, message));
     }
-    Ok(Notification { name, value: JsonText(json) })
+    Ok(json)
 }
 
 fn read_events(context: &mut Context, request: ReadEvents) -> Outcome<ReadEvents> {

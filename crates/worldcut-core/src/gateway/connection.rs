@@ -9,6 +9,7 @@ use worldcut_protocol::protocol::session::{ConnectionId, RequestKind, Resume, Se
 use super::affinity::Affinity;
 use super::cluster_state::ClusterState;
 use super::context::Context;
+use super::inputs::PendingInput;
 use super::outbox::Outbox;
 use super::session::{Session, build_malformed_error};
 use super::window::Window;
@@ -19,7 +20,7 @@ use super::{Identity, SocketId};
 pub(super) struct Connection {
     id: Option<ConnectionId>,
     ticket_count: u32,
-    session: Option<Session>,
+    pub session: Option<Session>,
     /// The bytes of results in the last window that a rollback has dropped. Its durable ones remain.
     dropped_result_bytes: usize,
     /// Since when it has held results, and its client has acknowledged none.
@@ -101,10 +102,14 @@ impl Connection {
         action: Action,
         context: &mut Context,
     ) -> Result<(), GatewayError> {
-        match &mut self.session {
-            Some(session) => session.handle_action(action, context),
-            None => Err(build_malformed_error("the first frame must be `hello`")),
-        }
+        self.get_session()?.handle_action(action, context)
+    }
+
+    /// Returns the session, for a frame that must follow `hello`.
+    pub(super) fn get_session(&mut self) -> Result<&mut Session, GatewayError> {
+        self.session
+            .as_mut()
+            .ok_or_else(|| build_malformed_error("the first frame must be `hello`"))
     }
 
     pub(super) fn handle_session_event(
@@ -149,6 +154,7 @@ impl Connection {
         }
         session.view_relay.require_keyframe();
         (session.timer, session.destination_attempt_count) = Default::default();
+        (session.input, session.subscriptions) = Default::default();
         session.is_attach_due = self.id.is_some() && context.cluster.is_ready();
     }
 
@@ -179,6 +185,7 @@ impl Connection {
     pub(super) fn has_unsent_requests(&self) -> bool {
         self.session.as_ref().is_some_and(|session| {
             session.is_attach_due
+                || session.input.as_ref().is_some_and(PendingInput::is_due)
                 || session.window.as_ref().is_some_and(Window::has_unsent_requests)
         })
     }
@@ -188,6 +195,9 @@ impl Connection {
         while let Some(kind) = session.pop_request() {
             context.outbox.send_request(session.build_request(id, kind));
             session.timer.start(context.now, context.estimate_answer_delay());
+        }
+        if let Some(kind) = session.pop_input(context.now) {
+            context.outbox.send_request(session.build_request(id, kind));
         }
     }
 

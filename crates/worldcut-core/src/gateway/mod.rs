@@ -17,11 +17,13 @@ mod affinity;
 mod cluster_state;
 mod connection;
 mod context;
+mod inputs;
 mod notices;
 mod outbox;
 mod resume;
 mod retry;
 mod session;
+mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod tickets;
@@ -33,7 +35,10 @@ use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
-use worldcut_client::protocol::{Action, ErrorCode, GatewayError, GatewayFrame, Hello};
+use worldcut_client::protocol::{
+    Action, ClientFrame, ErrorCode, GatewayError, GatewayFrame, Hello, InputFrame,
+};
+use worldcut_client::subscription::{Subscribe, SubscriptionId};
 use worldcut_protocol::ids::{Incarnation, NodeId, ObjectId};
 use worldcut_protocol::node::{Effects, Node, NodeConfig, Time};
 use worldcut_protocol::protocol::Message;
@@ -52,6 +57,7 @@ use self::context::Context;
 use self::outbox::Outbox;
 use self::retry::AnswerDelay;
 use self::session::MAX_GATEWAY_ACTION_BYTES;
+use self::subscriptions::Feeds;
 use self::tickets::TicketQueue;
 
 /// The most results that one poll reports as durable.
@@ -84,12 +90,30 @@ pub enum Input {
     /// A `hello` whose token the driver has verified.
     Hello(Identity, Hello),
     Action(Action),
+    /// An `input` frame.
+    PlayerInput(InputFrame),
+    Subscribe(Box<Subscribe>),
+    Unsubscribe(SubscriptionId),
     Ping,
     /// The answer to [`Output::Flush`].
     Flushed,
     /// The socket has dropped a [`GatewayFrame::View`], and has space for a keyframe.
     ViewDropped,
     Closed,
+}
+
+impl Input {
+    /// Converts any frame but `hello`, whose token the driver has to verify.
+    pub fn from_frame(frame: ClientFrame) -> Result<Self, Box<Hello>> {
+        Ok(match frame {
+            ClientFrame::Hello(hello) => return Err(Box::new(hello)),
+            ClientFrame::Action(action) => Self::Action(action),
+            ClientFrame::Input(input) => Self::PlayerInput(input),
+            ClientFrame::Subscribe(frame) => Self::Subscribe(frame),
+            ClientFrame::Unsubscribe { id } => Self::Unsubscribe(id),
+            ClientFrame::Ping => Self::Ping,
+        })
+    }
 }
 
 /// An instruction for one client socket.
@@ -118,6 +142,9 @@ pub struct Gateway {
     deadlines: BTreeSet<(Time, SocketId)>,
     answer_delay: AnswerDelay,
     outbox: Outbox,
+    feeds: Feeds,
+    /// The connections that may have an input to repeat.
+    input_sockets: IndexSet<SocketId, FixedState>,
     /// The sum of [`Connection::get_result_bytes`].
     result_byte_count: usize,
     next_heartbeat: Time,
@@ -138,6 +165,7 @@ impl Gateway {
         Self {
             incarnation: config.incarnation,
             tickets: TicketQueue::new(config.incarnation),
+            feeds: Feeds::new(config.incarnation),
             hint_cursor: 0,
             retransmission_percent: 0,
             available_memory_bytes: None,
@@ -150,6 +178,7 @@ impl Gateway {
             deadlines: BTreeSet::new(),
             answer_delay: AnswerDelay::default(),
             outbox: Outbox::default(),
+            input_sockets: IndexSet::default(),
             result_byte_count: 0,
             next_heartbeat: Time::ZERO,
             next_confirmation: Time::ZERO,
@@ -257,6 +286,9 @@ impl Gateway {
         connection.get_deadline().map(|deadline| self.deadlines.remove(&(deadline, socket)));
         self.tickets.remove_socket(socket);
         self.result_byte_count -= connection.get_result_bytes();
+        if let Some(session) = &connection.session {
+            self.feeds.remove_socket(socket, &session.subscriptions);
+        }
         connection.close(socket, &mut self.outbox);
     }
 
@@ -277,6 +309,7 @@ impl Gateway {
         } else if self.cluster.get_generation() != old_generation
             || self.cluster.is_ready() != was_ready
         {
+            self.feeds.clear();
             self.update_all_connections(now, |connection, context| {
                 connection.restart(context);
                 Ok(())
@@ -310,7 +343,9 @@ impl Gateway {
             if let EventKind::CheckConnection { .. } = event.kind {
                 self.outbox.answer_check(from);
             }
-            if let Some(&socket) = self.sockets_by_connection.get(&event.connection) {
+            if let Some(feed_id) = event.connection.to_feed() {
+                self.handle_feed_event(now, feed_id, event);
+            } else if let Some(&socket) = self.sockets_by_connection.get(&event.connection) {
                 self.update_connection(now, socket, |connection, context| {
                     connection.handle_session_event(event, context)
                 });
@@ -357,6 +392,15 @@ impl Gateway {
         for (socket, connection) in &mut self.connections {
             self.dirty.extend(connection.confirm_attachment(now).then_some(*socket));
         }
+    }
+
+    fn expire_inputs(&mut self, now: Time) {
+        self.input_sockets.retain(|socket| {
+            let session = self.connections.get_mut(socket).and_then(|it| it.session.as_mut());
+            let Some(session) = session else { return false };
+            self.dirty.extend(session.expire_input(now).then_some(*socket));
+            session.input.is_some()
+        });
     }
 
     fn send_affinity_hints(&mut self, now: Time) {
@@ -415,6 +459,7 @@ impl Gateway {
                 Ok(())
             });
         }
+        self.send_feed_requests(now);
         self.outbox.flush_requests(&self.cluster, effects);
     }
 }
@@ -484,10 +529,21 @@ impl Node for Gateway {
                 self.limit_action_bytes(now);
             }
             Input::Ping => _ = self.unanswered_pings.insert(socket),
-            Input::Flushed => self.update_connection(now, socket, |connection, context| {
-                connection.handle_flush(context);
-                Ok(())
-            }),
+            Input::PlayerInput(input) => {
+                self.input_sockets.insert(socket);
+                self.update_connection(now, socket, |connection, context| {
+                    connection.get_session()?.handle_input(input, context)
+                });
+            }
+            Input::Subscribe(frame) => self.add_subscription(now, socket, *frame),
+            Input::Unsubscribe(id) => self.remove_subscription((socket, id)),
+            Input::Flushed => {
+                self.update_connection(now, socket, |connection, context| {
+                    connection.handle_flush(context);
+                    Ok(())
+                });
+                self.resume_subscriptions(socket);
+            }
             Input::ViewDropped => {
                 self.connections.entry(socket).and_modify(Connection::require_keyframe);
             }
@@ -499,6 +555,7 @@ impl Node for Gateway {
         if now >= self.next_heartbeat {
             self.send_heartbeat(now, effects);
             self.send_affinity_hints(now);
+            self.expire_inputs(now);
         }
         self.confirm_attachments(now);
         if let Some(request) = self.tickets.poll_request(now) {
@@ -511,6 +568,6 @@ impl Node for Gateway {
         }
         let retry_deadline = self.deadlines.first().map(|(deadline, _)| *deadline);
         let deadlines = retry_deadline.into_iter().chain(self.tickets.get_deadline());
-        deadlines.fold(self.next_heartbeat, Time::min)
+        deadlines.chain(self.feeds.get_deadline()).fold(self.next_heartbeat, Time::min)
     }
 }

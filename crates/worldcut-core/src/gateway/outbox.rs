@@ -117,7 +117,10 @@ impl Outbox {
                 *byte_count = 0;
             }
             *byte_count += match &request.kind {
-                RequestKind::Action { json, .. } => REQUEST_OVERHEAD_BYTES + json.len(),
+                RequestKind::Action { json, .. } | RequestKind::Input { json, .. } => {
+                    REQUEST_OVERHEAD_BYTES + json.len()
+                }
+                RequestKind::Feed(it) => REQUEST_OVERHEAD_BYTES + size_of_val(&it.subscribers[..]),
                 _ => REQUEST_OVERHEAD_BYTES,
             };
             requests.push(request);

@@ -20,8 +20,10 @@ use super::Identity;
 use super::affinity::HintTimer;
 use super::cluster_state::ClusterState;
 use super::context::Context;
+use super::inputs::PendingInput;
 use super::resume::{append_order, decode_resume, encode_resume, split_order};
 use super::retry::RetryTimer;
+use super::subscriptions::Subscriptions;
 use super::view_relay::ViewRelay;
 use super::window::{Slot, Window};
 
@@ -80,7 +82,7 @@ pub(super) struct Session {
     /// The unacknowledged durable results of the last window, until the next `sync`. Nearly every
     /// player has one, and querying them all would delay the first results after a rollback.
     pub durable_results: Vec<(u64, ActionResult)>,
-    /// The bytes of results sent since the last [`super::Input::Flushed`].
+    /// The bytes of results and of `changes` sent since the last [`super::Input::Flushed`].
     pub unflushed_byte_count: usize,
     /// The repeated actions whose results wait, as new ones do, until the socket is flushed.
     pub repeated_seqs: BTreeSet<u64>,
@@ -91,6 +93,8 @@ pub(super) struct Session {
     /// Present if the client asked for affinity hints.
     pub hint_timer: Option<HintTimer>,
     pub view_relay: ViewRelay,
+    pub input: Option<PendingInput>,
+    pub subscriptions: Subscriptions,
 }
 
 impl Session {
@@ -142,6 +146,8 @@ impl Session {
             last_event_time: Time::ZERO,
             timer: RetryTimer::default(),
             view_relay: ViewRelay::new(hello.binary_views),
+            input: None,
+            subscriptions: Subscriptions::default(),
             hint_timer: hello.affinity.then(HintTimer::default),
         })
     }
@@ -168,6 +174,12 @@ impl Session {
             principal: self.identity.principal,
             moved_from: self.moved_from,
         })
+    }
+
+    /// Returns whether a frame that names `generation` follows the last `sync`. The client sends any
+    /// other input or subscription again after its next `sync`.
+    pub(super) fn is_synced_in(&self, generation: u32, context: &Context) -> bool {
+        self.window.is_some() && generation == context.cluster.get_generation()
     }
 
     /// Returns whether an idle connection has to attach again to learn that its server still has it.
@@ -311,9 +323,12 @@ impl Session {
                     }
                 }
             }
-            EventKind::Update { .. }
-            | EventKind::View { .. }
-            | EventKind::CheckConnection { .. } => {}
+            EventKind::InputApplied { number } => _ = self.input.take_if(|it| it.number <= number),
+            // A server sends it when the actor arrives, which may have missed the last input.
+            EventKind::CheckConnection { .. } => {
+                _ = self.input.as_mut().map(PendingInput::make_due)
+            }
+            EventKind::Update { .. } | EventKind::View { .. } | EventKind::Feed(_) => {}
         }
         Ok(())
     }

@@ -249,6 +249,8 @@ fn describe_kind(kind: &RequestKind) -> String {
         RequestKind::Query { first_seq, count } => format!("query {first_seq} count {count}"),
         RequestKind::Detach => "detach".into(),
         RequestKind::Keyframe => "keyframe".into(),
+        RequestKind::Input { number, is_repeat, .. } => format!("input {number} {is_repeat}"),
+        RequestKind::Feed(feed) => format!("feed {} {}", feed.attempt, feed.needs_keyframe),
         RequestKind::Command { .. } => panic!("a gateway sends no command"),
     }
 }
@@ -270,6 +272,7 @@ mod missing_actors;
 mod moves;
 mod results;
 mod siblings;
+mod subscriptions;
 
 #[test]
 fn a_connection_is_served_only_after_a_ticket_whose_epoch_colors_its_requests() {

@@ -11,7 +11,7 @@ use worldcut_protocol::protocol::traffic::{Batch, Payload, Traffic};
 
 use super::inbox::filter_batch;
 use super::{Effects, Server};
-use crate::world::{BorderSet, DrainedBatch};
+use crate::world::{BorderSet, Dispatcher, DrainedBatch};
 
 impl Server {
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic, effects: &mut Effects) {
@@ -52,6 +52,7 @@ impl Server {
     pub(super) fn flush_outputs(&mut self, effects: &mut Effects) {
         self.flush_outbox(effects);
         self.flush_border_sets(effects);
+        self.flush_topics();
         let (generation, color) = (self.executor.generation, self.executor.epoch);
         let history = self.executor.lineage.get_current().id;
         self.executor.events.sort_by_key(|(gateway, _)| *gateway);
@@ -61,6 +62,16 @@ impl Server {
             let events = same_gateway.map(|(_, event)| event).collect();
             let events = SessionEvents { history, generation, color, events };
             effects.send(gateway, Message::SessionEvents(events));
+        }
+    }
+
+    /// A topic's messages do not wait for the next tick, as changed rows do.
+    fn flush_topics(&mut self) {
+        while let Some(id) = self.executor.publishing_shards.pop() {
+            if let Some(owned) = self.shards.get_mut(&id) {
+                let (game, executor) = (&*self.game, &mut self.executor);
+                Dispatcher { game, shard: &mut owned.shard, executor }.send_topic_messages();
+            }
         }
     }
 

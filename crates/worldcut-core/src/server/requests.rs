@@ -32,14 +32,18 @@ pub(super) enum RequestFlow {
     Actor(ObjectId),
     /// Those that must not wait for an actor's backlog or limits.
     Connection(ConnectionId),
+    /// Those of all feeds of an object, so that its subscribers get one share of the time.
+    Feeds(ObjectId),
 }
 
 impl RequestFlow {
     fn new(request: &SessionRequest) -> Self {
         match request.kind {
-            RequestKind::Action { .. } | RequestKind::Query { .. } | RequestKind::Detach => {
-                Self::Actor(request.actor)
-            }
+            RequestKind::Action { .. }
+            | RequestKind::Input { .. }
+            | RequestKind::Query { .. }
+            | RequestKind::Detach => Self::Actor(request.actor),
+            RequestKind::Feed(_) => Self::Feeds(request.actor),
             RequestKind::Attach { .. } | RequestKind::Keyframe | RequestKind::Command { .. } => {
                 Self::Connection(request.connection)
             }
@@ -78,6 +82,15 @@ impl RequestQueue {
             if self.cost / 2 > max_cost || self.cost > max_cost && !queue.is_empty() {
                 return;
             }
+            // An input replaces an older one that is last in the queue.
+            if let Some((_, last)) = queue.back()
+                && last.connection == request.connection
+                && let [Some(queued), Some(new)] = [last, &request].map(get_input_number)
+                && queued <= new
+            {
+                self.cost -= get_cost(last);
+                queue.pop_back();
+            }
             // A gateway repeats every action from the oldest unanswered one on.
             let get_seq =
                 |it: &SessionRequest| get_seq(it).filter(|_| it.connection == request.connection);
@@ -114,11 +127,16 @@ fn get_seq(request: &SessionRequest) -> Option<u64> {
     if let RequestKind::Action { seq, .. } = request.kind { Some(seq) } else { None }
 }
 
+fn get_input_number(request: &SessionRequest) -> Option<u64> {
+    if let RequestKind::Input { number, .. } = request.kind { Some(number) } else { None }
+}
+
 fn get_cost(request: &SessionRequest) -> usize {
     match &request.kind {
-        RequestKind::Action { json, .. } | RequestKind::Command { json, .. } => {
-            REQUEST_COST + json.len()
-        }
+        RequestKind::Action { json, .. }
+        | RequestKind::Command { json, .. }
+        | RequestKind::Input { json, .. } => REQUEST_COST + json.len(),
+        RequestKind::Feed(feed) => REQUEST_COST + size_of_val(&feed.subscribers[..]),
         _ => REQUEST_COST,
     }
 }
@@ -193,7 +211,11 @@ impl Server {
         };
         let RequestQueue { queues, limits, .. } = &mut self.run.requests;
         queues.charge_flow(flow, cost);
-        if let (Some(principal), RequestKind::Action { json, .. }) = (started_by, &request.kind) {
+        if let (
+            Some(principal),
+            RequestKind::Action { json, .. } | RequestKind::Input { json, .. },
+        ) = (started_by, &request.kind)
+        {
             // The studio's own services and operators may use all idle time.
             let handler_time = if principal == Principal::Player { cost } else { Duration::ZERO };
             if limits.charge_action(

@@ -2,6 +2,7 @@
 
 mod sessions;
 mod splits;
+mod subscriptions;
 
 use std::collections::BTreeMap;
 
@@ -38,6 +39,8 @@ pub struct TestWorld {
     /// The shards' summaries and the messages in flight at the last cut.
     pub(crate) snapshot: (Vec<Summary>, Vec<Vec<u8>>),
     clients: BTreeMap<ObjectId, sessions::Client>,
+    last_feed_attempt: u64,
+    last_input_number: u64,
 }
 
 impl TestWorld {
@@ -67,8 +70,17 @@ impl TestWorld {
         let mut executor = create_executor(!seed);
         executor.owners = map.list_shards().map(|shard| map.get_initial_server(shard)).collect();
         (executor.generation, executor.epoch) = (1, 1);
-        let (snapshot, clients) = Default::default();
-        let mut world = Self { game, shards, executor, in_flight, snapshot, clients };
+        let (snapshot, clients, last_feed_attempt, last_input_number) = Default::default();
+        let mut world = Self {
+            game,
+            shards,
+            executor,
+            in_flight,
+            snapshot,
+            clients,
+            last_feed_attempt,
+            last_input_number,
+        };
         world.take_snapshot();
         world
     }
@@ -81,6 +93,9 @@ impl TestWorld {
             &mut Dispatcher { game, shard: &mut self.shards[shard.to_index()], executor }
                 .get_zone(),
         );
+        executor.publishing_shards.clear();
+        let shard = &mut self.shards[shard.to_index()];
+        Dispatcher { game, shard, executor }.send_topic_messages();
         executor.outbox.drain_batches(|_, batch| {
             self.in_flight.extend(list_messages(batch).map(<[u8]>::to_vec));
         });

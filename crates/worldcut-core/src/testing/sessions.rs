@@ -63,6 +63,13 @@ impl TestWorld {
         assert!(self.attach_client(actor), "actor {actor} does not exist");
     }
 
+    /// Connects a player unless `actor` has a client.
+    pub(super) fn connect_player(&mut self, actor: ObjectId) {
+        if !self.clients.contains_key(&actor) {
+            self.connect_client(actor, Principal::Player);
+        }
+    }
+
     /// Closes the connection of the client of `actor`, and forgets that client and its actions.
     pub fn disconnect_client(&mut self, actor: ObjectId) {
         self.send_request(actor, RequestKind::Detach);
@@ -71,9 +78,7 @@ impl TestWorld {
 
     /// Runs the first step of `action`, whose JSON form has a `kind`, on `actor`.
     pub fn submit_action(&mut self, actor: ObjectId, action: impl Serialize) -> ActionId {
-        if !self.clients.contains_key(&actor) {
-            self.connect_client(actor, Principal::Player);
-        }
+        self.connect_player(actor);
         let client = self.get_client(actor);
         let (seq, index) = (client.next_seq, client.actions.len());
         client.next_seq += 1;

@@ -2,6 +2,7 @@
 
 mod basics;
 mod calls;
+mod clients;
 mod commands;
 mod creation;
 mod crowds;

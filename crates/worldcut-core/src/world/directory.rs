@@ -206,7 +206,7 @@ impl Dispatcher<'_> {
                 let error = Error::new(Error::NOT_FOUND, message);
                 self.refuse_request(invocation, &envelope.attached, &error);
             }
-            None => self.pay_in_attached_assets(slot, &envelope.attached),
+            None => self.pay_in_attached_assets(slot, envelope),
         }
     }
 
@@ -217,6 +217,7 @@ impl Dispatcher<'_> {
 
     /// Removes and returns the rows of an object that is here, and so has no directory entry.
     fn take_object_rows(&mut self, id: ObjectId) -> Vec<(RowKey, Value)> {
+        self.end_feeds(id);
         self.shard.residency.assert_resident(id);
         let object = self.shard.table.get_object(id).expect("a handler just ran on the object");
         let mut rows = Vec::from_iter(object.copy_rows());

@@ -108,7 +108,8 @@ impl Dispatcher<'_> {
     #[inline]
     pub(crate) fn apply_credit(&mut self, message: &[u8], to: ObjectId, attached: (Currency, u64)) {
         let (table, (currency, amount)) = (&mut self.shard.table, attached);
-        let Some(slot) = table.find_object(to).filter(|_| currency == Currency::GOLD) else {
+        let is_plain = currency == Currency::GOLD && !self.game.has_credit_handlers;
+        let Some(slot) = table.find_object(to).filter(|_| is_plain) else {
             self.apply_message(message);
             return;
         };
@@ -133,7 +134,7 @@ impl Dispatcher<'_> {
             });
             return None;
         }
-        self.pay_in_attached_assets(slot, &envelope.attached);
+        self.pay_in_attached_assets(slot, envelope);
         if let Body::Reply { call_id, from: (callee, callee_shard), outcome } = envelope.body {
             self.executor.process.hints.record_shard(callee, callee_shard);
             let reply =
@@ -144,10 +145,14 @@ impl Dispatcher<'_> {
     }
 
     /// Commits assets to the main pocket by themselves, so that no handler can undo it.
-    pub(super) fn pay_in_attached_assets(&mut self, slot: usize, attached: &AttachedAssets) {
+    pub(super) fn pay_in_attached_assets(&mut self, slot: usize, envelope: &Envelope) {
+        let attached = &envelope.attached;
         if !attached.is_empty() {
             self.execute_engine_step(Invocation::new(slot, Sender::Timer, Origin::Discard), |cx| {
                 cx.deposit_attached_assets(MAIN_POCKET, attached);
+                if envelope.body == Body::Credit && envelope.to == cx.id {
+                    cx.report_credit(attached);
+                }
                 Ok(())
             });
         }
@@ -321,6 +326,9 @@ impl Dispatcher<'_> {
             shard.ledger_changes.record_destruction(holding, reason);
         }
         self.executor.events.append(&mut staging.events);
+        for (id, source_index, json) in std::mem::take(&mut staging.topic_messages) {
+            self.add_topic_message(id, source_index, json);
+        }
     }
 
     fn commit_messages(&mut self) {

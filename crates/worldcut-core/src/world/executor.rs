@@ -92,6 +92,8 @@ pub(crate) struct Executor {
     pub outbox: Outbox,
     /// Committed events, and their gateways, that the server has yet to send.
     pub events: Vec<(NodeId, SessionEvent)>,
+    /// The shards whose topics have messages that the server has yet to send.
+    pub publishing_shards: Vec<ShardId>,
     /// Mirrors for adjacent zones that the server has yet to send.
     pub border_sets: Vec<BorderSet>,
     /// The objects that have arrived with a tick handler that is behind, and that the server has yet to queue.
@@ -140,6 +142,7 @@ impl Executor {
             request_buffer: Vec::new(),
             outbox: Outbox::default(),
             events: Vec::new(),
+            publishing_shards: Vec::new(),
             border_sets: Vec::new(),
             late_arrivals: Vec::new(),
         }

@@ -11,6 +11,7 @@ use worldcut_protocol::split::Split;
 
 use super::Value;
 use super::arrivals::decode_arrival;
+use super::feeds::ChangedRows;
 use super::object::get_row_bytes;
 use super::positions::Positions;
 use super::session::ConnectionRow;
@@ -39,6 +40,7 @@ pub(crate) struct Indexes {
     pub splits: BTreeMap<ShardId, Split>,
     /// Connections that have not been closed. Those of an earlier generation are stale.
     pub connections: IndexMap<ObjectId, ConnectionRow, FixedState>,
+    pub changed_rows: ChangedRows,
 }
 
 impl Indexes {
@@ -51,6 +53,7 @@ impl Indexes {
         before: Option<&Value>,
         after: Option<&Value>,
     ) {
+        self.changed_rows.record_write(id, key);
         let get_due = |row: &Value| codec::decode_next::<Tick>(&mut &row[..]).ok();
         match key.tag {
             tag::META => {

@@ -11,6 +11,7 @@ mod destructions;
 mod directory;
 mod dispatch;
 mod executor;
+mod feeds;
 mod grid;
 mod handler_meter;
 mod id_map;

@@ -7,6 +7,7 @@ mod commands;
 mod continuity;
 mod eviction;
 mod gateway_checks;
+mod inputs;
 mod moves;
 mod presence;
 mod tombstones;
@@ -98,7 +99,7 @@ struct Caller {
 
 impl Dispatcher<'_> {
     /// Serves a gateway's request for an object that is expected to be in this shard. If it starts
-    /// an action, this returns that action's principal.
+    /// an action or an input, this returns the principal of that.
     pub(crate) fn serve_session_request(
         &mut self,
         gateway: NodeId,
@@ -125,27 +126,38 @@ impl Dispatcher<'_> {
             self.executor.events.push((gateway, event));
             return None;
         };
+        if let RequestKind::Feed(feed) = &request.kind {
+            self.serve_feed_request((gateway, request.connection), request.actor, feed);
+            return None;
+        }
+        // The gateway repeats an input that has to wait, or sends a later one.
+        if matches!(request.kind, RequestKind::Input { .. })
+            && !self.shard.request_residency(request.actor)
+        {
+            return None;
+        }
         let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
         let (principal, origin) = self.execute_engine_step(invocation, |context| {
             context.serve_session_request(caller, &request.kind)
         })?;
-        if let RequestKind::Action { json, .. } | RequestKind::Command { json, .. } = &request.kind
-        {
-            let (game, invocation) = (
-                self.game,
-                Invocation { slot, sender: principal.into(), origin, is_new_work: true },
-            );
-            self.answer_request(invocation, &AttachedAssets::default(), |context| {
-                context.check_capacity(context.shard.id)?;
-                game.run_action(context, json)
-            });
+        let invocation = Invocation { slot, sender: principal.into(), origin, is_new_work: true };
+        match &request.kind {
+            RequestKind::Action { json, .. } | RequestKind::Command { json, .. } => {
+                let game = self.game;
+                self.answer_request(invocation, &AttachedAssets::default(), |context| {
+                    context.check_capacity(context.shard.id)?;
+                    game.run_action(context, json)
+                });
+            }
+            RequestKind::Input { number, json, .. } => self.run_input(invocation, *number, json),
+            _ => {}
         }
         Some(principal)
     }
 }
 
 impl Context<'_> {
-    /// Returns the principal and origin of the action's handler, if the request starts an action.
+    /// Returns the principal and origin of the handler, if the request starts an action or an input.
     fn serve_session_request(
         &mut self,
         caller: Caller,
@@ -213,8 +225,13 @@ impl Context<'_> {
                     self.repeat_result(caller, connection.session_number, seq)?;
                 }
             }
+            (&RequestKind::Input { number, is_repeat, .. }, Some(connection)) => {
+                let is_new = self.start_input(caller, connection, number, is_repeat);
+                return Ok(is_new.then_some((connection.principal, Origin::Discard)));
+            }
             (RequestKind::Detach, Some(connection)) => self.close_connection(connection),
-            (RequestKind::Keyframe | RequestKind::Command { .. }, _) | (_, None) => {}
+            (RequestKind::Keyframe | RequestKind::Command { .. } | RequestKind::Feed(_), _)
+            | (_, None) => {}
         }
         Ok(None)
     }

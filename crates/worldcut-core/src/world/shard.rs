@@ -14,6 +14,7 @@ use worldcut_protocol::topology::{Area, Position, WorldMap};
 
 use super::decoded_block::{DecodedBlock, OwnedOperation};
 use super::dispatch::Dispatcher;
+use super::feeds::Feeds;
 use super::residency::Residency;
 use super::suspension::SuspendedMessage;
 use super::table::Table;
@@ -34,6 +35,7 @@ pub(crate) struct Shard {
     pub residency: Residency,
     pub mirrors: Mirrors,
     pub views: Views,
+    pub feeds: Feeds,
     /// The current tick makes up for a missed one, so it follows the last without a pause.
     pub is_catching_up: bool,
     /// How many ticks were skipped right before the current one.
@@ -68,6 +70,7 @@ impl Shard {
             residency: Residency::default(),
             mirrors: Mirrors::default(),
             views: Views::default(),
+            feeds: Feeds::default(),
             is_catching_up: false,
             skipped_tick_count: 0,
             last_round_tick: 0,
@@ -109,6 +112,7 @@ impl Shard {
     pub(crate) fn set_summary(&mut self, summary: Summary) {
         self.summary = summary;
         self.last_round_tick = 0;
+        (self.feeds, self.table.indexes.changed_rows) = Default::default();
         (self.ledger_changes, self.net_changes, self.sampler_revision) = Default::default();
     }
 

@@ -86,6 +86,14 @@ impl StagedRows {
         !(self.writes.is_empty() && self.removals.is_empty())
     }
 
+    /// Returns whether the handler has written or removed a balance or an item.
+    pub(super) fn has_asset_changes(&self) -> bool {
+        let written = self.writes.find_from(RowKey::GOLD).map(|(key, _)| key.tag);
+        let removed = self.removals.find_from(RowKey::GOLD).map(|(key, ())| key.tag);
+        let is_asset = |row_tag| matches!(row_tag, Some(tag::BALANCE | tag::ITEM));
+        self.get_written_word(Column::Gold).is_some() || is_asset(written) || is_asset(removed)
+    }
+
     /// Removes and returns those changes. `None` removes a row.
     pub(super) fn drain(&mut self) -> impl Iterator<Item = (RowKey, Option<Value>)> {
         let removals = self.removals.drain().map(|(key, ())| (key, None));

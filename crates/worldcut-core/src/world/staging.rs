@@ -26,6 +26,8 @@ pub(crate) struct Staging {
     pub message_ends: Vec<(ShardId, usize)>,
     /// Events and their gateways.
     pub events: Vec<(NodeId, SessionEvent)>,
+    /// Each message's publisher, the index of its topic in the game's sources, and its JSON.
+    pub topic_messages: Vec<(ObjectId, usize, bytes::Bytes)>,
     /// Ledger entries and their reasons.
     pub mints: Vec<(Holding, u16)>,
     pub destructions: Vec<(Holding, u16)>,
@@ -68,6 +70,7 @@ impl Staging {
         self.message_ends.clear();
         if self.has_rare_effects() {
             self.events.clear();
+            self.topic_messages.clear();
             self.mints.clear();
             self.destructions.clear();
             self.new_objects.clear();
@@ -117,7 +120,14 @@ impl Staging {
     #[inline]
     pub(crate) fn has_rare_effects(&self) -> bool {
         let ledger_count = self.mints.len() + self.destructions.len();
-        ledger_count + self.new_objects.len() + self.outbox_rows.len() + self.events.len() > 0
+        let client_count = self.events.len() + self.topic_messages.len();
+        ledger_count + self.new_objects.len() + self.outbox_rows.len() + client_count > 0
+    }
+
+    /// Returns whether a commit would move, mint, destroy or rewrite an asset.
+    pub(crate) fn changes_assets(&self) -> bool {
+        let mut holdings = self.mints.iter().chain(&self.destructions);
+        self.rows.has_asset_changes() || holdings.any(|it| !matches!(it.0, Holding::Object(_)))
     }
 
     pub(crate) fn stage_message(&mut self, envelope: &Envelope) {

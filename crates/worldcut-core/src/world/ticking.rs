@@ -94,6 +94,7 @@ impl Dispatcher<'_> {
                     self.refresh_cell_mirrors();
                     self.migrate_misplaced_objects();
                     self.check_connections();
+                    self.update_feeds();
                     self.resume_messages();
                     let start = timer_cursor.take().map_or(Unbounded, Excluded);
                     let timers = self.shard.table.indexes.timers.range((start, Unbounded));

@@ -150,9 +150,11 @@ impl Dispatcher<'_> {
         let mut frame = Vec::new();
         for (&actor, (stream, _)) in streams {
             frame.clear();
-            stream.encode_frame(self.game, self.executor, records, &mut frame);
-            let (sequence, frame) = (stream.sequence, Bytes::copy_from_slice(&frame));
             let connection = &self.shard.table.indexes.connections[&actor];
+            let object = (!self.game.inputs.is_empty()).then(|| self.shard.table.get_object(actor));
+            let input_number = object.flatten().and_then(|it| connection.find_input_number(it));
+            stream.encode_frame(self.game, self.executor, records, input_number, &mut frame);
+            let (sequence, frame) = (stream.sequence, Bytes::copy_from_slice(&frame));
             let kind = EventKind::View { actor, sequence, frame };
             let event = connection.build_event(self.executor, self.shard.id, kind);
             self.executor.events.extend(event);

@@ -3,6 +3,8 @@
 //! None of them is world state. A server drops what it cannot use at once, and the gateway
 //! repeats each request until it has the answer; a repeat has no second effect.
 
+pub mod feed;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -140,6 +142,11 @@ pub enum RequestKind {
     /// repeat of the random `id` is answered, by `Result`. Snapshot `earlier_epoch` was complete before
     /// the first request; if a later result has been evicted, an unknown `id` is `Refused`.
     Command { id: u64, earlier_epoch: Epoch, json: Bytes },
+    /// Runs an input, unless its session has had one whose `number` is as high. Only a repeat is
+    /// answered, by `InputApplied`.
+    Input { number: u64, is_repeat: bool, json: Bytes },
+    /// Its `actor` is the subscribed object, and its `connection` is from [`ConnectionId::from_feed`].
+    Feed(Box<feed::FeedRequest>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -178,17 +185,36 @@ pub enum EventKind {
     /// The actor has just left for the event's `shard`: repeat every unanswered request there.
     Departed,
     /// An action arrived out of order: repeat the actions from `next_seq` on.
-    Expected { next_seq: u64 },
+    Expected {
+        next_seq: u64,
+    },
     /// The result is durable once a snapshot of this generation, or its base, reaches its epoch.
-    Result { seq: u64, result: SavedResult },
+    Result {
+        seq: u64,
+        result: SavedResult,
+    },
     /// A whole `update` frame for the client. A gateway that does not have the connection answers
     /// with `Detach`, for which it needs `actor`.
-    Update { actor: ObjectId, json: Bytes },
+    Update {
+        actor: ObjectId,
+        json: Bytes,
+    },
     /// A frame of [`worldcut_client::view`]. A difference applies only to the frame whose
     /// `sequence` is one less. `actor` is as in `Update`.
-    View { actor: ObjectId, sequence: u32, frame: Bytes },
+    View {
+        actor: ObjectId,
+        sequence: u32,
+        frame: Bytes,
+    },
     /// Asks for `Detach` if the gateway does not have the connection.
-    CheckConnection { actor: ObjectId },
+    CheckConnection {
+        actor: ObjectId,
+    },
+    /// The input with `number`, or a later one, has run.
+    InputApplied {
+        number: u64,
+    },
+    Feed(Box<feed::FeedFrame>),
 }
 
 /// The actions of a client that the world no longer has.

@@ -93,6 +93,8 @@ pub mod tag {
         RESOURCE = FIRST_EXTENDED + 21;
         /// Fixed keys, in a zone object, during the replacement of a resource.
         REPLACEMENT = FIRST_EXTENDED + 22;
+        /// A fixed key.
+        INPUT = FIRST_EXTENDED + 23;
     }
 
     /// Returns whether `tag` is that of a component, or of a row that this engine knows.
@@ -164,6 +166,8 @@ define_keys! {
     RESOURCE_ACTIVATION = (REPLACEMENT, 1);
     /// In the zone object of shard 0: the progress of the replacement.
     RESOURCE_COORDINATOR = (REPLACEMENT, 2);
+    /// In an actor: the numbers of the session and of the input that it has applied last.
+    INPUT = (INPUT, 0);
 }
 
 #[cfg(test)]

@@ -87,6 +87,13 @@ impl History {
         self.observations.iter().any(|observation| observation.action == action)
     }
 
+    /// Records that `player` has seen the result of `action`, in a frame or in a subscribed row.
+    pub fn record_observation(&mut self, player: usize, gateway: NodeId, action: ActionIndex) {
+        self.order += 1;
+        let (generation, order) = (self.generations[player], self.order);
+        self.observations.push(Observation { action, gateway, generation, order });
+    }
+
     pub fn record_send(&mut self, index: ActionIndex, origin: Origin) {
         let action = &mut self.actions[index];
         action.sent = Some((origin, self.generations[action.player], self.order));
@@ -173,11 +180,9 @@ impl History {
                 self.check_sync(player, restored, world, catalog)?;
             }
             Event::Provisional { id, result } => {
-                let (action, generation) = (actions[id as usize], self.generations[player]);
+                let action = actions[id as usize];
                 if let Some(effect) = parse_effect(&result)? {
-                    self.order += 1;
-                    let order = self.order;
-                    self.observations.push(Observation { action, gateway, generation, order });
+                    self.record_observation(player, gateway, action);
                     self.check_new_id(action, &effect)?;
                 }
             }

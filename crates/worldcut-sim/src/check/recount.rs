@@ -15,7 +15,8 @@ use worldcut_protocol::split::Split;
 use super::splits::check_splits;
 use super::{Check, Violation, ensure};
 use crate::game::{
-    self, ActionIndex, Canvas, CanvasDigest, Change, Effect, Receipt, ReceiptCount, Stage, Visit,
+    self, ActionIndex, Canvas, CanvasDigest, Change, Effect, LastInput, Receipt, ReceiptCount,
+    Stage, Visit,
 };
 use crate::plan::Plan;
 
@@ -23,6 +24,7 @@ const RECEIPT_TAG: u32 = tag::FIRST_COMPONENT + Receipt::TAG;
 const RECEIPT_COUNT_TAG: u32 = tag::FIRST_COMPONENT + ReceiptCount::TAG;
 const CANVAS_TAG: u32 = tag::FIRST_COMPONENT + Canvas::TAG;
 const CANVAS_DIGEST_TAG: u32 = tag::FIRST_COMPONENT + CanvasDigest::TAG;
+const LAST_INPUT_TAG: u32 = tag::FIRST_COMPONENT + LastInput::TAG;
 
 /// Where a snapshot has an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +84,8 @@ pub struct Snapshot {
     /// end.
     pub unfinished_count: u64,
     pub(crate) actions: BTreeMap<ActionIndex, Trace>,
+    pub(crate) receipt_keys: BTreeSet<(ObjectId, u64)>,
+    pub(crate) input_numbers: BTreeMap<ObjectId, u64>,
     /// The [`compute_digest`] of each shard.
     pub(crate) digests: Vec<u64>,
 }
@@ -94,6 +98,11 @@ impl Snapshot {
     /// Returns the action's result, if it has finished and succeeded.
     pub fn get_effect(&self, action: ActionIndex) -> Option<&Effect> {
         self.actions.get(&action)?.effect.as_ref()
+    }
+
+    /// Returns the number of the last input of `player` that has run, or 0.
+    pub fn get_input_number(&self, player: ObjectId) -> u64 {
+        self.input_numbers.get(&player).copied().unwrap_or(0)
     }
 
     pub fn count_migrating_objects(&self) -> u64 {
@@ -217,6 +226,7 @@ impl Recount {
                 let Receipt { run_count, effect, seen_stages } = decode_component(value)?;
                 self.seen_stages.extend(seen_stages);
                 *self.uncounted_receipts.entry(object).or_default() += 1;
+                self.snapshot.receipt_keys.insert((object, key.key));
                 let stage = Stage::from_key(key.key);
                 ensure!(run_count == 1, ConsistentCut, "{stage:?} ran {run_count} times");
                 let trace = self.find_trace_without(stage)?;
@@ -226,6 +236,11 @@ impl Recount {
             RECEIPT_COUNT_TAG => {
                 let ReceiptCount(count) = decode_component(value)?;
                 *self.uncounted_receipts.entry(object).or_default() -= i64::from(count);
+            }
+            LAST_INPUT_TAG => {
+                let LastInput { number, has_regressed } = decode_component(value)?;
+                ensure!(!has_regressed, ConsistentCut, "{object} has run inputs out of order");
+                self.snapshot.input_numbers.insert(object, number);
             }
             CANVAS_TAG => self.canvas_digest = game::hash_canvas(&value[1..]),
             CANVAS_DIGEST_TAG => {

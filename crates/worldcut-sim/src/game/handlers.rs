@@ -104,6 +104,9 @@ pub(crate) fn build_game(
     if plan.has_views {
         game.add_system(|zone| zone.refresh_views(MAX_VIEW_RADIUS, 1));
     }
+    if plan.has_subscriptions {
+        super::subscriptions::register_subscriptions(&mut game);
+    }
     let (credit_count, loads_lazily) = (plan.credits_per_tick, plan.stream_delay.is_some());
     game.add_system(move |zone| (0..credit_count).for_each(|_| send_credit(zone)));
     game.set_genesis(move |zone| create_objects(zone, &plan));

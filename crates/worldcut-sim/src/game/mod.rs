@@ -5,10 +5,12 @@
 //! moved, so the results alone predict each player's final balance.
 
 mod handlers;
+mod subscriptions;
 mod work;
 
 pub(crate) use handlers::build_game;
 use serde::{Deserialize, Serialize};
+pub(crate) use subscriptions::{BEAT_OBJECT, Beat, LastInput};
 pub use work::Work;
 pub(crate) use work::WorkClock;
 use worldcut_client::Json;

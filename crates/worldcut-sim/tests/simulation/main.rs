@@ -31,5 +31,6 @@ mod siblings;
 mod slowness;
 mod splits;
 mod starvation;
+mod subscriptions;
 mod support;
 mod zones;

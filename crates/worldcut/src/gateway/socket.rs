@@ -156,8 +156,8 @@ impl Connection<'_> {
             }
             _ => return Ok(None),
         };
-        Ok(Some(match frame {
-            ClientFrame::Hello(hello) => {
+        Ok(Some(match Input::from_frame(frame) {
+            Err(hello) => {
                 let Shared { token_key, hooks, credentials, .. } = self.shared;
                 let now = hooks.get_wall_time();
                 let client = token_key.authenticate_client(&hello.token, now, credentials);
@@ -167,14 +167,13 @@ impl Connection<'_> {
                 _ = self.authentication.set(certificate.map(Box::new));
                 self.mailbox.set_fragments_accepted(hello.view_fragments);
                 self.has_heartbeats.set(hello.heartbeats);
-                Input::Hello(identity, hello)
+                Input::Hello(identity, *hello)
             }
             _ if !self.authentication.initialized() => {
                 let message = "the first frame must be `hello`";
                 return Err(Closure::from_code(ErrorCode::Unauthorized, message));
             }
-            ClientFrame::Action(action) => Input::Action(action),
-            ClientFrame::Ping => Input::Ping,
+            Ok(input) => input,
         }))
     }
 

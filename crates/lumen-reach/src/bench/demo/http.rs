@@ -33,6 +33,7 @@ const PAGE_FILES: &[(&str, &str, &str)] = &[
     ("/sdk/outcomes.js", "text/javascript", include_str!("page/sdk/outcomes.js")),
     ("/sdk/session.js", "text/javascript", include_str!("page/sdk/session.js")),
     ("/sdk/socket.js", "text/javascript", include_str!("page/sdk/socket.js")),
+    ("/sdk/subscriptions.js", "text/javascript", include_str!("page/sdk/subscriptions.js")),
     ("/sdk/timeouts.js", "text/javascript", include_str!("page/sdk/timeouts.js")),
     ("/sdk/view.js", "text/javascript", include_str!("page/sdk/view.js")),
 ];

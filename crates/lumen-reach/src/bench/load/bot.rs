@@ -174,7 +174,7 @@ pub fn create_offer(
 
 /// Returns whether the latency figures and the history cover `action`.
 pub fn is_economic(action: &Action) -> bool {
-    !matches!(action, Action::Move(_) | Action::Inspect(_))
+    !matches!(action, Action::Move(_) | Action::Inspect(_) | Action::Say(_) | Action::SetQuote(_))
 }
 
 /// Returns the acceptance of the offer that an `update` frame announces, if it announces one.

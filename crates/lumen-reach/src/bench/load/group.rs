@@ -15,6 +15,7 @@ use self::moves::Move;
 use super::Share;
 use super::bot::{self, Chooser};
 use super::link::{Delivery, GatewayAction, Gateways, Link, LinkEvent};
+use super::live::LiveSchedule;
 use super::player::{FollowUp, Player, Purpose, Request};
 use super::recorder::Recorder;
 use super::schedule::{Arrival, ArrivalKind};
@@ -129,6 +130,22 @@ impl PlayerGroup {
                 self.slots[index].player.pending_reconnects_s.push(time_s);
                 self.connect(index);
             }
+        }
+    }
+
+    /// Sends what `schedule` has due at `time_s`. The first player sends all chat lines and quotes.
+    pub fn send_live_load(&mut self, schedule: &mut LiveSchedule, time_s: f64) {
+        while let Some((index, scheduled_s, input)) =
+            schedule.pop_input(time_s, &mut self.generator)
+        {
+            if index < self.get_online_count() {
+                self.recorder.record_send_delay(scheduled_s);
+                self.slots[index].player.queue_input(input, scheduled_s, &mut self.recorder);
+                self.send_frames(index);
+            }
+        }
+        while let Some((scheduled_s, action)) = schedule.pop_action(time_s) {
+            self.schedule_request(0, Request::new(action, scheduled_s, Purpose::Publication));
         }
     }
 

@@ -6,6 +6,7 @@
 mod bot;
 mod group;
 mod link;
+mod live;
 mod player;
 mod pool;
 mod recorder;

@@ -12,6 +12,7 @@ use worldcut_protocol::ids::{Epoch, Generation, ObjectId};
 use worldcut_protocol::topology::WorldMap;
 
 use super::bot::{self, Character};
+use super::live::LivePlayer;
 use super::recorder::Recorder;
 use crate::bench::check::session::SessionChecker;
 use crate::bench::recording::{ActionRecord, Disruption, Gain};
@@ -38,6 +39,8 @@ pub enum Purpose {
     Arrival,
     /// The second half of a trade.
     Acceptance,
+    /// A chat line or a quote. Its subscribers measure its latency.
+    Publication,
     /// An `inspect` after a login or these disruptions. It is in no count or latency figure.
     Probe(Vec<Disruption>),
     /// A submission that was refused as `overloaded`; a copy carries the request on.
@@ -88,6 +91,7 @@ pub struct Player {
     map: WorldMap,
     session: Session,
     view: View,
+    live: LivePlayer,
     checker: SessionChecker,
     /// That of the last `sync`; `None` before the first one of a login.
     generation: Option<Generation>,
@@ -100,7 +104,12 @@ pub struct Player {
 }
 
 impl Player {
-    pub fn new(character: Character, mut session: Session, map: WorldMap) -> Self {
+    pub fn new(
+        character: Character,
+        mut session: Session,
+        live: LivePlayer,
+        map: WorldMap,
+    ) -> Self {
         session.enable_affinity();
         session.enable_binary_views();
         Self {
@@ -109,6 +118,7 @@ impl Player {
             map,
             session,
             view: View::default(),
+            live,
             checker: SessionChecker::default(),
             generation: None,
             connected_s: None,
@@ -172,7 +182,11 @@ impl Player {
         self.backlog.push_back(request);
     }
 
-    /// Returns the frame of an action that a move overtook, or else of the next queued request.
+    pub fn queue_input(&mut self, input: Json, scheduled_s: f64, recorder: &mut Recorder) {
+        self.live.record_input(self.session.send_input(input), scheduled_s, recorder);
+    }
+
+    /// Returns the session's next frame, or else that of the next queued request.
     pub fn poll_frame(&mut self, recorder: &Recorder) -> Option<String> {
         let frame = self.session.poll_frame().or_else(|| self.submit_request(recorder))?;
         if let ClientFrame::Action(action) = &frame {
@@ -204,7 +218,12 @@ impl Player {
                 Ok(()) => recorder.record_view_update(),
                 Err(error) => recorder.add_violation("view", self.character.id, error),
             }
+            self.live.record_echo(self.view.get_input_number(), recorder);
             return Ok(());
+        }
+        if let GatewayFrame::Changes(_) = frame {
+            self.session.handle_frame(frame)?;
+            return Ok(self.live.read_changes(self.character.id, recorder)?);
         }
         self.inspect_frame(&frame, recorder);
         let is_restored = matches!(&frame, GatewayFrame::Sync(sync) if sync.restored.is_some());

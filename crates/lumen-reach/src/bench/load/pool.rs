@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 
 use super::{Assignment, Order, Share};
 use crate::bench::Plan;
-use crate::workload::Load;
+use crate::workload::{Live, Load};
 
 /// What one worker is given at most. At these rates it uses about half a core, so that its own
 /// queueing stays out of the latencies.
@@ -35,7 +35,9 @@ impl WorkerPool {
     pub async fn start(plan: &Plan, share: Share, output_directory: &Path) -> Result<Self> {
         let loads =
             plan.workload.phases.iter().map(|it| plan.workload.get_load(it.at_s + it.ramp_s));
-        let demand = loads.chain([plan.workload.load.clone()]).map(|load| estimate_workers(&load));
+        let demand = loads
+            .chain([plan.workload.load.clone()])
+            .map(|load| estimate_workers(&load, plan.workload.live));
         let demand = demand.fold(0.0, f64::max) / f64::from(share.count);
         // A cluster that the benchmark has started shares this machine's cores.
         let core_count =
@@ -85,15 +87,16 @@ impl WorkerPool {
     }
 }
 
-fn estimate_workers(load: &Load) -> f64 {
-    let by_frames = estimate_frames_per_s(load) / FRAMES_PER_WORKER_PER_S;
+fn estimate_workers(load: &Load, live: Live) -> f64 {
+    let by_frames = estimate_frames_per_s(load, live) / FRAMES_PER_WORKER_PER_S;
     (f64::from(load.players) / PLAYERS_PER_WORKER).max(by_frames)
 }
 
-pub(super) fn estimate_frames_per_s(load: &Load) -> f64 {
+pub(super) fn estimate_frames_per_s(load: &Load, live: Live) -> f64 {
     // An action has three frames: itself, its result and its `durable`.
     let action_frames = 3.0 * load.actions_per_s * load.burst.get_factor(0.0).max(1.0);
-    action_frames + f64::from(load.players) * load.view_updates_per_s
+    action_frames
+        + f64::from(load.players) * (load.view_updates_per_s + live.estimate_frames_per_s())
 }
 
 async fn write_line(input: &mut ChildStdin, value: &impl Serialize) -> Result<()> {

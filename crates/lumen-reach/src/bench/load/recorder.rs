@@ -109,6 +109,22 @@ impl Recorder {
         }
     }
 
+    pub fn record_attainment(&mut self, rate: Rate, scheduled_s: f64) {
+        self.summary.rates.add_counts(rate, scheduled_s, 0.0, 1.0);
+    }
+
+    /// Records that an input's echo, a chat line or a quote of `scheduled_s` has arrived.
+    pub fn record_live_latency(&mut self, cohort: Cohort, scheduled_s: f64) {
+        if (0.0..self.duration_s).contains(&scheduled_s) {
+            let index = (scheduled_s / WINDOW_S) as u32;
+            self.summary.cohorts.record_latency(cohort, index, self.time_s - scheduled_s);
+        }
+    }
+
+    pub fn record_chat_gap(&mut self) {
+        self.summary.chat_gap_count += u64::from(self.time_s >= 0.0);
+    }
+
     pub fn record_view_update(&mut self) {
         self.summary.rates.add_counts(Rate::ViewUpdates, self.time_s, 0.0, 1.0);
     }

@@ -24,7 +24,8 @@ pub enum Steps {
 
 impl Steps {
     pub(super) fn choose(workload: &Workload, share: Share) -> Self {
-        let frames_per_s = estimate_frames_per_s(&workload.load) / f64::from(share.count);
+        let frames_per_s =
+            estimate_frames_per_s(&workload.load, workload.live) / f64::from(share.count);
         let is_large = workload.get_max_player_count() / share.count >= LARGE_PLAYER_COUNT;
         if frames_per_s < MIN_POLLING_FRAMES_PER_S {
             return Self::Waiting;

@@ -17,6 +17,7 @@ use super::Share;
 use super::bot::Character;
 use super::group::PlayerGroup;
 use super::link::{Delivery, Gateways};
+use super::live::{LivePlayer, LiveSchedule};
 use super::player::Player;
 use super::recorder::Recorder;
 use super::schedule::Schedule;
@@ -118,6 +119,7 @@ pub async fn run_worker(
 struct Worker {
     workload: Workload,
     schedule: Schedule,
+    live_schedule: LiveSchedule,
     group: PlayerGroup,
     clock: Option<RunClock>,
     drain_timeout_s: f64,
@@ -132,16 +134,23 @@ impl Worker {
         let topology = cluster.get_topology();
         let layout = Layout::new(&workload, topology.map);
         let session_id = format!("bot-{:016x}", rand::random::<u64>());
-        let create_player = |actor: ObjectId| {
+        let (live, warmup_s, player_count) =
+            (workload.live, workload.warmup_s, workload.get_max_player_count());
+        let create_player = |(rank, actor): (usize, ObjectId)| {
             let token =
                 cluster.issue_token_with_lifetime(actor, Principal::Player, TOKEN_LIFETIME)?;
             let options =
                 SessionOptions { token, session_id: session_id.clone(), resubmit_lost: false };
-            Ok(Player::new(Character::new(actor, &layout), Session::new(options), topology.map))
+            let (mut session, rank_fraction) =
+                (Session::new(options), rank as f64 / f64::from(player_count));
+            let live = LivePlayer::new(live, rank_fraction, warmup_s, &mut session);
+            Ok(Player::new(Character::new(actor, &layout), session, live, topology.map))
         };
-        let actors = layout.list_players().take(workload.get_max_player_count() as usize);
+        let actors = layout.list_players().take(player_count as usize).enumerate();
         let actors = actors.skip(share.index as usize).step_by(share.count as usize);
         let players = actors.map(create_player).collect::<Result<_>>()?;
+        let live_schedule =
+            LiveSchedule::new(live, share.count_ranks(player_count), share.index == 0, warmup_s);
         let (sender, inbox) = mpsc::channel(INBOX_CAPACITY);
         let urls = topology.list_nodes(Role::Gateway).zip(cluster.list_gateway_urls());
         let tls_config = cluster.build_client_options(String::new())?.tls_config;
@@ -149,7 +158,7 @@ impl Worker {
         let recorder = Recorder::new(RecordingWriter::create(output_path)?, workload.duration_s);
         let group = PlayerGroup::new(players, *share, layout, &workload.load, gateways, recorder);
         let (schedule, drain_timeout_s) = (Schedule::new(&workload), drain_timeout.as_secs_f64());
-        Ok((Self { schedule, workload, group, clock: None, drain_timeout_s }, inbox))
+        Ok((Self { schedule, live_schedule, workload, group, clock: None, drain_timeout_s }, inbox))
     }
 
     fn update_time(&mut self) -> Instant {
@@ -164,6 +173,8 @@ impl Worker {
             self.group.handle_arrival(arrival);
         }
         self.update_load();
+        let live_time_s = self.group.recorder.time_s.min(self.workload.duration_s);
+        self.group.send_live_load(&mut self.live_schedule, live_time_s);
         self.group.fire_timers(now);
     }
 

@@ -42,10 +42,11 @@ impl Stream {
         game: &Game,
         executor: &Executor,
         records: &mut Records,
+        input_number: Option<u64>,
         frame: &mut Vec<u8>,
     ) {
         self.sequence = self.sequence.wrapping_add(1);
-        encode_into(&self.build_header(executor), frame);
+        self.build_header(executor).encode_into(input_number, frame);
         let mut previous_handle = 0;
         let mut push_record = |handle: Handle, (flags, body): (u32, &[u8])| {
             let gap = handle - std::mem::replace(&mut previous_handle, handle);

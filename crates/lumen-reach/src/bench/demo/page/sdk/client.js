@@ -2,6 +2,7 @@
 import { OutcomeLog } from "./outcomes.js";
 import { Session } from "./session.js";
 import { createSocket, discardSocket, loadSocketClass } from "./socket.js";
+import { Subscriptions, } from "./subscriptions.js";
 import { Timeouts } from "./timeouts.js";
 import { View } from "./view.js";
 /** After these, a reconnect would fail again or displace the actor's newer client. */
@@ -28,6 +29,7 @@ export class Client {
     #options;
     #outcomes;
     #session;
+    #subscriptions = new Subscriptions(runCallback, () => this.#sendFrames());
     #timeouts;
     #view = new View();
     #resolveClosed;
@@ -64,7 +66,7 @@ export class Client {
         this.#options = options;
         const { onOutcome, resubmitLost = false } = options;
         this.#outcomes = new OutcomeLog(onOutcome && ((event) => runCallback(() => onOutcome(event))));
-        this.#session = new Session(resubmitLost, options.gateways.length > 1, this.#outcomes);
+        this.#session = new Session(resubmitLost, options.gateways.length > 1, this.#outcomes, this.#subscriptions);
         this.#timeouts = new Timeouts(options.silenceTimeoutMs ?? 2_000);
         this.#gatewayIndex = Math.floor(Math.random() * options.gateways.length);
     }
@@ -76,8 +78,25 @@ export class Client {
         if (this.#error)
             throw this.#error;
         const handle = this.#session.submit(action);
-        this.#sendActions();
+        this.#sendFrames();
         return handle;
+    }
+    /**
+     * Sends an input, which replaces any that is unsent. Returns the number by which views echo it.
+     * Throws if the client has stopped, or if the JSON has over 4 KiB.
+     */
+    sendInput(input) {
+        if (this.#error)
+            throw this.#error;
+        const number = this.#session.setInput(input);
+        this.#sendFrames();
+        return number;
+    }
+    /** Starts a subscription. Throws if the client has stopped. */
+    subscribe(options) {
+        if (this.#error)
+            throw this.#error;
+        return this.#subscriptions.addSubscription(options);
     }
     /** Frees the finished actions below `actionId`. `onOutcome` gets no revision of them. */
     forgetOutcomesBefore(actionId) {
@@ -149,7 +168,7 @@ export class Client {
                 const sync = this.#session.handleSync(frame);
                 // The previous connection may have ended within a frame.
                 this.#view.fragments = [];
-                this.#sendActions();
+                this.#sendFrames();
                 this.#resolveStarted?.();
                 this.#outcomes.deliverEvents();
                 return runCallback(() => this.#options.onSync?.(sync));
@@ -160,9 +179,11 @@ export class Client {
                 return this.#session.handleResult(frame.seq, frame);
             case "durable":
                 this.#session.handleDurable(frame.snapshot, frame.seqs);
-                return this.#sendActions();
+                return this.#sendFrames();
             case "update":
                 return runCallback(() => this.#options.onUpdate?.(frame));
+            case "changes":
+                return this.#subscriptions.handleFrame(frame);
             case "affinity":
                 return this.#followHint(frame.url, frame.location);
             case "error":
@@ -207,12 +228,12 @@ export class Client {
             [this.#socket, this.#moveTarget] = [socket, undefined];
             this.#readFrames(socket);
             this.#restartSilenceTimer(socket);
-            this.#sendActions();
+            this.#sendFrames();
             for (const message of isRefused ? deferred : [answer])
                 socket.onmessage?.(message);
         };
     }
-    #sendActions() {
+    #sendFrames() {
         for (const frame of this.#session.takeFrames())
             this.#socket?.send(frame);
     }
@@ -228,6 +249,7 @@ export class Client {
         this.#closeSocket();
         this.#session.close();
         this.#outcomes.deliverEvents();
+        this.#subscriptions.close();
         this.#resolveClosed(this.#error);
     }
     #closeSocket() {

@@ -2,6 +2,7 @@
 /** The most actions sent ahead of the acknowledgement: half the gateway's limit. */
 const MAX_SENT_ACTIONS = 8_192;
 const MAX_UNFINISHED_ACTIONS = 16_384;
+const MAX_INPUT_BYTES = 4 << 10;
 /** A promise keeps its value. Each wait for this one gets the value that `revise` returns then. */
 class RevisedPromise extends Promise {
     revise;
@@ -62,6 +63,7 @@ export class Session {
     resubmitLost;
     affinity;
     outcomes;
+    subscriptions;
     #id = generateSessionId();
     #resume;
     /** The last `resume` of the evicted session, until the next `sync`. */
@@ -82,10 +84,23 @@ export class Session {
     /** The actions from `ackSeq + 1` on. */
     #sent = [];
     #unsent = [];
-    constructor(resubmitLost, affinity, outcomes) {
+    #inputNumber = 0;
+    /** The newest input. It is sent again after each `sync`, and runs only if the world lacks it. */
+    #inputJson;
+    #isInputDue = false;
+    constructor(resubmitLost, affinity, outcomes, subscriptions) {
         this.resubmitLost = resubmitLost;
         this.affinity = affinity;
         this.outcomes = outcomes;
+        this.subscriptions = subscriptions;
+    }
+    setInput(input) {
+        const json = JSON.stringify(input);
+        if (new TextEncoder().encode(json).length > MAX_INPUT_BYTES) {
+            throw new RangeError(`the input has over ${MAX_INPUT_BYTES} bytes`);
+        }
+        [this.#inputJson, this.#isInputDue] = [json, true];
+        return ++this.#inputNumber;
     }
     submit(action) {
         if (this.#sent.length + this.#unsent.length >= MAX_UNFINISHED_ACTIONS) {
@@ -117,10 +132,19 @@ export class Session {
     cancelMove() {
         [this.#generation, this.#moveGeneration] = [this.#moveGeneration, undefined];
     }
-    /** Returns the action frames that may be sent now. */
+    /** Returns the frames that may be sent now. */
     takeFrames() {
         if (this.#generation === undefined)
             return [];
+        const frames = [...this.subscriptions.takeFrames(this.#generation), ...this.#takeActions()];
+        if (this.#isInputDue && this.#inputJson !== undefined) {
+            const numbers = `"generation":${this.#generation},"number":${this.#inputNumber}`;
+            frames.push(`{"type":"input",${numbers},"input":${this.#inputJson}}`);
+        }
+        this.#isInputDue = false;
+        return frames;
+    }
+    #takeActions() {
         return this.#unsent.splice(0, MAX_SENT_ACTIONS - this.#sent.length).map((action) => {
             action.earliestEpoch = this.#earliestEpoch;
             const seq = this.#ackSeq + this.#sent.push(action);
@@ -151,6 +175,8 @@ export class Session {
                 action.finish({ status: "lost" });
         this.#generation = generation;
         [this.#resume, this.#expiredResume] = [resume, undefined];
+        this.subscriptions.handleSync();
+        this.#isInputDue = true;
         this.#lastSync = { generation, next_seq, actor: frame.actor, resume };
         return { ...frame, history_lost };
     }
@@ -215,6 +241,8 @@ export class Session {
             action.finish({ status }, restored);
         }
         this.#ackSeq = 0;
+        // The next session has no record of the input, and would run it again.
+        this.#inputJson = undefined;
     }
 }
 /** `crypto.randomUUID` is missing on pages that are served over plain HTTP. */

@@ -1,5 +1,7 @@
 /** Builds `update` frames from binary keyframes and differences; see `docs/protocol.md`. */
 const [KEYFRAME, FRAGMENT, LAST_FRAGMENT] = [0, 2, 3];
+/** Added to the type of a frame that has the number of the last input. */
+const INPUT_FLAG = 4;
 const FLAG_BITS = 3;
 const [FLAG_ENTERED, FLAG_MOVED, FLAG_EDITED] = [1, 2, 4];
 const [EDIT_REMOVE, EDIT_REPLACE] = [0, 1];
@@ -110,12 +112,12 @@ export class View {
     /** The parts so far of a large frame. */
     fragments = [];
     hasPartialKeyframe() {
-        return this.fragments[0]?.[0] === KEYFRAME;
+        return [KEYFRAME, INPUT_FLAG].includes(this.fragments[0]?.[0] ?? -1);
     }
     /** Returns an `update` if `message` is or completes a frame. */
     addMessage(message) {
         const messageType = new DataView(message).getUint8(0);
-        if (messageType < FRAGMENT)
+        if (messageType % INPUT_FLAG < FRAGMENT)
             return this.#convertToUpdate(message);
         this.fragments.push(new Uint8Array(message, 1));
         if (messageType !== LAST_FRAGMENT)
@@ -132,11 +134,12 @@ export class View {
     #convertToUpdate(frame) {
         const reader = new Reader(new DataView(frame));
         const [frameType, tick] = [reader.readNumber(), reader.readNumber()];
-        if (frameType === KEYFRAME) {
+        if (frameType % INPUT_FLAG === KEYFRAME) {
             [this.#generation, this.#ownHandle] = [reader.readNumber(), reader.readNumber()];
             this.#mapSize = { x: reader.readFloat(), y: reader.readFloat() };
             this.#objects.clear();
         }
+        const input = frameType >= INPUT_FLAG ? { input: reader.readNumber() } : {};
         let handle = 0;
         while (!reader.isAtEnd) {
             const prefix = reader.readNumber();
@@ -147,6 +150,7 @@ export class View {
             type: "update",
             generation: this.#generation,
             tick,
+            ...input,
             objects: this.#listObjects(),
         };
     }
