@@ -15,7 +15,7 @@ use super::{Cluster, NodeEvent, Process, ProcessEvent};
 use crate::plan::Plan;
 use crate::simulation::Event;
 
-/// The CPU time that the transport takes on the thread of a node or a router.
+/// The CPU time that the transport takes on the thread of a node or a router, and that of game logic.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CpuCosts {
     /// For each write to a socket, and for each read.
@@ -24,6 +24,10 @@ pub struct CpuCosts {
     pub message: Duration,
     /// For each frame that a router reads.
     pub frame: Duration,
+    /// For the game logic of each zone in each tick.
+    pub zone_tick: Duration,
+    /// One system does the game logic of all of a server's zones. Otherwise it runs in slices.
+    pub is_tick_indivisible: bool,
 }
 
 impl CpuCosts {
@@ -32,6 +36,8 @@ impl CpuCosts {
         packet: Duration::from_micros(60),
         message: Duration::from_micros(1),
         frame: Duration::from_nanos(100),
+        zone_tick: Duration::ZERO,
+        is_tick_indivisible: false,
     };
 }
 

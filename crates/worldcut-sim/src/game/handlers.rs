@@ -108,6 +108,7 @@ pub(crate) fn build_game(
         super::subscriptions::register_subscriptions(&mut game);
     }
     let (credit_count, loads_lazily) = (plan.credits_per_tick, plan.stream_delay.is_some());
+    super::work::register_game_logic(&mut game, plan.costs, &clock);
     game.add_system(move |zone| (0..credit_count).for_each(|_| send_credit(zone)));
     game.set_genesis(move |zone| create_objects(zone, &plan));
     game.add_system(move |_| _ = system_run_count.fetch_add(1, Ordering::Relaxed));

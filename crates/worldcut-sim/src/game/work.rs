@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use worldcut_core::api::{Context, Error, Game, ObjectId, Result};
 use worldcut_derive::{Component, Message, Stored};
 
+use crate::cluster::CpuCosts;
+
 const WORKER_KIND: &str = "worker";
 
 /// The time that the handlers of one process have taken. It is that server's clock.
@@ -98,6 +100,26 @@ pub(super) fn register_work(game: &mut Game, clock: &WorkClock) {
         run_work(cx, work.clone(), &tick_clock)?;
         run_work(cx, Work::Tick(remaining_count - 1, work.into()), &tick_clock)
     });
+}
+
+/// Registers the systems that take [`CpuCosts::zone_tick`], if that is not zero.
+pub(super) fn register_game_logic(game: &mut Game, costs: CpuCosts, clock: &WorkClock) {
+    let zone_us = costs.zone_tick.as_micros() as u64;
+    let slice_count = zone_us.div_ceil(if costs.is_tick_indivisible { u64::MAX } else { 1_000 });
+    for _ in 0..slice_count {
+        let clock = clock.clone();
+        game.add_system(move |zone| {
+            if !costs.is_tick_indivisible {
+                return clock.add_cost(zone_us / slice_count);
+            }
+            let (server, shards) =
+                (zone.get_server(zone.get_shard()), zone.get_map().list_shards());
+            let mut shards = shards.filter(|shard| zone.get_server(*shard) == server);
+            if shards.next() == Some(zone.get_shard()) {
+                clock.add_cost(zone_us * (1 + shards.count() as u64));
+            }
+        });
+    }
 }
 
 fn register_calls(game: &mut Game, clock: &WorkClock) {

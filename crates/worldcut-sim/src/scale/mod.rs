@@ -64,6 +64,12 @@ pub struct ScaleOptions {
     /// The messages that each server sends in a second.
     #[arg(long, default_value_t = 8_000)]
     pub messages_per_s: u32,
+    /// The time that each server's game logic takes in each tick.
+    #[arg(long, default_value_t = 0.0)]
+    pub tick_cpu_ms: f64,
+    /// Runs that game logic in one system, and not in slices of at most 1 ms.
+    #[arg(long)]
+    pub indivisible: bool,
     /// Default: that of `snapshot.interval_ms`.
     #[arg(long)]
     pub interval_ms: Option<u64>,
@@ -76,6 +82,9 @@ pub struct ScaleOptions {
     /// The mean delay between two machines.
     #[arg(long, default_value_t = 1.0)]
     pub link_delay_ms: f64,
+    /// The share of the packets whose delay is up to ten times as long.
+    #[arg(long, default_value_t = 0.0)]
+    pub slow_packet_fraction: f64,
     /// The mean time of a job, such as an `fsync`.
     #[arg(long, default_value_t = 1.5)]
     pub job_delay_ms: f64,
@@ -92,6 +101,9 @@ pub struct ScaleOptions {
     /// What happens shortly after the start of the measurement.
     #[arg(long)]
     pub event: Option<ScaleEvent>,
+    /// Further simulated time before the measurement.
+    #[arg(long, default_value_t = 0)]
+    pub settling_ms: u64,
     /// The simulated time that is measured.
     #[arg(long, default_value_t = 2_000)]
     pub duration_ms: u64,
@@ -284,7 +296,11 @@ fn build_plan(options: &ScaleOptions) -> Plan {
         has_views: false,
         credits_per_tick: (messages_per_tick / f64::from(shards_per_server)).ceil() as u32,
         network: NetworkProfile {
-            latency: convert_delay(options.link_delay_ms),
+            latency: Latency {
+                outlier_probability: options.slow_packet_fraction,
+                outlier_limit: convert_delay(10.0 * options.link_delay_ms).limit,
+                ..convert_delay(options.link_delay_ms)
+            },
             ..NetworkProfile::RELIABLE
         },
         jobs: convert_delay(options.job_delay_ms),
@@ -292,6 +308,8 @@ fn build_plan(options: &ScaleOptions) -> Plan {
         limits_cut_rate: true,
         costs: CpuCosts {
             packet: Duration::from_micros(options.packet_cost_us),
+            zone_tick: Duration::from_secs_f64(options.tick_cpu_ms / 1e3) / shards_per_server,
+            is_tick_indivisible: options.indivisible,
             ..CpuCosts::TYPICAL
         },
         ..Plan::without_faults(1).with_routers()
@@ -305,7 +323,7 @@ fn build_plan(options: &ScaleOptions) -> Plan {
 pub fn measure_scale(options: &ScaleOptions) -> Option<ScaleReport> {
     let mut run = ScaleRun::new(options);
     while run.leader.is_none() && run.run_event(LIVENESS_TIMEOUT) {}
-    run.run_for(WARMUP_DURATION);
+    run.run_for(WARMUP_DURATION + Duration::from_millis(options.settling_ms));
     run.measurement = Measurement::default();
     let status_request = Message::AdminRequest { request_id: 0, request: AdminRequest::GetStatus };
     run.cluster.send_message(OPERATOR, run.leader?, status_request);

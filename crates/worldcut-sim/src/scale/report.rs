@@ -21,7 +21,11 @@ pub struct ScaleReport {
     pub placement_count: u64,
     /// From the announcement of a cut until the last gateway knows that it is complete.
     pub median_round_ms: f64,
-    /// The same from the cut before, which is the longest that a result waits for `durable`.
+    /// The median of the time from a server's cut until it reports its part: the trace's `seal`.
+    pub median_seal_ms: f64,
+    /// The same as `median_round_ms` from the cut before, which is the longest that a result waits
+    /// for `durable`: its median and its maximum.
+    pub median_wait_ms: f64,
     pub max_wait_ms: f64,
     /// The longest time between two completions. It includes the detection of a failure.
     pub max_pause_ms: f64,
@@ -72,6 +76,8 @@ pub(super) struct Measurement {
     cut_times: BTreeMap<Epoch, Time>,
     /// When the first and the last gateway learned of each completion.
     completion_times: BTreeMap<Epoch, [Time; 2]>,
+    /// When each server first reported each part, counted from its own cut.
+    part_ages: HashMap<(NodeId, Epoch), Duration>,
     gateway_epochs: HashMap<NodeId, Epoch>,
     threads: HashMap<Endpoint, ThreadUsage>,
     manager: Volume,
@@ -99,6 +105,11 @@ impl Measurement {
                 self.first_directive.get_or_insert(*directive);
                 self.last_directive = *directive;
                 self.cut_times.entry(directive.cut).or_insert(now);
+            }
+            Message::ServerStatus(status) => {
+                for part in &status.parts {
+                    self.part_ages.entry((from, part.epoch)).or_insert(part.age);
+                }
             }
             _ => {}
         }
@@ -133,6 +144,7 @@ impl Measurement {
         let pairs = completions.clone().zip(completions.skip(1));
         let waits =
             pairs.clone().filter_map(|((epoch, _), (_, times))| measure_delay(epoch, times));
+        let [median_wait_ms, max_wait_ms] = summarize_values(waits)?;
         let pauses = pairs.map(|((_, earlier), (_, later))| later[0].saturating_sub(earlier[0]));
 
         let mut totals = BTreeMap::<String, Vec<Duration>>::new();
@@ -161,7 +173,9 @@ impl Measurement {
             rollback_count: u64::from(last.generation - first.generation),
             placement_count: last.placement_version - first.placement_version,
             median_round_ms: summarize_values(rounds)?[0],
-            max_wait_ms: summarize_values(waits)?[1],
+            median_seal_ms: summarize_values(self.part_ages.into_values().map(convert_to_ms))?[0],
+            median_wait_ms,
+            max_wait_ms,
             max_pause_ms: convert_to_ms(pauses.max()?),
             cores: cores.collect::<Option<_>>()?,
             max_step_ms,
