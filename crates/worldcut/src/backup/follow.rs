@@ -105,7 +105,11 @@ impl Follower {
 
         let (end_id, present_id) = (tail.end.get_snapshot().id, present.get_snapshot().id);
         let mut ids = collect_retained_ids(admin).await?;
-        if admin.get_status().await?.unchanged_since.is_none_or(|id| id > end_id) {
+        let status = admin.get_status().await?;
+        // The next push reports a retained snapshot that the stores have lost.
+        let lost_ids = status.get_replicas().map(|it| it.list_unavailable_snapshots());
+        ids.retain(|id| lost_ids.as_ref().is_none_or(|lost_ids| !lost_ids.contains(id)));
+        if status.unchanged_since.is_none_or(|id| id > end_id) {
             ids.insert(present_id);
         }
         for id in ids.into_iter().filter(|id| (end_id + 1..=present_id).contains(id)) {

@@ -40,7 +40,7 @@ impl Backup {
 }
 
 /// Returns the last copy of `cluster_id` that is `kept_duration` older than the backup's newest, or
-/// 0 if none is. Returns `None` if the cluster has no copy.
+/// else its first copy, since no segment before that can be restored. Returns `None` if the cluster has no copy.
 fn find_max_expired_id(
     listing: &Listing,
     cluster_id: &str,
@@ -51,7 +51,10 @@ fn find_max_expired_id(
     // `manager recover` records time 0 for a snapshot that only the stores know.
     let mut own = snapshots.filter(|it| ids.contains(&it.id) && it.unix_time_ms > 0);
     let get_age = |time_ms| Duration::from_millis(newest.unix_time_ms.saturating_sub(time_ms));
-    Some(own.rfind(|it| get_age(it.unix_time_ms) >= kept_duration).map_or(0, |it| it.id))
+    let expired = own.rfind(|it| get_age(it.unix_time_ms) >= kept_duration);
+    // A damaged manifest may be repairable.
+    let first_id = ids.iter().chain(listing.damaged.iter().map(|(id, _)| id)).min();
+    expired.map(|it| it.id).or(first_id.copied())
 }
 
 #[cfg(test)]
@@ -72,8 +75,11 @@ mod tests {
         };
         let find_id =
             |cluster, kept_s| find_max_expired_id(&listing, cluster, Duration::from_secs(kept_s));
-        assert_eq!([0, 15, 25].map(|kept_s| find_id("new", kept_s)), [Some(40), Some(20), Some(0)]);
-        assert_eq!([0, 35].map(|kept_s| find_id("old", kept_s)), [Some(10), Some(0)]);
+        assert_eq!(
+            [0, 15, 25].map(|kept_s| find_id("new", kept_s)),
+            [Some(40), Some(20), Some(20)]
+        );
+        assert_eq!([0, 35].map(|kept_s| find_id("old", kept_s)), [Some(10), Some(10)]);
         assert_eq!(find_id("other", 0), None);
     }
 }

@@ -3,6 +3,8 @@
 use std::io::{BufRead, BufReader, Lines};
 use std::process::{Child, ChildStdout, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use super::*;
 
 /// Follows until it is dropped, and is then killed.
@@ -155,6 +157,22 @@ fn damaged_segments_are_reported_and_no_older_snapshot_stands_in() {
     // A new follower does not extend them.
     Follower::start(&cluster, &backup).wait_for_present(&cluster);
     cluster.run_command(&format!("backup verify {backup}"));
+}
+
+#[test]
+fn a_follower_passes_over_a_retained_snapshot_that_the_stores_have_lost() {
+    let (cluster, backup) = (TestCluster::start("--set cluster.machines=3"), TestBackup::new());
+    let [payer, payee] = cluster.find_characters();
+    let follower = Follower::start(&cluster, &backup);
+    let pid = Pid::from_child(&follower.process);
+    kill_process(pid, Signal::STOP).unwrap();
+    let (_, last_id) = omissions::lose_retained_snapshot(&cluster);
+    cluster.connect_player(&payer).pay_durably(&payee, 3);
+    let present_id = get_leader_status(&cluster).newest_complete_snapshot;
+    kill_process(pid, Signal::CONT).unwrap();
+    wait_until(|| backup.list_copies().last().unwrap()["id"].as_u64() >= Some(present_id));
+    wait_until(|| backup.0.path().join(format!("snapshots/{last_id}.json")).exists());
+    assert_eq!(restore_newest(&backup, "--clone").get_gold_gain(&payee), 3);
 }
 
 #[test]

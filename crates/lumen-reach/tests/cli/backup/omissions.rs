@@ -2,14 +2,14 @@
 
 use std::fs;
 
+use serde_json::Value;
+
 use super::faults::{expect_push_error_during_restore, start_three_machines};
 use super::{TestBackup, get_leader_status, wait_until_idle};
 use crate::support::{TestCluster, wait_until};
 
-#[test]
-fn a_lost_snapshot_is_reported_and_later_ones_are_copied() {
-    let (cluster, backup) = (TestCluster::start("--set cluster.machines=3"), TestBackup::new());
-    backup.push_from(&cluster);
+/// Needs three machines. Returns the id of the lost snapshot, and that of a later retained one.
+pub(super) fn lose_retained_snapshot(cluster: &TestCluster) -> (Value, Value) {
     cluster.run_command("node stop store-2");
     let lost_id = cluster.run_json("snapshot create --name lost")["id"].take();
     for store in ["store-0", "store-1"] {
@@ -19,7 +19,15 @@ fn a_lost_snapshot_is_reported_and_later_ones_are_copied() {
     (0..3).for_each(|index| drop(cluster.run_command(&format!("node start store-{index}"))));
     let last_id = cluster.run_json("snapshot create")["id"].take();
     let has_warning = |text: &String| text.contains(&format!("all of snapshots {lost_id}"));
-    wait_until(|| get_leader_status(&cluster).warnings.iter().any(has_warning));
+    wait_until(|| get_leader_status(cluster).warnings.iter().any(has_warning));
+    (lost_id, last_id)
+}
+
+#[test]
+fn a_lost_snapshot_is_reported_and_later_ones_are_copied() {
+    let (cluster, backup) = (TestCluster::start("--set cluster.machines=3"), TestBackup::new());
+    backup.push_from(&cluster);
+    let (lost_id, last_id) = lose_retained_snapshot(&cluster);
 
     let expected = format!("omits the retained snapshots [{lost_id}]");
     cluster.expect_error(&format!("backup push {backup}"), &expected);
