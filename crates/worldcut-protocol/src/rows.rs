@@ -154,6 +154,25 @@ pub enum Body<'a> {
         #[serde(borrow)]
         row: Slice<'a>,
     },
+    /// A [`Body::Request`] for the object with `key`. While `to` is a zone object, that has yet to
+    /// look the key up.
+    KeyedRequest {
+        from: ObjectId,
+        call: Option<(ShardId, u64)>,
+        #[serde(borrow)]
+        message: Typed<'a>,
+        #[serde(borrow)]
+        key: KeyRow<'a>,
+        /// The request creates the object if it does not exist.
+        creates_object: bool,
+    },
+}
+
+/// The value of a [`RowKey::OBJECT_KEY`] row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRow<'a> {
+    pub kind: &'a str,
+    pub key: &'a str,
 }
 
 /// Something that the audit counts.

@@ -138,7 +138,8 @@ impl<'a> Context<'a> {
     ///
     /// # Panics
     /// If `C` is not registered: its tag could then be another type's too. Also if `value` would not
-    /// read back, as with `skip_serializing_if`.
+    /// read back, as with `skip_serializing_if`, or its key in an index exceeds
+    /// [`super::MAX_INDEX_KEY_BYTES`].
     pub fn set<C: Component>(&mut self, key: C::Key, value: C) {
         assert!(
             self.game.check_tag_owner::<C>(C::TAG),
@@ -151,12 +152,14 @@ impl<'a> Context<'a> {
         let stored = Typed::from_row(C::TAG, &row).expect("the row starts with a version");
         assert_round_trip(&value, stored.bytes.0);
         self.game.sampler.observe_value(stored);
+        self.update_indexes(C::TAG, key.key, Some(&row));
         self.executor.staging.rows.write_row(key, row);
     }
 
     /// Removes a component's row and returns it, or returns a `not_found` error.
     pub fn remove<C: Component>(&mut self, key: C::Key) -> Result<C> {
         let value = self.get(key)?;
+        self.update_indexes(C::TAG, key.to_u64(), None);
         self.remove_row(RowKey::new(self.get_component_tag::<C>(), key.to_u64()));
         Ok(value)
     }

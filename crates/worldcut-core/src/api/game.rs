@@ -49,6 +49,10 @@ pub struct Game {
     pub(super) continuations: Map<u32, Continuation>,
     /// By [`HandlerId::tag`].
     pub(super) tick_handlers: Map<u32, TickHandler>,
+    /// By keyed kind.
+    pub(super) key_initializers: Map<&'static str, TickHandler>,
+    /// By the tag of the indexed component.
+    pub(super) indexes: Map<u32, Vec<super::ordered::IndexType>>,
     pub(crate) systems: Vec<System>,
     /// By [`HandlerId::compute_tick_tag`] of the spaces' kind.
     pub(crate) space_systems: Map<u32, Vec<super::SpaceSystem>>,
@@ -87,6 +91,8 @@ impl Game {
             handlers: Map::default(),
             continuations: Map::default(),
             tick_handlers: Map::default(),
+            key_initializers: Map::default(),
+            indexes: Map::default(),
             systems: Vec::new(),
             space_systems: Map::default(),
             handler_names: BTreeMap::new(),

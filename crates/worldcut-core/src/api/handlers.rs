@@ -12,7 +12,7 @@ pub(super) type MessageHandler = Box<dyn Fn(&mut Context, Typed) -> Result<()> +
 pub(super) type Continuation =
     Box<dyn Fn(&mut Context, Typed, Result<Typed>) -> Result<()> + Send + Sync>;
 pub(super) type ActionHandler = Box<dyn Fn(&mut Context, Json) -> Result<()> + Send + Sync>;
-pub(super) type TickHandler = Box<dyn Fn(&mut Context) -> Result<()> + Send + Sync>;
+pub(crate) type TickHandler = Box<dyn Fn(&mut Context) -> Result<()> + Send + Sync>;
 
 impl Game {
     /// Registers an action that any client can send as `{"kind": name, ...}`. The other fields

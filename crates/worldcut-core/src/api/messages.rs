@@ -12,8 +12,8 @@ use super::progress::{
     FAILED_AFTER_COMMIT_BIT, Progress, READ_ONLY_BIT, follows_effects, inherit_effects,
 };
 use super::{
-    ATTACHED_POCKET, Asset, Context, Error, MAIN_POCKET, Message, Pocket, Result, Sender, Stored,
-    check_size,
+    ATTACHED_POCKET, Address, Asset, Context, Error, FIRST_WALL_CLOCK_DUE, MAIN_POCKET, Message,
+    Pocket, Result, Sender, Stored, check_size,
 };
 
 /// The most bytes in a request or a reply, the data of attached items included.
@@ -86,6 +86,7 @@ pub(crate) struct CallRow<'a> {
 /// The value of a [`tag::TIMER`] row.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TimerRow<'a> {
+    /// A tick, or a wall-clock time from [`FIRST_WALL_CLOCK_DUE`] on.
     pub due: Tick,
     #[serde(borrow)]
     pub message: Typed<'a>,
@@ -119,8 +120,13 @@ impl Context<'_> {
 
     /// Sends a request whose reply becomes this handler's reply. `attach` leaves the main pocket,
     /// and returns to it if the request fails.
-    pub fn call<M: Message>(&mut self, to: ObjectId, request: M, attach: &[Asset]) -> Outcome<M> {
-        self.start_call(to, &request, attach, None).map(|()| Step(PhantomData))
+    pub fn call<M: Message>(
+        &mut self,
+        to: impl Into<Address>,
+        request: M,
+        attach: &[Asset],
+    ) -> Outcome<M> {
+        self.start_call(&to.into(), &request, attach, None).map(|()| Step(PhantomData))
     }
 
     /// Sends a request, and runs the handler registered for `continuation` on its reply. Assets
@@ -128,7 +134,7 @@ impl Context<'_> {
     /// quarantined, the reply and its assets wait.
     pub fn call_then<M: Message, C: Message>(
         &mut self,
-        to: ObjectId,
+        to: impl Into<Address>,
         request: M,
         attach: &[Asset],
         continuation: C,
@@ -137,12 +143,17 @@ impl Context<'_> {
         self.check_flow_capacity(self.shard.id, &[Flow::Type(self.shard.id, C::TAG)])?;
         let mut buffer = Vec::new();
         let continuation = Some(self.game.encode_value(&continuation, &mut buffer));
-        self.start_call(to, &request, attach, continuation).map(|()| Step(PhantomData))
+        self.start_call(&to.into(), &request, attach, continuation).map(|()| Step(PhantomData))
     }
 
     /// Sends a request and ignores its reply. `attach` returns if the request fails.
-    pub fn send<M: Message>(&mut self, to: ObjectId, request: M, attach: &[Asset]) -> Result<()> {
-        self.stage_request(to, &request, attach, None)
+    pub fn send<M: Message>(
+        &mut self,
+        to: impl Into<Address>,
+        request: M,
+        attach: &[Asset],
+    ) -> Result<()> {
+        self.stage_request(&to.into(), &request, attach, None)
     }
 
     /// Pays everything in `from` into the main pocket of `to`, which runs no handler and cannot
@@ -171,9 +182,13 @@ impl Context<'_> {
     /// Runs this object's handler for `message` after `delay_ticks`. The timer is saved with the
     /// object and migrates with it.
     pub fn start_timer<M: Message>(&mut self, delay_ticks: u64, message: M) -> TimerId {
+        let due = self.get_tick().saturating_add(delay_ticks.max(1));
+        self.write_timer(due.min(FIRST_WALL_CLOCK_DUE - 1), message)
+    }
+
+    pub(super) fn write_timer<M: Message>(&mut self, due: Tick, message: M) -> TimerId {
         self.game.assert_registered::<M>(M::TAG, "add_handler");
         let id = self.generate_internal_id();
-        let due = self.get_tick().saturating_add(delay_ticks.max(1));
         let mut buffer = Vec::new();
         let message = self.game.encode_value(&message, &mut buffer);
         self.write_row(RowKey::new(tag::TIMER, id), &TimerRow { due, message });
@@ -193,7 +208,7 @@ impl Context<'_> {
         continuation: &C,
     ) -> Result<()> {
         let (call_id, mut buffer) = (self.generate_internal_id(), Vec::new());
-        self.stage_request(to, request, &[], Some(call_id))?;
+        self.stage_request(&to.into(), request, &[], Some(call_id))?;
         let continuation = Some(self.game.encode_value(continuation, &mut buffer));
         let row = CallRow { origin: Origin::Discard, sender: self.sender, continuation };
         self.write_row(RowKey::new(tag::CALL, call_id), &row);
@@ -214,7 +229,7 @@ impl Context<'_> {
 
     fn start_call<M: Message>(
         &mut self,
-        to: ObjectId,
+        to: &Address,
         request: &M,
         attach: &[Asset],
         continuation: Option<Typed>,
@@ -233,12 +248,18 @@ impl Context<'_> {
 
     fn stage_request<M: Message>(
         &mut self,
-        to: ObjectId,
+        to: &Address,
         request: &M,
         attach: &[Asset],
         call_id: Option<u64>,
     ) -> Result<()> {
-        let shard = self.guess_destination(to)?;
+        let (shard, to, key) = match to {
+            Address::Id(id) => (self.guess_destination(*id)?, *id, None),
+            Address::Key(key) => {
+                let home = self.locate_key(key)?;
+                (home, ObjectId::from_zone(home), Some(key))
+            }
+        };
         // The reply to a call waits in the caller's own flow.
         let flows = [Flow::Object(to), Flow::Type(shard, M::TAG), Flow::Object(self.id)];
         self.check_flow_capacity(shard, &flows[..2 + usize::from(call_id.is_some())])?;
@@ -250,7 +271,11 @@ impl Context<'_> {
             check_size("a request", byte_count, MAX_MESSAGE_BYTES)
                 .inspect_err(|_| self.deposit_attached_assets(MAIN_POCKET, &attached))?;
             let call = call_id.map(|call_id| (self.shard.id, call_id));
-            let body = Body::Request { from: self.id, call, message };
+            let from = self.id;
+            let body = key.map_or(Body::Request { from, call, message }, |key| {
+                let (key, creates_object) = (key.to_row(), key.creates_object);
+                Body::KeyedRequest { from, call, message, key, creates_object }
+            });
             self.stage_envelope(shard, to, attached, body);
             Ok(())
         });

@@ -170,5 +170,6 @@ pub(crate) fn replace_component(
         let value = Value::from(&row[..]);
         context.executor.staging.rows.write_row(RowKey::new(row_tag, *key), value);
     }
+    context.invalidate_indexes(type_tag);
     Ok(())
 }

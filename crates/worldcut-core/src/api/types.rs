@@ -62,8 +62,13 @@ impl Game {
     /// Registers a blob type, so that objects can store it.
     pub fn add_blob<B: Blob>(&mut self) {
         const { assert!(B::TAG <= MAX_TAG, "the tag of a blob is above MAX_TAG") };
+        self.add_raw_type::<B>(B::TAG);
+    }
+
+    /// Registers `T` as the owner of the rows with `tag`, which hold raw bytes.
+    pub(super) fn add_raw_type<T: 'static>(&mut self, tag: u32) {
         let convert_to_json = |value: Typed| Ok(Json::from(value.bytes.0).to_string().into());
-        self.claim_tag::<B>(B::TAG, 0, None, |_| Ok(()), convert_to_json);
+        self.claim_tag::<T>(tag, 0, None, |_| Ok(()), convert_to_json);
     }
 
     /// Returns the type's name and the JSON form of a stored row of the component with `tag`. The

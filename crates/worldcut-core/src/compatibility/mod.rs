@@ -292,7 +292,7 @@ impl Checker<'_> {
         let Envelope { to, attached, body, .. } = codec::decode(message)?;
         attached.items.iter().for_each(|(_, data)| self.check_value(to, None, Usage::Item, *data));
         match body {
-            Body::Request { message, call, .. } => {
+            Body::Request { message, call, .. } | Body::KeyedRequest { message, call, .. } => {
                 if call.is_some() {
                     self.count_unanswered(to, Usage::Request, message);
                 }

@@ -350,7 +350,9 @@ fn find_type_flow(
     }
     let envelope: Envelope = codec::decode(message).expect("only the engine writes envelopes");
     let tag = match envelope.body {
-        Body::Request { message: value, .. } => value.tag,
+        Body::Request { message: value, .. } | Body::KeyedRequest { message: value, .. } => {
+            value.tag
+        }
         Body::Reply { call_id, outcome, .. } => {
             find_continuation_tag(call_id).or(outcome.ok().map(|value| value.tag))?
         }

@@ -453,7 +453,8 @@ impl Server {
         }
         let executor =
             Executor::new(self.config.id, self.executor.map, shard.0.into(), self.config.defects);
-        let executor = Executor { owners, ..executor };
+        let mut executor = Executor { owners, ..executor };
+        executor.process.unix_time = self.executor.process.unix_time;
         loader.spawn_job(JobClass::Background, effects, move |image| {
             (image.shard, image.tail) = Shard::create(shard, &game, executor);
             image.epoch = Some(0);

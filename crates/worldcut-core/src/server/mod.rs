@@ -109,6 +109,7 @@ pub struct Server {
     reporter: Reporter,
     clock: Clock,
     coarse_clock: Option<Clock>,
+    wall_clock: Clock,
     transport_delay: Duration,
     fatal_handler: Option<HandlerId>,
     origin_reader: Option<OriginReader>,
@@ -165,6 +166,7 @@ impl Server {
             reporter: Reporter::default(),
             clock: Arc::new(|| Duration::ZERO),
             coarse_clock: None,
+            wall_clock: Arc::new(|| Duration::ZERO),
             transport_delay: Duration::ZERO,
             fatal_handler: None,
             origin_reader: None,
@@ -181,6 +183,12 @@ impl Server {
     /// which of several tick handlers that are timed together was slow.
     pub fn set_coarse_clock(&mut self, clock: Clock) {
         self.coarse_clock = Some(clock);
+    }
+
+    /// Sets the clock that handlers read, which returns the Unix time.
+    pub fn set_wall_clock(&mut self, clock: Clock) {
+        self.executor.process.unix_time = clock();
+        self.wall_clock = clock;
     }
 
     /// Returns the tracker through which a watchdog sees the running handler.
@@ -348,6 +356,7 @@ impl Node for Server {
 
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {
         let mut deadline = Time::MAX;
+        self.executor.process.unix_time = (self.wall_clock)();
         if let Some(placement) = self.get_placement() {
             self.expire_preload(now, &placement, effects);
             deadline = self.poll_loaders(now, &placement, effects);

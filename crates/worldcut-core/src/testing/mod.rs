@@ -5,6 +5,7 @@ mod splits;
 mod subscriptions;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::RngExt;
 use serde_json::Value as Json;
@@ -17,14 +18,20 @@ use worldcut_protocol::ids::{Currency, ItemId, NodeId, ObjectId, Role, ShardId};
 pub use worldcut_protocol::protocol::session::Principal;
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::Envelope;
+use worldcut_protocol::settings::TICK_PERIOD;
 use worldcut_protocol::topology::WorldMap;
 
 pub use self::sessions::{ActionId, ActionState};
-use crate::api::{Component, Context, Game, Message, Pocket, Result, SpaceOptions, Zone};
+use crate::api::{
+    Component, Context, Game, Message, ObjectKey, Pocket, Result, SpaceOptions, Zone,
+};
 use crate::world::{Dispatcher, Executor, Mirrors, Shard, TickProgress};
 
 /// A game that has not settled after this many messages is taken to loop.
 const MAX_DELIVERY_COUNT: usize = 1_000_000;
+
+/// The Unix time at which a world is created.
+const START_TIME: Duration = Duration::from_secs(1_893_456_000);
 
 /// Runs a game on the engine's real handlers, directory, sessions and undo log, with no network or
 /// disk. Nothing happens until the test asks for it, and messages arrive in a seeded random order,
@@ -58,8 +65,12 @@ impl TestWorld {
     ) -> Self {
         let mut game = Game::new(parameters);
         register(&mut game);
-        let create_executor =
-            |seed| Executor::new(NodeId::new(Role::Server, 0), map, seed, Defects::default());
+        let create_executor = |seed| {
+            let mut executor =
+                Executor::new(NodeId::new(Role::Server, 0), map, seed, Defects::default());
+            executor.process.unix_time = START_TIME;
+            executor
+        };
         let (mut shards, mut in_flight) = (Vec::new(), Vec::new());
         for id in map.list_shards() {
             let executor = create_executor(seed.rotate_left(16) ^ u64::from(id.0));
@@ -188,6 +199,19 @@ impl TestWorld {
         panic!("object {object} has not arrived after {MAX_DELIVERY_COUNT} messages");
     }
 
+    /// Returns the object of `kind` with `key`, after all messages have been delivered.
+    pub fn find_keyed_object(&mut self, kind: &'static str, key: &str) -> Option<ObjectId> {
+        self.deliver_all_messages();
+        let key = ObjectKey::new(kind, key);
+        self.shards[key.compute_home(self.shards.len()).to_index()].find_keyed_object(key.to_row())
+    }
+
+    /// Advances the wall clock without a tick, as downtime does. The clock starts at 2030-01-01
+    /// 00:00 UTC, gains 50 ms in each tick, and is not affected by a rollback.
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.executor.process.unix_time += duration;
+    }
+
     /// Delivers one of the messages in flight, and returns whether there was one.
     pub fn deliver_message(&mut self) -> bool {
         if self.in_flight.is_empty() {
@@ -211,6 +235,7 @@ impl TestWorld {
     /// Runs one tick's timers, tick handlers and systems in every zone, and delivers no message.
     pub fn run_tick(&mut self) {
         self.executor.tick += 1;
+        self.advance_time(TICK_PERIOD);
         for shard in self.executor.map.list_shards() {
             let mut progress = TickProgress::default();
             self.run_system(shard, |zone| while !zone.dispatcher.run_tick_step(&mut progress) {});

@@ -7,6 +7,8 @@ mod commands;
 mod creation;
 mod crowds;
 mod exchanges;
+mod indexes;
+mod keys;
 mod large_objects;
 mod mirrors;
 mod misuse;
@@ -18,6 +20,7 @@ mod splits;
 mod ticks;
 mod unique_ids;
 mod views;
+mod wall_clock;
 
 use std::collections::BTreeMap;
 

@@ -72,6 +72,7 @@ impl Dispatcher<'_> {
         self.redirect_connection(id, target);
         self.record_departure(id, target);
         self.shard.record_handled_tick(id);
+        let key_row = self.shard.table.get_row(id, RowKey::OBJECT_KEY).cloned();
         let mut rows = pack_results(self.take_object_rows(id));
         self.shard.add_arrival_row(&mut rows);
         let meta: Meta = codec::decode(&rows[0].1).expect("only the engine writes meta rows");
@@ -89,6 +90,9 @@ impl Dispatcher<'_> {
         }
         if id.get_home() == self.shard.id {
             self.set_location(id, Some(Location { shard: self.shard.id, migration_count }));
+            if key_row.is_some() {
+                self.shard.table.write_row(id, RowKey::OBJECT_KEY, key_row);
+            }
         }
         self.executor.process.statistics.migration_count +=
             u64::from(!self.executor.owns_shard(target));
@@ -162,7 +166,12 @@ impl Dispatcher<'_> {
             return self.send_envelope(&Envelope { shard: home, ..envelope });
         }
         let Some(Location { shard, migration_count }) = self.get_location(envelope.to) else {
-            return self.return_message(&envelope);
+            if matches!(envelope.body, Body::KeyedRequest { .. }) {
+                // The object was destroyed after the lookup, so its key is free again.
+                return self.resolve_key(envelope);
+            }
+            let message = format!("object {} does not exist", envelope.to);
+            return self.return_message(&envelope, &Error::new(Error::NOT_FOUND, message));
         };
         // A bounce under the current count proves that the object has left that shard, so another
         // report will come. An older count proves nothing: the object may have gone back there.
@@ -196,16 +205,12 @@ impl Dispatcher<'_> {
     }
 
     /// Disposes of a message to an object that does not exist. The zone object answers a request
-    /// instead, and keeps the assets of a reply or a credit as unclaimed.
-    fn return_message(&mut self, envelope: &Envelope) {
+    /// with `error`, and keeps the assets of a reply or a credit as unclaimed.
+    pub(super) fn return_message(&mut self, envelope: &Envelope, error: &Error) {
         let slot = self.shard.table.find_object(ObjectId::from_zone(self.shard.id));
         let slot = slot.expect("a zone object is never destroyed or migrated");
         match Invocation::from_request(slot, envelope) {
-            Some((invocation, _)) => {
-                let message = format!("object {} does not exist", envelope.to);
-                let error = Error::new(Error::NOT_FOUND, message);
-                self.refuse_request(invocation, &envelope.attached, &error);
-            }
+            Some((invocation, _)) => self.refuse_request(invocation, &envelope.attached, error),
             None => self.pay_in_attached_assets(slot, envelope),
         }
     }

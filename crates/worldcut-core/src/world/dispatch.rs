@@ -35,7 +35,11 @@ impl Invocation {
         slot: usize,
         envelope: &Envelope<'a>,
     ) -> Option<(Self, Typed<'a>)> {
-        let Body::Request { from, call, message } = envelope.body else { return None };
+        let (Body::Request { from, call, message }
+        | Body::KeyedRequest { from, call, message, .. }) = envelope.body
+        else {
+            return None;
+        };
         let origin = match call {
             Some((shard, call_id)) => Origin::Caller { object: from, shard, call_id },
             None => Origin::Discard,
@@ -92,9 +96,13 @@ impl Dispatcher<'_> {
                     self.shard.store_tombstone(envelope.to, row.0);
                 }
                 self.executor.destructions.add_object(envelope.to, self.executor.epoch);
+                self.remove_key_entry(envelope.to);
                 self.set_location(envelope.to, None);
             }
             Body::Split { row } => self.store_split(row.0),
+            Body::KeyedRequest { .. } if envelope.to == ObjectId::from_zone(self.shard.id) => {
+                self.resolve_key(envelope);
+            }
             _ => match self.shard.table.find_object(envelope.to) {
                 Some(slot) => return self.deliver_message(slot, &envelope),
                 None => self.forward_message(envelope),
@@ -198,20 +206,19 @@ impl Dispatcher<'_> {
     }
 
     /// Runs a handler that must reply. If it fails, the error is the reply, and `attached` returns.
+    /// Returns whether the handler has committed.
     pub(super) fn answer_request(
         &mut self,
         invocation: Invocation,
         attached: &AttachedAssets,
         handler: impl FnOnce(&mut Context) -> Result<()>,
-    ) {
+    ) -> bool {
         let result = self.execute_handler(invocation, |context| {
             context.deposit_attached_assets(ATTACHED_POCKET, attached);
             handler(context)?;
             context.conclude_step()
         });
-        if let Err(error) = result {
-            self.refuse_request(invocation, attached, &error);
-        }
+        result.inspect_err(|error| self.refuse_request(invocation, attached, error)).is_ok()
     }
 
     pub(super) fn refuse_request(

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
@@ -44,6 +45,8 @@ pub(crate) struct ProcessState {
     pub statistics: Statistics,
     /// The game has called [`crate::api::Zone::refresh_views`].
     pub has_views: bool,
+    /// The wall-clock time at the start of the current step.
+    pub unix_time: Duration,
 }
 
 /// A rollback resets every field but `process`, `server` and `map`.
@@ -85,6 +88,8 @@ pub(crate) struct Executor {
     pub large_reply_tick: Option<Tick>,
     /// During a task of a tick, how many more messages it may send.
     pub send_allowance: Option<u32>,
+    /// The last tick in which an index was built, and the number of rows that it has visited for that.
+    pub index_build_usage: (Tick, usize),
     pub staging: Staging,
     pub scratch: Vec<u8>,
     pub request_buffer: Vec<u8>,
@@ -112,6 +117,7 @@ impl Executor {
             hints: Hints::default(),
             statistics: Statistics::default(),
             has_views: false,
+            unix_time: Duration::ZERO,
         };
         Self {
             process,
@@ -137,6 +143,7 @@ impl Executor {
             reply_backlog_end: 0,
             large_reply_tick: None,
             send_allowance: None,
+            index_build_usage: (0, 0),
             staging: Staging::default(),
             scratch: Vec::new(),
             request_buffer: Vec::new(),

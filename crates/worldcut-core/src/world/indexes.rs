@@ -30,6 +30,8 @@ pub(crate) struct Indexes {
     pub suspended_messages: BTreeSet<SuspendedMessage>,
     pub positions: Positions,
     pub spaces: Spaces,
+    /// The [`RowKey::OBJECT_KEY`] rows. An undo or a load can briefly give two objects one key.
+    pub keys: BTreeSet<(Box<[u8]>, ObjectId)>,
     /// The zone of each object that is in another zone than this shard's own.
     pub offloaded_objects: IndexMap<ObjectId, ShardId, FixedState>,
     /// The last tick that each object which has just migrated had before.
@@ -76,6 +78,10 @@ impl Indexes {
                 self.suspended_messages.extend(after.map(|_| entry));
             }
             tag::SPACE => self.spaces.update_row(id, key, after.map(|row| &**row)),
+            tag::OBJECT_KEY => {
+                before.inspect(|row| _ = self.keys.remove(&(row[..].into(), id)));
+                self.keys.extend(after.map(|row| (row[..].into(), id)));
+            }
             tag::SPLIT => {
                 let split = after.and_then(|row| codec::decode::<Split>(row).ok());
                 self.splits.remove(&ShardId(key.key as u16));

@@ -18,6 +18,7 @@ mod id_map;
 mod indexes;
 mod initialization;
 mod journal;
+mod keys;
 mod mirroring;
 mod mirrors;
 mod missed_ticks;

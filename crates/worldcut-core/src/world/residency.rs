@@ -156,7 +156,7 @@ impl Shard {
         let Envelope { to, body, .. } =
             codec::decode(message).expect("only the engine writes envelopes");
         let handler_tag = match body {
-            Body::Request { message, .. } => message.tag,
+            Body::Request { message, .. } | Body::KeyedRequest { message, .. } => message.tag,
             Body::Reply { call_id, .. } => self.find_continuation_tag(to, call_id)?,
             _ => return None,
         };

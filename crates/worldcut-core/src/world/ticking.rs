@@ -4,7 +4,7 @@ mod system_names;
 mod unfinished;
 
 use std::collections::BTreeSet;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::{Deserialize, Serialize};
@@ -18,11 +18,14 @@ pub(crate) use self::unfinished::{CUT_ROW_KEYS, DeferredHandlers, can_resume_sys
 use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Invocation, PREFETCH_COUNT};
-use crate::api::{Error, Origin, Sender, TimerRow, Zone};
+use crate::api::{Error, FIRST_WALL_CLOCK_DUE, Origin, Sender, TimerRow, Zone, get_wall_clock_due};
 
 /// The most due timers that one tick lists. The next tick continues after them, so that those which
 /// stay due block no others.
 const MAX_LISTED_TIMER_COUNT: usize = 32_768;
+
+/// A timer's due tick, object and id.
+type TimerEntry = (Tick, ObjectId, u64);
 
 /// One call of game code. Snapshots store it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,7 +61,7 @@ pub(crate) struct TickProgress {
     /// The objects that a resumed tick omits when it lists its tick handlers.
     excluded_objects: BTreeSet<ObjectId>,
     /// The last timer that a tick listed, if more were due.
-    timer_cursor: Option<(Tick, ObjectId, u64)>,
+    timer_cursor: Option<TimerEntry>,
     /// The skipped ticks that the next tick reports, if a resumed one has only deferred handlers left.
     next_skipped_count: u64,
 }
@@ -96,12 +99,11 @@ impl Dispatcher<'_> {
                     self.check_connections();
                     self.update_feeds();
                     self.resume_messages();
-                    let start = timer_cursor.take().map_or(Unbounded, Excluded);
-                    let timers = self.shard.table.indexes.timers.range((start, Unbounded));
-                    for timer in timers.take_while(|timer| timer.0 <= self.shard.summary.tick) {
+                    self.continue_index_builds();
+                    for timer in self.list_due_timers(timer_cursor.take()) {
                         tasks.push(TickTask::Timer(timer.1, timer.2));
                         if tasks.len() == MAX_LISTED_TIMER_COUNT {
-                            *timer_cursor = Some(*timer);
+                            *timer_cursor = Some(timer);
                             break;
                         }
                     }
@@ -137,6 +139,18 @@ impl Dispatcher<'_> {
             tasks.reverse();
         }
         tasks.pop()
+    }
+
+    /// Lists the due timers after `cursor`: those with a tick, and then those with a wall-clock time.
+    fn list_due_timers(&self, cursor: Option<TimerEntry>) -> impl Iterator<Item = TimerEntry> {
+        let wall_clock_dues =
+            FIRST_WALL_CLOCK_DUE..=get_wall_clock_due(self.executor.process.unix_time);
+        [0..=self.shard.summary.tick, wall_clock_dues].into_iter().flat_map(move |dues| {
+            let first = (*dues.start(), ObjectId(0), 0);
+            let start = cursor.filter(|cursor| *cursor >= first).map_or(Included(first), Excluded);
+            let timers = self.shard.table.indexes.timers.range((start, Unbounded)).copied();
+            timers.take_while(move |timer| dues.contains(&timer.0))
+        })
     }
 
     /// Returns the next task if that is a tick handler, and not the tick's first one.
@@ -207,9 +221,11 @@ impl Dispatcher<'_> {
         }
         let (game, row) = (self.game, row.clone());
         let timer: TimerRow = codec::decode(&row).expect("only the engine writes timer rows");
-        if timer.due > self.shard.get_object_tick(object)
-            || !self.shard.admit_timer(object, (timer.due, timer_id))
-        {
+        let now = match timer.due < FIRST_WALL_CLOCK_DUE {
+            true => self.shard.get_object_tick(object),
+            false => get_wall_clock_due(self.executor.process.unix_time),
+        };
+        if timer.due > now || !self.shard.admit_timer(object, (timer.due, timer_id)) {
             return;
         }
         let counters = self.shard.summary.counters;
