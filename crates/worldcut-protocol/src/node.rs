@@ -97,7 +97,12 @@ pub enum JobClass {
     Urgent,
     /// Bulk work. It may block, and it runs at a lower priority than the node's thread.
     Background,
+    /// Game code. It has the priority of [`Self::Background`] and threads of its own, because it may hang.
+    Game,
 }
+
+/// The most jobs of [`JobClass::Game`] that a server runs at once.
+pub const GAME_JOB_THREAD_COUNT: usize = 4;
 
 /// Work that runs outside the state machine. Jobs run concurrently and finish in any order.
 pub struct Job<E> {

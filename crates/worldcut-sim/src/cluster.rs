@@ -377,7 +377,9 @@ impl Cluster {
             let mut delay = match class {
                 JobClass::Inline => Duration::ZERO,
                 JobClass::Urgent => self.plan.jobs.draw_delay(&mut self.random),
-                JobClass::Background => self.plan.jobs.draw_delay(&mut self.random) * 4,
+                JobClass::Background | JobClass::Game => {
+                    self.plan.jobs.draw_delay(&mut self.random) * 4
+                }
             };
             if now < slot.slow_until && class != JobClass::Inline {
                 delay += self.random.draw_duration(SLOW_JOB_LIMIT);

@@ -49,6 +49,10 @@ pub struct Game {
     pub(super) continuations: Map<u32, Continuation>,
     /// By [`HandlerId::tag`].
     pub(super) tick_handlers: Map<u32, TickHandler>,
+    /// By the tag of the job's input.
+    pub(crate) jobs: Map<u32, super::jobs::JobFunction>,
+    /// By tag.
+    pub(super) resources: Map<u32, super::resources::ResourceType>,
     /// By keyed kind.
     pub(super) key_initializers: Map<&'static str, TickHandler>,
     /// By the tag of the indexed component.
@@ -91,6 +95,8 @@ impl Game {
             handlers: Map::default(),
             continuations: Map::default(),
             tick_handlers: Map::default(),
+            jobs: Map::default(),
+            resources: Map::default(),
             key_initializers: Map::default(),
             indexes: Map::default(),
             systems: Vec::new(),
@@ -111,6 +117,7 @@ impl Game {
         super::presence::register_presence(&mut game);
         super::spaces::register_spaces(&mut game);
         game.add_type::<super::Credit>();
+        super::resources::register_resources(&mut game);
         game.has_builtins = true;
         game
     }
@@ -139,7 +146,7 @@ impl Game {
             (self.handlers.iter())
                 .flat_map(|(tag, it)| it.iter().map(move |(kind, _)| (tag, kind))),
         );
-        let tick_handlers = BTreeSet::from_iter(self.tick_handlers.keys());
+        let tick_handlers = BTreeSet::from_iter(self.tick_handlers.keys().chain(self.jobs.keys()));
         let interface = (types, &self.layouts, &self.signatures, handlers, tick_handlers);
         // Only the check of every shard, at a start of the whole world, compares sampled layouts.
         let seed =

@@ -158,7 +158,7 @@ impl Game {
         self.continuations.contains_key(&tag)
     }
 
-    fn name_handler<M: Message>(&mut self) {
+    pub(super) fn name_handler<M: Message>(&mut self) {
         self.handler_names.insert(M::TAG, super::shorten_type_name(type_name::<M>()).into());
     }
 

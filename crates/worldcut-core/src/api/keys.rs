@@ -122,6 +122,6 @@ mod tests {
     #[test]
     fn a_key_keeps_its_home_shard() {
         let homes = ["", "Ada"].map(|key| ObjectKey::new("guild", key).compute_home(4_000).0);
-        assert_eq!(homes, [0, 0]);
+        assert_eq!(homes, [3481, 69]);
     }
 }

@@ -234,16 +234,40 @@ impl Context<'_> {
         attach: &[Asset],
         continuation: Option<Typed>,
     ) -> Result<()> {
+        let send = |cx: &mut Self, call_id| cx.stage_request(to, request, attach, Some(call_id));
+        self.await_reply::<()>(continuation, send).map(drop)
+    }
+
+    /// Makes this handler's reply wait for that to a new call. `send` gets the call's id, and must
+    /// arrange exactly one reply to it, or fail without an effect.
+    pub(super) fn await_reply<R>(
+        &mut self,
+        continuation: Option<Typed>,
+        send: impl FnOnce(&mut Self, u64) -> Result<()>,
+    ) -> Result<Step<R>> {
         let staging = &self.executor.staging;
         let own = if staging.has_effects() { Progress::CallerChanged } else { Progress::Unchanged };
         let call_id = own.max(staging.progress).mark_call_id(self.generate_internal_id());
         let call_id = inherit_effects(self.origin, call_id);
-        self.stage_request(to, request, attach, Some(call_id))?;
+        send(self, call_id)?;
         let row = CallRow { origin: self.origin, sender: self.sender, continuation };
         self.write_row(RowKey::new(tag::CALL, call_id), &row);
         self.executor.staging.call_id = call_id;
         self.executor.staging.step_count += 1;
-        Ok(())
+        Ok(Step(PhantomData))
+    }
+
+    /// Sends the reply to the call `call_id`, which `caller` has made in this shard.
+    pub(crate) fn send_reply(
+        &mut self,
+        caller: ObjectId,
+        call_id: u64,
+        outcome: Result<Typed, &Error>,
+    ) {
+        let (shard, outcome) =
+            (self.shard.id, outcome.map_err(|error| (&*error.code, &*error.message)));
+        let body = Body::Reply { call_id, from: (self.id, shard), outcome };
+        self.stage_envelope(shard, caller, AttachedAssets::default(), body);
     }
 
     fn stage_request<M: Message>(

@@ -4,6 +4,8 @@
 //! An event is a row of its zone's object, written in the same commit as the handler's other
 //! effects. A snapshot therefore has both or neither.
 
+mod push;
+
 use std::any::type_name;
 
 use serde::ser::SerializeStruct;
@@ -14,6 +16,7 @@ use worldcut_protocol::ids::{Epoch, Generation, ObjectId, ShardId, Tick, UniqueI
 use worldcut_protocol::protocol::session::EventKind;
 use worldcut_protocol::rows::{RowKey, tag};
 
+pub(crate) use self::push::PushState;
 use super::{Context, Error, Game, MAX_TAG, Message, Outcome, Result, Stored, ZONE_KIND};
 use crate::world::Value;
 
@@ -132,6 +135,7 @@ pub(super) fn register_output(game: &mut Game) {
         context.call(ObjectId::from_zone(action.shard), action, &[])
     });
     game.add_handler(ZONE_KIND, read_events);
+    push::register_actions(game);
 }
 
 impl Context<'_> {
@@ -218,6 +222,12 @@ pub(super) fn encode_json<E: Serialize>(event: &E) -> Result<String> {
 }
 
 fn read_events(context: &mut Context, request: ReadEvents) -> Outcome<ReadEvents> {
+    remove_acknowledged_events(context, &request)?;
+    let events = context.list_released_events().take(MAX_READ_COUNT).collect();
+    context.reply(Events { events, shard_count: context.get_map().get_shard_count() })
+}
+
+fn remove_acknowledged_events(context: &mut Context, request: &ReadEvents) -> Result<()> {
     if let Some(id) = request.acknowledged.filter(|id| ObjectId(id.0).get_home() != request.shard) {
         let message = format!("`acknowledged` is {id}, not an event of shard {}", request.shard);
         return Err(Error::new(Error::INVALID_ACTION, message));
@@ -231,8 +241,7 @@ fn read_events(context: &mut Context, request: ReadEvents) -> Outcome<ReadEvents
     for id in acknowledged {
         context.remove_row(RowKey::new(tag::EVENT, id.0));
     }
-    let events = context.list_released_events().take(MAX_READ_COUNT).collect();
-    context.reply(Events { events, shard_count: context.get_map().get_shard_count() })
+    Ok(())
 }
 
 #[cfg(test)]

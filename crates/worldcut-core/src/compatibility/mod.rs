@@ -34,7 +34,7 @@ pub(crate) use self::record::record_layouts;
 pub(crate) use self::round_trip::assert_round_trip;
 pub(crate) use self::sampling::{Sampler, TypeTracer};
 pub(crate) use self::signatures::Signatures;
-use crate::api::{CallRow, Game, Result, TimerRow, TypedExt};
+use crate::api::{CallRow, Game, ResourceRow, Result, TimerRow, TypedExt};
 use crate::world::can_resume_systems;
 
 const AMBIGUOUS_SYSTEMS: &str = "this build cannot tell which systems have run, because it renames \
@@ -66,6 +66,7 @@ pub enum Usage {
     Continuation,
     Request,
     Reply,
+    Resource,
     /// A row of the engine itself. Its tag is a row tag, and not that of a type.
     EngineRow,
     /// The remaining systems of an interrupted tick. It has no tag.
@@ -208,9 +209,13 @@ impl Checker<'_> {
                     build = codec::decode::<Build>(row).ok();
                     continue;
                 }
-                tag::PARKED | tag::SUSPENDED => {
+                tag::PARKED | tag::SUSPENDED | tag::JOB => {
                     self.check_message(row)?;
                     continue;
+                }
+                _ if key.tag == tag::RESOURCE || key == RowKey::NEXT_RESOURCE => {
+                    let Some(value) = codec::decode::<ResourceRow>(row)?.value else { continue };
+                    (Usage::Resource, value)
                 }
                 tag::ITEM => (Usage::Item, codec::decode::<ItemRow>(row)?.data),
                 tag::TIMER => (Usage::Timer, codec::decode::<TimerRow>(row)?.message),
@@ -331,6 +336,7 @@ impl Checker<'_> {
         }));
         decoded.map_err(|_| "decoding it panicked")?.map_err(|error| error.message)?;
         match usage {
+            Usage::Request if self.game.jobs.contains_key(&value.tag) => Ok(()),
             Usage::Timer | Usage::Request if !self.game.has_handler(value.tag, kind) => {
                 Err(format!("{} has no handler for it", kind.unwrap_or("the game")))
             }

@@ -14,6 +14,7 @@ mod cut;
 mod decoding;
 mod delivery;
 mod fair_queue;
+mod game_jobs;
 mod grants;
 mod inbox;
 mod loading;
@@ -86,6 +87,7 @@ enum JobResult {
         part: part::EncodedPart,
     },
     BaseEncoded(rewrite::EncodedRows),
+    Game(game_jobs::JobId, crate::api::Result<crate::api::JobOutput>),
     Freed,
 }
 
@@ -105,11 +107,12 @@ pub struct Server {
     stream_delay: Duration,
     executor: Executor,
     run: Run,
+    game_jobs: game_jobs::GameJobs,
     meter: Meter,
     reporter: Reporter,
     clock: Clock,
     coarse_clock: Option<Clock>,
-    wall_clock: Clock,
+    wall_clock: Box<dyn Fn(Time) -> Duration + Send>,
     transport_delay: Duration,
     fatal_handler: Option<HandlerId>,
     origin_reader: Option<OriginReader>,
@@ -162,11 +165,12 @@ impl Server {
             residency_meter: ResidencyMeter::default(),
             stream_delay: Duration::ZERO,
             run: Run::default(),
+            game_jobs: Default::default(),
             meter: Meter::default(),
             reporter: Reporter::default(),
             clock: Arc::new(|| Duration::ZERO),
             coarse_clock: None,
-            wall_clock: Arc::new(|| Duration::ZERO),
+            wall_clock: Box::new(|now| now),
             transport_delay: Duration::ZERO,
             fatal_handler: None,
             origin_reader: None,
@@ -185,10 +189,9 @@ impl Server {
         self.coarse_clock = Some(clock);
     }
 
-    /// Sets the clock that handlers read, which returns the Unix time.
-    pub fn set_wall_clock(&mut self, clock: Clock) {
-        self.executor.process.unix_time = clock();
-        self.wall_clock = clock;
+    /// Sets the clock that handlers read. Each poll passes its time, and gets the Unix time.
+    pub fn set_wall_clock(&mut self, clock: impl Fn(Time) -> Duration + Send + 'static) {
+        self.wall_clock = Box::new(clock);
     }
 
     /// Returns the tracker through which a watchdog sees the running handler.
@@ -337,6 +340,7 @@ impl Node for Server {
                 self.handle_encoded_part(part, effects);
             }
             JobResult::BaseEncoded(rows) => self.run.rewrite.handle_encoded_rows(rows),
+            JobResult::Game(id, result) => self.handle_game_job(id, result),
             JobResult::PartEncoded { .. } | JobResult::Freed => {}
         }
     }
@@ -356,11 +360,12 @@ impl Node for Server {
 
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {
         let mut deadline = Time::MAX;
-        self.executor.process.unix_time = (self.wall_clock)();
+        self.executor.process.unix_time = (self.wall_clock)(now);
         if let Some(placement) = self.get_placement() {
             self.expire_preload(now, &placement, effects);
             deadline = self.poll_loaders(now, &placement, effects);
             self.run_world(now);
+            self.poll_game_jobs(now, effects);
             self.flush_outputs(effects);
             deadline = deadline.min(self.poll_cold_loaders(now, &placement, effects));
             self.resume_waiting_work();

@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod actor_limit_tests;
 #[cfg(test)]
+mod job_tests;
+#[cfg(test)]
 mod migration_tests;
 #[cfg(test)]
 mod resume_tests;

@@ -212,10 +212,11 @@ impl TestWorld {
         self.executor.process.unix_time += duration;
     }
 
-    /// Delivers one of the messages in flight, and returns whether there was one.
+    /// Delivers one of the messages in flight, or runs a job if there is none. Returns whether it has
+    /// done either.
     pub fn deliver_message(&mut self) -> bool {
         if self.in_flight.is_empty() {
-            return false;
+            return self.run_job();
         }
         let index = self.executor.process.random.random_range(0..self.in_flight.len());
         let message = self.in_flight.swap_remove(index);
@@ -226,7 +227,37 @@ impl TestWorld {
         true
     }
 
-    /// Delivers messages until none is in flight.
+    /// Runs one unfinished job, and returns whether there was one. Its reply stays in flight.
+    pub fn run_job(&mut self) -> bool {
+        let job = self.shards.iter().find_map(|shard| {
+            let (key, _, row) = shard.list_jobs().find(|(_, tag, _)| {
+                let handler = HandlerId { object: HandlerId::ALL_OBJECTS, tag: *tag };
+                !handler.is_quarantined(&self.executor.quarantined)
+            })?;
+            Some((shard.id, key, self.game.run_job(row)))
+        });
+        let Some((shard, key, result)) = job else { return false };
+        self.run_system(shard, |zone| zone.dispatcher.finish_job(key, result));
+        true
+    }
+
+    /// Replaces a resource as `resource set` does, or resets it for `None`. That runs some ticks, and
+    /// takes some snapshots.
+    pub fn replace_resource(&mut self, name: &str, value: Option<Json>) -> Result<()> {
+        let operator = ObjectId::from_zone(ShardId(0));
+        self.connect_client(operator, Principal::Operator);
+        let action = serde_json::json!({"kind": "replace_resource", "name": name, "value": value});
+        let id = self.submit_action(operator, action);
+        loop {
+            self.run_ticks(1);
+            self.take_snapshot();
+            if let ActionState::Durable(result) = self.get_action_state(id) {
+                return result.map(drop);
+            }
+        }
+    }
+
+    /// Delivers messages until none is in flight, and runs all jobs.
     pub fn deliver_all_messages(&mut self) {
         let has_settled = (0..MAX_DELIVERY_COUNT).any(|_| !self.deliver_message());
         assert!(has_settled, "messages are still in flight after {MAX_DELIVERY_COUNT}");

@@ -61,8 +61,8 @@ fn a_timer_fires_once_after_downtime_a_migration_and_a_rollback() {
 fn a_past_time_fires_at_once_and_no_number_of_ticks_counts_as_a_time() {
     let (mut world, player) = create_world();
     let prepare = |cx: &mut Context| {
-        let past = SystemTime::UNIX_EPOCH - HOUR;
-        cx.start_timer_at(past, Payday(past));
+        let past = SystemTime::UNIX_EPOCH;
+        cx.start_timer_at(past - HOUR, Payday(past));
         for delay_ticks in [1 << 63, crate::api::FIRST_WALL_CLOCK_DUE, u64::MAX] {
             cx.start_timer(delay_ticks, Payday(past));
         }

@@ -250,7 +250,7 @@ impl Dispatcher<'_> {
     }
 
     /// Runs a step that involves no game code, and so cannot fail.
-    pub(super) fn execute_engine_step<T>(
+    pub(crate) fn execute_engine_step<T>(
         &mut self,
         invocation: Invocation,
         step: impl FnOnce(&mut Context) -> Result<T>,

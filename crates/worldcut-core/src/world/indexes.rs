@@ -23,6 +23,9 @@ pub(crate) struct Indexes {
     pub object_count: usize,
     /// The size of the outbox.
     pub event_bytes: usize,
+    /// The number and the size of the unfinished jobs.
+    pub job_count: usize,
+    pub job_bytes: usize,
     /// The due tick, object and id of each timer.
     pub timers: BTreeSet<(Tick, ObjectId, u64)>,
     /// The tick at which each tombstone expires, and its object.
@@ -65,6 +68,12 @@ impl Indexes {
             tag::EVENT => {
                 self.event_bytes += get_row_bytes(after.map(|row| &**row));
                 self.event_bytes -= get_row_bytes(before.map(|row| &**row));
+            }
+            tag::JOB => {
+                self.job_count =
+                    self.job_count + usize::from(after.is_some()) - usize::from(before.is_some());
+                self.job_bytes += get_row_bytes(after.map(|row| &**row));
+                self.job_bytes -= get_row_bytes(before.map(|row| &**row));
             }
             tag::TIMER => {
                 if let Some(due) = before.and_then(get_due) {

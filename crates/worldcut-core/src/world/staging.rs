@@ -39,7 +39,7 @@ pub(crate) struct Staging {
     pub new_object_targets: Vec<(ObjectId, ShardId)>,
     /// The kind and the zone of the running initializer's object, which is in no table yet.
     pub initialized_object: Option<(&'static str, ShardId)>,
-    /// Events and records of repairs to add to the zone's object.
+    /// Events, jobs and records of repairs to add to the zone's object.
     pub outbox_rows: Vec<(RowKey, Value)>,
     /// The size of the events in `outbox_rows`.
     pub event_bytes: usize,

@@ -100,6 +100,7 @@ impl Dispatcher<'_> {
                     self.update_feeds();
                     self.resume_messages();
                     self.continue_index_builds();
+                    self.push_events();
                     for timer in self.list_due_timers(timer_cursor.take()) {
                         tasks.push(TickTask::Timer(timer.1, timer.2));
                         if tasks.len() == MAX_LISTED_TIMER_COUNT {

@@ -85,7 +85,7 @@ pub mod tag {
         SPACE_MEMBER = FIRST_EXTENDED + 17;
         /// A fixed key.
         OBJECT_KEY = FIRST_EXTENDED + 18;
-        /// In a zone object. Key: the id of a call. Value: the [`crate::rows::Envelope`] of a job's input.
+        /// In a zone object. Key: an internal id. Value: the [`crate::rows::Envelope`] of a job's input.
         JOB = FIRST_EXTENDED + 19;
         /// A fixed key.
         EVENT_SUBSCRIBER = FIRST_EXTENDED + 20;

@@ -25,6 +25,14 @@ const UNKNOWN_OUTCOME: &str = "the action may have taken effect, or may still do
 impl AdminClient {
     /// Runs the operator action `action`, and returns a snapshot in which its success is durable.
     pub(crate) async fn run_action(&self, action: &serde_json::Value) -> Result<Epoch> {
+        Ok(self.run_action_with_value(action).await?.0)
+    }
+
+    /// Like [`Self::run_action`], and also returns the JSON of the action's value.
+    pub(crate) async fn run_action_with_value(
+        &self,
+        action: &serde_json::Value,
+    ) -> Result<(Epoch, Vec<u8>)> {
         let status = self.get_status().await?;
         let placement = require_placement(&status)?;
         let shard = ShardId(rand::random_range(0..placement.shards.len()) as u16);
@@ -44,7 +52,7 @@ impl AdminClient {
             (_, SavedResult { kind: ResultKind::Error, json, .. }) => {
                 Err(serde_json::from_slice::<ActionError>(&json)?.into())
             }
-            (snapshot, _) => Ok(snapshot),
+            (snapshot, result) => Ok((snapshot, result.json.to_vec())),
         }
     }
 

@@ -11,6 +11,7 @@ use super::credentials::CredentialsCommand;
 use super::handlers::HandlerCommand;
 use super::nodes::SHUTDOWN_TIMEOUT;
 use super::repair::RepairCommand;
+use super::resources::ResourceCommand;
 use super::supervise::SuperviseArguments;
 use super::zones::ZoneCommand;
 use crate::cluster::{DEFAULT_TOKEN_LIFETIME, NodeOptions};
@@ -111,6 +112,9 @@ pub(super) enum AdminCommand {
     /// List the game's handlers, or quarantine or release one
     #[command(subcommand)]
     Handler(HandlerCommand),
+    /// Show or replace game data, such as a drop table
+    #[command(subcommand)]
+    Resource(ResourceCommand),
     /// Add or drain a server, without a rollback
     #[command(subcommand)]
     Server(ServerCommand),

@@ -10,6 +10,7 @@ mod inspect;
 mod nodes;
 mod output;
 mod repair;
+mod resources;
 mod snapshots;
 mod supervise;
 mod up;

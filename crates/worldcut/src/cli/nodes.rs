@@ -79,6 +79,9 @@ pub(super) async fn run_admin_command(
             print_result(options, value, format!("Migrated object {object} to {to_server}."))
         }
         AdminCommand::Handler(command) => handlers::run_command(admin, options, command).await,
+        AdminCommand::Resource(command) => {
+            super::resources::run_command(admin, options, command).await
+        }
         AdminCommand::Zone(command) => zones::run_command(admin, options, command).await,
         AdminCommand::Server(command) => run_server_command(cluster, admin, options, command).await,
         AdminCommand::Machine(command) => {

@@ -281,6 +281,7 @@ impl<N: Node> Driver<N> {
                 let spawn_job = match class {
                     JobClass::Urgent => spawn_urgent_job,
                     JobClass::Background => spawn_background_job,
+                    JobClass::Game => super::threads::spawn_game_job,
                     JobClass::Inline => {
                         self.handle_event(work());
                         has_handled_event = true;

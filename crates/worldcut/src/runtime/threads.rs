@@ -75,16 +75,28 @@ fn count_server_background_threads(core_count: usize, server_count: usize) -> us
 /// Queues `work` for a bounded pool of low-priority threads.
 pub(super) fn spawn_background_job(work: impl FnOnce() + Send + 'static) {
     static POOL: LazyLock<Runtime> = LazyLock::new(|| {
-        let mut builder = Builder::new_current_thread();
-        builder.thread_keep_alive(IDLE_THREAD_TIMEOUT);
         let thread_count = BACKGROUND_THREAD_COUNT
             .get_or_init(|| count_cores().clamp(2, MAX_BACKGROUND_THREAD_COUNT));
-        builder.max_blocking_threads(*thread_count).thread_name("background");
-        #[cfg(target_os = "linux")]
-        builder.on_thread_start(super::tuning::demote_thread);
-        builder.build().expect("the process can create a runtime")
+        build_low_priority_pool("background", *thread_count)
     });
     POOL.spawn_blocking(|| abort_on_panic(work));
+}
+
+/// Runs one of the game's jobs at a low priority.
+pub(super) fn spawn_game_job(work: impl FnOnce() + Send + 'static) {
+    use worldcut_protocol::node::GAME_JOB_THREAD_COUNT;
+    static POOL: LazyLock<Runtime> =
+        LazyLock::new(|| build_low_priority_pool("game-job", GAME_JOB_THREAD_COUNT));
+    POOL.spawn_blocking(|| abort_on_panic(work));
+}
+
+fn build_low_priority_pool(name: &str, thread_count: usize) -> Runtime {
+    let mut builder = Builder::new_current_thread();
+    builder.thread_keep_alive(IDLE_THREAD_TIMEOUT);
+    builder.max_blocking_threads(thread_count).thread_name(name);
+    #[cfg(target_os = "linux")]
+    builder.on_thread_start(super::tuning::demote_thread);
+    builder.build().expect("the process can create a runtime")
 }
 
 pub(super) fn abort_on_panic<T>(work: impl FnOnce() -> T) -> T {

@@ -1,12 +1,14 @@
 //! The systems of spaces. They run with the space's tick handler, as one task, so no cut divides them.
 
+use std::sync::Arc;
+
 use worldcut_protocol::ids::{ObjectId, Tick};
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::RowKey;
 use worldcut_protocol::topology::Position;
 
 use super::Point;
-use crate::api::{Context, Game, Result, Zone};
+use crate::api::{Context, Game, Result, Stored, Zone};
 use crate::world::{Dispatcher, SpaceMap};
 
 pub(crate) struct SpaceSystem {
@@ -73,6 +75,11 @@ impl Space<'_> {
     /// Returns a uniform random number. It is not suitable for cryptography.
     pub fn generate_random(&mut self) -> u64 {
         self.zone.generate_random()
+    }
+
+    /// Like [`Context::get_resource`].
+    pub fn get_resource<R: Stored + Send + Sync>(&self) -> Result<Arc<R>> {
+        self.zone.get_resource()
     }
 
     /// Lists the members and their positions, in no particular order.

@@ -1,0 +1,152 @@
+//! Work that runs off the tick thread (`journal/decisions/jobs.md`).
+//!
+//! A job is a call whose request waits as a [`tag::JOB`] row of the zone's object. The step that
+//! removes the row sends the reply, so a snapshot has exactly one of the two. The reply follows its
+//! caller like any other, and a new owner of the shard, or a rollback, runs the job again.
+
+use std::any::type_name;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use worldcut_protocol::codec::{self, Slice};
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::rows::{AttachedAssets, Body, Envelope, RowKey, Typed, tag};
+
+use super::progress::READ_ONLY_BIT;
+use super::{
+    Context, Error, Game, MAX_MESSAGE_BYTES, Message, Origin, Outcome, Result, Sender, Stored,
+    TypedExt, check_size,
+};
+use crate::world::{Dispatcher, Invocation, Shard, Value};
+
+/// The most unfinished jobs of one zone.
+pub const MAX_PENDING_JOBS: usize = 4_096;
+
+/// The most bytes in the inputs of one zone's unfinished jobs.
+pub const MAX_PENDING_JOB_BYTES: usize = 4 << 20;
+
+/// A job that runs for longer fails with `limit_exceeded`.
+pub const JOB_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The tag, the version and the encoding of a job's result.
+pub(crate) type JobOutput = (u32, u16, Vec<u8>);
+pub(crate) type JobFunction = Box<dyn Fn(&Game, Typed) -> Result<JobOutput> + Send + Sync>;
+
+impl Game {
+    /// Registers the function that computes the reply to [`Context::start_job`] with an input `J`.
+    ///
+    /// It runs on another thread, and again after a rollback or a move of its shard, so it must have
+    /// no effect but its result. It can capture read-only data, such as a navigation mesh.
+    pub fn add_job<J: Message>(
+        &mut self,
+        job: impl Fn(J) -> Result<J::Reply> + Send + Sync + 'static,
+    ) {
+        self.add_type::<J>();
+        self.add_type::<J::Reply>();
+        self.name_handler::<J>();
+        self.signatures.sent_replies.insert(J::TAG, J::Reply::TAG);
+        let job: JobFunction = Box::new(move |game, input| {
+            let mut bytes = Vec::new();
+            let Typed { tag, version, .. } = game.encode_value(&job(input.decode()?)?, &mut bytes);
+            check_size("a job's result", bytes.len(), MAX_MESSAGE_BYTES)?;
+            Ok((tag, version, bytes))
+        });
+        assert!(
+            self.jobs.insert(J::TAG, job).is_none(),
+            "job {} is registered twice",
+            type_name::<J>()
+        );
+    }
+
+    /// Runs the job of a [`tag::JOB`] row.
+    pub(crate) fn run_job(&self, row: &[u8]) -> Result<JobOutput> {
+        let (.., input) = decode_job(row);
+        let job = self.jobs.get(&input.tag).ok_or_else(|| {
+            Error::new(Error::UNSUPPORTED, format!("no job has the tag {}", input.tag))
+        })?;
+        catch_unwind(AssertUnwindSafe(|| job(self, input)))
+            .unwrap_or_else(|_| Err(Error::new(Error::INTERNAL, "a job panicked")))
+    }
+}
+
+/// Returns the caller, the call's id and the input of a [`tag::JOB`] row.
+fn decode_job(row: &[u8]) -> (ObjectId, u64, Typed<'_>) {
+    match codec::decode::<Envelope>(row).map(|envelope| envelope.body) {
+        Ok(Body::Request { from, call: Some((_, call_id)), message }) => (from, call_id, message),
+        _ => panic!("only the engine writes job rows"),
+    }
+}
+
+impl Context<'_> {
+    /// Like [`Self::call_then`], but the reply comes from the function that [`Game::add_job`] has
+    /// registered for `J`. The continuation runs exactly once, wherever this object is by then.
+    ///
+    /// Fails with `overloaded` at [`MAX_PENDING_JOBS`] or [`MAX_PENDING_JOB_BYTES`].
+    pub fn start_job<J: Message, C: Message>(&mut self, input: J, continuation: C) -> Outcome<C> {
+        let (game, shard) = (self.game, self.shard);
+        if !game.jobs.contains_key(&J::TAG) {
+            let message = format!("call `game.add_job::<{}>` before starting it", type_name::<J>());
+            return Err(Error::new(Error::UNSUPPORTED, message));
+        }
+        game.check_continuation::<J, C>()?;
+        self.check_capacity(shard.id)?;
+        let (mut input_buffer, mut continuation_buffer) = (Vec::new(), Vec::new());
+        let message = game.encode_value(&input, &mut input_buffer);
+        check_size("a job's input", message.bytes.0.len(), MAX_MESSAGE_BYTES)?;
+        let (job_count, job_bytes) = (shard.table.indexes.job_count, shard.table.indexes.job_bytes);
+        if job_count >= MAX_PENDING_JOBS || job_bytes >= MAX_PENDING_JOB_BYTES {
+            let message =
+                format!("zone {} has {job_count} unfinished jobs of {job_bytes} bytes", shard.id);
+            return Err(Error::new(Error::OVERLOADED, message));
+        }
+        let continuation = game.encode_value(&continuation, &mut continuation_buffer);
+        self.await_reply(Some(continuation), |context, call_id| {
+            let envelope = Envelope {
+                shard: shard.id,
+                to: ObjectId::from_zone(shard.id),
+                forwarded_migration_count: None,
+                attached: AttachedAssets::default(),
+                body: Body::Request { from: context.id, call: Some((shard.id, call_id)), message },
+            };
+            let key = RowKey::new(tag::JOB, context.generate_internal_id());
+            let row = Value::encode(&envelope, &mut context.executor.scratch);
+            context.executor.staging.outbox_rows.push((key, row));
+            Ok(())
+        })
+    }
+}
+
+impl Shard {
+    /// Lists the id, the input's tag and the row of each unfinished job, oldest first.
+    pub(crate) fn list_jobs(&self) -> impl Iterator<Item = (u64, u32, &Value)> {
+        let has_jobs = self.table.indexes.job_count > 0;
+        let zone = has_jobs.then(|| self.table.get_object(ObjectId::from_zone(self.id))).flatten();
+        let rows = zone.into_iter().flat_map(|zone| zone.list_rows(RowKey::new(tag::JOB, 0)));
+        rows.take_while(|(key, _)| key.tag == tag::JOB)
+            .map(|(key, row)| (key.key, decode_job(row).2.tag, row))
+    }
+}
+
+impl Dispatcher<'_> {
+    /// Sends `result` to the caller of the job `job_id`, unless that has been finished already.
+    pub(crate) fn finish_job(&mut self, job_id: u64, result: Result<JobOutput>) {
+        let (zone, key) = (ObjectId::from_zone(self.shard.id), RowKey::new(tag::JOB, job_id));
+        let Some(row) = self.shard.table.get_row(zone, key) else { return };
+        let (caller, call_id, _) = decode_job(row);
+        let slot = self.shard.table.find_object(zone).expect("it has the job's row");
+        self.execute_engine_step(
+            Invocation::new(slot, Sender::Timer, Origin::Discard),
+            |context| {
+                context.remove_row(key);
+                match result {
+                    Ok((tag, version, bytes)) => {
+                        let value = Typed { tag, version, bytes: Slice(&bytes) };
+                        context.send_reply(caller, call_id | READ_ONLY_BIT, Ok(value));
+                    }
+                    Err(error) => context.send_reply(caller, call_id, Err(&error.truncate())),
+                }
+                Ok(())
+            },
+        );
+    }
+}

@@ -1,0 +1,89 @@
+//! Tests of jobs.
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::*;
+use crate::api::{Error, MAX_PENDING_JOBS};
+use crate::compatibility::CompatibilityReport;
+
+/// Fails for 0, and panics for 1.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 1, reply = u64, crate = crate::api)]
+struct Square {
+    value: u64,
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 2, reply = u64, crate = crate::api)]
+struct MintResult;
+
+fn register_without_job(game: &mut Game) {
+    game.add_action("square", |cx, square: Square| cx.start_job(square, MintResult));
+    game.add_continuation(|cx, MintResult, result: Result<u64>| {
+        cx.mint_currency(Currency::GOLD, result.clone()?, 0)?;
+        cx.reply(result?)
+    });
+}
+
+fn create_world() -> (TestWorld, ObjectId) {
+    let mut world = TestWorld::new(|game| {
+        register_without_job(game);
+        game.add_job(|Square { value }| match value {
+            0 => Err(Error::new("deliberate", "")),
+            1 => std::panic::resume_unwind(Box::new(())),
+            _ => Ok(value * value),
+        });
+    });
+    let player = world.create_object(ShardId(0), "player", |_| Ok(()));
+    (world, player)
+}
+
+#[test]
+fn a_continuation_gets_the_value_the_error_or_the_panic_of_its_job() {
+    let (mut world, player) = create_world();
+    let results = [3, 0, 1].map(|value| {
+        world.run_action(player, json!({"kind": "square", "value": value})).map_err(|it| it.code)
+    });
+    assert_eq!(results, [Ok(json!(9)), Err("deliberate".into()), Err(Error::INTERNAL.into())]);
+}
+
+#[test]
+fn a_continuation_runs_once_after_a_migration_and_a_rollback_to_any_step() {
+    for step_count in 0..8 {
+        let (mut world, player) = create_world();
+        let action = world.submit_action(player, json!({"kind": "square", "value": 3}));
+        world.run_handler(player, |cx| cx.migrate_to(ShardId(9))).unwrap();
+        (0..step_count).for_each(|_| _ = world.deliver_message());
+        world.take_snapshot();
+        world.deliver_all_messages();
+        world.roll_back();
+        world.deliver_all_messages();
+        world.take_snapshot();
+        assert_eq!(world.get_action_state(action), ActionState::Durable(Ok(json!(9))));
+        assert_eq!(world.get_balance(player, Currency::GOLD), 9, "after {step_count} steps");
+    }
+}
+
+#[test]
+fn quarantined_jobs_wait_up_to_the_limit_and_a_patch_must_keep_their_function() {
+    let (mut world, player) = create_world();
+    world.set_quarantine::<Square>(true);
+    let start_job = |cx: &mut Context| cx.start_job(Square { value: 2 }, MintResult).map(drop);
+    (0..MAX_PENDING_JOBS).for_each(|_| world.run_handler(player, start_job).unwrap());
+    assert!(!world.run_job());
+    assert_eq!(world.run_handler(player, start_job).unwrap_err().code, Error::OVERLOADED);
+    let mut patched = Game::new(Json::Null);
+    register_without_job(&mut patched);
+    patched.add_type::<Square>();
+    let failures = [&world.game, &patched].map(|game| {
+        let rows = world.shards[0].table.list_rows().map(|(id, key, row)| (id, key, &row[..]));
+        CompatibilityReport::check_shard(game, rows, &Default::default())
+            .unwrap()
+            .describe_failure()
+    });
+    assert_eq!(failures.map(|failure| failure.is_some()), [false, true]);
+    world.set_quarantine::<Square>(false);
+    world.deliver_all_messages();
+    assert_eq!(world.get_balance(player, Currency::GOLD), 4 * MAX_PENDING_JOBS as u64);
+}
