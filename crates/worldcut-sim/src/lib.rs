@@ -29,7 +29,7 @@ mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-pub use check::{Check, Location, Snapshot, Violation};
+pub use check::{Check, FeatureCounts, Location, Snapshot, Violation};
 pub use clients::Sightings;
 pub use cluster::{CpuCosts, StopMode};
 pub use disasters::{Backup, Disaster, DiskImages};

@@ -35,6 +35,9 @@ struct Arguments {
     /// Gives the players of every seed inputs, a topic and subscriptions.
     #[arg(long, global = true)]
     subscriptions: bool,
+    /// Makes half of the actions use spaces, keyed objects, indexes, alarms, jobs or resources.
+    #[arg(long, global = true)]
+    features: bool,
     /// Gives every seed routers.
     #[arg(long, global = true)]
     routers: bool,
@@ -60,6 +63,7 @@ impl Arguments {
             plan = plan.with_routers();
         }
         plan.has_subscriptions = self.subscriptions;
+        plan.uses_features = self.features;
         plan.has_faults_only_after_losses = self.faults_after_losses;
         if self.machine_losses { plan.with_machine_losses() } else { plan }
     }

@@ -50,6 +50,8 @@ pub struct Plan {
     pub load_duration: Duration,
     pub mean_action_gap: Duration,
     pub operation_weights: Vec<(OperationKind, u32)>,
+    /// Half of the actions are instead a [`crate::game::Feature`].
+    pub uses_features: bool,
     pub mean_fault_gap: Duration,
     pub fault_weights: Vec<(FaultKind, u32)>,
     /// Whether faults also strike while the world is being created.
@@ -99,6 +101,7 @@ impl Plan {
             load_duration: milliseconds(1_000),
             mean_action_gap: milliseconds(10),
             operation_weights: OperationKind::ALL.map(|kind| (kind, 1)).into(),
+            uses_features: false,
             mean_fault_gap: milliseconds(200),
             fault_weights: Vec::new(),
             has_early_faults: false,
@@ -144,6 +147,7 @@ impl Plan {
             load_duration,
             mean_action_gap: load_duration / random.choose_one(&[10, 20, 40, 100]),
             operation_weights: draw_weights(&OperationKind::ALL, 0.7, random),
+            uses_features: false,
             mean_fault_gap: load_duration / random.choose_one(&[2, 4, 8, 16]),
             fault_weights: draw_weights(&FaultKind::GENERAL, 0.4, random),
             has_early_faults: random.draw_bool(0.1),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::{ObjectId, ShardId};
 
-use crate::game::{Behavior, Hop, Operation};
+use crate::game::{Behavior, Feature, Hop, Operation};
 use crate::plan::Plan;
 use crate::random::{Random, Stream};
 
@@ -64,6 +64,9 @@ impl Workload {
     }
 
     fn draw_operation(&mut self, chests: &[ObjectId]) -> Operation {
+        if self.plan.uses_features && self.random.draw_bool(0.5) {
+            return Operation::UseFeature(self.draw_feature());
+        }
         let kind = self.random.choose_weighted(&self.plan.operation_weights);
         let (to, amount) = (self.draw_player(), self.random.draw_between(1, 1_000));
         let delay_ticks = self.random.draw_between(0, 4);
@@ -105,6 +108,24 @@ impl Workload {
                 shard: self.draw_shard(),
                 is_panic: self.random.draw_bool(0.5),
             },
+        }
+    }
+
+    fn draw_feature(&mut self) -> Feature {
+        let next_shard = self.random.draw_bool(0.5).then(|| self.draw_shard());
+        match self.random.draw_index(12) {
+            0..2 => {
+                let lifetime_ticks = self.random.draw_between(0, 8);
+                Feature::OpenCave { guest: self.draw_player(), lifetime_ticks }
+            }
+            2 => Feature::LeaveCave,
+            3..7 => {
+                let name = self.random.choose_one(&["", "red"]).into();
+                Feature::JoinGuild { name, next_shard, disbands: self.random.draw_bool(0.2) }
+            }
+            7..9 => Feature::SetAlarm { delay_ms: self.random.choose_one(&[0, 40, 900]) },
+            9..11 => Feature::RunJob { next_shard },
+            _ => Feature::ReplaceResource,
         }
     }
 

@@ -119,14 +119,16 @@ fn a_key_has_at_most_one_object_through_migrations_destructions_and_rollbacks() 
             let draw: usize = world.executor.process.random.random_range(0..1 << 20);
             match draw % 16 {
                 0..4 => {
-                    let (closes, next_shard) =
-                        (draw / 16 % 4 == 0, (draw / 64 % 2 == 0).then_some(draw / 128 % 16));
+                    let (closes, next_shard) = (
+                        (draw / 16).is_multiple_of(4),
+                        (draw / 64).is_multiple_of(2).then_some(draw / 128 % 16),
+                    );
                     let action =
                         json!({"kind": "deposit", "closes": closes, "next_shard": next_shard});
                     actions.push(world.submit_action(players[draw % 4], action));
                 }
                 4 => world.take_snapshot(),
-                5 if draw / 16 % 4 == 0 => world.roll_back(),
+                5 if (draw / 16).is_multiple_of(4) => world.roll_back(),
                 _ => _ = world.deliver_message(),
             }
             assert!(count_vaults(&world) <= 1, "seed {seed}");

@@ -5,6 +5,7 @@ mod adopted_base;
 mod catalog;
 mod causes;
 mod disk_index;
+mod features;
 mod history;
 mod last_copies;
 mod lost_files;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 use adopted_base::AdoptedBase;
 pub(crate) use catalog::Catalog;
+pub use features::FeatureCounts;
 pub(crate) use history::{Origin, check_descent};
 pub use recount::{Location, Snapshot};
 use worldcut_client::Event as SessionEvent;

@@ -83,6 +83,7 @@ pub struct Snapshot {
     /// Messages, calls, timers, chests and changes of splits: everything that must be gone in the
     /// end.
     pub unfinished_count: u64,
+    pub features: super::FeatureCounts,
     pub(crate) actions: BTreeMap<ActionIndex, Trace>,
     pub(crate) receipt_keys: BTreeSet<(ObjectId, u64)>,
     pub(crate) input_numbers: BTreeMap<ObjectId, u64>,
@@ -144,6 +145,10 @@ pub(super) fn recount_snapshot<'a>(
     let result = result.and_then(|()| recount.check_components(plan));
     let result =
         result.and_then(|()| check_splits(plan.get_map(), images.clone(), &mut recount.snapshot));
+    let result = result.and_then(|()| match plan.uses_features {
+        true => super::features::check_features(images.clone(), &mut recount.snapshot),
+        false => Ok(()),
+    });
     match result.and_then(|()| recount.check_ledgers(images)) {
         Ok(()) => Ok(Snapshot { supplies: recount.currencies, ..recount.snapshot }),
         Err(Violation { check, detail }) => Err(check.fail(format!("snapshot {epoch}: {detail}"))),
@@ -195,7 +200,7 @@ impl Recount {
             self.snapshot.unfinished_count += u64::from(is_chest);
         }
         ensure!(
-            matches!(key.tag, tag::LEGACY | tag::PARKED)
+            matches!(key.tag, tag::LEGACY | tag::PARKED | tag::OBJECT_KEY)
                 || self.snapshot.objects.get(&object) == Some(&location),
             ObjectCount,
             "{location:?} has row {key:?} of object {object}, but not the object"

@@ -93,6 +93,11 @@ impl Cluster {
                     game::build_game(&self.plan, Arc::clone(&system_run_count), work_clock.clone());
                 let (mut server, clock) = (Server::new(config, Arc::new(game)), work_clock.clone());
                 server.set_clock(Arc::new(move || clock.get_time()));
+                // The first poll is at `now`, and the servers' wall clocks differ by up to 90 ms.
+                let (start, origin_time) =
+                    (now + Duration::from_millis(incarnation % 91), std::cell::OnceCell::new());
+                server
+                    .set_wall_clock(move |time| start + (time - *origin_time.get_or_init(|| time)));
                 // Linux advances its coarse clock every 4 ms by default.
                 let clock = work_clock.clone();
                 server.set_coarse_clock(Arc::new(move || {

@@ -101,6 +101,9 @@ pub(crate) fn build_game(
     game.add_component::<CanvasDigest>();
     game.add_component::<LastStage>();
     game.add_blob::<Canvas>();
+    if plan.uses_features {
+        super::features::register_features(&mut game);
+    }
     if plan.has_views {
         game.add_system(|zone| zone.refresh_views(MAX_VIEW_RADIUS, 1));
     }
@@ -231,6 +234,7 @@ fn start_action(
             (effect.is_issuance, effect.changes) = (true, parcel.list_changes(player, -1));
         }
         Operation::Work(work) => run_work(cx, work, clock)?,
+        Operation::UseFeature(feature) => return super::features::use_feature(cx, stage, feature),
         Operation::RewriteRow => {
             let mut canvas = cx.get_blob::<Canvas>(0).unwrap_or_default().to_vec();
             for chunk in canvas.chunks_mut(8) {
@@ -325,7 +329,7 @@ fn build_visit(previous: Stage, task: Task) -> Visit {
     Visit { stage: Stage { step: previous.step + 1, ..previous }, task }
 }
 
-fn write_receipt(cx: &mut Context, stage: Stage, effect: Option<Effect>) -> Result<()> {
+pub(super) fn write_receipt(cx: &mut Context, stage: Stage, effect: Option<Effect>) -> Result<()> {
     let run_count = cx.find::<Receipt>(stage.to_key())?.map_or(0, |receipt| receipt.run_count) + 1;
     let seen = cx.find_nearby(MAX_VIEW_RADIUS).filter_map(|(id, _)| cx.get_visible(id, ()));
     let seen_stages = seen.map(|LastStage(stage)| stage).collect();

@@ -4,10 +4,13 @@
 //! by itself which steps of which actions it holds. Every result lists the assets that the action
 //! moved, so the results alone predict each player's final balance.
 
+mod features;
 mod handlers;
 mod subscriptions;
 mod work;
 
+pub use features::Feature;
+pub(crate) use features::{CAVE_KIND, Contradiction, PendingAlarm};
 pub(crate) use handlers::build_game;
 use serde::{Deserialize, Serialize};
 pub(crate) use subscriptions::{BEAT_OBJECT, Beat, LastInput};
@@ -57,6 +60,8 @@ pub enum Operation {
     Work(Work),
     /// Replaces the player's large row with bytes that do not compress.
     RewriteRow,
+    /// Needs [`crate::Plan::uses_features`].
+    UseFeature(Feature),
 }
 
 /// One object on the route of a payment.

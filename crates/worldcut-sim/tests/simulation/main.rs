@@ -9,6 +9,7 @@ mod defects;
 mod disk_rates;
 mod disk_scores;
 mod evacuations;
+mod features;
 mod histories;
 mod lost_chains;
 mod managers;

@@ -42,6 +42,7 @@ pub trait OrderedIndex: 'static {
     fn get_key(row_key: RowKeyOf<Self>, value: &Self::Component) -> Option<Self::Key>;
 }
 
+type LeafEntry = Vec<u8>;
 type RowKeyOf<I> = <<I as OrderedIndex>::Component as Component>::Key;
 
 /// An [`OrderedIndex`] without its types.
@@ -52,7 +53,7 @@ pub(super) struct IndexType {
     /// Those of the index and of the component.
     versions: [u16; 2],
     /// Returns the leaf entry of a component's row with the given key.
-    encode_entry: fn(u64, &[u8]) -> Result<Option<Vec<u8>>>,
+    encode_entry: fn(u64, &[u8]) -> Result<Option<LeafEntry>>,
 }
 
 /// The row with key 0. It is absent while the object has no row of the component, or has had none

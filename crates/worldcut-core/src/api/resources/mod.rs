@@ -24,6 +24,7 @@ pub const MAX_RESOURCE_BYTES: usize = 256 << 10;
 /// The same for all such resources together.
 pub const MAX_TOTAL_RESOURCE_BYTES: usize = 2 << 20;
 
+type VersionedBytes = (u16, Vec<u8>);
 type SharedValue = Arc<dyn Any + Send + Sync>;
 
 pub(super) struct ResourceType {
@@ -32,7 +33,7 @@ pub(super) struct ResourceType {
     /// The last revision that was read, and its value.
     cache: Mutex<Option<(u64, SharedValue)>>,
     /// Returns the version and the stored form of a JSON value.
-    encode_json: fn(&Game, Json) -> Result<(u16, Vec<u8>)>,
+    encode_json: fn(&Game, Json) -> Result<VersionedBytes>,
     read_json: fn(&Context) -> Result<String>,
 }
 
