@@ -21,7 +21,7 @@ So the target of 60 s has no margin at the old rate. That rate may have been the
 
 | Option | Verdict |
 |---|---|
-| Split a group when it loses a store | Not built. Open snapshots count replicas by group, so a report for the smaller group would count for shards that have left it. |
+| Split a group when it loses a store | [Added later](#splits), for the worlds that keep a ring. Open snapshots count replicas by group, so a report for the smaller group would count for shards that have left it. |
 | One group for each shard | Not built. A server would make eight times the writes. |
 | Four times the groups, on the same ring | Not built. Four sources would still supply everything. |
 | **Groups of its own for each machine, with scattered members** | Chosen. A machine's shards were already divided among four groups, so no server writes more, and each group now has the local store. |
@@ -55,4 +55,30 @@ I had expected groups to be free for the leader. Because of the second row, a cl
 ## Costs
 
 Of 63 stores, up to 24 instead of 4 share a group with a given one. Two simultaneous losses are therefore up to six times as likely to stop saving, for a quarter of the copy.
-Four times as many triples of disks hold all replicas of some shard. `store.groups_per_machine=1` keeps the ring. An existing world keeps its groups until it is restored from a backup.
+Four times as many triples of disks hold all replicas of some shard. `store.groups_per_machine=1` keeps the ring.
+
+## Splits
+
+Existing worlds, and clusters above 128 machines, kept the ring and its three targets. With 250 machines a group has 1 GB, which is 10 + 50 s at 20 MB/s.
+
+| Option | Verdict |
+|---|---|
+| Scatter such a world after its upgrade | Not built. It moves two thirds of all replicas, and 1,000 groups cost the leader time in every snapshot. |
+| Raise the rate of repair to meet the deadline | Not built. The budget is what keeps the time to `durable` low meanwhile. |
+| **Split a group half a timeout before its store is replaced** | Chosen. It moves nothing, and adds nine groups for each loss. |
+
+The parts have the members of the whole, and the first keeps its index. So an older report is still true, and only two places had to change. The leader ignores
+the stores' reports of a split group for the snapshots that were open, and a server regroups its unfinished parts. A split is a placement of its own, so that the
+stores report the parts' sizes before the planner chooses successors.
+
+The sources are still the four neighbors, and the inner two are in two of the three groups. Each successor therefore computes one assignment of shards to sources
+instead of drawing them. By calculation the busiest source then supplies 7 of the 24 shards, where it supplied 8 on average. Those 875 MB take 44 s at 20 MB/s, so the
+gain depends on a source reading faster than a target writes, syncs and reads back. That was not measured on real disks.
+
+In the simulator, which limits a store's writes but not its reads (`zones/group_splits.rs`):
+
+| Case | Ring | Split |
+|---|---|---|
+| Three replicas again, on 16 machines. The wait is 10 s, and one store copies a group in 8 s. | 19.0 s | 12.0 s |
+| The same on 250 machines | | 11.5 s |
+| Saving again after the loss of two stores of a group. The wait is 2 s, and one store writes a group in 4 s. | 6.3 s | 3.5 s |

@@ -1,4 +1,4 @@
-//! Commits the planner's changes of the replica groups, whose number is fixed.
+//! Commits the planner's changes of the replica groups.
 //!
 //! A failed store is replaced at once, since it holds up nothing by leaving. A working store leaves
 //! only after its successor, added as a further member, holds all the data.
@@ -49,6 +49,9 @@ impl GroupMaintenance {
         // This delay lets every server learn of the last change.
         let is_settled = health.clock > self.last_change_time + health.timeout;
         let mut planner = ReplicaPlanner::new(context, &mut self.history);
+        if let Some(change) = planner.plan_splits() {
+            return Some(vec![change]);
+        }
         planner.plan_repairs();
         for (index, group) in context.placement.groups.iter().enumerate() {
             planner.restore_fast_quorum(index);

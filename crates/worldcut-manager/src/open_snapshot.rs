@@ -20,6 +20,8 @@ pub(super) struct Ownership {
     pub owners: BTreeSet<NodeId>,
     /// The owners of each replica group's shards.
     group_owners: Vec<BTreeSet<NodeId>>,
+    /// The number of shards in each replica group.
+    group_sizes: Vec<usize>,
     /// The number of groups to which each owner writes.
     group_counts: BTreeMap<NodeId, usize>,
 }
@@ -27,14 +29,18 @@ pub(super) struct Ownership {
 impl Ownership {
     pub(super) fn new(placement: &Placement, epoch: Epoch) -> Self {
         let mut group_owners = vec![BTreeSet::new(); placement.groups.len()];
+        let mut group_sizes = vec![0; placement.groups.len()];
         let mut group_counts = BTreeMap::new();
         for shard in placement.topology.map.list_shards() {
             let owner = placement.get_owner(shard, epoch);
-            if group_owners[placement.shards[shard.to_index()].group as usize].insert(owner) {
+            let index = placement.shards[shard.to_index()].group as usize;
+            group_sizes[index] += 1;
+            if group_owners[index].insert(owner) {
                 *group_counts.entry(owner).or_default() += 1;
             }
         }
-        Self { owners: group_counts.keys().copied().collect(), group_owners, group_counts }
+        let owners = group_counts.keys().copied().collect();
+        Self { owners, group_owners, group_sizes, group_counts }
     }
 }
 
@@ -66,7 +72,8 @@ pub(super) struct OpenSnapshot {
     unsealed_count: usize,
     /// The number of parts that lack their audit or a quorum.
     pending_count: usize,
-    /// For each group, the stores that have reported all its shards, or `None` after a quorum has.
+    /// For each group, the stores that have reported all its shards, or `None` after a quorum has, or
+    /// after the group was split.
     holders: Vec<Option<SmallVec<[NodeId; 2]>>>,
     pub audit: Audit,
     pub change_count: u64,
@@ -94,6 +101,15 @@ impl OpenSnapshot {
             audit: Audit::default(),
             change_count: 0,
             info,
+        }
+    }
+
+    /// Ignores later store reports of the groups that are smaller in `current`, since those omit some of
+    /// the group's shards. The owners of such a group report themselves that their parts are durable.
+    pub(super) fn forget_split_groups(&mut self, current: &Ownership) {
+        let sizes = self.ownership.group_sizes.iter().zip(&current.group_sizes);
+        for (holders, (size, current_size)) in self.holders.iter_mut().zip(sizes) {
+            holders.take_if(|_| size != current_size);
         }
     }
 

@@ -148,6 +148,7 @@ impl Rounds {
     /// Adopts another placement of the same generation.
     pub(super) fn set_placement(&mut self, placement: Arc<Placement>) {
         self.owners = [0, Epoch::MAX].map(|epoch| Arc::new(Ownership::new(&placement, epoch)));
+        self.open.values_mut().for_each(|it| it.forget_split_groups(&self.owners[0]));
         self.unfenced.retain(|server| placement.members.contains_key(server));
         self.backlogged.retain(|server| placement.members.contains_key(server));
         self.pacer.retain_servers(|server| placement.members.contains_key(server));

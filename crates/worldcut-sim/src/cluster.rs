@@ -146,7 +146,7 @@ pub(crate) struct Cluster {
     /// The nodes that start without `origin`.
     pub nodes_without_origin: Vec<NodeId>,
     pub removal_log: RemovalLog,
-    plan: Arc<Plan>,
+    pub plan: Arc<Plan>,
     random: Random,
     slots: BTreeMap<NodeId, NodeSlot>,
 }

@@ -14,6 +14,7 @@ use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState, ClusterStatus};
+use worldcut_protocol::settings::Settings;
 
 use crate::check::{Check, Checker, Snapshot, Violation, ensure};
 use crate::clients::{ClientEvent, Clients, Sightings};
@@ -256,6 +257,11 @@ impl Simulation {
     /// Returns the total size of the files of `node`.
     pub fn get_used_bytes(&self, node: NodeId) -> u64 {
         self.cluster.get_disk(node).get_used_bytes()
+    }
+
+    /// Edits the settings of the nodes that start from now on.
+    pub fn edit_settings(&mut self, edit: impl FnOnce(&mut Settings)) {
+        edit(&mut Arc::make_mut(&mut self.cluster.plan).settings);
     }
 
     pub fn get_plan(&self) -> &Plan {

@@ -11,6 +11,7 @@ use worldcut_protocol::capacity::{CopyClass, RepairPlan};
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::inventory::REPAIR_ORIGIN_COUNT;
 use worldcut_protocol::node::{NodeConfig, Time};
+use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::storage::FetchReply;
 use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
@@ -71,6 +72,26 @@ fn list_missing_targets(
         .or_else(|| requirements.find_open_gap(graph))
         .map(Target::Open);
     head.into_iter().chain(open_gap).chain(requirements.list_missing_pins(graph).map(Target::Pin))
+}
+
+/// Returns the source for the copy of `shard`, if its group has replaced a store. Every successor of
+/// that store computes the same assignment, which gives each source about equally many shards.
+fn choose_source(placement: &Placement, shard: ShardId) -> Option<NodeId> {
+    let replaced = placement.get_group(shard).retiring.last()?;
+    let mut shard_counts = BTreeMap::<NodeId, usize>::new();
+    for other in placement.topology.map.list_shards() {
+        let group = placement.get_group(other);
+        // The successor is the last member.
+        let (_, sources) = group.stores.split_last()?;
+        if group.retiring.last() == Some(replaced) {
+            let source = *sources.iter().min_by_key(|store| shard_counts.get(store))?;
+            if other == shard {
+                return Some(source);
+            }
+            *shard_counts.entry(source).or_default() += 1;
+        }
+    }
+    None
 }
 
 struct Repair {
@@ -272,6 +293,12 @@ impl Repairer {
         let mut stores: Vec<_> = group.list_holders().filter(|store| *store != self.id).collect();
         let rotation = self.random.random_range(0..stores.len().max(1));
         stores.rotate_left(rotation);
+        if origins.iter().all(|epoch| *epoch == 0)
+            && !self.retry_times.contains_key(&(target, shard))
+        {
+            let source = choose_source(&requirements.placement, shard);
+            stores.sort_by_key(|store| Some(*store) != source);
+        }
         // A retiring store is usually down or outdated.
         stores.sort_by_key(|store| group.retiring.contains(store));
         if let Some(source) = requirements.find_late_source(shard, graph) {

@@ -163,6 +163,8 @@ impl GroupUpload {
 struct PartUpload {
     report: PartReport,
     groups: BTreeMap<u32, GroupUpload>,
+    /// The number of groups in the placement by which `groups` was built. A split raises it.
+    placement_group_count: usize,
     /// The leader's term and the time of the last status that had `report`.
     last_report: Option<(u64, Time)>,
     start_time: Option<Time>,
@@ -190,9 +192,13 @@ impl Uploader {
         Write { history, generation, write_id: self.last_write_id, blocks }
     }
 
-    pub(super) fn add_part(&mut self, part: EncodedPart, placement: &Placement) {
+    fn build_group_uploads(
+        &mut self,
+        blocks: Vec<Block>,
+        placement: &Placement,
+    ) -> BTreeMap<u32, GroupUpload> {
         let mut groups = BTreeMap::<u32, GroupUpload>::new();
-        for block in part.blocks {
+        for block in blocks {
             let group = placement.shards[block.layer.shard.to_index()].group;
             let writes = &mut groups.entry(group).or_default().writes;
             match writes.last_mut().filter(|write| count_bytes(write) < TARGET_WRITE_BYTES) {
@@ -203,10 +209,36 @@ impl Uploader {
                 )),
             }
         }
+        groups
+    }
+
+    /// Writes again each part of which a split has moved a shard to another group. That group's
+    /// members may change, and only they count toward its quorum.
+    fn follow_group_splits(&mut self, placement: &Placement) {
+        let group_count = placement.groups.len();
+        for index in 0..self.parts.len() {
+            let part = &mut self.parts[index];
+            if std::mem::replace(&mut part.placement_group_count, group_count) == group_count {
+                continue;
+            }
+            let blocks = part.groups.iter().flat_map(|(group, upload)| {
+                upload.writes.iter().flat_map(|it| &it.blocks).map(move |block| (*group, block))
+            });
+            let get_group = |block: &Block| placement.shards[block.layer.shard.to_index()].group;
+            if blocks.clone().any(|(group, block)| get_group(block) != group) {
+                let blocks = blocks.map(|(_, block)| block.clone()).collect();
+                self.parts[index].groups = self.build_group_uploads(blocks, placement);
+            }
+        }
+    }
+
+    pub(super) fn add_part(&mut self, part: EncodedPart, placement: &Placement) {
+        let groups = self.build_group_uploads(part.blocks, placement);
         if !groups.is_empty() {
             self.parts.push_back(PartUpload {
                 report: part.report,
                 groups,
+                placement_group_count: placement.groups.len(),
                 last_report: None,
                 start_time: None,
             });
@@ -295,6 +327,7 @@ impl Server {
         placement: &Placement,
         effects: &mut Effects,
     ) -> Time {
+        self.run.uploader.follow_group_splits(placement);
         let mut deadline = Time::MAX;
         // A delta that overtakes its parent is a gap, so a part waits until older ones are sent.
         // It also waits for the acknowledgement of a large write, which a full queue would drop.

@@ -9,6 +9,7 @@ mod release;
 mod repair;
 mod repair_plans;
 pub(crate) mod shards;
+mod splits;
 mod store_history;
 mod stores;
 mod usage;

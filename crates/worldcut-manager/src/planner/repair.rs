@@ -99,7 +99,7 @@ impl ReplicaPlanner<'_> {
     }
 
     fn replace_failed_stores(&mut self, index: usize, class: CopyClass) {
-        let LeaderContext { health, rounds, placement, catalog, .. } = self.context;
+        let LeaderContext { health, rounds, catalog, .. } = self.context;
         let mut failed_stores = self.list_members(index, |store| !health.is_writable(store));
         // A replacement is filled by a holder, or else by servers that have the shards in memory.
         // A new world has nothing to copy.
@@ -108,12 +108,7 @@ impl ReplicaPlanner<'_> {
         {
             return;
         }
-        let committed = &placement.groups[index];
-        let writable_count = committed.stores.iter().filter(|it| health.is_writable(**it)).count();
-        // Before the world runs, the missing stores may just be starting.
-        let is_urgent =
-            writable_count < committed.get_quorum() && rounds.is_running && rounds.is_fenced();
-        let max_outage = health.timeout * if is_urgent { 1 } else { REPLACEMENT_TIMEOUTS };
+        let max_outage = self.get_max_outage(index);
         failed_stores.retain(|store| health.get_store_outage(*store) > max_outage);
         failed_stores.sort_by_key(|store| self.is_full(*store));
         for failed in failed_stores {
@@ -132,6 +127,20 @@ impl ReplicaPlanner<'_> {
         }
     }
 
+    /// Returns whether too few of the committed members of the group at `index` can write.
+    pub(super) fn lacks_quorum(&self, index: usize) -> bool {
+        let (group, health) = (&self.context.placement.groups[index], self.context.health);
+        group.stores.iter().filter(|store| health.is_writable(**store)).count() < group.get_quorum()
+    }
+
+    /// Returns the outage after which a member of the group at `index` is replaced.
+    pub(super) fn get_max_outage(&self, index: usize) -> Duration {
+        let LeaderContext { health, rounds, .. } = self.context;
+        // Before the world runs, the missing stores may just be starting.
+        let is_urgent = self.lacks_quorum(index) && rounds.is_running && rounds.is_fenced();
+        health.timeout * if is_urgent { 1 } else { REPLACEMENT_TIMEOUTS }
+    }
+
     /// Returns whether a store that is up may have the data of the group at `index`.
     fn has_holder(&self, index: usize) -> bool {
         let (group, health) = (&self.groups[index], self.context.health);
@@ -140,7 +149,7 @@ impl ReplicaPlanner<'_> {
     }
 
     /// Returns whether the lack of space explains why `store` cannot write.
-    fn is_full(&self, store: NodeId) -> bool {
+    pub(super) fn is_full(&self, store: NodeId) -> bool {
         self.context.health.is_up(store) && self.history.exhaustion_times.contains_key(&store)
     }
 

@@ -71,3 +71,17 @@ fn a_drain_uses_stores_that_were_full_a_moment_ago() {
     (1..3).for_each(|index| drain_machine(&mut cluster, index));
     assert!(cluster.now < start_time + 60 * SECOND);
 }
+
+#[test]
+#[should_panic(expected = "has no final reply")]
+fn known_issue_a_drain_whose_replicas_do_not_fit_is_refused() {
+    let mut cluster = Cluster::launch(4, 4);
+    for store in (0..4).map(to_store) {
+        cluster.edit_store_status(store, |status| {
+            (status.disk_bytes, status.free_bytes) = (85 << 30, Some(15 << 30));
+        });
+    }
+    drain_machine(&mut cluster, 1);
+    let reply = cluster.run_request(AdminRequest::DrainServer { server: to_server(2) });
+    assert!(!matches!(reply, AdminReply::Done));
+}

@@ -22,9 +22,9 @@ pub struct PlacementDifference {
 }
 
 impl PlacementDifference {
-    /// Returns `None` if the topology or the number of groups has changed.
+    /// Returns `None` if the topology has changed, or there are fewer groups.
     pub fn between(old: &Placement, new: &Placement) -> Option<Self> {
-        if old.topology != new.topology || old.groups.len() != new.groups.len() {
+        if old.topology != new.topology || old.groups.len() > new.groups.len() {
             return None;
         }
         let (machines, nodes) = Default::default();
@@ -73,7 +73,11 @@ fn list_changes<T: Clone + PartialEq>(old: &[T], new: &[T]) -> Vec<(usize, T)> {
 
 fn apply_changes<T>(mut values: Vec<T>, changes: Vec<(usize, T)>) -> Option<Vec<T>> {
     for (index, value) in changes {
-        *values.get_mut(index)? = value;
+        if index == values.len() {
+            values.push(value);
+        } else {
+            *values.get_mut(index)? = value;
+        }
     }
     Some(values)
 }

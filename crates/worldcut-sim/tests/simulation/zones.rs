@@ -1,5 +1,8 @@
 //! Nine machines in three availability zones lose a zone, on nearly equal disks.
 
+mod group_splits;
+mod large_cluster;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -22,6 +25,8 @@ const MAX_SAVING_GAP: Duration = milliseconds(750);
 
 struct Scenario {
     simulation: Simulation,
+    /// The size of a store's archive in the new world.
+    archive_bytes: u64,
     lost_machines: BTreeSet<u32>,
 }
 
@@ -67,9 +72,14 @@ fn build_plan(seed: u64) -> Plan {
 impl Scenario {
     /// Starts a cluster under load whose disks are up to 4 points less full than `used_percent`.
     fn start(seed: u64, used_percent: u64) -> Result<Self> {
-        let simulation = Simulation::new(build_plan(seed));
-        let mut scenario = Self { simulation, lost_machines: BTreeSet::new() };
-        for machine in 0..MACHINE_COUNT {
+        Self::start_with_plan(build_plan(seed), ARCHIVE_BYTES, used_percent)
+    }
+
+    fn start_with_plan(plan: Plan, archive_bytes: u64, used_percent: u64) -> Result<Self> {
+        let Plan { seed, machine_count, .. } = plan;
+        let simulation = Simulation::new(plan);
+        let mut scenario = Self { simulation, archive_bytes, lost_machines: BTreeSet::new() };
+        for machine in 0..machine_count {
             scenario.resize_disk(machine, used_percent - (seed + u64::from(machine)).pow(2) % 5);
         }
         scenario.simulation.create_world()?;
@@ -80,7 +90,7 @@ impl Scenario {
 
     /// Sets the capacity of which the initial archive takes `used_percent`.
     fn resize_disk(&mut self, machine: u32, used_percent: u64) {
-        let capacity_bytes = SHARED_RESERVE_BYTES + ARCHIVE_BYTES * 100 / used_percent;
+        let capacity_bytes = SHARED_RESERVE_BYTES + self.archive_bytes * 100 / used_percent;
         self.simulation.set_disk_capacity(to_store(machine), capacity_bytes);
     }
 
@@ -96,6 +106,7 @@ impl Scenario {
             simulation.get_newest_snapshot().generation > placement.generation
         })?;
         let stall = simulation.get_time() - start_time;
+        eprintln!("saving has stopped for {stall:?} without machines {machines:?}");
         assert!(stall < MAX_ROLLBACK_STALL, "saving stopped for {stall:?} without {machines:?}");
         assert_eq!(simulation.get_placement().generation, placement.generation + 1);
         Ok(())
@@ -131,14 +142,18 @@ impl Scenario {
 
     /// Keeps saving until every group has one replica in each zone again, and checks the final state.
     fn finish(mut self, expected_rollback_count: u64) -> Result {
-        let deadline = self.simulation.get_time() + 90 * SECOND;
+        let zone_size = self.simulation.get_plan().machines_per_rack;
+        // Returned stores take their groups back a few at a time.
+        let timeout = if zone_size == ZONE_SIZE { 90 * SECOND } else { 300 * SECOND };
+        let deadline = self.simulation.get_time() + timeout;
         while let Some(group) = self.simulation.get_placement().groups.iter().find(|group| {
-            let zones = BTreeSet::from_iter(group.stores.iter().map(|it| it.index / ZONE_SIZE));
+            let zones = BTreeSet::from_iter(group.stores.iter().map(|it| it.index / zone_size));
             zones.len() < 3 || group.list_holders().count() > 3
         }) {
             assert!(self.simulation.get_time() < deadline, "{group:?} does not span the zones");
             self.expect_saving(SECOND)?;
         }
+        eprintln!("the groups span the zones at {:?}", self.simulation.get_time());
         assert_eq!(self.simulation.finish()?.rollback_count, expected_rollback_count);
         Ok(())
     }
@@ -254,4 +269,17 @@ fn a_slow_store_does_not_copy_the_bases_that_their_servers_are_sending_it() -> R
         }
     }
     Ok(())
+}
+
+/// A retained snapshot keeps the old bases, and the new ones would take 65% of each disk too.
+#[test]
+#[should_panic(expected = "a full snapshot that does not fit gets no reply")]
+fn known_issue_a_full_snapshot_that_does_not_fit_is_refused() {
+    let mut scenario = Scenario::start(14, 65).unwrap();
+    let request = request_retained_snapshot(&mut scenario.simulation, false);
+    wait_for_snapshot(&mut scenario.simulation, request).unwrap();
+    let request = request_retained_snapshot(&mut scenario.simulation, true);
+    scenario.expect_saving(10 * SECOND).unwrap();
+    let reply = scenario.simulation.wait_for_reply(request);
+    assert!(reply.is_ok(), "a full snapshot that does not fit gets no reply");
 }

@@ -269,3 +269,27 @@ fn misread_files_without_sync_markers_stay_on_a_full_disk_and_are_later_served()
         assert_store_resumes(&mut cluster);
     }
 }
+
+/// Each disk has the space for deltas, but not for a second copy of its bases.
+#[test]
+#[should_panic(expected = "saving stops although every block is readable")]
+fn known_issue_two_stores_that_cannot_move_the_blocks_behind_a_damaged_frame_keep_saving() {
+    let mut cluster = Cluster::new(1);
+    (cluster.settings.segment_bytes, cluster.max_row_bytes) = (64 << 20, 50_000);
+    GROUP.into_iter().for_each(|store| cluster.start_store(store));
+    cluster.complete_snapshots(1);
+    cluster.max_row_bytes = 10;
+    cluster.run_for(2 * SECOND);
+    for disk in &cluster.disks[..2] {
+        disk.set_capacity(SHARED_RESERVE_BYTES + disk.get_used_bytes() * 3 / 2);
+    }
+    cluster.complete_snapshots(1);
+    for store in 0..2 {
+        let name = cluster.list_file_names(store).into_iter().find(|name| name.ends_with(".bulk"));
+        cluster.disks[store].corrupt_byte(&name.unwrap(), 0);
+    }
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.can_restore(&[0], cluster.complete));
+    let replica_count = count_acknowledgements(&mut cluster, &GROUP);
+    assert!(replica_count >= 2, "saving stops although every block is readable");
+}
