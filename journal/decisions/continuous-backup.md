@@ -31,3 +31,11 @@ The figures are computed, not measured.
 - A push compares the cluster's history with the last segment, not the last copy. Otherwise a stale disk image could push a copy that hides
   minutes of newer play.
 - The limit of 288 layers made an unchanged shard cost its whole size each day. The limit now grows with the base.
+
+## Result
+
+At the customer's background load on 250 local servers, the follower uploaded 48 MB/s, and the backup was at most 5.9 to 8.8 s old in three runs with
+the default interval of 5 s. [The method](../../docs/performance-operations.md#losing-a-site) has no wide-area link.
+
+The markers in `pending/`, `fences/`, `forks/` and `displaced/` are unchanged. One numbered log would order pushes, prunes and take-overs more simply, but
+it needs its own compaction, and a paused writer must not recreate a compacted entry. Segments needed none of it.
