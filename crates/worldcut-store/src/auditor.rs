@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use worldcut_protocol::archive::TailParts;
 use worldcut_protocol::audit::Audit;
 use worldcut_protocol::ids::{NodeId, Tick};
 use worldcut_protocol::node::{Effects, JobClass};
@@ -12,6 +11,8 @@ use worldcut_protocol::protocol::stored_audit::{AuditRequest, ShardAudit};
 use super::archive::Archive;
 use super::file::{ReadError, StoredBlock};
 use super::index::Index;
+use super::merge::{MergeError, read_tail};
+use super::prefetch::Prefetch;
 use super::{Event, StoreEvent};
 
 /// The result of the job that serves one [`AuditRequest`].
@@ -69,21 +70,13 @@ impl Auditor {
     }
 }
 
-/// Reads only the last of `blocks`, which have the parts of the layer's tail. The inner error says why
-/// intact blocks cannot be decoded.
+/// Audits the tail of the layer that consists of `blocks`. The inner error says why intact blocks
+/// cannot be decoded.
 fn audit_layer(blocks: &[Arc<StoredBlock>]) -> Result<Result<(Audit, Tick), String>, ReadError> {
-    let mut parts = Vec::new();
-    for block in blocks.iter().rev() {
-        match block.read()?.open().map(|contents| contents.tail) {
-            Ok(Some(part)) => parts.push(part),
-            Ok(None) => break,
-            Err(error) => return Ok(Err(error.to_string())),
-        }
-    }
-    let mut joiner = TailParts::default();
-    let mut parts = parts.into_iter().enumerate().rev();
-    let Some(tail) = parts.find_map(|(index, part)| joiner.add_part(part, index == 0)) else {
-        return Ok(Err("the layer has no tail".into()));
+    let tail = match read_tail(blocks, &Prefetch::default()) {
+        Ok(tail) => tail,
+        Err(MergeError::Read(error)) => return Err(error),
+        Err(error) => return Ok(Err(error.to_string())),
     };
     let mut audit = Audit::default();
     let result = tail.add_to_audit(&mut audit).map_err(|error| error.to_string());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use worldcut_protocol::archive::{Block, ImageError};
+use worldcut_protocol::archive::Block;
 use worldcut_protocol::bulk::{Budget, Work};
 use worldcut_protocol::defect::Defects;
 use worldcut_protocol::ids::ShardId;
@@ -16,7 +16,7 @@ use worldcut_protocol::settings::StoreSettings;
 use super::file::{File, FileKind, FileTable, ReadError, StoredBlock};
 use super::frame::{self, BULK_FRAME_BYTES, Record, Watermark, WriteError};
 use super::index::Index;
-use super::merge::Merger;
+use super::merge::{MergeError, merge_layers};
 use super::policy::{
     FoldBudget, Merge, Plan, count_draining_logs, is_draining, list_draining_blocks, select_merges,
 };
@@ -200,12 +200,6 @@ impl Compactor {
     }
 }
 
-enum MergeError {
-    Read(ReadError),
-    Invalid(ImageError),
-    Write(WriteError),
-}
-
 struct PackWriter {
     file: Arc<File>,
     watermark: Watermark,
@@ -256,18 +250,7 @@ impl PackWriter {
     }
 
     fn write_merge(&mut self, merge: &Merge, prefetch: &Prefetch) -> Result<(), MergeError> {
-        let (mut merger, mut output) = (Merger::new(merge.output), Vec::new());
-        for stored in merge.blocks.iter().rev() {
-            let block = prefetch.read_block(stored).map_err(MergeError::Read)?;
-            merger.add_older_block(&block, &mut output).map_err(MergeError::Invalid)?;
-            self.push_blocks(merge, &mut output).map_err(MergeError::Write)?;
-        }
-        merger.finish(&mut output).map_err(MergeError::Invalid)?;
-        self.push_blocks(merge, &mut output).map_err(MergeError::Write)
-    }
-
-    fn push_blocks(&mut self, merge: &Merge, blocks: &mut Vec<Block>) -> Result<(), WriteError> {
-        for block in blocks.drain(..) {
+        merge_layers(&merge.blocks, merge.output, &merge.default_tags, prefetch, |block| {
             if merge.output.from != 0 {
                 self.outcome.merged_bytes += block.bytes.len() as u64;
             }
@@ -275,9 +258,8 @@ impl PackWriter {
             if record.entry.is_last {
                 record.entry.covers.clone_from(&merge.covers);
             }
-            self.push_record(record)?;
-        }
-        Ok(())
+            self.push_record(record)
+        })
     }
 
     fn push_record(&mut self, record: Record) -> Result<(), WriteError> {

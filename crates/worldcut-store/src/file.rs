@@ -6,12 +6,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use worldcut_protocol::archive::Block;
+use bytes::Bytes;
+use worldcut_protocol::archive::{Block, Page};
 use worldcut_protocol::disk::Disk;
 use worldcut_protocol::node::Time;
 
@@ -244,6 +246,32 @@ impl StoredBlock {
     /// Like [`Self::read`], but after an error it also creates `FILE.damaged`.
     pub(super) fn read_or_mark(self: &Arc<Self>) -> Result<Block, ReadError> {
         self.read().inspect_err(|_| self.file.set_damage_marker(true))
+    }
+
+    /// Like [`Self::read_or_mark`], for only the pages at `indices`.
+    pub(super) fn read_pages(
+        self: &Arc<Self>,
+        indices: Range<usize>,
+    ) -> Result<Vec<(Page, Bytes)>, ReadError> {
+        let pages = self.entry.pages.iter().flat_map(|index| index.list_pages());
+        let pages = Vec::from_iter(pages.take(indices.end).skip(indices.start));
+        let Some(((_, first), (_, last))) = pages.first().zip(pages.last()) else {
+            return Ok(Vec::new());
+        };
+        let (File { disk, name, .. }, start) = (&*self.file, first.start);
+        let read_once = || {
+            let bytes =
+                Bytes::from(disk.read_at(name, self.offset + start as u64, last.end - start)?);
+            let pages = pages.iter().map(|(page, range)| {
+                let bytes = bytes.slice(range.start - start..range.end - start);
+                page.is_intact(&bytes).then_some((**page, bytes)).ok_or(ReadFault::Corrupt)
+            });
+            pages.collect::<Result<Vec<_>, ReadFault>>()
+        };
+        read_once().or_else(|_| read_once()).map_err(|fault| {
+            self.file.set_damage_marker(true);
+            ReadError { block: self.clone(), fault }
+        })
     }
 }
 

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::archive::{Block, FORMAT_VERSION, LayerId};
+use worldcut_protocol::archive::{Block, FORMAT_VERSION, LayerId, PageIndex};
 use worldcut_protocol::codec;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, Generation};
@@ -61,16 +61,23 @@ pub(super) struct Entry {
     pub length: u32,
     /// Empty except in a layer's last block.
     pub covers: Covers,
+    /// Present in a paged layer. It is stored as an [`Extension`].
+    #[serde(skip)]
+    pub pages: Option<Arc<PageIndex>>,
 }
 
 impl Entry {
-    /// Returns whether the layer leads forward in time, and covers only epochs that it spans.
+    /// Returns whether the layer leads forward in time and covers only epochs that it spans, and whether
+    /// the block contains its pages.
     fn is_valid(&self) -> bool {
         let epochs = self.key.id.from..self.key.id.to;
         let is_spanned = |range: &RangeInclusive<Epoch>| {
             !range.is_empty() && epochs.contains(range.start()) && epochs.contains(range.end())
         };
-        !epochs.is_empty() && self.covers.iter().all(is_spanned)
+        let mut pages = self.pages.iter().flat_map(|index| index.list_pages());
+        !epochs.is_empty()
+            && self.covers.iter().all(is_spanned)
+            && pages.all(|(_, range)| range.end <= self.length as usize)
     }
 
     pub(super) fn build_block(&self, bytes: Bytes) -> Block {
@@ -86,11 +93,14 @@ pub(super) struct Record {
 }
 
 impl Record {
+    /// `block` must be verified.
     pub(super) fn new(block: Block, variant: u64) -> Self {
+        // A merge or a load reports a block whose sections are malformed.
+        let pages = block.read_page_index().ok().flatten().map(Arc::new);
         let Block { layer, index, is_last, bytes } = block;
         let key = LayerKey { id: layer, variant };
         let length = bytes.len() as u32;
-        Self { entry: Entry { key, index, is_last, length, covers: Covers::new() }, bytes }
+        Self { entry: Entry { key, index, is_last, length, covers: Covers::new(), pages }, bytes }
     }
 }
 
@@ -100,9 +110,34 @@ struct Directory {
     entries: Vec<Entry>,
 }
 
+/// Since version 5, a list of these follows the directory. A new kind of record is a new variant.
+#[derive(Serialize, Deserialize)]
+enum Extension {
+    Pages { entry_index: u32, pages: Arc<PageIndex> },
+}
+
+impl Directory {
+    fn encode_into(&self, buffer: &mut Vec<u8>) {
+        let extensions = (0..).zip(&self.entries).filter_map(|(entry_index, entry)| {
+            Some(Extension::Pages { entry_index, pages: entry.pages.clone()? })
+        });
+        codec::encode_into(&(self, Vec::from_iter(extensions)), buffer);
+    }
+
+    /// Decodes a directory of format `version` from the start of `bytes`, and advances `bytes` past it.
+    fn decode_next(bytes: &mut &[u8], version: u8) -> Option<Self> {
+        let mut directory: Self = codec::decode_next(bytes).ok()?;
+        let extensions = if version < 5 { Vec::new() } else { codec::decode_next(bytes).ok()? };
+        for Extension::Pages { entry_index, pages } in extensions {
+            directory.entries.get_mut(entry_index as usize)?.pages = Some(pages);
+        }
+        Some(directory)
+    }
+}
+
 fn encode_prefix(directory: &Directory) -> Vec<u8> {
     let mut prefix = [&[0; 4][..], MAGIC, &[FORMAT_VERSION], &[0; 4]].concat();
-    codec::encode_into(directory, &mut prefix);
+    directory.encode_into(&mut prefix);
     let directory_length = (prefix.len() - HEADER_BYTES) as u32;
     prefix[8..HEADER_BYTES].copy_from_slice(&directory_length.to_le_bytes());
     let checksum = crc32c::crc32c(&prefix[4..]);
@@ -200,7 +235,7 @@ fn measure_prefix(bytes: &[u8]) -> Option<usize> {
     if words[1].starts_with(MAGIC) && length <= rest.len() {
         return Some(HEADER_BYTES + length);
     }
-    let prefix = encode_prefix(&codec::decode_next(&mut &rest[..]).ok()?);
+    let prefix = encode_prefix(&Directory::decode_next(&mut &rest[..], FORMAT_VERSION)?);
     prefix.starts_with(&words[0]).then_some(prefix.len())
 }
 
@@ -311,7 +346,9 @@ impl Frame {
         if !(1..=FORMAT_VERSION).contains(&header[7]) {
             return Err(ReadFault::UnsupportedVersion(header[7]));
         }
-        let directory = codec::decode(&directory).map_err(|_| ReadFault::Corrupt)?;
+        let mut rest = &directory[..];
+        let directory = Directory::decode_next(&mut rest, header[7]).filter(|_| rest.is_empty());
+        let directory = directory.ok_or(ReadFault::Corrupt)?;
         let frame = Self::new(directory, directory_offset + u64::from(length));
         let is_valid =
             frame.end <= limit && frame.entries.iter().all(|(_, entry)| entry.is_valid());

@@ -97,7 +97,8 @@ impl Layer {
 
 struct PartialLayer {
     blocks: BTreeMap<u32, Arc<StoredBlock>>,
-    last_insertion: Time,
+    /// `None` if the layer was whole, and so has no writer.
+    last_insertion: Option<Time>,
     /// Its other blocks may be in a damaged file, so garbage collection keeps it.
     is_protected: bool,
 }
@@ -261,9 +262,9 @@ impl Graph {
             return self.insert_layer(position, Layer::new(key, [block].into()));
         }
         let empty =
-            PartialLayer { blocks: BTreeMap::new(), last_insertion: now, is_protected: false };
+            PartialLayer { blocks: BTreeMap::new(), last_insertion: None, is_protected: false };
         let partial = self.partial_layers.entry(key).or_insert(empty);
-        partial.last_insertion = now;
+        partial.last_insertion = Some(now);
         partial.blocks.insert(index, block);
         let is_whole = partial.blocks.last_key_value().is_some_and(|(index, block)| {
             block.entry.is_last && *index as usize == partial.blocks.len() - 1
@@ -307,7 +308,7 @@ impl Graph {
     /// Removes the unprotected partial layers that fail `is_kept`, which gets their last insertion time.
     pub(super) fn retain_partial_layers(
         &mut self,
-        mut is_kept: impl FnMut(LayerKey, Time) -> bool,
+        mut is_kept: impl FnMut(LayerKey, Option<Time>) -> bool,
     ) {
         self.partial_layers.retain(|key, it| it.is_protected || is_kept(*key, it.last_insertion));
     }
@@ -318,7 +319,7 @@ impl Graph {
         self.last_written_base.take_if(|to| key.id.from == 0 && *to == key.id.to);
         if let Ok(position) = self.search_layer(key) {
             let blocks = (0..).zip(self.layers[position].blocks.iter().cloned()).collect();
-            let partial = PartialLayer { blocks, last_insertion: Time::ZERO, is_protected: true };
+            let partial = PartialLayer { blocks, last_insertion: None, is_protected: true };
             self.partial_layers.insert(key, partial);
             self.retain_layers(|layer| layer.key != key);
         }

@@ -23,7 +23,9 @@ mod authorization;
 mod batching;
 mod catalog_copy;
 mod cluster_view;
+mod collapse;
 mod compaction;
+mod cursor;
 mod damage;
 mod deletion;
 mod disk_health;
@@ -36,6 +38,7 @@ mod log_cache;
 mod maintenance;
 mod merge;
 mod migration;
+mod patches;
 mod policy;
 mod prefetch;
 mod reader;
@@ -44,6 +47,7 @@ mod recovery_file;
 mod repair;
 mod reports;
 mod requirements;
+mod row_reads;
 mod scan;
 mod scrub;
 mod space;
@@ -90,7 +94,7 @@ use self::repair::Repairer;
 use self::scan::FileScan;
 use self::scrub::ScrubStep;
 use self::startup_scan::StartupScan;
-use self::streams::{ChunkRead, ReadClass, Streams};
+use self::streams::{ChunkRead, FetchContext, ReadClass, Streams};
 use self::urgency::{Pacer, classify_fetch};
 use self::void_epochs::VoidEpochs;
 use self::writer::Writer;
@@ -287,20 +291,21 @@ impl Store {
         effects: &mut Effects<StoreEvent>,
     ) {
         // The store may yet learn of the history, so it does not answer that it lacks the snapshot.
-        let snapshot =
-            self.view.catalog.copy.get_lineage().map(|lineage| lineage.locate(request.to));
-        if snapshot.is_none_or(|snapshot| snapshot.history != request.history) {
+        let lineage = self.view.catalog.copy.get_lineage();
+        let Some(lineage) = lineage.filter(|it| it.locate(request.to).history == request.history)
+        else {
             return;
-        }
-        let class = classify_fetch(client, request.shard, &self.view, &self.repairer);
-        if !matches!(class, ReadClass::Paced(_)) {
+        };
+        let class = classify_fetch(client, &request, &self.view, &self.repairer);
+        if matches!(class, ReadClass::Awaited | ReadClass::Failover) {
             self.maintenance.yield_to_loads(now, &mut self.pacer);
         }
-        let graph = (
-            self.archive.index.get_graph(request.shard),
-            !self.archive.damage.has_unreadable_layers(Some(request.shard)),
-        );
-        self.streams.handle_request(now, client, request, class, graph, effects);
+        let context = FetchContext {
+            graph: self.archive.index.get_graph(request.shard),
+            is_graph_complete: !self.archive.damage.has_unreadable_layers(Some(request.shard)),
+            lineage,
+        };
+        self.streams.handle_request(now, client, request, class, context, effects);
     }
 
     fn run_heartbeat(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {

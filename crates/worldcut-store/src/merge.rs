@@ -1,185 +1,291 @@
-//! Merges consecutive layers into one, as a stream.
+//! Merges consecutive layers into one sorted sequence of changes, for compaction and for row queries.
 //!
-//! The inputs are read newest first, so the first `Put` or `Remove` of a row is final and is written
-//! at once. Memory holds one block, the keys seen so far, and the patches that await their row.
+//! Paged layers are already sorted, and are read page by page. Each run of unpaged layers is
+//! [collapsed](crate::collapse) in memory first.
 
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
-use std::ops::Range;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use foldhash::fast::FixedState;
 use worldcut_protocol::archive::{
-    Block, BlockError, Change, ImageError, LayerId, LayerWriter, Operation, Tail, TailParts,
+    Block, BlockError, Change, HotTags, ImageError, LayerId, Operation, PageIndex, PagedWriter,
+    Tail, TailParts,
 };
-use worldcut_protocol::codec::Slice;
-use worldcut_protocol::columns::{Column, Columns};
+use worldcut_protocol::codec::DecodeError;
 use worldcut_protocol::ids::ObjectId;
-use worldcut_protocol::rows::RowKey;
 
-#[derive(Clone, Copy)]
-enum RowState {
-    Written,
-    /// An index into [`Merger::patched_rows`].
-    Patched(u32),
+use super::collapse::{Collapser, SortedRun};
+use super::cursor::Cursor;
+use super::file::{ReadError, StoredBlock};
+use super::frame::WriteError;
+use super::patches::RowPatches;
+use super::prefetch::Prefetch;
+
+pub(super) const ALL_OBJECTS: RangeInclusive<ObjectId> = ObjectId(0)..=ObjectId(u64::MAX);
+
+pub(super) enum MergeError {
+    Read(ReadError),
+    /// Intact blocks cannot be decoded, or their changes do not apply.
+    Invalid(ImageError),
+    Write(WriteError),
 }
 
-/// Bytes of a row that a patch has overwritten.
-struct Span {
-    range: Range<usize>,
-    /// The offset of the new bytes in [`Merger::patch_bytes`].
-    source: usize,
-}
-
-struct PatchedRow {
-    object: ObjectId,
-    key: RowKey,
-    /// Disjoint and sorted. Empty once the row has been written.
-    spans: Vec<Span>,
-}
-
-impl PatchedRow {
-    /// Adds the parts of a patch that no newer patch overwrites.
-    fn add_older_patch(&mut self, offset: usize, bytes: &[u8], patch_bytes: &mut Vec<u8>) {
-        let (mut start, end) = (offset, offset + bytes.len());
-        let mut index = self.spans.partition_point(|span| span.range.end <= start);
-        while start < end {
-            let next_range = self.spans.get(index).map_or(end..end, |span| span.range.clone());
-            let gap = start..next_range.start.min(end);
-            if !gap.is_empty() {
-                let source = patch_bytes.len();
-                patch_bytes.extend_from_slice(&bytes[gap.start - offset..gap.end - offset]);
-                self.spans.insert(index, Span { range: gap, source });
-                index += 1;
-            }
-            (start, index) = (next_range.end, index + 1);
+impl fmt::Display for MergeError {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Read(error) => error.fault.fmt(formatter),
+            Self::Invalid(error) => error.fmt(formatter),
+            Self::Write(error) => error.fmt(formatter),
         }
     }
 }
 
-impl Span {
-    fn get_bytes<'a>(&self, patch_bytes: &'a [u8]) -> &'a [u8] {
-        &patch_bytes[self.source..][..self.range.len()]
+impl From<ReadError> for MergeError {
+    fn from(error: ReadError) -> Self {
+        Self::Read(error)
     }
 }
 
-pub(super) struct Merger {
-    writer: LayerWriter,
+impl From<BlockError> for MergeError {
+    fn from(error: BlockError) -> Self {
+        Self::Invalid(error.into())
+    }
+}
+
+impl From<DecodeError> for MergeError {
+    fn from(error: DecodeError) -> Self {
+        BlockError::from(error).into()
+    }
+}
+
+enum Input {
+    /// The blocks of one paged layer.
+    Paged(Vec<Arc<StoredBlock>>),
+    Collapsed(SortedRun),
+}
+
+/// The inputs of a merge, newest first.
+pub(super) struct MergeInputs {
+    inputs: Vec<Input>,
+    /// The oldest input is a base, so the result has only `Put`s.
     is_base: bool,
-    /// The parts of the newest layer's tail, from the last to the first.
-    tail_parts: Vec<Tail>,
-    is_in_newest_layer: bool,
-    rows: HashMap<(ObjectId, RowKey), RowState, FixedState>,
-    /// A cache of `rows` with a quarter of its size: the objects whose row in each column has been
-    /// written. Most changes are to those.
-    written_objects: Columns<HashSet<ObjectId, FixedState>>,
-    patched_rows: Vec<PatchedRow>,
-    patch_bytes: Vec<u8>,
-    row_buffer: Vec<u8>,
-    /// Room for the changes of the next block, if it resembles the last.
-    change_capacity: usize,
+    /// Those of the newest layer that lists any.
+    hot_tags: Option<HotTags>,
 }
 
-impl Merger {
-    pub(super) fn new(output: LayerId) -> Self {
-        Self {
-            writer: LayerWriter::new(output),
-            is_base: output.from == 0,
-            tail_parts: Vec::new(),
-            is_in_newest_layer: true,
-            rows: HashMap::default(),
-            written_objects: Columns::default(),
-            patched_rows: Vec::new(),
-            patch_bytes: Vec::new(),
-            row_buffer: Vec::new(),
-            change_capacity: 0,
-        }
-    }
+/// Splits the blocks of a path into those of each layer.
+pub(super) fn split_layers(
+    blocks: &[Arc<StoredBlock>],
+) -> impl DoubleEndedIterator<Item = &[Arc<StoredBlock>]> {
+    blocks.split_inclusive(|block| block.entry.is_last)
+}
 
-    /// Adds the verified block that precedes those added so far. Filled blocks go to `output`.
-    pub(super) fn add_older_block(
-        &mut self,
-        block: &Block,
-        output: &mut Vec<Block>,
-    ) -> Result<(), ImageError> {
-        let mut contents =
-            if self.is_in_newest_layer { block.open()? } else { block.open_changes()? };
-        self.tail_parts.extend(contents.tail.take());
-        self.is_in_newest_layer &= block.index > 0;
-        let mut changes = Vec::with_capacity(self.change_capacity);
-        let is_needed =
-            |column: Column, object| !self.written_objects[column as usize].contains(&object);
-        contents.collect_changes(is_needed, &mut changes).map_err(BlockError::from)?;
-        self.change_capacity = changes.len() * 2;
-        for change in changes.iter().rev() {
-            output.extend(self.add_older_change(change)?);
-        }
-        Ok(())
-    }
+/// Returns the hot tags of the layer that consists of `blocks`, if it is paged.
+pub(super) fn get_paged_tags(blocks: &[Arc<StoredBlock>]) -> Option<&HotTags> {
+    let hot_tags = &blocks.last()?.entry.pages.as_ref()?.hot_tags;
+    let has_same_tags = |index: &Arc<PageIndex>| index.hot_tags == *hot_tags;
+    blocks.iter().all(|it| it.entry.pages.as_ref().is_some_and(has_same_tags)).then_some(hot_tags)
+}
 
-    fn add_older_change(&mut self, change: &Change) -> Result<Option<Block>, ImageError> {
-        let Change { object, key, operation } = *change;
-        let invalid_patch = ImageError::InvalidPatch { object, key };
-        // Most changes are to a hot row that has been written, and a lookup is cheaper than `entry`.
-        if let Some(RowState::Written) = self.rows.get(&(object, key)) {
-            return Ok(None);
+/// Returns the tail of the layer that consists of `blocks`. Only its last blocks are read.
+pub(super) fn read_tail(
+    blocks: &[Arc<StoredBlock>],
+    prefetch: &Prefetch,
+) -> Result<Tail, MergeError> {
+    let mut parts = Vec::new();
+    for stored in blocks.iter().rev() {
+        if stored.entry.pages.as_ref().is_some_and(|index| index.is_cold) {
+            break;
         }
-        let entry = self.rows.entry((object, key));
-        if let Operation::Patch { offset, bytes } = operation {
-            offset.checked_add(bytes.0.len()).ok_or(invalid_patch)?;
-            let state = entry.or_insert_with(|| {
-                self.patched_rows.push(PatchedRow { object, key, spans: Vec::new() });
-                RowState::Patched(self.patched_rows.len() as u32 - 1)
-            });
-            if let RowState::Patched(index) = *state {
-                let row = &mut self.patched_rows[index as usize];
-                row.add_older_patch(offset, bytes.0, &mut self.patch_bytes);
+        let Some(part) = prefetch.read_block(stored)?.read_tail()? else { break };
+        parts.push(part);
+    }
+    let mut joiner = TailParts::default();
+    let mut parts = parts.into_iter().enumerate().rev();
+    let tail = parts.find_map(|(index, part)| joiner.add_part(part, index == 0));
+    Ok(tail.ok_or_else(|| DecodeError::new::<Tail>("the layer has no tail"))?)
+}
+
+/// Returns whether one of the ascending `ranges` has an object from `first` to `last`.
+pub(super) fn overlaps(
+    ranges: &[RangeInclusive<ObjectId>],
+    first: ObjectId,
+    last: ObjectId,
+) -> bool {
+    let index = ranges.partition_point(|range| *range.end() < first);
+    ranges.get(index).is_some_and(|range| *range.start() <= last)
+}
+
+impl MergeInputs {
+    /// Reads the unpaged layers among `blocks`, which are those of a path. It keeps only their rows
+    /// whose object and tag `is_selected` accepts.
+    pub(super) fn read(
+        blocks: &[Arc<StoredBlock>],
+        prefetch: &Prefetch,
+        is_selected: impl Fn(ObjectId, u32) -> bool,
+    ) -> Result<Self, MergeError> {
+        let (mut inputs, mut collapser, mut hot_tags) = (Vec::new(), None::<Collapser>, None);
+        for layer in split_layers(blocks).rev() {
+            if let Some(layer_tags) = get_paged_tags(layer) {
+                hot_tags.get_or_insert_with(|| layer_tags.clone());
+                inputs.extend(collapser.take().map(|it| Input::Collapsed(it.finish())));
+                inputs.push(Input::Paged(layer.to_vec()));
+                continue;
             }
-            return Ok(None);
-        }
-        let state = match entry {
-            Entry::Occupied(mut entry) => entry.insert(RowState::Written),
-            Entry::Vacant(entry) => {
-                entry.insert(RowState::Written);
-                if let Some(column) = Column::from_key(key) {
-                    self.written_objects[column as usize].insert(object);
+            for stored in layer.iter().rev() {
+                let block = prefetch.read_block(stored)?;
+                if hot_tags.is_none() {
+                    hot_tags = block.read_hot_tags()?;
                 }
-                let is_redundant = self.is_base && operation == Operation::Remove;
-                return Ok(if is_redundant { None } else { self.writer.push_change(change) });
+                let result =
+                    collapser.get_or_insert_default().add_older_block(&block, &is_selected);
+                result.map_err(MergeError::Invalid)?;
             }
-        };
-        let RowState::Patched(index) = state else { return Ok(None) };
-        let Operation::Put(value) = operation else { return Err(invalid_patch) };
-        value.0.clone_into(&mut self.row_buffer);
-        for span in std::mem::take(&mut self.patched_rows[index as usize].spans) {
-            let Some(target) = self.row_buffer.get_mut(span.range.clone()) else {
-                return Err(invalid_patch);
+        }
+        inputs.extend(collapser.map(|it| Input::Collapsed(it.finish())));
+        let is_base = blocks.first().is_some_and(|block| block.entry.key.id.from == 0);
+        Ok(Self { inputs, is_base, hot_tags })
+    }
+
+    /// Lists the first object and the size of each collapsed object, and of each page of the blocks
+    /// that `is_read` accepts.
+    pub(super) fn list_sizes(
+        &self,
+        is_read: impl Fn(&PageIndex) -> bool,
+    ) -> Vec<(ObjectId, usize)> {
+        let mut sizes = Vec::new();
+        for input in &self.inputs {
+            match input {
+                Input::Collapsed(run) => sizes.extend(run.list_sizes()),
+                Input::Paged(blocks) => {
+                    let indexes = blocks.iter().filter_map(|it| it.entry.pages.as_deref());
+                    let pages = indexes.filter(|it| is_read(it)).flat_map(|index| &index.pages);
+                    sizes.extend(pages.map(|page| (page.first_object, page.length as usize)));
+                }
+            }
+        }
+        sizes
+    }
+
+    /// Returns cursors over the objects in `ranges`, newest first. They may yield other objects too.
+    fn open_cursors(
+        &self,
+        ranges: &[RangeInclusive<ObjectId>],
+        is_read: impl Fn(&PageIndex) -> bool,
+    ) -> Vec<Cursor<'_>> {
+        let mut cursors = Vec::new();
+        for input in &self.inputs {
+            let blocks = match input {
+                Input::Paged(blocks) => blocks,
+                Input::Collapsed(run) => {
+                    cursors
+                        .push(Cursor::from_slices(ranges.iter().map(|it| run.slice_objects(it))));
+                    continue;
+                }
             };
-            target.copy_from_slice(span.get_bytes(&self.patch_bytes));
+            let mut classes = [Cursor::default(), Cursor::default()];
+            for block in blocks {
+                let Some(index) = block.entry.pages.as_deref().filter(|it| is_read(it)) else {
+                    continue;
+                };
+                let Some((first, last)) = index.pages.first().zip(index.pages.last()) else {
+                    continue;
+                };
+                if !overlaps(ranges, first.first_object, last.last_object) {
+                    continue;
+                }
+                for (page_index, page) in index.pages.iter().enumerate() {
+                    if overlaps(ranges, page.first_object, page.last_object) {
+                        classes[usize::from(index.is_cold)].push_page(block, page_index);
+                    }
+                }
+            }
+            cursors.extend(classes);
         }
-        let operation = Operation::Put(Slice(&self.row_buffer));
-        Ok(self.writer.push_change(&Change { object, key, operation }))
+        cursors
     }
 
-    /// Writes the patches whose rows are older than every input, and the newest tail.
-    pub(super) fn finish(mut self, output: &mut Vec<Block>) -> Result<(), ImageError> {
-        for PatchedRow { object, key, spans } in self.patched_rows {
-            if self.is_base && !spans.is_empty() {
-                return Err(ImageError::InvalidPatch { object, key });
-            }
-            for run in spans.chunk_by(|left, right| left.range.end == right.range.start) {
-                self.row_buffer.clear();
-                for span in run {
-                    self.row_buffer.extend_from_slice(span.get_bytes(&self.patch_bytes));
+    /// Calls `emit` for the final changes of the rows of the objects in the ascending `ranges` whose
+    /// object and tag `is_selected` accepts, in ascending order. The blocks whose index `is_read`
+    /// rejects must have no such row.
+    pub(super) fn merge_rows(
+        &self,
+        ranges: &[RangeInclusive<ObjectId>],
+        is_read: impl Fn(&PageIndex) -> bool,
+        is_selected: impl Fn(ObjectId, u32) -> bool,
+        mut emit: impl FnMut(&Change) -> Result<(), MergeError>,
+    ) -> Result<(), MergeError> {
+        let is_selected =
+            |object, tag| is_selected(object, tag) && overlaps(ranges, object, object);
+        let (mut cursors, mut heap) = (self.open_cursors(ranges, is_read), BinaryHeap::new());
+        for (index, cursor) in cursors.iter_mut().enumerate() {
+            heap.extend(cursor.advance(&is_selected)?.map(|row| Reverse((row, index))));
+        }
+        let (mut patches, mut patch_bytes, mut buffer) = (RowPatches::default(), vec![], vec![]);
+        while let Some(&Reverse((row @ (object, key), _))) = heap.peek() {
+            let invalid_patch = || MergeError::Invalid(ImageError::InvalidPatch { object, key });
+            let mut is_final = false;
+            patches.clear();
+            patch_bytes.clear();
+            while let Some(mut top) = heap.peek_mut().filter(|top| top.0.0 == row) {
+                let cursor = &mut cursors[top.0.1];
+                match (!is_final).then(|| cursor.get_change().operation) {
+                    None => {}
+                    Some(Operation::Patch { offset, bytes }) => {
+                        let result = patches.add_older_patch(offset, bytes.0, &mut patch_bytes);
+                        result.ok_or_else(invalid_patch)?;
+                    }
+                    Some(mut operation) => {
+                        is_final = true;
+                        if !patches.is_empty() {
+                            let patched = patches.apply(operation, &patch_bytes, &mut buffer);
+                            operation = patched.ok_or_else(invalid_patch)?;
+                        }
+                        if !(self.is_base && operation == Operation::Remove) {
+                            emit(&Change { object, key, operation })?;
+                        }
+                    }
                 }
-                let (offset, bytes) = (run[0].range.start, Slice(&self.row_buffer));
-                let operation = Operation::Patch { offset, bytes };
-                output.extend(self.writer.push_change(&Change { object, key, operation }));
+                match cursor.advance(&is_selected)? {
+                    Some(next_row) => top.0.0 = next_row,
+                    None => drop(PeekMut::pop(top)),
+                }
+            }
+            if !is_final && !patches.is_empty() {
+                let mut result = if self.is_base { Err(invalid_patch()) } else { Ok(()) };
+                patches.visit_patches(&patch_bytes, &mut buffer, |operation| {
+                    if result.is_ok() {
+                        result = emit(&Change { object, key, operation });
+                    }
+                });
+                result?;
             }
         }
-        let mut joined = TailParts::default();
-        let mut parts = self.tail_parts.into_iter().enumerate().rev();
-        let tail = parts.find_map(|(index, part)| joined.add_part(part, index == 0));
-        self.writer.finish_in_parts(&tail.unwrap_or_default(), output);
         Ok(())
     }
+}
+
+/// Merges the layers of a path into the paged layer `output`, and passes its blocks to `write`. That
+/// layer gets `default_tags` if no input lists its hot tags.
+pub(super) fn merge_layers(
+    blocks: &[Arc<StoredBlock>],
+    output: LayerId,
+    default_tags: &HotTags,
+    prefetch: &Prefetch,
+    mut write: impl FnMut(Block) -> Result<(), WriteError>,
+) -> Result<(), MergeError> {
+    let tail = read_tail(split_layers(blocks).next_back().unwrap_or_default(), prefetch)?;
+    let inputs = MergeInputs::read(blocks, prefetch, |_, _| true)?;
+    let hot_tags = inputs.hot_tags.as_ref().unwrap_or(default_tags);
+    let mut writer = PagedWriter::new(output, hot_tags.clone());
+    let push_change = |change: &Change| {
+        writer.push_change(change).map_or(Ok(()), &mut write).map_err(MergeError::Write)
+    };
+    inputs.merge_rows(&[ALL_OBJECTS], |_| true, |_, _| true, push_change)?;
+    let mut last_blocks = Vec::new();
+    writer.finish(&tail, &mut last_blocks);
+    last_blocks.into_iter().try_for_each(write).map_err(MergeError::Write)
 }

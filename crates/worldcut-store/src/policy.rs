@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use worldcut_protocol::archive::LayerId;
+use worldcut_protocol::archive::{HotTags, LayerId};
 use worldcut_protocol::ids::Epoch;
 
 use super::file::{File, FileKind, FileTable, StoredBlock};
 use super::frame::Covers;
 use super::index::{Graph, Index, Layer, Paths, Step};
+use super::merge::get_paged_tags;
 use super::requirements::Requirements;
 
 /// A merged delta is merged again when the merged deltas after it are this many times its size.
@@ -37,6 +38,8 @@ const LOW_SPACE_RECLAIM_RATIO: u64 = 4;
 const MAX_COVER_RANGES: usize = 32;
 /// At this multiple of `store.fold_percent` a shard gets its new base whatever the budget.
 const OVERDUE_FOLD_FACTOR: u64 = 2;
+/// One pass replaces outdated bases of about this size in total. The logs wait for that work.
+const CONVERSION_BYTES_PER_PASS: u64 = 256 << 20;
 
 /// Limits the bases that one pass replaces to what the previous pass made necessary.
 ///
@@ -49,6 +52,8 @@ pub(super) struct FoldBudget {
     merged_bytes: u64,
     /// The bytes of old bases that may still be replaced. The last one may exceed it.
     remaining_bytes: u64,
+    /// The same for the bases that [`has_outdated_base`] finds.
+    conversion_bytes: u64,
     /// The space that the new bases of a plan may still take. They may free nothing.
     pub free_bytes: u64,
     /// A full store can empty a file that has up to this many live bytes.
@@ -61,6 +66,7 @@ impl FoldBudget {
             fold_percent,
             merged_bytes: 0,
             remaining_bytes: 0,
+            conversion_bytes: 0,
             free_bytes: u64::MAX,
             max_reclaimable_bytes: u64::MAX,
         }
@@ -74,6 +80,19 @@ impl FoldBudget {
     pub(super) fn renew(&mut self) {
         self.remaining_bytes =
             std::mem::take(&mut self.merged_bytes) * 100 / self.fold_percent.max(1);
+        self.conversion_bytes = CONVERSION_BYTES_PER_PASS;
+    }
+
+    /// Returns whether the path `steps` becomes a new base now, because its own is outdated.
+    fn admit_conversion(&mut self, steps: &[Step]) -> bool {
+        let input_bytes: u64 = steps.iter().map(|step| step.layer.byte_count).sum();
+        let is_admitted =
+            self.conversion_bytes > 0 && input_bytes <= self.free_bytes && has_outdated_base(steps);
+        if is_admitted {
+            self.free_bytes -= input_bytes;
+            self.conversion_bytes = self.conversion_bytes.saturating_sub(input_bytes);
+        }
+        is_admitted
     }
 
     /// Returns `segment` without its base, if a new base would spend compaction's reserve while other
@@ -121,12 +140,28 @@ impl FoldBudget {
     }
 }
 
+/// Returns the hot tags of the newest paged one of `layers`.
+fn find_newest_tags<'a>(layers: impl DoubleEndedIterator<Item = &'a Layer>) -> Option<&'a HotTags> {
+    layers.rev().find_map(|layer| get_paged_tags(&layer.blocks))
+}
+
+/// Returns whether `steps` are deltas after a base from which no server can load only its hot rows:
+/// one of an earlier format, or from before a patch that has changed the hot tags.
+fn has_outdated_base(steps: &[Step]) -> bool {
+    let [base @ Step { from: 0, .. }, deltas @ ..] = steps else { return false };
+    let newest_tags = find_newest_tags(deltas.iter().map(|step| step.layer));
+    let is_current = |tags: &HotTags| newest_tags.is_none_or(|newest| newest == tags);
+    !deltas.is_empty() && !get_paged_tags(&base.layer.blocks).is_some_and(is_current)
+}
+
 /// A merge of consecutive layers.
 pub(super) struct Merge {
     pub output: LayerId,
     pub covers: Covers,
     /// The blocks of every input, in the order in which they apply.
     pub blocks: Vec<Arc<StoredBlock>>,
+    /// The hot tags of the output, if no input lists any.
+    pub default_tags: HotTags,
 }
 
 #[derive(Default)]
@@ -214,7 +249,7 @@ impl Plan {
         for steps in merges {
             steps.iter().for_each(|step| is_merged[step.index] = true);
             self.input_bytes += steps.iter().map(|step| step.layer.byte_count).sum::<u64>();
-            self.merges.push(Merge::new(&steps));
+            self.merges.push(Merge::new(&steps, graph));
         }
         let unmerged = graph.list_layers().zip(is_merged).filter(|(_, is_merged)| !is_merged);
         for block in list_draining_blocks(unmerged.map(|(layer, _)| layer), requirements) {
@@ -225,13 +260,14 @@ impl Plan {
 }
 
 impl Merge {
-    fn new(steps: &[Step]) -> Self {
+    fn new(steps: &[Step], graph: &Graph) -> Self {
         let last_id = steps[steps.len() - 1].layer.key.id;
         let output = LayerId { from: steps[0].from, ..last_id };
         // A base has no removals, so it applies to the empty shard only.
         let covers = if output.from == 0 { Covers::new() } else { collect_covers(steps) };
         let blocks = steps.iter().flat_map(|step| &step.layer.blocks).cloned().collect();
-        Self { output, covers, blocks }
+        let default_tags = find_newest_tags(graph.list_layers()).cloned().unwrap_or_default();
+        Self { output, covers, blocks, default_tags }
     }
 }
 
@@ -291,7 +327,7 @@ pub(super) fn select_merges<'a>(
         // That frees nothing while a pin keeps the old base, so it waits while space is low.
         let is_own_base = is_head && !requirements.is_low_on_space;
         let fold = if is_own_base { keep_settled(paths.build_path(end)) } else { segment.clone() };
-        if budget.admit_fold(&fold, is_head) {
+        if budget.admit_fold(&fold, is_head) || is_own_base && budget.admit_conversion(&fold) {
             // A pin that is not settled yet has a merge up to the same epoch. The base displaces it.
             let get_end = |steps: &[Step]| steps.last().map(Step::get_to);
             merges.retain(|steps| get_end(steps) != get_end(&fold));
@@ -395,7 +431,8 @@ mod tests {
     /// Returns the only block of the layer that follows epoch `from`.
     fn build_block(file: &Arc<File>, from: Epoch, length: u32) -> Arc<StoredBlock> {
         let key = LayerKey { id: LayerId { shard: ShardId(0), from, to: from + 1 }, variant: 1 };
-        let entry = Entry { key, index: 0, is_last: true, length, covers: Covers::new() };
+        let entry =
+            Entry { key, index: 0, is_last: true, length, covers: Covers::new(), pages: None };
         StoredBlock::new(file, 0, entry)
     }
 

@@ -21,12 +21,14 @@ const MAX_TOTAL_BYTES: u64 = 32 << 20;
 type Position = (u64, u64);
 
 /// Ranges of files, sorted by position.
+#[derive(Default)]
 pub(super) struct Prefetch(Vec<(Position, Bytes)>);
 
 impl Prefetch {
-    /// Reads the small ones of `blocks`. A range that cannot be read is left out.
+    /// Reads the small unpaged ones of `blocks`. A range that cannot be read is left out.
     pub(super) fn read_ranges<'a>(blocks: impl Iterator<Item = &'a Arc<StoredBlock>>) -> Self {
-        let small_blocks = blocks.filter(|block| block.entry.length <= MAX_BLOCK_BYTES);
+        let small_blocks =
+            blocks.filter(|it| it.entry.length <= MAX_BLOCK_BYTES && it.entry.pages.is_none());
         let mut extents: Vec<(Position, u64, &File)> = small_blocks
             .map(|block| {
                 (get_position(block), block.offset + u64::from(block.entry.length), &*block.file)

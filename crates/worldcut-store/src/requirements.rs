@@ -209,7 +209,7 @@ impl Requirements {
         graph.retain_partial_layers(|key, last_insertion| {
             let is_from_server = key.variant == LayerKey::SERVER_VARIANT;
             let is_abandoned = is_from_server && key.id.to < self.placement.first_epoch;
-            let is_active = now < last_insertion + PARTIAL_LAYER_TIMEOUT;
+            let is_active = last_insertion.is_some_and(|time| now < time + PARTIAL_LAYER_TIMEOUT);
             !is_abandoned && (is_active || self.is_after(key.id.to, self.complete))
         });
         let Some(head) = self.find_newest(graph) else { return };

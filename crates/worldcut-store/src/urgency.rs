@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use worldcut_protocol::archive::{ObjectSet, Selection};
 use worldcut_protocol::bulk::{Budget, Work};
 use worldcut_protocol::capacity::CopyClass;
-use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::node::{Effects, JobClass, Time};
 use worldcut_protocol::protocol::bulk::Signal;
+use worldcut_protocol::protocol::storage::FetchRequest;
 use worldcut_protocol::settings::StoreSettings;
 
 use super::cluster_view::ClusterView;
@@ -27,13 +29,22 @@ const EXTRA_SEGMENT_COUNT: u64 = 8;
 const LOW_SPACE_URGENCY: f64 = 8.0;
 const UNPACED: f64 = f64::INFINITY;
 
-/// Returns how the reads of `shard` for `client` are scheduled.
+/// Returns how the reads of `request` for `client` are scheduled.
 pub(super) fn classify_fetch(
     client: NodeId,
-    shard: ShardId,
+    request: &FetchRequest,
     view: &ClusterView,
     repairer: &Repairer,
 ) -> ReadClass {
+    if let Selection::Rows(query) = &request.selection {
+        return match (&query.objects, client.role) {
+            (ObjectSet::Listed(_), _) if request.is_urgent => ReadClass::Miss,
+            (_, Role::Server) if request.is_urgent => ReadClass::Awaited,
+            (_, Role::Server) => ReadClass::Paced(Work::Preload),
+            _ => ReadClass::Paced(Work::ToolRead),
+        };
+    }
+    let shard = request.shard;
     let placement = view.placement.as_ref().filter(|it| shard.to_index() < it.shards.len());
     let owner = placement.map(|placement| placement.get_owner(shard, Epoch::MAX));
     let target = placement.and_then(|it| it.find_move(shard)).map(|(_, target)| target);

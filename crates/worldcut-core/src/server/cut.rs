@@ -267,9 +267,9 @@ impl Server {
         let parents: Option<Vec<_>> = part.shards.iter().map(get_parent).collect();
         let parents =
             parents.expect("a parent is encoded first, and outlives its child's encoding");
-        let run_id = self.run.id;
+        let (run_id, hot_tags) = (self.run.id, self.game.get_hot_tags());
         effects.spawn(part.choose_job_class(&parents), move || {
-            Event(JobResult::PartEncoded { run_id, part: part.encode(&parents) })
+            Event(JobResult::PartEncoded { run_id, part: part.encode(&parents, &hot_tags) })
         });
     }
 

@@ -5,6 +5,7 @@
 
 mod actor_limits;
 mod admission;
+mod base_encoder;
 mod batch_list;
 mod channel;
 mod cold_loading;

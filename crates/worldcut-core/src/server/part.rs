@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use worldcut_protocol::archive::{
-    Block, Change, LayerId, LayerWriter, MessageLog, Operation, Summary, Tail,
+    Block, Change, HotTags, LayerId, LayerWriter, MessageLog, Operation, Summary, Tail,
 };
 use worldcut_protocol::audit::Ledger;
 use worldcut_protocol::codec::Slice;
@@ -73,7 +73,7 @@ impl OpenPart {
     }
 
     /// `parents` has the tail of each shard's previous snapshot.
-    pub(super) fn encode(self, parents: &[Arc<Tail>]) -> EncodedPart {
+    pub(super) fn encode(self, parents: &[Arc<Tail>], hot_tags: &HotTags) -> EncodedPart {
         let capacity = 2 * self.in_flight.get_byte_count() / self.shards.len().max(1);
         let mut logs =
             Vec::from_iter(self.shards.iter().map(|_| MessageLog::with_capacity(capacity)));
@@ -87,7 +87,8 @@ impl OpenPart {
         let report = PartReport { epoch: self.epoch, ..PartReport::default() };
         let mut part =
             EncodedPart { report, tails: Vec::new(), blocks: Vec::new(), changed_bytes: 0 };
-        let mut writer = LayerWriter::new(LayerId { shard: ShardId(0), from: 0, to: self.epoch });
+        let mut writer = LayerWriter::new(LayerId { shard: ShardId(0), from: 0, to: self.epoch })
+            .with_hot_tags(hot_tags);
         for ((cut, parent), in_flight) in self.shards.into_iter().zip(parents).zip(logs) {
             part.add_shard(&mut writer, cut, parent, in_flight);
         }
@@ -253,7 +254,7 @@ mod tests {
         let (journal, summary, ledger_changes) = Default::default();
         let cut = ShardCut { shard: ShardId(0), parent: 1, journal, summary, ledger_changes };
         let part = OpenPart { epoch: 2, shards: vec![cut], in_flight: BatchList::default() };
-        let byte_count = part.encode(&[Arc::new(parent)]).report.byte_count;
+        let byte_count = part.encode(&[Arc::new(parent)], &HotTags::default()).report.byte_count;
         assert!(byte_count < 1_000, "the layer repeats the ledger in {byte_count} bytes");
     }
 

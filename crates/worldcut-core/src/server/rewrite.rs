@@ -10,25 +10,23 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_protocol::archive::{Block, Change, LayerId, LayerWriter, Operation, Tail};
-use worldcut_protocol::codec::Slice;
+use worldcut_protocol::archive::{Block, LayerId, Tail};
 use worldcut_protocol::defect::Defect;
-use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, ShardId};
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::node::{JobClass, Time};
 use worldcut_protocol::placement::{Placement, ReplicaGroup};
 use worldcut_protocol::protocol::control::ChainVerdict;
 use worldcut_protocol::protocol::storage::Written;
 use worldcut_protocol::rows::RowKey;
 
+use super::base_encoder::{BaseEncoder, EncodedStep};
 use super::cut::OwnedShard;
 use super::part::OpenPart;
 use super::upload::Upload;
 use super::{Effects, Event, JobResult, Server};
-use crate::world::RowImage;
 
-/// One step collects about this many rows or bytes on the tick thread.
+/// One step collects about this many rows on the tick thread.
 const STEP_ROW_COUNT: usize = 2048;
-const STEP_BYTES: usize = 512 << 10;
 /// Encoding pauses while a store has this many blocks to acknowledge.
 const MAX_BACKLOG: usize = 12;
 /// A store that is silent for this long is left to repair itself, if a quorum is not.
@@ -68,19 +66,20 @@ struct Base {
     state: EncoderState,
     /// Encoded, and not yet handed to the uploads.
     blocks: Vec<Block>,
+    /// The size of the rows that were encoded, and that the bulk budget has yet to count.
+    uncharged_bytes: usize,
     uploads: Option<BTreeMap<NodeId, Upload>>,
 }
 
 enum EncoderState {
-    Idle(LayerWriter),
+    Idle(Box<BaseEncoder>),
     InJob,
     Finished,
 }
 
 pub(super) struct EncodedRows {
     base_id: u64,
-    state: EncoderState,
-    blocks: Vec<Block>,
+    step: EncodedStep,
 }
 
 impl Rewrite {
@@ -134,8 +133,9 @@ impl Rewrite {
 
     pub(super) fn handle_encoded_rows(&mut self, rows: EncodedRows) {
         if let Some(base) = self.bases.front_mut().filter(|base| base.id == rows.base_id) {
-            base.state = rows.state;
-            base.blocks.extend(rows.blocks);
+            base.state = rows.step.encoder.map_or(EncoderState::Finished, EncoderState::Idle);
+            base.blocks.extend(rows.step.blocks);
+            base.uncharged_bytes += rows.step.byte_count;
         }
     }
 
@@ -238,8 +238,19 @@ impl Server {
         });
         for cut in part.shards.iter().filter(|cut| cut.parent == 0 || shards.contains(&cut.shard)) {
             let layer = LayerId { shard: cut.shard, from: 0, to: part.epoch };
-            let (id, state) = (self.generate_id(), EncoderState::Idle(LayerWriter::new(layer)));
-            let base = Base { id, layer, tail: None, state, blocks: Vec::new(), uploads: None };
+            let (id, state) = (
+                self.generate_id(),
+                EncoderState::Idle(BaseEncoder::new(layer, self.game.get_hot_tags())),
+            );
+            let base = Base {
+                id,
+                layer,
+                tail: None,
+                state,
+                blocks: Vec::new(),
+                uncharged_bytes: 0,
+                uploads: None,
+            };
             self.run.rewrite.bases.push_back(base);
             if let Some(owned) = self.shards.get_mut(&cut.shard) {
                 owned.shard.table.start_scan();
@@ -273,6 +284,10 @@ impl Server {
             return Time::MAX;
         };
         rewrite.last_base_time = now;
+        let encoded_bytes = std::mem::take(&mut base.uncharged_bytes);
+        if self.run.is_running && !rewrite.is_awaited {
+            self.run.grants.bucket.charge_bytes(encoded_bytes as u64);
+        }
         let (shard, group) = (base.layer.shard, placement.get_group(base.layer.shard));
         let uploads = base.uploads.get_or_insert_with(|| {
             group.stores.iter().map(|store| (*store, Upload::new([]))).collect()
@@ -306,7 +321,7 @@ impl Server {
         deadline.min(self.encode_next_rows(now, effects))
     }
 
-    /// Passes the next rows of the first base to a job, or else its tail.
+    /// Passes the next rows of the first base's scan to a job. After the last ones, each job encodes a step.
     fn encode_next_rows(&mut self, now: Time, effects: &mut Effects) -> Time {
         let rewrite = &mut self.run.rewrite;
         let Some(base) = rewrite.bases.front_mut() else { return Time::MAX };
@@ -323,31 +338,32 @@ impl Server {
                 return start_time;
             }
         }
-        let (EncoderState::Idle(writer), Some(owned)) = (
+        let (EncoderState::Idle(mut encoder), Some(owned)) = (
             std::mem::replace(&mut base.state, EncoderState::InJob),
             self.shards.get_mut(&base.layer.shard),
         ) else {
             return Time::MAX;
         };
 
-        let (mut rows, mut byte_count, mut tail) = (Vec::new(), 0, Some(tail));
+        let (mut rows, mut tail) = (Vec::new(), Some(tail));
         while let Some(images) = owned.shard.table.continue_scan(64) {
-            byte_count += images
-                .iter()
-                .map(|(_, _, value)| size_of::<(ObjectId, RowKey)>() + value.len())
-                .sum::<usize>();
             rows.extend(images);
-            if rows.len() >= STEP_ROW_COUNT || byte_count >= STEP_BYTES {
+            if rows.len() >= STEP_ROW_COUNT {
                 tail = None;
                 break;
             }
         }
         if is_paced {
-            self.run.grants.bucket.charge_bytes(byte_count as u64);
+            self.run.grants.bucket.charge_bytes((rows.len() * size_of::<RowKey>()) as u64);
         }
         let base_id = base.id;
         effects.spawn(JobClass::Background, move || {
-            Event(JobResult::BaseEncoded(encode_rows(base_id, writer, &rows, tail.as_deref())))
+            encoder.add_rows(rows);
+            let step = match tail {
+                Some(tail) => encoder.encode_step(&tail),
+                None => EncodedStep { encoder: Some(encoder), ..EncodedStep::default() },
+            };
+            Event(JobResult::BaseEncoded(EncodedRows { base_id, step }))
         });
         Time::MAX
     }
@@ -365,25 +381,4 @@ fn drop_failed_uploads(uploads: &mut BTreeMap<NodeId, Upload>, group: &ReplicaGr
     if waiting.count() >= group.get_quorum() {
         uploads.retain(|_, upload| upload.get_stall(now) < STALL_TIMEOUT);
     }
-}
-
-fn encode_rows(
-    base_id: u64,
-    mut writer: LayerWriter,
-    rows: &[RowImage],
-    tail: Option<&Tail>,
-) -> EncodedRows {
-    let mut blocks = Vec::new();
-    for (object, key, value) in rows {
-        let operation = Operation::Put(Slice(value));
-        blocks.extend(writer.push_change(&Change { object: *object, key: *key, operation }));
-    }
-    let state = match tail {
-        None => EncoderState::Idle(writer),
-        Some(tail) => {
-            writer.finish_in_parts(tail, &mut blocks);
-            EncoderState::Finished
-        }
-    };
-    EncodedRows { base_id, state, blocks }
 }

@@ -1,17 +1,19 @@
 //! Layers, and the checksummed blocks in which they are sent and stored.
 //!
-//! The bytes of a block are a little-endian CRC32C, the format version, a compression flag, the
-//! changes to each column, and a body. The checksum also covers the block's identity, so a misplaced
-//! block fails it. The body is an optional [`Tail`] followed by the other [`Change`]s.
+//! The bytes of a block are a little-endian CRC32C, the format version, flags, optional
+//! [sections](super::sections), the changes to each column, and a body. The checksum also covers the
+//! block's identity, so a misplaced block fails it. The body is an optional [`Tail`] followed by the
+//! [`Change`]s that are in no column or [page](super::pages).
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lz4_flex::block::{CompressTable, compress_into_with_table, get_maximum_output_size};
 use serde::{Deserialize, Serialize};
 
 use super::change::push_column_change;
-use super::{Change, MessageLog};
+use super::compression::{Compressor, decompress_bytes, get_decompressed_size};
+use super::sections::{self, Sections, push_sections};
+use super::{Change, HotTags, MessageLog, PageIndex};
 use crate::audit::{Audit, Flow, Ledger, LedgerKey, Tally, Totals};
 use crate::codec::{self, DecodeError, Skipped, Slice};
 use crate::columns::{Column, Columns, Word};
@@ -20,15 +22,13 @@ use crate::ids::{Currency, Epoch, Generation, MAX_SHARD_COUNT, ObjectId, ShardId
 use crate::rows::{Envelope, Holding};
 use crate::varint::{push_slice, take_slice};
 
-/// Version 1 has no columns, and 2 and 3 lack some of the engine's rows and messages. All are still read.
-pub const FORMAT_VERSION: u8 = 4;
+/// Version 1 has no columns, 2 and 3 lack some of the engine's rows and messages, and 4 has no sections.
+/// All are still read.
+pub const FORMAT_VERSION: u8 = 5;
 
-/// A block ends with the change that takes its body past this size.
-const TARGET_BODY_BYTES: usize = 1 << 20;
-/// Smaller bodies are mostly a tail's digests, which LZ4 does not shrink.
-const MIN_COMPRESSED_BODY_BYTES: usize = 512;
-/// One byte of LZ4 extends a match by at most this many bytes.
-const MAX_LZ4_RATIO: usize = 255;
+/// The flags in byte 5.
+const IS_COMPRESSED: u8 = 1;
+const HAS_SECTIONS: u8 = 2;
 const HEADER_BYTES: usize = 6;
 
 /// Names the changes to `shard` after snapshot `from`, up to snapshot `to`.
@@ -164,14 +164,24 @@ impl Block {
         Self { layer, bytes: bytes.into(), ..self }
     }
 
+    /// Builds block `index` of `layer` from the output of [`Change::encode_into`]. It is the layer's
+    /// last block if it has a `tail`.
+    pub fn from_changes(layer: LayerId, index: u32, changes: Vec<u8>, tail: Option<&Tail>) -> Self {
+        let mut writer = LayerWriter { next_index: index, changes, ..LayerWriter::new(layer) };
+        writer.build_block(&[], tail, tail.is_some())
+    }
+
     /// Returns the size of a verified block after decompression, without decompressing it.
     pub fn get_decoded_size(&self) -> usize {
-        let compressed_body = self.split_columns().ok().filter(|_| self.bytes[5] != 0);
-        let sizes =
-            compressed_body.and_then(|(_, body)| lz4_flex::block::uncompressed_size(body).ok());
-        sizes.map_or(self.bytes.len(), |(size, compressed)| {
-            self.bytes.len() - compressed.len() + size
-        })
+        let Ok(Layout { sections, body, .. }) = self.split_parts() else { return self.bytes.len() };
+        let mut size = self.bytes.len() - body.len();
+        size += get_decompressed_size(body, self.bytes[5] & IS_COMPRESSED != 0);
+        if let Ok(Some(index)) = PageIndex::decode(self, &sections) {
+            for (page, range) in index.list_pages() {
+                size = size - range.len() + page.get_decoded_size(&self.bytes[range]);
+            }
+        }
+        size
     }
 
     /// Verifies and decompresses the block.
@@ -191,44 +201,72 @@ impl Block {
         Ok(BlockContents { changes: contents.changes.slice_ref(rest), ..contents })
     }
 
-    /// Returns the columns of a verified block, and its stored body.
-    fn split_columns(&self) -> Result<(Columns<Bytes>, &[u8]), DecodeError> {
-        let (mut rest, mut columns) = (&self.bytes[HEADER_BYTES..], Columns::<Bytes>::default());
-        if self.bytes[4] > 1 {
-            for column in &mut columns {
-                let bytes = take_slice(&mut rest)
+    /// Returns the part of a tail that a verified block has. It decompresses no page.
+    pub fn read_tail(&self) -> Result<Option<Tail>, DecodeError> {
+        codec::decode_next(&mut &self.decompress_body(self.split_parts()?.body)?[..])
+    }
+
+    /// Returns the hot tags that a verified block lists.
+    pub fn read_hot_tags(&self) -> Result<Option<HotTags>, DecodeError> {
+        self.split_parts()?.sections.hot_tags.map(codec::decode).transpose()
+    }
+
+    /// Returns the index of a verified block, if it belongs to a paged layer.
+    pub fn read_page_index(&self) -> Result<Option<PageIndex>, DecodeError> {
+        PageIndex::decode(self, &self.split_parts()?.sections)
+    }
+
+    fn split_parts(&self) -> Result<Layout<'_>, DecodeError> {
+        let (version, flags) = (self.bytes[4], self.bytes[5]);
+        if flags & !(IS_COMPRESSED | HAS_SECTIONS) != 0 {
+            return Err(DecodeError::new::<Self>(format!("flags {flags:#x} are unknown")));
+        }
+        let mut layout = Layout { body: &self.bytes[HEADER_BYTES..], ..Layout::default() };
+        if flags & HAS_SECTIONS != 0 {
+            layout.sections = Sections::decode_next(&mut layout.body)?;
+        }
+        if version > 1 {
+            for column in &mut layout.columns {
+                *column = take_slice(&mut layout.body)
                     .ok_or_else(|| DecodeError::new::<Self>("a column is truncated"))?;
-                *column = self.bytes.slice_ref(bytes);
             }
         }
-        Ok((columns, rest))
+        Ok(layout)
+    }
+
+    fn decompress_body(&self, body: &[u8]) -> Result<Bytes, DecodeError> {
+        decompress_bytes(self.bytes.slice_ref(body), self.bytes[5] & IS_COMPRESSED != 0)
     }
 
     /// Returns contents whose `changes` are the whole body.
     fn decompress(&self) -> Result<BlockContents, DecodeError> {
-        let (columns, rest) = self.split_columns()?;
-        let changes = match self.bytes[5] {
-            0 => self.bytes.slice_ref(rest),
-            _ => decompress_body(rest)?.into(),
-        };
-        Ok(BlockContents { tail: None, shard: self.layer.shard, columns, changes })
+        let Layout { sections, columns, body } = self.split_parts()?;
+        let index = PageIndex::decode(self, &sections)?;
+        let pages = index.iter().flat_map(PageIndex::list_pages);
+        let pages = pages.map(|(page, range)| page.decompress(self.bytes.slice(range)));
+        Ok(BlockContents {
+            tail: None,
+            shard: self.layer.shard,
+            pages: pages.collect::<Result<_, _>>()?,
+            columns: columns.map(|column| self.bytes.slice_ref(column)),
+            changes: self.decompress_body(body)?,
+        })
     }
 }
 
-fn decompress_body(body: &[u8]) -> Result<Vec<u8>, DecodeError> {
-    let (size, compressed) =
-        lz4_flex::block::uncompressed_size(body).map_err(DecodeError::new::<Block>)?;
-    if size > compressed.len().saturating_mul(MAX_LZ4_RATIO) {
-        let cause = format!("{} compressed bytes cannot expand to {size}", compressed.len());
-        return Err(DecodeError::new::<Block>(cause));
-    }
-    lz4_flex::block::decompress(compressed, size).map_err(DecodeError::new::<Block>)
+/// The stored parts of a block after its header.
+#[derive(Default)]
+struct Layout<'a> {
+    sections: Sections<'a>,
+    columns: Columns<&'a [u8]>,
+    body: &'a [u8],
 }
 
 /// The decompressed body of a block.
 pub struct BlockContents {
     pub tail: Option<Tail>,
     shard: ShardId,
+    pages: Vec<Bytes>,
     columns: Columns<Bytes>,
     changes: Bytes,
 }
@@ -240,9 +278,10 @@ impl BlockContents {
         is_needed: impl Fn(Column, ObjectId) -> bool,
         changes: &mut Vec<Change<'a>>,
     ) -> Result<(), DecodeError> {
-        let mut rest = &self.changes[..];
-        while !rest.is_empty() {
-            changes.push(Change::decode_next(&mut rest)?);
+        for mut rest in self.pages.iter().chain([&self.changes]).map(|bytes| &bytes[..]) {
+            while !rest.is_empty() {
+                changes.push(Change::decode_next(&mut rest)?);
+            }
         }
         for column in Column::ALL {
             let mut rest = &self.columns[column as usize][..];
@@ -264,7 +303,7 @@ impl BlockContents {
     }
 }
 
-/// Encodes the changes of one layer into blocks.
+/// Encodes the changes of one unpaged layer into blocks.
 pub struct LayerWriter {
     layer: LayerId,
     next_index: u32,
@@ -273,13 +312,23 @@ pub struct LayerWriter {
     /// Scratch space for [`Self::build_block`].
     body: Vec<u8>,
     output: Vec<u8>,
-    compress_table: Option<Box<CompressTable>>,
+    pub(super) compressor: Compressor,
+    /// The encoded [`HotTags`] that each layer lists, if any.
+    hot_tags: Option<Vec<u8>>,
 }
 
 impl LayerWriter {
+    /// A block ends with the change or the page that takes it past this size before compression.
+    pub(super) const TARGET_BLOCK_BYTES: usize = 1 << 20;
+
     pub fn new(layer: LayerId) -> Self {
-        let (columns, changes, body, output) = Default::default();
-        Self { layer, next_index: 0, columns, changes, body, output, compress_table: None }
+        let (columns, changes, body, output, compressor) = Default::default();
+        Self { layer, next_index: 0, columns, changes, body, output, compressor, hot_tags: None }
+    }
+
+    /// Makes each layer list `hot_tags`, by which a store divides the layers that it merges.
+    pub fn with_hot_tags(self, hot_tags: &HotTags) -> Self {
+        Self { hot_tags: Some(codec::encode(hot_tags)), ..self }
     }
 
     /// Starts another layer after [`Self::finish`], in the same buffers.
@@ -292,7 +341,7 @@ impl LayerWriter {
     #[must_use]
     pub fn push_change(&mut self, change: &Change) -> Option<Block> {
         change.encode_into(&mut self.changes);
-        (self.changes.len() >= TARGET_BODY_BYTES).then(|| self.build_block(None, false))
+        (self.changes.len() >= Self::TARGET_BLOCK_BYTES).then(|| self.build_block(&[], None, false))
     }
 
     /// Like [`Self::push_change`], in less time and space. A layer must not use both for one row.
@@ -301,46 +350,45 @@ impl LayerWriter {
     pub fn push_word(&mut self, column: Column, object: ObjectId, word: Word) -> Option<Block> {
         let buffer = &mut self.columns[column as usize];
         push_column_change(buffer, column, self.layer.shard, object, word);
-        (buffer.len() >= TARGET_BODY_BYTES).then(|| self.build_block(None, false))
+        (buffer.len() >= Self::TARGET_BLOCK_BYTES).then(|| self.build_block(&[], None, false))
     }
 
     /// Returns the last block, with all of `tail`.
     pub fn finish(&mut self, tail: &Tail) -> Block {
-        self.build_block(Some(tail), true)
+        let hot_tags = self.hot_tags.take();
+        let section = hot_tags.as_deref().map(|bytes| (sections::HOT_TAGS, bytes));
+        let block = self.build_block(section.as_slice(), Some(tail), true);
+        self.hot_tags = hot_tags;
+        block
     }
 
-    pub(super) fn build_block(&mut self, tail: Option<&Tail>, is_last: bool) -> Block {
+    pub(super) fn build_block(
+        &mut self,
+        sections: &[(u64, &[u8])],
+        tail: Option<&Tail>,
+        is_last: bool,
+    ) -> Block {
         self.body.clear();
         codec::encode_into(&tail, &mut self.body);
         self.body.append(&mut self.changes);
         self.output.clear();
         self.output.extend([0, 0, 0, 0, FORMAT_VERSION, 0]);
+        if !sections.is_empty() {
+            self.output[5] |= HAS_SECTIONS;
+            push_sections(&mut self.output, sections);
+        }
         for column in &mut self.columns {
             push_slice(&mut self.output, column);
             column.clear();
         }
-        match self.body.len() >= MIN_COMPRESSED_BODY_BYTES && self.push_compressed_body() {
-            true => self.output[5] = 1,
-            false => self.output.extend_from_slice(&self.body),
+        if self.compressor.push_bytes(&self.body, &mut self.output) {
+            self.output[5] |= IS_COMPRESSED;
         }
         let (layer, index) = (self.layer, self.next_index);
         let checksum = Block::compute_checksum(layer, index, is_last, &self.output[4..]);
         self.output[..4].copy_from_slice(&checksum);
         self.next_index += 1;
         Block { layer, index, is_last, bytes: Bytes::copy_from_slice(&self.output) }
-    }
-
-    /// Appends the compressed body to `output` if that is shorter, and returns whether it is.
-    fn push_compressed_body(&mut self) -> bool {
-        let (body, start) = (&self.body, self.output.len());
-        let table = self.compress_table.get_or_insert_default();
-        self.output.extend((body.len() as u32).to_le_bytes());
-        self.output.resize(start + 4 + get_maximum_output_size(body.len()), 0);
-        let length = 4 + compress_into_with_table(body, &mut self.output[start + 4..], table)
-            .expect("`output` has the maximum size");
-        let is_shorter = length < body.len();
-        self.output.truncate(start + if is_shorter { length } else { 0 });
-        is_shorter
     }
 }
 
@@ -391,7 +439,7 @@ mod tests {
         let gold = b"\x0f\x90\x03\xac\x02\xff\xff\xff\xff\xff\xff\xff\x03\xff\x7f\x00";
         let positions =
             b"\x14\x90\x03\0\0\x80\x3f\0\0\0\xc0\x90\x03\xff\xff\xff\xff\xff\xff\xff\xff";
-        let expected_bytes = [&[4, 0][..], gold, positions].concat();
+        let expected_bytes = [&[5, 0][..], gold, positions].concat();
         assert_eq!(block.bytes[4..][..expected_bytes.len()], expected_bytes);
 
         let (balance, position) = (codec::encode(&300u64), codec::encode(&position));

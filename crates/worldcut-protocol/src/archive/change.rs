@@ -40,7 +40,7 @@ pub enum Operation<'a> {
 
 impl<'a> Change<'a> {
     #[inline]
-    pub(super) fn encode_into(&self, buffer: &mut Vec<u8>) {
+    pub fn encode_into(&self, buffer: &mut Vec<u8>) {
         push_long_varint(buffer, self.object.0);
         push_varint(buffer, self.key.tag.into());
         push_varint(buffer, self.key.key);
@@ -60,7 +60,7 @@ impl<'a> Change<'a> {
 
     /// Decodes a change from the start of `bytes`, and advances `bytes` past it.
     #[inline(always)]
-    pub(super) fn decode_next(bytes: &mut &'a [u8]) -> Result<Self, DecodeError> {
+    pub fn decode_next(bytes: &mut &'a [u8]) -> Result<Self, DecodeError> {
         take_change(bytes).ok_or_else(build_decode_error)
     }
 

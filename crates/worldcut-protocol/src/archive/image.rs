@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Block, BlockError, Change, Operation, Tail, TailParts};
+use super::{Block, BlockError, Change, HotTags, Operation, Tail, TailParts};
 use crate::codec::{self, DecodeError};
 use crate::ids::{ObjectId, ShardId};
 use crate::rows::{Location, RowKey};
@@ -27,9 +27,25 @@ pub enum ImageError {
 impl ShardImage {
     /// Applies the next block of a path, in the order in which a [`super::Fetch`] yields them.
     pub fn apply_block(&mut self, block: &Block) -> Result<(), ImageError> {
+        self.apply_selected_changes(block, |_| true)
+    }
+
+    /// Like [`Self::apply_block`], for a [`super::Selection::Hot`].
+    pub fn apply_hot_changes(&mut self, block: &Block, tags: &HotTags) -> Result<(), ImageError> {
+        self.apply_selected_changes(block, |change| tags.is_hot(change.object, change.key.tag))
+    }
+
+    fn apply_selected_changes(
+        &mut self,
+        block: &Block,
+        is_selected: impl Fn(&Change) -> bool,
+    ) -> Result<(), ImageError> {
         let contents = block.open()?;
         for change in contents.list_changes() {
-            self.apply_change(&change.map_err(BlockError::from)?)?;
+            let change = change.map_err(BlockError::from)?;
+            if is_selected(&change) {
+                self.apply_change(&change)?;
+            }
         }
         if let Some(tail) = contents.tail.and_then(|it| self.tail_parts.add_part(it, block.is_last))
         {

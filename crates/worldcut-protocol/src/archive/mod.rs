@@ -7,9 +7,12 @@
 
 mod block;
 mod change;
+mod compression;
 mod fetch;
 mod image;
 mod message_log;
+mod pages;
+mod sections;
 mod selection;
 mod tail_parts;
 
@@ -21,5 +24,6 @@ pub use change::{Change, Operation};
 pub use fetch::{Fetch, FetchEvent};
 pub use image::{ImageError, ShardImage};
 pub use message_log::{MessageLog, Messages};
+pub use pages::{Page, PageIndex, PagedWriter};
 pub use selection::{HotTags, ObjectSet, RowFilter, RowQuery, Selection};
 pub use tail_parts::TailParts;

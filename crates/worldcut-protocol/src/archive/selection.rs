@@ -79,7 +79,9 @@ pub enum ObjectSet {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RowFilter {
+    /// The last block has the snapshot's tail.
     All,
+    /// The last block has an empty tail.
     Cold(HotTags),
 }
 

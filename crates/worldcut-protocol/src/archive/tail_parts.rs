@@ -7,21 +7,30 @@ use super::{Block, LayerWriter, MessageLog, Tail};
 /// A part ends with the message that takes it past this size.
 const TARGET_PART_BYTES: usize = 1 << 20;
 
+impl Tail {
+    /// Calls `visit` with each part, and with whether it is the last.
+    pub(super) fn visit_parts(&self, mut visit: impl FnMut(&Self, bool)) {
+        if self.in_flight.get_byte_count() <= TARGET_PART_BYTES {
+            return visit(self, true);
+        }
+        let mut part = Self::default();
+        for message in &self.in_flight {
+            part.in_flight.push_message(message);
+            if part.in_flight.get_byte_count() > TARGET_PART_BYTES {
+                visit(&std::mem::take(&mut part), false);
+            }
+        }
+        visit(&Self { summary: self.summary.clone(), held: self.held.clone(), ..part }, true);
+    }
+}
+
 impl LayerWriter {
     /// Appends the layer's remaining blocks to `blocks`.
     pub fn finish_in_parts(&mut self, tail: &Tail, blocks: &mut Vec<Block>) {
-        if tail.in_flight.get_byte_count() <= TARGET_PART_BYTES {
-            return blocks.push(self.finish(tail));
-        }
-        let mut part = Tail::default();
-        for message in &tail.in_flight {
-            part.in_flight.push_message(message);
-            if part.in_flight.get_byte_count() > TARGET_PART_BYTES {
-                blocks.push(self.build_block(Some(&std::mem::take(&mut part)), false));
-            }
-        }
-        let (summary, held) = (tail.summary.clone(), tail.held.clone());
-        blocks.push(self.finish(&Tail { summary, held, ..part }));
+        tail.visit_parts(|part, is_last| match is_last {
+            true => blocks.push(self.finish(part)),
+            false => blocks.push(self.build_block(&[], Some(part), false)),
+        });
     }
 }
 

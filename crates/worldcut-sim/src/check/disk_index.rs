@@ -137,7 +137,7 @@ impl DiskIndex {
         if u32::from_le_bytes(words[0]) != crc32c::crc32c(bytes.get(4..end)?) {
             return None;
         }
-        let directory: FrameDirectory = codec::decode(&bytes[FRAME_HEADER_BYTES..end])
+        let directory: FrameDirectory = codec::decode_next(&mut &bytes[FRAME_HEADER_BYTES..end])
             .expect("the store's frame format is the one that this reader knows");
         for FrameEntry { layer, variant, index, is_last, length, covers } in directory.entries {
             let bytes = bytes.slice_ref(bytes.get(end..end + length as usize)?);

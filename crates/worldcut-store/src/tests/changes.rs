@@ -1,15 +1,29 @@
 //! Random layers, and the tests of merging them.
 
+use std::sync::Arc;
+
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use worldcut_protocol::archive::{
-    Block, Change, ImageError, LayerId, LayerWriter, Operation, ShardImage,
+    Block, Change, HotTags, ImageError, LayerId, LayerWriter, Operation, ShardImage,
 };
 use worldcut_protocol::codec::Slice;
-use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::disk::MemoryDisk;
+use worldcut_protocol::ids::{MAX_SHARD_COUNT, ObjectId, ShardId};
 use worldcut_protocol::rows::{RowKey, tag};
 
-use crate::merge::Merger;
+use crate::file::{FileKind, FileTable, StoredBlock};
+use crate::frame::{Record, write_frame};
+use crate::merge::{MergeError, merge_layers};
+use crate::prefetch::Prefetch;
+
+/// The two components of the random layers.
+pub(super) const HOT_TAG: u32 = tag::FIRST_COMPONENT;
+pub(super) const COLD_TAG: u32 = tag::FIRST_COMPONENT + 1;
+
+pub(super) fn get_hot_tags() -> HotTags {
+    HotTags::from_iter([HOT_TAG])
+}
 
 /// Builds a layer of puts, removals and overlapping patches, and applies it to `image`.
 pub(super) fn build_random_layer(
@@ -21,8 +35,8 @@ pub(super) fn build_random_layer(
     let (mut writer, mut blocks) = (LayerWriter::new(layer), Vec::new());
     for _ in 0..if layer.from == 0 { 150 } else { random.random_range(0..12) } {
         let object_count = random.random_range(1..60);
-        let object = ObjectId(random.random_range(0..object_count));
-        let key = RowKey::new(tag::FIRST_COMPONENT, random.random_range(0..2));
+        let object = ObjectId(random.random_range(0..object_count) * MAX_SHARD_COUNT as u64);
+        let key = RowKey::new(HOT_TAG + random.random_range(0..2_u64) as u32, 0);
         let mut bytes = vec![0; random.random_range(0..=max_row_bytes)];
         random.fill(&mut bytes[..]);
         let operation = match (random.random_range(0..8), image.rows.get(&(object, key))) {
@@ -43,14 +57,25 @@ pub(super) fn build_random_layer(
     blocks
 }
 
+/// Writes `blocks` to a new disk.
+pub(super) fn store_blocks(blocks: &[Block]) -> Vec<Arc<StoredBlock>> {
+    let file = FileTable::new(Arc::new(MemoryDisk::new(0))).create_file(FileKind::Log);
+    let records = blocks.iter().map(|block| Record::new(block.clone(), 0)).collect();
+    write_frame(&file, Default::default(), records, Default::default()).unwrap()
+}
+
 pub(super) fn merge_blocks(blocks: &[Block]) -> Result<Vec<Block>, ImageError> {
     let output = LayerId { to: blocks[blocks.len() - 1].layer.to, ..blocks[0].layer };
-    let (mut merger, mut merged) = (Merger::new(output), Vec::new());
-    for block in blocks.iter().rev() {
-        merger.add_older_block(block, &mut merged)?;
+    let (inputs, mut merged) = (store_blocks(blocks), Vec::new());
+    let result = merge_layers(&inputs, output, &get_hot_tags(), &Prefetch::default(), |block| {
+        merged.push(block);
+        Ok(())
+    });
+    match result {
+        Ok(()) => Ok(merged),
+        Err(MergeError::Invalid(error)) => Err(error),
+        Err(error) => panic!("{error}"),
     }
-    merger.finish(&mut merged)?;
-    Ok(merged)
 }
 
 #[test]
@@ -63,6 +88,13 @@ fn a_merged_layer_applies_to_its_origin_and_to_every_epoch_that_it_covers() {
             let layer = LayerId { shard: ShardId(0), from, to: from + 1 };
             layers.push(build_random_layer(&mut random, layer, &mut image, 40));
             images.push(image);
+        }
+        // The inputs are then a mix of paged layers and of runs of unpaged ones.
+        for range in [20..24, 12..18, 9..12] {
+            if random.random() {
+                let merged = merge_blocks(&layers[range.clone()].concat()).unwrap();
+                layers.splice(range, [merged]);
+            }
         }
         for (first_layer, origins) in [(0, &images[..1]), (3, &images[3..])] {
             let merged = merge_blocks(&layers[first_layer..].concat()).unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use worldcut_protocol::archive::{Block, Fetch, FetchEvent, LayerId, ShardImage};
+use worldcut_protocol::archive::{Block, Fetch, FetchEvent, LayerId, Selection, ShardImage};
 use worldcut_protocol::defect::Defects;
 use worldcut_protocol::disk::{Disk, MemoryDisk};
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
@@ -22,7 +22,7 @@ use worldcut_protocol::protocol::store_status::{DeletionProof, StoreStatus};
 use worldcut_protocol::settings::{Settings, StoreSettings};
 use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
-use super::changes::build_random_layer;
+use super::changes::{build_random_layer, merge_blocks};
 use crate::{Store, StoreEvent};
 
 pub(super) const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
@@ -52,6 +52,8 @@ pub(super) struct Cluster {
     pub fault_probability: f64,
     /// The longest row that later layers write.
     pub max_row_bytes: usize,
+    /// Otherwise bases are written as an earlier release wrote them, and compaction converts them.
+    pub has_paged_bases: bool,
     /// Applies to each store from its next start.
     pub settings: StoreSettings,
     /// The delay of ticks that the servers on each store's machine report.
@@ -140,6 +142,7 @@ impl Cluster {
             is_proof_sent: true,
             snapshots: BTreeMap::from([(0, vec![ShardImage::default(); shard_count])]),
             block_bytes: 0,
+            has_paged_bases: true,
             now: Time::ZERO,
             processes: (0..STORE_COUNT).map(|_| None).collect(),
             messages: Vec::new(),
@@ -211,8 +214,12 @@ impl Cluster {
 
     /// Begins a history from the newest snapshot, as a cold start does.
     pub(super) fn start_history(&mut self, id: HistoryId) {
+        self.start_history_at(id, self.complete);
+    }
+
+    pub(super) fn start_history_at(&mut self, id: HistoryId, base: Epoch) {
         let end = (self.placement.generation, self.complete);
-        self.start_generation(self.complete);
+        self.start_generation(base);
         let Placement { lineage, base, generation, first_epoch, .. } = &mut self.placement;
         let (base, parent) = (lineage.locate(*base), *lineage.get_current());
         lineage.set_end(parent.id, Some(end));
@@ -348,7 +355,9 @@ impl Cluster {
         let mut blocks = Vec::new();
         for (shard, image) in (0..).map(ShardId).zip(&mut images) {
             let layer = LayerId { shard, from, to };
-            blocks.extend(build_random_layer(&mut self.random, layer, image, self.max_row_bytes));
+            let unpaged = build_random_layer(&mut self.random, layer, image, self.max_row_bytes);
+            let is_paged = from == 0 && self.has_paged_bases;
+            blocks.extend(if is_paged { merge_blocks(&unpaged).unwrap() } else { unpaged });
         }
         self.block_bytes += blocks.iter().map(|block| block.bytes.len() as u64).sum::<u64>();
         self.snapshots.insert(to, images);
@@ -427,30 +436,47 @@ impl Cluster {
     pub(super) fn fetch_image(
         &mut self,
         stores: &[usize],
-        LayerId { shard, from, to }: LayerId,
+        layer: LayerId,
         mut intervene: impl FnMut(&mut Self, &FetchEvent),
     ) -> Option<ShardImage> {
+        let origin = self.snapshots[&layer.from][layer.shard.to_index()].clone();
+        let mut image = origin.clone();
+        let is_done = self.run_fetch(stores, layer, Selection::All, |cluster, event| {
+            match event {
+                FetchEvent::Blocks(blocks) => {
+                    blocks.iter().for_each(|block| image.apply_block(block).unwrap());
+                }
+                FetchEvent::Restart => image = origin.clone(),
+                FetchEvent::Done => return,
+            }
+            intervene(cluster, event);
+        });
+        is_done.then_some(image)
+    }
+
+    /// Passes each event of a fetch to `handle_event`. Returns false if it is unavailable for two seconds.
+    pub(super) fn run_fetch(
+        &mut self,
+        stores: &[usize],
+        LayerId { shard, from, to }: LayerId,
+        selection: Selection,
+        mut handle_event: impl FnMut(&mut Self, &FetchEvent),
+    ) -> bool {
         self.next_id += 1;
         let stores = stores.iter().copied().map(get_store_id).collect();
-        let mut fetch =
+        let fetch =
             Fetch::new(self.next_id, shard, from, self.placement.lineage.locate(to), stores);
-        let origin = self.snapshots[&from][shard.to_index()].clone();
-        let (mut image, mut last_available, start) = (origin.clone(), self.now, self.now);
+        let mut fetch = fetch.with_selection(selection);
+        let (mut last_available, start) = (self.now, self.now);
         while self.now < last_available + Duration::from_secs(2) {
             assert!(self.now < start + MAX_FETCH_DURATION, "the fetch neither ends nor fails");
             let event = fetch.take_event();
             let mut sends = Vec::new();
             fetch.poll(self.now, &mut sends);
             self.messages.extend(sends.into_iter().map(|(to, message)| (DRIVER, to, message)));
-            match &event {
-                Some(FetchEvent::Blocks(blocks)) => {
-                    blocks.iter().for_each(|block| image.apply_block(block).unwrap());
-                }
-                Some(FetchEvent::Restart) => image = origin.clone(),
-                Some(FetchEvent::Done) => return Some(image),
-                None => {}
+            if event.inspect(|event| handle_event(self, event)) == Some(FetchEvent::Done) {
+                return true;
             }
-            event.inspect(|event| intervene(self, event));
             self.run_step();
             for (from, message) in self.inbox.drain(..) {
                 if let Message::Fetched(reply) = message {
@@ -461,7 +487,7 @@ impl Cluster {
                 last_available = self.now;
             }
         }
-        None
+        false
     }
 
     /// Returns whether `stores` can supply every shard of snapshot `to`. Panics on wrong contents.

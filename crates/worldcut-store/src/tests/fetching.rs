@@ -129,7 +129,7 @@ fn a_fetch_leaves_a_store_that_keeps_replacing_its_stream() {
 #[should_panic(expected = "the fetch has stayed with the slow store")]
 fn known_issue_a_fetch_leaves_a_store_whose_reads_take_just_under_the_failure_timeout() {
     let mut cluster = Cluster::new(1);
-    cluster.max_row_bytes = 600_000;
+    (cluster.max_row_bytes, cluster.has_paged_bases) = (600_000, false);
     cluster.complete_snapshots(1);
     cluster.job_duration = SECOND * 6 / 5;
     let (layer, start_time) =

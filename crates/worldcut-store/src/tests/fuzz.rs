@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use worldcut_protocol::archive::{LayerId, ShardImage};
+use worldcut_protocol::archive::{FORMAT_VERSION, LayerId, ShardImage};
 use worldcut_protocol::disk::{Disk, MemoryDisk};
 
 use super::changes::{build_random_layer, merge_blocks};
@@ -61,7 +61,7 @@ fn a_mutated_file_yields_the_right_snapshot_or_none() {
         let random = &mut cluster.random;
         let disk = copy_disk(&cluster.disks[0], iteration, |file| match random.random() {
             true => mutate_bytes(random, file),
-            false => rewrite_first_frame(file, 1, |directory| mutate_bytes(random, directory)),
+            false => rewrite_first_frame(file, FORMAT_VERSION, |it| mutate_bytes(random, it)),
         });
         let mut reader = ArchiveReader::open(disk).unwrap();
         let Some(blocks) = reader.read_path(SHARDS[0], 0, cluster.complete) else {
@@ -79,9 +79,9 @@ fn a_mutated_file_yields_the_right_snapshot_or_none() {
 #[test]
 fn a_file_of_another_format_version_stops_the_store_from_opening() {
     let mut cluster = build_cluster(1, 0);
-    let disk = copy_disk(&cluster.disks[0], 0, |file| rewrite_first_frame(file, 5, |_| {}));
+    let disk = copy_disk(&cluster.disks[0], 0, |file| rewrite_first_frame(file, 6, |_| {}));
     let error = Store::open(cluster.build_config(0), disk).err().unwrap();
-    assert!(error.to_string().contains("archive format version 5 is not supported"), "{error}");
+    assert!(error.to_string().contains("archive format version 6 is not supported"), "{error}");
 }
 
 #[test]

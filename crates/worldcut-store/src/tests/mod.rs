@@ -15,6 +15,7 @@ mod misreads;
 mod pacing;
 mod read_errors;
 mod retention;
+mod selections;
 mod space;
 mod stored_files;
 

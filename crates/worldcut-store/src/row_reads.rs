@@ -1,0 +1,233 @@
+//! Answers a [`RowQuery`]: the rows of some objects as of one snapshot, with all deltas applied.
+//!
+//! Paged layers are read by page. The deltas that are still in the log have no index, so a [`View`]
+//! collapses them once, and a server's further queries for cold rows reuse it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use worldcut_protocol::archive::{
+    Block, Change, LayerId, ObjectSet, PageIndex, RowFilter, RowQuery, Tail,
+};
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::lineage::{Lineage, SnapshotRef};
+use worldcut_protocol::node::Time;
+
+use super::file::StoredBlock;
+use super::index::Graph;
+use super::merge::{ALL_OBJECTS, MergeError, MergeInputs, overlaps, read_tail, split_layers};
+use super::prefetch::Prefetch;
+use super::streams::TARGET_CHUNK_BYTES;
+
+/// A cached view keeps its files from their removal, so it expires even if it is in use.
+const VIEW_LIFETIME: Duration = Duration::from_secs(20);
+const LISTED_OBJECTS_PER_CHUNK: usize = 32;
+
+/// The rows of one shard as of `snapshot` that are in `ranges` and match `filter`.
+pub(super) struct View {
+    snapshot: SnapshotRef,
+    ranges: Vec<RangeInclusive<ObjectId>>,
+    filter: RowFilter,
+    /// The blocks of a path from epoch 0.
+    blocks: Vec<Arc<StoredBlock>>,
+    inputs: OnceLock<MergeInputs>,
+    /// Held by the job that reads `inputs`.
+    read_lock: Mutex<()>,
+}
+
+impl View {
+    fn new(
+        graph: &Graph,
+        snapshot: SnapshotRef,
+        ranges: Vec<RangeInclusive<ObjectId>>,
+        filter: RowFilter,
+    ) -> Option<Arc<Self>> {
+        let path = graph.find_paths(&[0], |it| it.byte_count.into()).build_path(snapshot.epoch);
+        let blocks = Vec::from_iter(path.iter().flat_map(|step| &step.layer.blocks).cloned());
+        let (inputs, read_lock) = Default::default();
+        (!blocks.is_empty())
+            .then(|| Arc::new(Self { snapshot, ranges, filter, blocks, inputs, read_lock }))
+    }
+
+    /// Returns whether no job will wait in [`Self::load_inputs`].
+    pub(super) fn is_loaded(&self) -> bool {
+        self.inputs.get().is_some()
+    }
+
+    /// Collapses the unpaged layers, unless that has been done. This blocks.
+    pub(super) fn load_inputs(&self) -> Result<&MergeInputs, MergeError> {
+        let _guard = (!self.is_loaded()).then(|| self.read_lock.lock());
+        if let Some(inputs) = self.inputs.get() {
+            return Ok(inputs);
+        }
+        let prefetch = Prefetch::read_ranges(self.blocks.iter());
+        let inputs = MergeInputs::read(&self.blocks, &prefetch, |object, tag| {
+            self.filter.matches(object, tag) && overlaps(&self.ranges, object, object)
+        })?;
+        Ok(self.inputs.get_or_init(|| inputs))
+    }
+
+    /// Returns whether the block of `index` may have a row that matches the filter.
+    fn is_read(&self, index: &PageIndex) -> bool {
+        match &self.filter {
+            RowFilter::All => true,
+            RowFilter::Cold(hot_tags) => index.is_cold || !hot_tags.is_superset(&index.hot_tags),
+        }
+    }
+
+    /// Returns about how many stored bytes hold the matching rows from object `first` on.
+    fn estimate_bytes(&self, first: ObjectId) -> u64 {
+        let is_needed = |index: &PageIndex| {
+            self.is_read(index) && index.pages.last().is_some_and(|it| it.last_object >= first)
+        };
+        let blocks =
+            self.blocks.iter().filter(|it| it.entry.pages.as_deref().is_none_or(is_needed));
+        blocks.map(|block| u64::from(block.entry.length)).sum()
+    }
+}
+
+/// The newest view of each shard's cold rows, with its expiry time.
+#[derive(Default)]
+pub(super) struct ViewCache(BTreeMap<ShardId, (Time, Arc<View>)>);
+
+impl ViewCache {
+    /// Returns a view that answers `query` for snapshot `to`, or `None` if `graph` has no path to it.
+    pub(super) fn open_view(
+        &mut self,
+        now: Time,
+        (shard, graph): (ShardId, &Graph),
+        (to, lineage): (SnapshotRef, &Lineage),
+        query: &RowQuery,
+    ) -> Option<Arc<View>> {
+        if query.filter == RowFilter::All {
+            return View::new(graph, to, list_ranges(&query.objects), RowFilter::All);
+        }
+        let cached = self.0.get(&shard).map(|(_, view)| view);
+        if let Some(view) = cached.filter(|view| view.filter == query.filter)
+            && (query.min_epoch.min(to.epoch)..=to.epoch).contains(&view.snapshot.epoch)
+            && lineage.is_ancestor(view.snapshot, to)
+        {
+            return Some(view.clone());
+        }
+        let view = View::new(graph, to, vec![ALL_OBJECTS], query.filter.clone())?;
+        self.0.insert(shard, (now + VIEW_LIFETIME, view.clone()));
+        Some(view)
+    }
+
+    /// Drops the view of `shard`, so that the next query finds a path without a bad block.
+    pub(super) fn remove_view(&mut self, shard: ShardId) {
+        self.0.remove(&shard);
+    }
+
+    pub(super) fn expire_views(&mut self, now: Time) {
+        self.0.retain(|_, (expiry_time, _)| now < *expiry_time);
+    }
+}
+
+/// Returns `objects` as disjoint ranges in ascending order.
+fn list_ranges(objects: &ObjectSet) -> Vec<RangeInclusive<ObjectId>> {
+    match objects {
+        ObjectSet::From(first) => vec![*first..=*ALL_OBJECTS.end()],
+        ObjectSet::Listed(ids) => {
+            let mut ids = ids.clone();
+            ids.sort_unstable();
+            ids.dedup();
+            ids.into_iter().map(|id| id..=id).collect()
+        }
+    }
+}
+
+enum ChunkPlan {
+    Listed(Vec<RangeInclusive<ObjectId>>),
+    /// The first object of the query, and the first of each chunk that has any.
+    From(ObjectId, OnceLock<Vec<ObjectId>>),
+}
+
+/// The answer to one query, in chunks of one block each.
+pub(super) struct RowStream {
+    pub view: Arc<View>,
+    layer: LayerId,
+    plan: ChunkPlan,
+    pub chunk_count: u32,
+    /// About how many stored bytes the read of one chunk takes.
+    pub chunk_bytes: u64,
+}
+
+impl RowStream {
+    pub(super) fn new(view: Arc<View>, layer: LayerId, objects: &ObjectSet) -> Self {
+        let (plan, chunk_count, chunk_bytes) = match *objects {
+            ObjectSet::Listed(_) => {
+                let ranges = list_ranges(objects);
+                let chunk_count = ranges.len().div_ceil(LISTED_OBJECTS_PER_CHUNK).max(1) as u64;
+                let chunk_bytes = (view.estimate_bytes(ObjectId(0)) / chunk_count).min(1 << 20);
+                (ChunkPlan::Listed(ranges), chunk_count, chunk_bytes)
+            }
+            ObjectSet::From(first) => {
+                let byte_count = view.estimate_bytes(first);
+                let chunk_count = byte_count.div_ceil(TARGET_CHUNK_BYTES).max(1);
+                (ChunkPlan::From(first, OnceLock::new()), chunk_count, byte_count / chunk_count)
+            }
+        };
+        Self { view, layer, plan, chunk_count: chunk_count as u32, chunk_bytes }
+    }
+
+    /// Divides the objects from `first` on into at most `chunk_count` ranges of similar sizes, and
+    /// returns the first object of each.
+    fn divide_objects(&self, first: ObjectId, inputs: &MergeInputs) -> Vec<ObjectId> {
+        let mut sizes = inputs.list_sizes(|index| self.view.is_read(index));
+        sizes.retain(|(object, _)| *object > first);
+        sizes.sort_unstable();
+        let total_bytes: usize = sizes.iter().map(|(_, size)| size).sum();
+        let chunk_bytes = total_bytes / self.chunk_count as usize + 1;
+        let (mut starts, mut byte_count) = (vec![first], 0);
+        for (object, size) in sizes {
+            if byte_count >= starts.len() * chunk_bytes && Some(&object) > starts.last() {
+                starts.push(object);
+            }
+            byte_count += size;
+        }
+        starts
+    }
+
+    fn list_chunk_ranges(
+        &self,
+        index: usize,
+        inputs: &MergeInputs,
+    ) -> Vec<RangeInclusive<ObjectId>> {
+        match &self.plan {
+            ChunkPlan::Listed(ranges) => {
+                ranges.chunks(LISTED_OBJECTS_PER_CHUNK).nth(index).unwrap_or_default().to_vec()
+            }
+            ChunkPlan::From(first, starts) => {
+                let starts = starts.get_or_init(|| self.divide_objects(*first, inputs));
+                let last = starts.get(index + 1).map_or(u64::MAX, |next| next.0 - 1);
+                Vec::from_iter(starts.get(index).map(|start| *start..=ObjectId(last)))
+            }
+        }
+    }
+
+    /// Builds the block of the chunk at `index`. This blocks.
+    pub(super) fn read_chunk(&self, index: u32) -> Result<Block, MergeError> {
+        let (view, mut changes) = (&*self.view, Vec::new());
+        let inputs = view.load_inputs()?;
+        inputs.merge_rows(
+            &self.list_chunk_ranges(index as usize, inputs),
+            |page_index| view.is_read(page_index),
+            |object, tag| view.filter.matches(object, tag),
+            |change: &Change| {
+                change.encode_into(&mut changes);
+                Ok(())
+            },
+        )?;
+        let tail = match split_layers(&view.blocks).next_back() {
+            _ if index + 1 < self.chunk_count => None,
+            Some(layer) if view.filter == RowFilter::All => {
+                Some(read_tail(layer, &Prefetch::default())?)
+            }
+            _ => Some(Tail::default()),
+        };
+        Ok(Block::from_changes(self.layer, index, changes, tail.as_ref()))
+    }
+}

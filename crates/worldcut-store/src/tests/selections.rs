@@ -1,0 +1,228 @@
+//! Fetches of only the hot rows, or of the rows of some objects.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::RngExt;
+use worldcut_protocol::archive::{
+    Block, FetchEvent, HotTags, LayerId, ObjectSet, RowFilter, RowQuery, Selection, ShardImage,
+};
+use worldcut_protocol::disk::MemoryDisk;
+use worldcut_protocol::ids::{Epoch, MAX_SHARD_COUNT, ObjectId};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::rows::RowKey;
+
+use super::changes::{COLD_TAG, HOT_TAG, get_hot_tags};
+use super::cluster::{Cluster, SHARDS};
+use super::{SECOND, build_cluster};
+use crate::merge::get_paged_tags;
+use crate::startup_scan::StartupScan;
+
+type Rows = BTreeMap<(ObjectId, RowKey), Vec<u8>>;
+
+fn get_object(serial: u64) -> ObjectId {
+    ObjectId(serial * MAX_SHARD_COUNT as u64)
+}
+
+fn is_selected(selection: &Selection, object: ObjectId, tag: u32) -> bool {
+    match selection {
+        Selection::All => true,
+        Selection::Hot(hot_tags) => hot_tags.is_hot(object, tag),
+        Selection::Rows(RowQuery { objects, filter, .. }) => {
+            filter.matches(object, tag)
+                && match objects {
+                    ObjectSet::Listed(ids) => ids.contains(&object),
+                    ObjectSet::From(first) => object >= *first,
+                }
+        }
+    }
+}
+
+/// Returns the blocks of a fetch of the first shard from `stores`, or `None` if it is unavailable.
+fn fetch_blocks(
+    cluster: &mut Cluster,
+    stores: &[usize],
+    to: Epoch,
+    selection: &Selection,
+) -> Option<Vec<Block>> {
+    let (mut blocks, layer) = (Vec::new(), LayerId { shard: SHARDS[0], from: 0, to });
+    let is_done = cluster.run_fetch(stores, layer, selection.clone(), |_, event| match event {
+        FetchEvent::Blocks(new_blocks) => blocks.extend_from_slice(new_blocks),
+        FetchEvent::Restart => blocks.clear(),
+        FetchEvent::Done => {}
+    });
+    is_done.then_some(blocks)
+}
+
+fn list_expected_rows(cluster: &Cluster, to: Epoch, selection: &Selection) -> Rows {
+    let mut rows = cluster.snapshots[&to][0].rows.clone();
+    rows.retain(|(object, key), _| is_selected(selection, *object, key.tag));
+    rows
+}
+
+/// Returns whether `stores` supply `selection` of snapshot `to`. Panics on wrong contents.
+fn can_select(cluster: &mut Cluster, stores: &[usize], to: Epoch, selection: &Selection) -> bool {
+    let Some(blocks) = fetch_blocks(cluster, stores, to, selection) else { return false };
+    let (mut image, mut last_object) = (ShardImage::default(), None);
+    for block in &blocks {
+        if let Selection::Hot(hot_tags) = selection {
+            image.apply_hot_changes(block, hot_tags).unwrap();
+            continue;
+        }
+        image.apply_block(block).unwrap();
+        let contents = block.open().unwrap();
+        let objects = Vec::from_iter(contents.list_changes().map(|it| it.unwrap().object));
+        assert!(objects.is_sorted() && objects.first().is_none_or(|it| Some(*it) > last_object));
+        last_object = objects.last().copied().or(last_object);
+    }
+    assert!(image.rows == list_expected_rows(cluster, to, selection), "{selection:?} of {to}");
+    if !matches!(selection, Selection::Rows(RowQuery { filter: RowFilter::Cold(_), .. })) {
+        assert_eq!(image.tail, cluster.snapshots[&to][0].tail);
+    }
+    true
+}
+
+fn select_cold_rows(objects: ObjectSet, min_epoch: Epoch) -> Selection {
+    Selection::Rows(RowQuery { objects, filter: RowFilter::Cold(get_hot_tags()), min_epoch })
+}
+
+fn draw_selection(cluster: &mut Cluster, to: Epoch) -> Selection {
+    let random = &mut cluster.random;
+    // The layers are written with the first of these.
+    let tag_lists = [&[HOT_TAG][..], &[], &[COLD_TAG], &[HOT_TAG, COLD_TAG]];
+    let hot_tags =
+        HotTags::from(tag_lists[random.random_range(0..6_usize).saturating_sub(2)].to_vec());
+    let objects = match random.random_range(0..3) {
+        0 => return Selection::Hot(hot_tags),
+        1 => ObjectSet::From(get_object(random.random_range(0..20))),
+        _ => {
+            let count = random.random_range(0..70);
+            ObjectSet::Listed((0..count).map(|_| get_object(random.random_range(0..70))).collect())
+        }
+    };
+    let filter = if random.random() { RowFilter::All } else { RowFilter::Cold(hot_tags) };
+    Selection::Rows(RowQuery { objects, filter, min_epoch: to })
+}
+
+/// Returns a cluster in which each shard has several blocks of each class.
+fn build_large_cluster() -> Cluster {
+    let mut cluster = Cluster::new(1);
+    cluster.max_row_bytes = 120_000;
+    cluster.complete_snapshots(1);
+    cluster.max_row_bytes = 1_000;
+    cluster
+}
+
+#[test]
+fn every_selection_of_every_kept_snapshot_is_right_while_layers_are_merged_and_repaired() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed);
+        cluster.max_row_bytes = [100, 40_000][seed as usize % 2];
+        cluster.has_paged_bases = seed < 2;
+        for step in 0..40 {
+            cluster.complete_snapshots(5);
+            match step % 10 {
+                3 => _ = cluster.pin_snapshot(),
+                5 => cluster.start_generation(cluster.complete),
+                7 => {
+                    cluster.run_for(4 * SECOND);
+                    cluster.disks[0] = Arc::new(MemoryDisk::new(seed));
+                    cluster.start_store(0);
+                }
+                _ => cluster.run_for(SECOND / 4),
+            }
+            let pin = cluster.placement.pinned.last().copied();
+            for to in pin.into_iter().chain([cluster.complete]) {
+                let selection = draw_selection(&mut cluster, to);
+                assert!(can_select(&mut cluster, &[0, 1, 2], to, &selection), "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_hot_fetch_and_an_object_read_touch_no_other_page_and_a_bad_page_shortens_no_answer() {
+    let mut cluster = build_large_cluster();
+    cluster.settings.scrub_period_ms = u64::MAX / 4_000_000;
+    (1..4).for_each(|store| cluster.kill_store(store));
+    cluster.start_store(0);
+    cluster.run_for(30 * SECOND);
+    let to = cluster.complete;
+    let index = StartupScan::read(cluster.disks[0].clone()).unwrap().index;
+    let mut blocks = index.get_graph(SHARDS[0]).list_layers().flat_map(|layer| &layer.blocks);
+    let block = blocks.find(|it| it.entry.pages.as_ref().unwrap().is_cold).unwrap();
+    let pages = Vec::from_iter(block.entry.pages.as_ref().unwrap().list_pages());
+    let ((intact_page, _), (bad_page, range)) = (&pages[0], &pages[pages.len() - 1]);
+    let bad_offset = block.offset + range.start as u64;
+    cluster.disks[0].set_misread_bytes(&block.file.name, bad_offset..bad_offset + 1);
+
+    let select_object = |object| select_cold_rows(ObjectSet::Listed(vec![object]), to);
+    assert!(can_select(&mut cluster, &[0], to, &Selection::Hot(get_hot_tags())));
+    assert!(can_select(&mut cluster, &[0], to, &select_object(intact_page.first_object)));
+    assert_eq!(cluster.get_status(0).corrupt_block_count, 0);
+    assert!(!can_select(&mut cluster, &[0], to, &select_object(bad_page.first_object)));
+    assert_eq!(cluster.get_status(0).corrupt_block_count, 1);
+    let stream = select_cold_rows(ObjectSet::From(ObjectId(0)), to);
+    assert!(!can_select(&mut cluster, &[0], to, &stream));
+    cluster.start_store(1);
+    assert!(can_select(&mut cluster, &[0, 1], to, &stream));
+}
+
+#[test]
+fn a_stream_of_cold_rows_has_chunks_of_bounded_size() {
+    let mut cluster = build_large_cluster();
+    let to = cluster.complete;
+    let selection = select_cold_rows(ObjectSet::From(ObjectId(0)), to);
+    let blocks = fetch_blocks(&mut cluster, &[0, 1, 2], to, &selection).unwrap();
+    assert!(blocks.len() > 2 && blocks.iter().all(|block| block.bytes.len() < 1 << 20));
+}
+
+#[test]
+fn a_cached_view_answers_only_between_the_minimum_epoch_and_the_requested_snapshot() {
+    let mut cluster = build_cluster(1, 5);
+    cluster.kill_store(2);
+    let old = cluster.pin_snapshot();
+    cluster.complete_snapshots(20);
+    let new = cluster.pin_snapshot();
+    let select_rows = |min_epoch| select_cold_rows(ObjectSet::From(ObjectId(0)), min_epoch);
+    assert!(can_select(&mut cluster, &[0], old, &select_rows(old)));
+    let mut image = ShardImage::default();
+    for block in fetch_blocks(&mut cluster, &[0], new, &select_rows(old)).unwrap() {
+        image.apply_block(&block).unwrap();
+    }
+    assert!(
+        image.rows == list_expected_rows(&cluster, old, &select_rows(old)),
+        "no view is reused"
+    );
+    assert!(can_select(&mut cluster, &[0], new, &select_rows(old + 1)));
+    assert!(can_select(&mut cluster, &[0], old, &select_rows(0)));
+
+    assert!(can_select(&mut cluster, &[0], new, &select_rows(new)));
+    cluster.start_history_at(HistoryId(77), old);
+    cluster.complete_snapshots(1);
+    let restored = cluster.complete;
+    assert!(can_select(&mut cluster, &[0], restored, &select_rows(old)), "a revoked view is used");
+}
+
+#[test]
+fn an_unpaged_base_is_sent_whole_and_then_replaced_by_a_paged_one() {
+    let mut cluster = Cluster::new(1);
+    (cluster.settings.fold_percent, cluster.has_paged_bases) = (100_000, false);
+    (0..3).for_each(|store| cluster.start_store(store));
+    let blocks = cluster.build_snapshot(true);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.send_write(&[0, 1, 2], &blocks).len(), 3);
+    cluster.complete = 1;
+    let hot_rows = Selection::Hot(HotTags::default());
+    assert_eq!(fetch_blocks(&mut cluster, &[0], 1, &hot_rows).unwrap()[..], blocks[..1]);
+    assert!(can_select(&mut cluster, &[0], 1, &select_cold_rows(ObjectSet::From(ObjectId(0)), 1)));
+
+    cluster.complete_snapshots(5);
+    cluster.run_for(10 * SECOND);
+    let index = StartupScan::read(cluster.disks[0].clone()).unwrap().index;
+    for shard in SHARDS {
+        let path = index.get_graph(shard).find_kept_paths().build_path(cluster.complete);
+        assert!(get_paged_tags(&path[0].layer.blocks).is_some(), "{shard} keeps its old base");
+    }
+    cluster.assert_replicas_converge();
+}
