@@ -14,6 +14,7 @@ mod machine_changes;
 mod membership;
 mod monitoring;
 mod object_history;
+mod objects;
 mod repair;
 mod replicas;
 mod restarts;

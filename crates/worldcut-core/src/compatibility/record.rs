@@ -13,7 +13,7 @@ use crate::api::{Game, Result, TypedExt};
 use crate::world::{Shard, Value};
 
 /// The layouts and signatures of one shard. Either is empty if an earlier engine last ran it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct TypeRecord {
     pub(super) layouts: Layouts,
     pub(super) signatures: Signatures,

@@ -15,7 +15,7 @@ use super::SnapshotReader;
 impl SnapshotReader {
     /// Returns what `shard` has recorded about the types of the builds that have run it.
     pub(crate) async fn read_type_record(&self, shard: ShardId) -> Result<TypeRecord> {
-        Ok(TypeRecord::from_image(shard, &self.read_shard(shard).await?)?)
+        Ok(TypeRecord::from_image(shard, &self.read_zone_object(shard).await?)?)
     }
 
     /// Checks every stored value as a server that runs `game` would before it starts. Also returns

@@ -6,10 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
+use worldcut_protocol::archive::{Block, Change, HotTags, ShardImage};
 use worldcut_protocol::ids::{Currency, ItemId, ObjectId, ShardId};
+use worldcut_protocol::rows::RowKey;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{Assets, ObjectRecord, SnapshotReader};
+
+/// The most objects in one query. Each request for a chunk repeats them.
+const MAX_LISTED_OBJECTS: usize = 512;
 
 /// An object without its location, and with a digest of each component in place of its rows.
 #[derive(Default, PartialEq, Eq)]
@@ -190,7 +195,7 @@ impl SnapshotReader {
     ) -> Result<(usize, Vec<ObjectChange>)> {
         let read_shard = |after: Self, shard| {
             let before = before.clone();
-            async move { Ok([before.read_states(shard).await?, after.read_states(shard).await?]) }
+            async move { after.read_states(before, shard).await }
         };
         let mut ranking = ChangeRanking::new(currency, limit);
         let add_shard = |states| {
@@ -201,17 +206,70 @@ impl SnapshotReader {
         Ok(ranking.finish())
     }
 
-    async fn read_states(self, shard: ShardId) -> Result<BTreeMap<ObjectId, ObjectState>> {
-        let image = self.read_shard(shard).await?;
+    /// Returns the states of the objects of `shard` in `before` and in this snapshot. An object whose
+    /// components are equal in both may lack them in both.
+    async fn read_states(self, before: Self, shard: ShardId) -> Result<States> {
+        let blocks = self.read_blocks(shard, vec![0, before.get_snapshot().id]).await?;
+        let is_base = blocks.first().is_some_and(|block| block.layer.from == 0);
+        let (blocks, changed_objects) = spawn_blocking(move || {
+            let objects = if is_base { None } else { Some(list_cold_changes(&blocks)?) };
+            anyhow::Ok((blocks, objects))
+        })
+        .await??;
+        let mut image = match changed_objects {
+            Some(objects) => before.read_with_components(shard, &objects).await?,
+            None => before.read_shard(shard).await?,
+        };
         let decode_states = move || {
-            let mut states = BTreeMap::new();
-            self.visit_objects(shard, &image, |record| {
-                _ = states.insert(record.id, (&record).into())
-            })?;
-            Ok(states)
+            let old_states = before.decode_states(shard, &image)?;
+            if is_base {
+                image = ShardImage::default();
+            }
+            blocks.into_iter().try_for_each(|block| image.apply_block(&block))?;
+            Ok([old_states, self.decode_states(shard, &image)?])
         };
         spawn_blocking(decode_states).await?
     }
+
+    /// Reads the hot rows of `shard`, and at least the components of `objects`.
+    async fn read_with_components(
+        &self,
+        shard: ShardId,
+        objects: &[ObjectId],
+    ) -> Result<ShardImage> {
+        let mut image = self.read_hot_rows(shard).await?;
+        let object_count = image.rows.keys().filter(|(_, key)| *key == RowKey::META).count();
+        if objects.len() > MAX_LISTED_OBJECTS.max(object_count / 2) {
+            return self.read_shard(shard).await;
+        }
+        for objects in objects.chunks(MAX_LISTED_OBJECTS) {
+            image.rows.extend(self.read_objects(shard, objects).await?.rows);
+        }
+        Ok(image)
+    }
+
+    fn decode_states(
+        &self,
+        shard: ShardId,
+        image: &ShardImage,
+    ) -> Result<BTreeMap<ObjectId, ObjectState>> {
+        let mut states = BTreeMap::new();
+        self.visit_objects(shard, image, |record| _ = states.insert(record.id, (&record).into()))?;
+        Ok(states)
+    }
+}
+
+/// Lists the objects of which `blocks` change a row that [`SnapshotReader::read_hot_rows`] omits. The
+/// departure or arrival of an object changes all its rows.
+fn list_cold_changes(blocks: &[Block]) -> Result<Vec<ObjectId>> {
+    let (hot_tags, mut objects) = (HotTags::default(), BTreeSet::new());
+    for block in blocks {
+        for change in block.open_changes()?.list_changes() {
+            let Change { object, key, .. } = change?;
+            objects.extend((!hot_tags.is_hot(object, key.tag)).then_some(object));
+        }
+    }
+    Ok(objects.into_iter().collect())
 }
 
 #[cfg(test)]

@@ -82,7 +82,7 @@ impl SnapshotReader {
     /// Sums the ledgers of all shards.
     pub async fn read_ledger(&self) -> Result<WorldLedger> {
         let read_shard = |reader: Self, shard| async move {
-            let image = reader.read_shard(shard).await?;
+            let image = reader.read_zone_object(shard).await?;
             let rows = image.rows.iter().filter(|((_, key), _)| key.tag == tag::REPAIR);
             let repairs = rows.map(|((_, key), row)| Ok((key.key, codec::decode(row)?)));
             let repairs = repairs.collect::<Result<Vec<(u64, ComponentRepair)>>>()?;

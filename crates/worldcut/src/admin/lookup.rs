@@ -1,4 +1,4 @@
-//! Finds one object in a snapshot, usually by reading one or two shards.
+//! Finds one object in a snapshot, usually by asking for it in one or two shards.
 
 use anyhow::{Result, ensure};
 use worldcut_protocol::ids::{ObjectId, ShardId};
@@ -33,8 +33,7 @@ impl SnapshotReader {
         shard: ShardId,
         id: ObjectId,
     ) -> Result<(Option<ObjectRecord>, Option<ShardId>)> {
-        let mut image = self.read_shard(shard).await?;
-        image.rows.retain(|(object, _), _| *object == id);
+        let image = self.read_objects(shard, &[id]).await?;
         let mut found = None;
         self.visit_objects(shard, &image, |record| {
             found = found.take().or(Some(record).filter(|record| record.id == id));

@@ -9,9 +9,11 @@ use futures_util::{Stream, StreamExt, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_protocol::archive::{Block, Fetch, FetchEvent, ShardImage};
+use worldcut_protocol::archive::{
+    Block, Fetch, FetchEvent, HotTags, ObjectSet, RowFilter, RowQuery, Selection, ShardImage,
+};
 use worldcut_protocol::audit::Ledger;
-use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, ShardId};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
 
@@ -45,6 +47,29 @@ trait BlockSink: Default + Send + 'static {
 impl BlockSink for ShardImage {
     fn add_blocks(&mut self, blocks: Vec<Block>) -> Result<()> {
         Ok(blocks.iter().try_for_each(|block| self.apply_block(block))?)
+    }
+}
+
+/// A shard without its components, except those of its zone object.
+#[derive(Default)]
+struct HotImage(ShardImage);
+
+impl BlockSink for HotImage {
+    fn add_blocks(&mut self, blocks: Vec<Block>) -> Result<()> {
+        let hot_tags = HotTags::default();
+        Ok(blocks.iter().try_for_each(|block| self.0.apply_hot_changes(block, &hot_tags))?)
+    }
+}
+
+/// What to fetch of one shard.
+struct ShardQuery {
+    origins: Vec<Epoch>,
+    selection: Selection,
+}
+
+impl From<Selection> for ShardQuery {
+    fn from(selection: Selection) -> Self {
+        Self { origins: vec![0], selection }
     }
 }
 
@@ -135,7 +160,10 @@ impl SnapshotReader {
         mut consume: impl FnMut(B) -> Result<()>,
     ) -> Result<()> {
         let build_batch = |reader: Self, shard| async move {
-            let image = reader.read_shard(shard).await?;
+            let image = match has_payload {
+                true => reader.read_shard(shard).await?,
+                false => reader.read_hot_rows(shard).await?,
+            };
             let decode = move || {
                 let mut batch = B::default();
                 let visit = |record| push(&mut batch, record);
@@ -208,7 +236,28 @@ impl SnapshotReader {
 
     /// Reads `shard` from whichever replica can supply it.
     pub async fn read_shard(&self, shard: ShardId) -> Result<ShardImage> {
-        self.read_path(shard, vec![0]).await
+        self.read_path(shard, Selection::All.into()).await
+    }
+
+    /// Reads the engine's rows of `shard`, the rows of its zone object, and its tail.
+    pub(super) async fn read_hot_rows(&self, shard: ShardId) -> Result<ShardImage> {
+        let query = Selection::Hot(HotTags::default()).into();
+        Ok(self.read_path::<HotImage>(shard, query).await?.0)
+    }
+
+    /// Reads the rows that `shard` has of `objects`, and its tail.
+    pub(super) async fn read_objects(
+        &self,
+        shard: ShardId,
+        objects: &[ObjectId],
+    ) -> Result<ShardImage> {
+        let objects = ObjectSet::Listed(objects.to_vec());
+        let query = RowQuery { objects, filter: RowFilter::All, min_epoch: self.snapshot.id };
+        self.read_path(shard, Selection::Rows(query).into()).await
+    }
+
+    pub(super) async fn read_zone_object(&self, shard: ShardId) -> Result<ShardImage> {
+        self.read_objects(shard, &[ObjectId::from_zone(shard)]).await
     }
 
     /// Returns the blocks of the smallest path that leads `shard` here from one of `origins`.
@@ -217,14 +266,14 @@ impl SnapshotReader {
         shard: ShardId,
         origins: Vec<Epoch>,
     ) -> Result<Vec<Block>> {
-        self.read_path(shard, origins).await
+        self.read_path(shard, ShardQuery { origins, selection: Selection::All }).await
     }
 
-    async fn read_path<S: BlockSink>(&self, shard: ShardId, origins: Vec<Epoch>) -> Result<S> {
+    async fn read_path<S: BlockSink>(&self, shard: ShardId, query: ShardQuery) -> Result<S> {
         let mut stores: Vec<_> = self.placement.get_group(shard).list_holders().collect();
         let first_index = shard.to_index() % stores.len();
         stores.rotate_left(first_index);
-        let sink = self.fetch_path(shard, origins, stores.clone(), UNAVAILABLE_TIMEOUT).await?;
+        let sink = self.fetch_path(shard, query, stores.clone(), UNAVAILABLE_TIMEOUT).await?;
         let id = self.snapshot.id;
         sink.with_context(|| format!("none of {stores:?} supplies shard {shard} of snapshot {id}"))
     }
@@ -236,20 +285,26 @@ impl SnapshotReader {
         stores: Vec<NodeId>,
         timeout: Duration,
     ) -> Result<Option<ShardImage>> {
-        self.fetch_path(shard, vec![0], stores, timeout).await
+        self.fetch_path(shard, Selection::All.into(), stores, timeout).await
     }
 
     async fn fetch_path<S: BlockSink>(
         &self,
         shard: ShardId,
-        origins: Vec<Epoch>,
+        ShardQuery { origins, selection }: ShardQuery,
         stores: Vec<NodeId>,
         timeout: Duration,
     ) -> Result<Option<S>> {
         let connection = &self.admin.connection;
         let mut mailbox = connection.open_mailbox();
         let to = self.placement.lineage.locate(self.snapshot.id);
-        let mut fetch = Fetch::from_origins(mailbox.id, shard, origins, to, stores);
+        let is_one_object = matches!(
+            &selection,
+            Selection::Rows(RowQuery { objects: ObjectSet::Listed(ids), .. }) if ids.len() == 1
+        );
+        let mut fetch =
+            Fetch::from_origins(mailbox.id, shard, origins, to, stores).with_selection(selection);
+        fetch.set_urgent(is_one_object);
         let mut sink = S::default();
         let start = Instant::now();
         let mut progressed_at = start;

@@ -10,6 +10,7 @@ use super::backup::BackupCommand;
 use super::credentials::CredentialsCommand;
 use super::handlers::HandlerCommand;
 use super::nodes::SHUTDOWN_TIMEOUT;
+use super::objects::ObjectCommand;
 use super::repair::RepairCommand;
 use super::resources::ResourceCommand;
 use super::supervise::SuperviseArguments;
@@ -96,6 +97,9 @@ pub(super) enum AdminCommand {
     /// Create, inspect and restore snapshots
     #[command(subcommand)]
     Snapshot(SnapshotCommand),
+    /// Inspect one object
+    #[command(subcommand)]
+    Object(ObjectCommand),
     /// Migrate one object, and wait until that is durable
     Migrate {
         #[arg(long, value_name = "ID")]

@@ -132,7 +132,7 @@ fn find_ancestor<'a>(
 
 /// Decodes the payload, by type name and then by key. Rows that `game` cannot read stay in it,
 /// and so do those whose `stored_types` conflict with its `types`.
-fn take_components(
+pub(super) fn take_components(
     game: &Game,
     types: &TypeRecord,
     stored_types: &TypeRecord,

@@ -8,6 +8,7 @@ mod handlers;
 mod history;
 mod inspect;
 mod nodes;
+mod objects;
 mod output;
 mod repair;
 mod resources;

@@ -69,6 +69,9 @@ pub(super) async fn run_admin_command(
         AdminCommand::Snapshot(command) => {
             snapshots::run_command(admin, options, command, build_game).await
         }
+        AdminCommand::Object(command) => {
+            super::objects::run_command(admin, options, command, build_game).await
+        }
         AdminCommand::Repair(command) => {
             repair::run_command(cluster, admin, options, command).await
         }

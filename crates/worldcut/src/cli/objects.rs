@@ -1,0 +1,122 @@
+//! `object show`: one object as of one snapshot.
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use worldcut_core::api::Game;
+use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
+use worldcut_protocol::protocol::admin::SnapshotInfo;
+
+use super::Options;
+use super::history::take_components;
+use super::output::{format_time, print_json, print_line};
+use crate::admin::{AdminClient, Assets, ObjectRecord, Record, SnapshotReader};
+
+#[derive(Subcommand)]
+pub(super) enum ObjectCommand {
+    /// Show one object's assets and components; with --json, its record in `snapshot export`
+    Show {
+        id: ObjectId,
+        /// [default: the newest]
+        #[arg(long, value_name = "ID")]
+        snapshot: Option<Epoch>,
+        /// Read the last retained snapshot up to this time in UTC, such as 2027-01-09T21:30:00Z
+        #[arg(long, value_name = "TIME", conflicts_with = "snapshot")]
+        at: Option<humantime::Timestamp>,
+    },
+}
+
+pub(super) async fn run_command(
+    admin: &AdminClient,
+    options: &Options,
+    ObjectCommand::Show { id, mut snapshot, at }: ObjectCommand,
+    build_game: impl FnOnce() -> Result<Game>,
+) -> Result<()> {
+    if let Some(time) = at {
+        let unix_time_s = time.duration_since(std::time::UNIX_EPOCH)?.as_secs();
+        snapshot = choose_snapshot(&admin.list_snapshots().await?, unix_time_s)?;
+    }
+    let reader = admin.open_snapshot(snapshot).await?;
+    let snapshot_id = reader.get_snapshot().id;
+    let record = reader.find_object(id).await?.with_context(|| {
+        format!("object {id} is not in snapshot {snapshot_id}; an item's id is not an object's")
+    })?;
+    match options.is_json {
+        true => print_json(&Record::Object(record)),
+        false => print_line(format_object(&reader, &build_game()?, record).await?),
+    }
+}
+
+/// Returns the last of `snapshots` up to the end of second `unix_time_s`, which is the precision of
+/// `snapshot list`. `None` stands for the newest one, which no id can name unless it is retained.
+fn choose_snapshot(snapshots: &[SnapshotInfo], unix_time_s: u64) -> Result<Option<Epoch>> {
+    let is_before = |info: &SnapshotInfo| info.unix_time_ms / 1_000 <= unix_time_s;
+    if snapshots.last().is_some_and(is_before) {
+        return Ok(None);
+    }
+    let info = snapshots.iter().rfind(|info| info.is_retained && is_before(info));
+    let info = info.with_context(|| {
+        let time = format_time(unix_time_s.saturating_mul(1_000));
+        format!("no retained snapshot is as old as {time}; see `snapshot list`")
+    })?;
+    Ok(Some(info.id))
+}
+
+async fn format_object(
+    reader: &SnapshotReader,
+    game: &Game,
+    mut record: ObjectRecord,
+) -> Result<String> {
+    let stored_types = reader.read_type_record(record.shard).await?;
+    let mut types = stored_types.clone();
+    types.add_game(game);
+    let components = take_components(game, &types, &stored_types, &mut record)?;
+    let ObjectRecord { id, kind, shard, server, .. } = &record;
+    let (snapshot, time) = (reader.get_snapshot().id, reader.get_snapshot().unix_time_ms);
+    let location = if record.migrating { "migrating to" } else { "in" };
+    let mut lines = vec![
+        format!("Object {id}, of kind {kind}, in snapshot {snapshot} of {}", format_time(time)),
+        format!("It is {location} shard {shard}, on {server}."),
+        format!("assets: {}", format_assets(&record.assets)),
+    ];
+    for (key, assets) in &record.escrow {
+        lines.push(format!("of those in escrow {key}: {}", format_assets(assets)));
+    }
+    for (name, rows) in components {
+        lines.extend(rows.into_iter().map(|(key, value)| format!("{name}[{key}]: {value}")));
+    }
+    for row in record.payload.unwrap_or_default() {
+        let byte_count = row.decode_bytes().len();
+        lines.push(format!("tag {}[{}]: {byte_count} bytes, not decoded", row.tag, row.key));
+    }
+    Ok(lines.join("\n"))
+}
+
+fn format_assets(assets: &Assets) -> String {
+    let mut parts = vec![format!("{} gold", assets.gold)];
+    let currencies = assets.currencies.iter();
+    parts.extend(currencies.map(|(Currency(id), amount)| format!("{amount} of currency {id}")));
+    if !assets.items.is_empty() {
+        let ids = Vec::from_iter(assets.items.iter().map(ItemId::to_string));
+        parts.push(format!("items {}", ids.join(" ")));
+    }
+    parts.join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_selects_the_last_readable_snapshot_up_to_its_second() {
+        let snapshots =
+            [(1, 10_900, true), (2, 20_000, false), (3, 30_000, true), (4, 40_000, false)];
+        let snapshots = snapshots.map(|(id, unix_time_ms, is_retained)| SnapshotInfo {
+            id,
+            unix_time_ms,
+            is_retained,
+            ..SnapshotInfo::default()
+        });
+        let actual = [9, 10, 29, 39, 40].map(|time| choose_snapshot(&snapshots, time).ok());
+        assert_eq!(actual, [None, Some(Some(1)), Some(Some(1)), Some(Some(3)), Some(None)]);
+    }
+}
