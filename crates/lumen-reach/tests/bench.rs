@@ -114,6 +114,20 @@ fn crashes_and_power_losses_keep_every_durable_action() {
 }
 
 #[test]
+fn dungeons_open_and_close_through_a_rollback() {
+    let root = TempDir::new().unwrap();
+    let dungeons = "dungeons={opened_per_s=3, lifetime_s=2, party_size=3, monsters=8}";
+    let event = r#"event=[{at_s=2, kind="kill", target="server:1", duration_s=1}]"#;
+    let report = assert_correct(&run_bench(
+        &root.path().join("cluster"),
+        &["--set", dungeons, "--set", event],
+    ));
+    let snapshots = report["checked_snapshots"].as_array().unwrap();
+    assert!(snapshots.iter().any(|it| it["characters_in_dungeons"].as_u64() > Some(0)), "{report}");
+    assert!(snapshots.iter().all(|it| it["dungeons"].as_u64() < Some(15)), "{report}");
+}
+
+#[test]
 fn faults_of_the_other_roles_cause_no_rollback() {
     let rollback_count = run_events(
         r#"{at_s=0, kind="clock_step", target="all", offset_ms=86400000},

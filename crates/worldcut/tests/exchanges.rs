@@ -5,20 +5,18 @@
 #[path = "../examples/crafting.rs"]
 #[expect(dead_code, reason = "the example has a `main` of its own")]
 mod crafting;
+mod support;
 
-use std::process::{Command, ExitCode};
-use std::time::Duration;
+use std::process::ExitCode;
 
-use anyhow::{Result, bail, ensure};
-use libtest_mimic::{Arguments, Failed, Trial};
+use anyhow::{Result, ensure};
+use libtest_mimic::{Arguments, Trial};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value as Json, json};
-use worldcut::cluster::{Cluster, Config};
+use serde_json::json;
+use support::{connect_client, parse_outcome, run_action, run_command, verify_snapshot};
+use worldcut::cluster::Cluster;
 use worldcut::token::Principal;
 use worldcut::{Currency, Game, Message, ObjectId, Pocket, ShardId, Stored};
-use worldcut_client::{Client, ClientOptions, Outcome};
-
-const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = 100, reply = AssetCounts)]
@@ -53,39 +51,6 @@ fn register_game(game: &mut Game) {
         cx.reply(())
     });
     game.add_handler("pet", |cx, Hatch| cx.reply(()));
-}
-
-fn run_command(cluster: &Cluster, arguments: &str) -> Result<Vec<u8>> {
-    let mut command = Command::new(std::env::current_exe()?);
-    let output =
-        command.arg("--dir").arg(cluster.get_directory()).args(arguments.split(' ')).output()?;
-    ensure!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(output.stdout)
-}
-
-fn verify_snapshot(cluster: &Cluster) -> Result<()> {
-    let snapshot: Json = serde_json::from_slice(&run_command(cluster, "--json snapshot create")?)?;
-    run_command(cluster, &format!("snapshot verify {}", snapshot["id"])).map(drop)
-}
-
-async fn connect_client(
-    cluster: &Cluster,
-    actor: ObjectId,
-    principal: Principal,
-) -> Result<Client> {
-    let options =
-        ClientOptions::new(cluster.list_gateway_urls(), cluster.issue_token(actor, principal)?);
-    Ok(Client::connect(ClientOptions { resubmit_lost: true, ..options }).await?)
-}
-
-/// Returns the value of a durable result, or the code of its error.
-fn parse_outcome(outcome: Outcome) -> Result<Json> {
-    let Outcome::Durable(result) = outcome else { bail!("the action ended as {outcome:?}") };
-    Ok(result.value.map_or_else(|error| Ok(error.code.into()), |value| value.parse())?)
-}
-
-async fn run_action(client: &Client, action: &Json) -> Result<Json> {
-    parse_outcome(client.submit(action).await?.wait_for_outcome().await)
 }
 
 async fn check_crafting(cluster: &Cluster) -> Result<()> {
@@ -128,20 +93,12 @@ async fn check_crafting(cluster: &Cluster) -> Result<()> {
     verify_snapshot(cluster)
 }
 
-fn run_test() -> Result<(), Failed> {
-    let directory = tempfile::tempdir()?;
-    let config = Config::parse("cluster = { machines = 3, servers = 3, shards_per_server = 1 }")?;
-    let hosts = vec!["localhost".to_owned(); 3];
-    let cluster = Cluster::create_on_hosts(directory.path().join("cluster"), &config, &hosts)?;
-    let test = async { tokio::time::timeout(TEST_TIMEOUT, check_crafting(&cluster)).await? };
-    let result = tokio::runtime::Runtime::new()?.block_on(test);
-    result.and(run_command(&cluster, "down").map(drop)).map_err(|error| format!("{error:#}").into())
-}
-
 fn main() -> ExitCode {
     if std::env::args().any(|argument| argument.starts_with("--dir")) {
         return worldcut::run_cli(register_game);
     }
-    let trial = Trial::test("a_craft_outlasts_a_quarantine_and_a_restart_of_the_cluster", run_test);
+    let trial = Trial::test("a_craft_outlasts_a_quarantine_and_a_restart_of_the_cluster", || {
+        support::run_test(check_crafting)
+    });
     libtest_mimic::run(&Arguments::from_args(), vec![trial]).exit_code()
 }

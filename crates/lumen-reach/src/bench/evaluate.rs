@@ -23,6 +23,7 @@ pub async fn evaluate_run(plan: &Plan, paths: &[PathBuf]) -> Result<Report> {
     if let Err(error) = checked.await {
         violations.add_violation("unreadable_snapshot", format_args!("{error:#}"));
     }
+    check_dungeon_count(plan, &snapshots, &mut violations);
     Ok(Report::new(ReportInput {
         duration_s: plan.workload.duration_s,
         server_count: plan.workload.cluster.servers,
@@ -34,6 +35,18 @@ pub async fn evaluate_run(plan: &Plan, paths: &[PathBuf]) -> Result<Report> {
         snapshots,
         violations,
     }))
+}
+
+/// Checks that some snapshot has nearly all the dungeons that the workload keeps open.
+fn check_dungeon_count(plan: &Plan, snapshots: &[SnapshotReport], violations: &mut Violations) {
+    let (workload, dungeons) = (&plan.workload, plan.workload.dungeons);
+    let open_s = dungeons.lifetime_s.min(workload.warmup_s + workload.duration_s);
+    let expected = (0.98 * dungeons.opened_per_s * open_s) as u64;
+    let found = snapshots.iter().map(|snapshot| snapshot.dungeons).max().unwrap_or(0);
+    if found < expected {
+        let example = format_args!("at most {found} dungeons were open, below {expected}");
+        violations.add_violation("rate", example);
+    }
 }
 
 /// Everything in a run's recordings but the actions.

@@ -33,6 +33,8 @@ pub enum RuleError {
     TooManyOffers(u32),
     #[error("`x` and `y` must be finite 32-bit floats")]
     InvalidPosition,
+    #[error("object {0} is not within {1} units")]
+    OutOfReach(ObjectId, f32),
     #[error("{0:#}")]
     InvalidParameter(anyhow::Error),
 }

@@ -1,9 +1,11 @@
 //! The reference game, written on the engine's public API only.
 //!
 //! Tags of stored types: 1-39 in [`actions`], 40-49 in `objects` and `skills`, 50-59 in `economy`, 60-69 in
-//! `trade`, 70-89 in `simulation`, 90-99 in `presence`, and 120-129 in [`social`].
+//! `trade`, 70-89 in `simulation`, 90-99 in `presence`, 120-129 in [`social`], and 130-139 in
+//! `dungeons`.
 
 pub mod actions;
+pub(crate) mod dungeons;
 mod economy;
 mod error;
 mod movement;
@@ -52,6 +54,7 @@ pub fn register(game: &mut Game) {
     movement::register(game);
     presence::register(game);
     social::register(game);
+    dungeons::register(game, blueprint.workload.dungeons);
     simulation::register(game, &blueprint);
     // No system depends on which zone the objects of its shard are in.
     game.allow_zone_splits();

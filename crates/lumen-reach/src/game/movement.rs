@@ -25,9 +25,9 @@ fn move_character(context: &mut Context, Move { x, y, is_relative }: Move) -> Re
         return Err(RuleError::InvalidPosition.into());
     }
     let origin = if is_relative { get_or_choose_position(context) } else { Position::default() };
-    let position = context.get_map().wrap_position(Position { x: origin.x + x, y: origin.y + y });
-    context.set_position(position)?;
-    Ok(position)
+    // The main map wraps, and a dungeon has walls.
+    context.set_position(Position { x: origin.x + x, y: origin.y + y })?;
+    Ok(context.get_position(context.get_id()).expect("it has just been set"))
 }
 
 fn position_new_players(zone: &mut Zone) {

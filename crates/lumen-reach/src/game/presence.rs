@@ -74,6 +74,7 @@ fn check_presence(context: &mut Context, check: CheckPresence) -> Outcome<CheckP
     let is_offline = !context.is_online();
     if check.was_offline
         && is_offline
+        && (context.get_space().is_none() || context.leave_space().is_ok())
         && let Some(position) = context.get_position(context.get_id())
         && let destination = choose_distant_position(context, position)
         && context.set_position(destination).is_ok()

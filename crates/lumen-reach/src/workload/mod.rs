@@ -2,6 +2,7 @@
 //!
 //! `workloads/format.toml` documents every key.
 
+mod dungeons;
 mod event;
 mod layout;
 mod live;
@@ -14,6 +15,7 @@ mod zipf;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, ensure};
+pub use dungeons::Dungeons;
 pub use event::{Event, EventKind, Target};
 pub use layout::Layout;
 pub use live::Live;
@@ -44,6 +46,8 @@ pub struct Workload {
     pub load: Load,
     #[serde(default)]
     pub live: Live,
+    #[serde(default)]
+    pub dungeons: Dungeons,
     /// In order of `at_s`.
     #[serde(default, rename = "phase")]
     pub phases: Vec<Phase>,
@@ -182,6 +186,7 @@ impl Workload {
         validate_shape(&self.cluster)?;
         self.world.validate()?;
         self.live.validate()?;
+        self.dungeons.validate()?;
         ensure!(
             self.live.inputs_per_s == 0.0 || self.load.view_updates_per_s > 0.0,
             "`live.inputs_per_s` needs `load.view_updates_per_s`, since views echo the inputs"

@@ -459,6 +459,29 @@ test("in a split zone the page names the server of the character's cell", async 
   }
 });
 
+test("a player enters a dungeon, attacks a monster, and returns to where it was", async () => {
+  const { position } = await submitAction(page, { kind: "inspect" });
+  await pressElement(page, "#dungeon");
+  await waitForMatch(page, "#location", /is in dungeon \d+/);
+  // From the center, nearly the whole dungeon is in sight.
+  await submitAction(page, { kind: "move", x: 30, y: 30 });
+  await waitForMatch(page, "#target", /Monster/);
+  assert.ok(await page.$("#pay:disabled"));
+  const listMonsters = () => page.evaluate(() => [...gameScene.characters.values()].filter((it) => it.isMonster));
+  for (let attempt = 0; !(await listMonsters()).some(({ health }) => health < 3); attempt++) {
+    assert.ok(attempt < 600, "no attack has wounded a monster");
+    await submitAction(page, { kind: "move", ...(await listMonsters())[0].actual });
+    await pressElement(page, "#attack");
+    await sleep(100);
+  }
+  await pressElement(page, "#dungeon");
+  await waitForMatch(page, "#location", /is in zone/);
+  await waitForPosition(await readActor(page), position);
+  assert.deepEqual(await listMonsters(), []);
+  await createSnapshot();
+  await waitForAction(page, "Leave the dungeon", "saved");
+});
+
 test("the instructions stay in a narrow window", async () => {
   for (const width of [900, 360]) {
     await page.setViewport({ ...VIEWPORT, width });

@@ -10,7 +10,7 @@ use worldcut_protocol::audit::{Flow, Ledger};
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{Currency, ItemId, NodeId, ObjectId, ShardId};
 use worldcut_protocol::rows::{
-    AttachedAssets, Body, Envelope, ItemRow, Meta, RowKey, tag, unpack_balance_key,
+    AttachedAssets, Body, Envelope, ItemRow, KeyRow, Meta, RowKey, tag, unpack_balance_key,
 };
 
 /// One line of an export.
@@ -39,6 +39,12 @@ pub struct ObjectRecord {
     pub shard: ShardId,
     /// Whether it was in flight between two shards at the cut.
     pub migrating: bool,
+    /// Its key, if it is a keyed object.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// The space of which it is a member.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub space: Option<ObjectId>,
     /// All pockets, escrow included.
     #[serde(flatten)]
     pub assets: Assets,
@@ -195,7 +201,7 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
         attached: Option<&AttachedAssets>,
         rows: impl Iterator<Item = (RowKey, &'r [u8])>,
     ) -> Result<()> {
-        let mut kind = None;
+        let (mut kind, mut object_key, mut space) = (None, None, None);
         let mut assets = attached.map(Assets::from).unwrap_or_default();
         let mut payload = Vec::new();
         let mut escrow = BTreeMap::new();
@@ -206,6 +212,12 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
             match tag {
                 tag::META => kind = Some(codec::decode::<Meta>(value)?.kind.to_owned()),
                 tag::BALANCE => assets.add_amount(unpack_balance_key(key).1, codec::decode(value)?),
+                tag::OBJECT_KEY => {
+                    object_key = Some(codec::decode::<KeyRow>(value)?.key.to_owned())
+                }
+                tag::SPACE if RowKey::new(tag, key) == RowKey::MEMBERSHIP => {
+                    space = Some(codec::decode_next(&mut &*value)?);
+                }
                 tag::ITEM => assets.items.push(ItemId(key)),
                 tag::PARKED | tag::SUSPENDED => self.decode_message(value)?,
                 tag::FIRST_COMPONENT..=tag::LAST_COMPONENT if self.has_payload => {
@@ -225,7 +237,18 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
         };
         let (server, migrating) = (self.owners[shard.to_index()], attached.is_some());
         let payload = self.has_payload.then_some(payload);
-        let record = ObjectRecord { id, kind, server, shard, migrating, assets, payload, escrow };
+        let record = ObjectRecord {
+            id,
+            kind,
+            server,
+            shard,
+            migrating,
+            key: object_key,
+            space,
+            assets,
+            payload,
+            escrow,
+        };
         (self.visit)(Record::Object(record));
         Ok(())
     }

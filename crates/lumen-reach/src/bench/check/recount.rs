@@ -15,6 +15,8 @@ pub struct SnapshotReport {
     pub objects: u64,
     pub migrating_objects: u64,
     pub in_flight_messages: u64,
+    pub dungeons: u64,
+    pub characters_in_dungeons: u64,
     /// Those whose assets were compared with the history.
     pub checked_characters: u64,
 }
@@ -69,7 +71,9 @@ impl Recount {
                     self.violations.add_violation("duplicate_object", example);
                 }
                 let assets = self.add_assets(&object.assets);
+                self.report.dungeons += u64::from(object.kind == crate::game::dungeons::DUNGEON);
                 if object.kind == Kind::Character.get_name() {
+                    self.report.characters_in_dungeons += u64::from(object.space.is_some());
                     self.characters.insert(object.id, assets);
                 }
             }
@@ -95,6 +99,8 @@ impl Recount {
         self.report.objects += other.report.objects;
         self.report.migrating_objects += other.report.migrating_objects;
         self.report.in_flight_messages += other.report.in_flight_messages;
+        self.report.dungeons += other.report.dungeons;
+        self.report.characters_in_dungeons += other.report.characters_in_dungeons;
         self.gold += other.gold;
         for (rule, duplicate) in [
             ("duplicate_object", self.objects.insert_set(other.objects)),
@@ -180,6 +186,8 @@ mod tests {
             server: NodeId::new(Role::Server, 0),
             shard: ShardId(0),
             migrating: false,
+            key: None,
+            space: None,
             assets: create_assets(gold, items),
             payload: None,
             escrow: [].into(),

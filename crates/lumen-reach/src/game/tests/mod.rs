@@ -1,5 +1,6 @@
 //! The rules of the game and the rates of its simulation, on a [`TestWorld`].
 
+mod dungeons;
 mod rules;
 mod simulation;
 

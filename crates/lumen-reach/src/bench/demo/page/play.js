@@ -102,7 +102,8 @@ function showLocation() {
   if (!playerLocation) return;
   const { zone, shard } = playerLocation;
   const { server } = scene.world.zones[shard];
-  setText("location", `Character ${scene.playerId} is in zone ${zone}, on server-${server}`);
+  const area = scene.space ? `dungeon ${scene.space.id}` : `zone ${zone}`;
+  setText("location", `Character ${scene.playerId} is in ${area}, on server-${server}`);
   Object.assign(getElement("kill"), { textContent: `Kill server-${server}`, disabled: false });
   getElement("kill").value = server;
 }
@@ -145,8 +146,12 @@ function handleUpdate({ objects, event }) {
   if (!isSelectedVisible && position !== viewPosition) selectedId = undefined;
   viewPosition = position;
   targetId = selectedId === undefined ? objects[1]?.id : isSelectedVisible ? selectedId : undefined;
-  setText("target", targetId ? `Character ${targetId}` : selectedId ? `${selectedId} has left` : "Nobody in sight");
-  getElement("actions").disabled = !targetId;
+  const isMonster = scene.characters.get(targetId)?.isMonster;
+  const name = `${isMonster ? "Monster" : "Character"} ${targetId}`;
+  setText("target", targetId ? name : selectedId ? `${selectedId} has left` : "Nobody in sight");
+  getElement("actions").disabled = !targetId || isMonster;
+  Object.assign(getElement("attack"), { hidden: !scene.space, disabled: !isMonster });
+  Object.assign(getElement("dungeon"), { textContent: scene.space ? "Leave the dungeon" : "Enter a dungeon", disabled: false });
 }
 
 function takeStep() {
@@ -196,6 +201,15 @@ function bindControls() {
       `Offer ${targetId} an item for ${gold} gold`,
     ];
   });
+  getElement("dungeon").onclick = () => {
+    const [kind, summary] = scene.space ? ["leave_dungeon", "Leave the dungeon"] : ["enter_dungeon", "Enter a dungeon"];
+    [selectedId, remainingOffset] = [undefined, { x: 0, y: 0 }];
+    recordAction(client.submit({ kind }), summary);
+  };
+  getElement("attack").onclick = () => {
+    selectedId = undefined;
+    recordAction(client.submit({ kind: "attack", monster: targetId }), `Attack ${targetId}`);
+  };
   getElement("kill").onclick = ({ target }) =>
     callApi("POST", `servers/${target.value}/kill`).catch((error) => showNotice(error.message));
   getElement("scene").onclick = (event) => {
@@ -242,14 +256,15 @@ async function runSession(actor) {
   recordAction(enterWorld(), "Enter the world");
   pollRepeatedly(pollWorld);
   pollRepeatedly(refreshInventory);
-  const listOthers = () => [...scene.characters.keys()].filter((id) => id !== actor);
+  const listOthers = () => [...scene.characters.keys()].filter((id) => id !== actor && !scene.characters.get(id).isMonster);
   pollRepeatedly(() => refreshOffers(client, listOthers()));
   const stepTimer = setInterval(takeStep, STEP_PERIOD_MS);
   const reason = await client.closed;
   clearInterval(stepTimer);
   hasSession = false;
   recordSessionEnd();
-  [getElement("actions").disabled, getElement("staleness").hidden] = [true, false];
+  for (const id of ["actions", "dungeon", "attack"]) getElement(id).disabled = true;
+  getElement("staleness").hidden = false;
   // Each button uses the session that listed its offer.
   getElement("offers").replaceChildren();
   return reason;

@@ -18,6 +18,8 @@ function getServerColor(server, lightness, alpha = 1) {
 export class Scene {
   /** The characters of the last view, by id, with the positions `actual` and `drawn`. */
   characters = new Map();
+  /** The dungeon that the player is in, with its `id` and `dimensions`. Its edges are walls. */
+  space;
 
   constructor(canvas, minimap, world, playerId) {
     Object.assign(this, { canvas, minimap, world, playerId });
@@ -30,15 +32,19 @@ export class Scene {
 
   /** Takes the `objects` of an `update` frame, which replace all earlier ones. */
   setView(objects) {
-    const build = ({ id, x, y }) => [
-      id,
-      { id, actual: { x, y }, drawn: this.characters.get(id)?.drawn ?? { x, y } },
-    ];
+    const space = objects[0]?.components?.["worldcut::Space"]?.[0];
+    if (space?.id !== this.space?.id) this.characters.clear();
+    this.space = space;
+    const build = ({ id, kind, x, y, components }) => {
+      const [drawn, health] = [this.characters.get(id)?.drawn ?? { x, y }, components?.Health?.[0].health];
+      return [id, { id, actual: { x, y }, drawn, isMonster: kind === "monster", health }];
+    };
     this.characters = new Map(objects.map(build));
   }
 
   /** Returns the shortest vector between two points. */
   measureOffset(from, to) {
+    if (this.space) return { x: to.x - from.x, y: to.y - from.y };
     const shorten = (offset, size) => offset - Math.round(offset / size) * size;
     const { size } = this.world;
     return { x: shorten(to.x - from.x, size.x), y: shorten(to.y - from.y, size.y) };
@@ -102,17 +108,27 @@ export class Scene {
     context.setTransform(scale, 0, 0, scale, canvas.width / 2, canvas.height / 2);
     context.textAlign = "center";
     const reach = Math.max(canvas.width, canvas.height) / scale / 2;
-    this.#drawZones(player.drawn, reach);
+    if (this.space) this.#drawDungeon(player.drawn);
+    else this.#drawZones(player.drawn, reach);
     this.#drawViewLimit(reach);
     for (const character of this.characters.values()) {
       this.#drawCharacter(character, character.id === targetId);
     }
-    this.#drawMinimap(player.actual);
+    this.minimap.hidden = Boolean(this.space);
+    if (!this.space) this.#drawMinimap(player.actual);
   }
 
   /** Returns the CSS pixels per map unit. */
   #getScale() {
     return Math.min(this.canvas.clientWidth, this.canvas.clientHeight) / VISIBLE_EXTENT;
+  }
+
+  #drawDungeon(center) {
+    const [{ context }, { size }] = [this, this.space.dimensions];
+    const bounds = [-center.x - CHARACTER_RADIUS, -center.y - CHARACTER_RADIUS, size.x + 2 * CHARACTER_RADIUS, size.y + 2 * CHARACTER_RADIUS];
+    Object.assign(context, { fillStyle: "#241a1c", strokeStyle: "#8a5a52", lineWidth: 0.6 });
+    context.fillRect(...bounds);
+    context.strokeRect(...bounds);
   }
 
   #drawZones(center, reach) {
@@ -169,18 +185,18 @@ export class Scene {
     this.context.fillRect(-reach, -reach, 2 * reach, 2 * reach);
   }
 
-  #drawCharacter({ id, actual, drawn }, isTarget) {
+  #drawCharacter({ id, actual, drawn, isMonster, health }, isTarget) {
     const { context } = this;
     const { x, y } = this.measureOffset(this.getPlayer().drawn, drawn);
     const isPlayer = id === this.playerId;
-    const color = isPlayer ? "#fff3cf" : getServerColor(this.findCell(actual).server, 72);
+    const color = isPlayer ? "#fff3cf" : isMonster ? "#f0665a" : this.space ? "#9cc8f0" : getServerColor(this.findCell(actual).server, 72);
     context.fillStyle = context.shadowColor = color;
     context.shadowBlur = isPlayer ? 36 : 16;
     context.beginPath();
     context.arc(x, y, CHARACTER_RADIUS * (isPlayer ? 1.25 : 1), 0, 2 * Math.PI);
     context.fill();
     context.shadowBlur = 0;
-    this.#drawText(isPlayer ? "you" : id, x, y + 3.4, 1.15);
+    this.#drawText(isPlayer ? "you" : isMonster ? `health ${health}` : id, x, y + 3.4, 1.15);
     if (!isTarget) return;
     context.strokeStyle = "#fff";
     context.lineWidth = 0.16;
