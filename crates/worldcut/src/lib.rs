@@ -45,3 +45,9 @@ pub use worldcut_core::testing;
 #[cfg(doctest)]
 #[doc = include_str!("../game-api.md")]
 struct GameApiGuide;
+
+#[cfg(doctest)]
+#[doc = include_str!("../spaces.md")]
+#[doc = include_str!("../collections.md")]
+#[doc = include_str!("../jobs-and-resources.md")]
+struct FeatureGuides;
