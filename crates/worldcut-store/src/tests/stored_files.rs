@@ -1,11 +1,14 @@
 //! Every build must read `tests/archives/`, which has what a small world never writes:
-//! a hole, a void marker and a divided tail. Never edit or remove one of those archives.
+//! a hole, a void marker, a divided tail and, since block format 5, paged layers of
+//! several pages. Never edit or remove one of those archives.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use worldcut_protocol::archive::{Block, Change, LayerId, LayerWriter, Operation, ShardImage};
+use worldcut_protocol::archive::{
+    Block, Change, LayerId, LayerWriter, Operation, PagedWriter, ShardImage,
+};
 use worldcut_protocol::codec::Slice;
 use worldcut_protocol::defect::Defects;
 use worldcut_protocol::disk::{Disk, MemoryDisk};
@@ -13,14 +16,17 @@ use worldcut_protocol::ids::{Epoch, ObjectId, ShardId};
 use worldcut_protocol::rows::{RowKey, tag};
 
 use super::SECOND;
+use super::changes::{COLD_TAG, HOT_TAG, get_hot_tags};
 use super::cluster::Cluster;
 use crate::ArchiveReader;
 use crate::file::{FileKind, FileTable};
 use crate::frame::{self, Record, Watermark};
+use crate::merge::{get_paged_tags, merge_layers};
 use crate::startup_scan::StartupScan;
 use crate::void_epochs::VoidEpochs;
 
 const SHARD: ShardId = ShardId(0);
+const PAGED_SHARD: ShardId = ShardId(1);
 /// The snapshots of the archive. Only the first is intact and not void.
 const INTACT: Epoch = 1;
 const RELEASED: Epoch = 2;
@@ -46,9 +52,57 @@ fn build_base(to: Epoch) -> (Vec<Block>, ShardImage) {
     (blocks, image)
 }
 
+/// Returns a paged base and a paged delta of `PAGED_SHARD`, and the contents after both.
+fn build_paged_layers() -> (Vec<Block>, ShardImage) {
+    let (mut image, mut blocks) = (ShardImage::default(), Vec::new());
+    let patch = Operation::Patch { offset: 1, bytes: Slice(b"patch") };
+    for (from, step) in [(0, 1), (1, 7)] {
+        let layer = LayerId { shard: PAGED_SHARD, from, to: from + 1 };
+        let mut writer = PagedWriter::new(layer, get_hot_tags());
+        for serial in (1..40_u8).step_by(step) {
+            let (object, row) =
+                (ObjectId::from_genesis(PAGED_SHARD, serial.into()), [serial; 3_000]);
+            for (tag, later_operation) in [(HOT_TAG, Operation::Remove), (COLD_TAG, patch)] {
+                let operation =
+                    if from == 0 { Operation::Put(Slice(&row)) } else { later_operation };
+                let change = Change { object, key: RowKey::new(tag, 0), operation };
+                image.apply_change(&change).unwrap();
+                blocks.extend(writer.push_change(&change));
+            }
+        }
+        writer.finish(&image.tail, &mut blocks);
+    }
+    (blocks, image)
+}
+
+/// Reads `PAGED_SHARD` whole, and page by page through the index in the frame directories.
+fn check_paged_layers(disk: Arc<MemoryDisk>) {
+    let index = StartupScan::read(disk.clone()).unwrap().index;
+    let layers = index.get_graph(PAGED_SHARD).list_layers();
+    assert!(layers.clone().all(|layer| get_paged_tags(&layer.blocks) == Some(&get_hot_tags())));
+    let stored_blocks = Vec::from_iter(layers.flat_map(|layer| &layer.blocks).cloned());
+    let (output, mut merged) = (LayerId { shard: PAGED_SHARD, from: 0, to: 2 }, Vec::new());
+    let result =
+        merge_layers(&stored_blocks, output, &get_hot_tags(), &Default::default(), |block| {
+            merged.push(block);
+            Ok(())
+        });
+    assert!(result.is_ok());
+    for blocks in [merged, ArchiveReader::open(disk).unwrap().read_path(PAGED_SHARD, 0, 2).unwrap()]
+    {
+        let mut image = ShardImage::default();
+        blocks.iter().for_each(|block| image.apply_block(block).unwrap());
+        assert!(image == build_paged_layers().1, "the paged shard differs");
+    }
+}
+
 fn write_archive() -> MemoryDisk {
     let disk = Arc::new(MemoryDisk::new(0));
-    let file = FileTable::new(disk.clone()).create_file(FileKind::Bulk);
+    let mut files = FileTable::new(disk.clone());
+    let [file, paged_file] = [FileKind::Bulk, FileKind::Pack].map(|kind| files.create_file(kind));
+    let records = build_paged_layers().0.into_iter().map(|it| Record::new(it, 1)).collect();
+    frame::write_frame(&paged_file, Watermark::default(), records, Defects::default()).unwrap();
+    frame::write_trailer(&paged_file);
     let [intact_blocks, _, void_blocks] = [INTACT, RELEASED, VOID].map(|epoch| {
         let records = build_base(epoch).0.into_iter().map(|it| Record::new(it, 0)).collect();
         frame::write_frame(&file, Watermark::default(), records, Defects::default()).unwrap()
@@ -65,6 +119,9 @@ fn check_archive(disk: MemoryDisk) {
     let disk = Arc::new(disk);
     let scan = StartupScan::read(disk.clone()).unwrap();
     assert!(scan.damage.is_empty());
+    if scan.index.graphs.contains_key(&PAGED_SHARD) {
+        check_paged_layers(disk.clone());
+    }
     let epochs = scan.index.get_graph(SHARD).list_reachable(Epoch::MAX);
     assert_eq!(Vec::from_iter(epochs.filter(|epoch| *epoch > 0)), [INTACT]);
     let blocks = ArchiveReader::open(disk).unwrap().read_path(SHARD, 0, INTACT).unwrap();
@@ -79,7 +136,10 @@ fn get_parent_directory() -> PathBuf {
 }
 
 fn list_paths(directory: &Path) -> Vec<PathBuf> {
-    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+    let entries = fs::read_dir(directory).unwrap();
+    let mut paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
+    paths.sort_unstable();
+    paths
 }
 
 fn load_archives() -> Vec<MemoryDisk> {
