@@ -152,32 +152,47 @@ impl DiskIndex {
         Some(end)
     }
 
+    /// Lists each epoch from which a whole layer leads to `vertex`, with that layer's blocks.
+    fn list_edges(&self, vertex: Vertex) -> impl Iterator<Item = (Epoch, Vec<&Block>)> {
+        let candidates = self.blocks.range(BlockKey { vertex, ..BlockKey::default() }..);
+        let candidates = candidates.take_while(move |(key, _)| key.vertex == vertex);
+        let edges = candidates.filter_map(|(key, StoredBlock { block, covers })| {
+            let indices = block.is_last.then_some(0..key.index)?;
+            let blocks = indices.map(|index| self.find_block(BlockKey { index, ..*key }));
+            let blocks: Vec<_> = blocks.chain([Some(block)]).collect::<Option<_>>()?;
+            let origins = [key.from].into_iter().chain(covers.iter().cloned().flatten());
+            Some(origins.map(move |from| (from, blocks.clone())))
+        });
+        edges.flatten()
+    }
+
     /// Returns the first epoch and the blocks of a path to `vertex` from 0, or from an epoch that
-    /// `is_origin` accepts. `visited` collects the epochs that were tried.
+    /// `is_origin` accepts. A path can have thousands of layers, so the search does not recurse.
     fn find_path(
         &self,
         vertex @ (shard, epoch): Vertex,
-        is_origin: &impl Fn(Epoch) -> bool,
-        visited: &mut BTreeSet<Epoch>,
+        is_origin: impl Fn(Epoch) -> bool,
     ) -> Option<(Epoch, Vec<&Block>)> {
         if epoch == 0 || is_origin(epoch) {
             return Some((epoch, Vec::new()));
         }
-        if !visited.insert(epoch) {
-            return None;
+        // Each entry has the untried edges to one epoch, and the blocks that lead on from it.
+        let (mut stack, mut visited) =
+            (vec![(self.list_edges(vertex), Vec::new())], BTreeSet::new());
+        while let Some((edges, _)) = stack.last_mut() {
+            match edges.next() {
+                None => drop(stack.pop()),
+                Some((from, mut blocks)) if from == 0 || is_origin(from) => {
+                    blocks.extend(stack.into_iter().rev().flat_map(|(_, blocks)| blocks));
+                    return Some((from, blocks));
+                }
+                Some((from, blocks)) if visited.insert(from) => {
+                    stack.push((self.list_edges((shard, from)), blocks));
+                }
+                Some(_) => {}
+            }
         }
-        let candidates = self.blocks.range(BlockKey { vertex, ..BlockKey::default() }..);
-        let mut candidates = candidates.take_while(|(key, _)| key.vertex == vertex);
-        candidates.find_map(|(key, StoredBlock { block, covers })| {
-            let indices = block.is_last.then_some(0..key.index)?;
-            let blocks = indices.map(|index| self.find_block(BlockKey { index, ..*key }));
-            let blocks: Vec<_> = blocks.collect::<Option<_>>()?;
-            let mut origins = [key.from].into_iter().chain(covers.iter().cloned().flatten());
-            let (origin, mut path) =
-                origins.find_map(|from| self.find_path((shard, from), is_origin, visited))?;
-            path.extend(blocks.into_iter().chain([block]));
-            Some((origin, path))
-        })
+        None
     }
 
     /// Returns a copy of the block with `key`, from any file.
@@ -188,14 +203,14 @@ impl DiskIndex {
 
     pub fn has_chain(&mut self, vertex: Vertex) -> bool {
         let is_reachable = |epoch| self.reachable.contains(&(vertex.0, epoch));
-        let has_chain = self.find_path(vertex, &is_reachable, &mut BTreeSet::new()).is_some();
+        let has_chain = self.find_path(vertex, is_reachable).is_some();
         self.reachable.extend(has_chain.then_some(vertex));
         has_chain
     }
 
     /// Returns the blocks that lead to `vertex` from an empty shard.
     pub fn read_chain(&self, vertex: Vertex) -> Option<Vec<Block>> {
-        let (_, blocks) = self.find_path(vertex, &|_| false, &mut BTreeSet::new())?;
+        let (_, blocks) = self.find_path(vertex, |_| false)?;
         Some(blocks.into_iter().cloned().collect())
     }
 
@@ -206,7 +221,7 @@ impl DiskIndex {
         image_epoch: Epoch,
         vertex: Vertex,
     ) -> Result<bool, Violation> {
-        let path = self.find_path(vertex, &|epoch| epoch == image_epoch, &mut BTreeSet::new());
+        let path = self.find_path(vertex, |epoch| epoch == image_epoch);
         let Some((origin, blocks)) = path else { return Ok(false) };
         if origin == 0 {
             *image = ShardImage::default();
