@@ -81,4 +81,8 @@ In the simulator, which limits a store's writes but not its reads (`zones/group_
 |---|---|---|
 | Three replicas again, on 16 machines. The wait is 10 s, and one store copies a group in 8 s. | 19.0 s | 12.0 s |
 | The same on 250 machines | | 11.5 s |
-| Saving again after the loss of two stores of a group. The wait is 2 s, and one store writes a group in 4 s. | 6.3 s | 3.5 s |
+| Saving again after the loss of two stores of a group. The wait is 2 s, and one store writes a group in 4 s. | 6.6 s | 3.6 s |
+
+On real processes, the previous release created a world of 16 machines with 17 MiB on each store, and repair was capped at 0.5 MiB/s. Three replicas took 20.8 s
+with that release (one run), and 17.3 and 16.8 s after an upgrade. That run also showed that balancing by the number of groups then moved whole groups away from the
+neighbors, which had more groups but no more data. A move must now also even out the numbers of shards.

@@ -72,7 +72,18 @@ impl ReplicaPlanner<'_> {
                 && steady.first().is_some_and(|index| self.has_ample_space(*index, **store))
         });
         let mut targets = Vec::from_iter(targets.map(|(store, info)| (info.group_count, *store)));
+        if targets.is_empty() {
+            return;
+        }
         targets.sort_unstable();
+        // The parts of a split group raise the group counts of its members, but not their data.
+        let mut weights = vec![0; self.groups.len()];
+        self.context.placement.shards.iter().for_each(|shard| weights[shard.group as usize] += 1);
+        weights.iter_mut().for_each(|weight| *weight = usize::max(*weight, 1));
+        let mut loads = BTreeMap::from_iter(self.stores.keys().map(|store| (*store, 0)));
+        for (group, weight) in self.groups.iter().zip(&weights) {
+            group.stores.iter().for_each(|store| *loads.entry(*store).or_default() += weight);
+        }
         for (group_count, target) in targets.into_iter().take(MAX_TARGET_COUNT) {
             let index = steady.iter().copied().find(|&index| {
                 let members = &self.groups[index].stores;
@@ -80,8 +91,11 @@ impl ReplicaPlanner<'_> {
                     && move_counts.are_idle(members)
                     && members.iter().any(|it| self.stores[it].group_count > group_count + 1)
                     && !self.shares_machine(target, members)
-                    && self.stores[&self.find_displaced_store(index, target)].group_count
-                        > group_count + 1
+                    && {
+                        let displaced = self.find_displaced_store(index, target);
+                        self.stores[&displaced].group_count > group_count + 1
+                            && loads[&displaced] > loads[&target] + weights[index]
+                    }
                     && self.has_ample_space(index, target)
             });
             if let Some(index) = index {

@@ -16,6 +16,9 @@ use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState,
 use crate::check::{Check, Violation, check_descent, ensure};
 use crate::simulation::{LIVENESS_TIMEOUT, Simulation};
 
+/// The most failure timeouts for which a scenario waits for a cold start that is blocked.
+const COLD_START_REQUEST_COUNT: u32 = 12;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Disaster {
     /// The managers' quorum is lost, and an operator runs `manager recover`.
@@ -246,8 +249,7 @@ impl Simulation {
         self.run_for(Duration::from_millis(1_500))?;
         let first = (self.get_history(), recorded_epoch);
         self.start_from_stale_disks(&images, &[late_store])?;
-        let request = self.request_snapshot();
-        self.wait_for_reply(request)?;
+        self.save_after_cold_start()?;
         self.run_for(self.plan.load_duration / 4)?;
         self.power_on(&[late_store], Duration::ZERO);
         let deadline = self.get_time() + LIVENESS_TIMEOUT;
@@ -273,6 +275,20 @@ impl Simulation {
                 choice == first && reason.starts_with("no running store has shards");
             ensure!(is_incomplete, Liveness, "{reason}");
             self.choose_history(second)?.map_err(|reason| Check::Liveness.fail(reason))?;
+        }
+        Ok(())
+    }
+
+    /// Requests snapshots until one of the new generation is complete. A request can end earlier: the
+    /// cold start may block for a time, or answer it with a stored epoch that it completes.
+    fn save_after_cold_start(&mut self) -> Result<(), Violation> {
+        let stale_generation = self.get_placement().generation;
+        for _ in 0..COLD_START_REQUEST_COUNT {
+            let request = self.request_snapshot();
+            match self.wait_for_reply(request)? {
+                AdminReply::Snapshot(info) if info.generation > stale_generation => break,
+                _ => self.run_for(self.plan.get_failure_timeout())?,
+            }
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::ids::{NodeId, Role, ShardId};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminRequest;
@@ -54,7 +54,14 @@ fn a_probation_preempts_a_refill_and_empties_the_machine_within_two_seconds() ->
         assert!(simulation.get_time() < milliseconds(10_000), "the slow server was not detected");
         simulation.run_for(milliseconds(20))?;
     }
-    assert!(wait_until_empty(&mut simulation, slow)? < milliseconds(2_000));
+    let (verdict_time, shards) = (simulation.get_time(), simulation.get_placement().shards.clone());
+    let is_evacuated = |(shard, _): (ShardId, NodeId)| shards[shard.to_index()].server == slow;
+    simulation.run_until("the evacuation starts", |it| {
+        it.get_placement().list_moves().any(is_evacuated)
+    })?;
+    assert!(simulation.get_placement().list_moves().all(is_evacuated), "the refill continues");
+    wait_until_empty(&mut simulation, slow)?;
+    assert!(simulation.get_time() - verdict_time < milliseconds(2_000));
     simulation.release_messages();
     simulation.run_until("the refill ends", |it| count_shards(it, refilled) > 0)?;
     assert_eq!(simulation.finish()?.rollback_count, 1);

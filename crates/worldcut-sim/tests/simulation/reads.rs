@@ -1,6 +1,8 @@
 //! Stores that cannot read their data: reads fail or hang, or the disk is another store's.
 
 use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
 use worldcut_sim::{Fault, FaultKind, Plan, StopMode};
 
 use crate::support::*;
@@ -68,4 +70,29 @@ fn stores_that_start_on_each_others_disks_delete_nothing() -> Result {
         simulation.run_for(milliseconds(1_000))?;
     }
     simulation.finish().map(drop)
+}
+
+/// The source has stopped its shards at the handoff's last cut, and no store can supply them to the target.
+#[test]
+#[should_panic(expected = "the read errors have caused a rollback")]
+fn known_issue_read_errors_on_every_store_at_the_last_cut_of_a_handoff_cause_no_rollback() {
+    let run_scenario = || -> Result<u64> {
+        let mut simulation = start_loaded_cluster(Plan::without_faults(1))?;
+        simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[1] });
+        let get_last_epoch =
+            |it: &worldcut_sim::Simulation| it.get_placement().handoff.as_ref()?.last_epoch;
+        simulation.run_until("the handoff has a last epoch", |it| get_last_epoch(it).is_some())?;
+        simulation.hold_messages(|_, _, message| matches!(message, Message::Fetch(_)));
+        simulation.run_until("that epoch is complete", |it| {
+            Some(it.get_newest_snapshot().epoch) >= get_last_epoch(it)
+        })?;
+        for node in STORES {
+            let fault = Fault::MisreadDisk { node, suffix: "0000000001.log".into(), offset: 0 };
+            simulation.inject_fault(fault, milliseconds(20_000));
+        }
+        simulation.inject_fault(Fault::Stop(STORES.into(), StopMode::Crash), milliseconds(100));
+        simulation.discard_messages();
+        Ok(simulation.finish()?.rollback_count)
+    };
+    assert_eq!(run_scenario().unwrap(), 0, "the read errors have caused a rollback");
 }

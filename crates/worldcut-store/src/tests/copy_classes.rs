@@ -75,3 +75,19 @@ fn the_bases_of_a_full_snapshot_leave_space_for_deltas() {
     }
     assert!(cluster.get_status(0).disk_bytes > replica_bytes * 5 / 4, "no base was written");
 }
+
+#[test]
+fn a_copy_for_a_quorum_overtakes_the_third_replicas_that_are_under_way() {
+    let (mut cluster, replica_bytes) = build_cluster_with_bases();
+    cluster.settings.repair_bytes_per_s = replica_bytes / 2_000;
+    cluster.start_store(TARGET);
+    cluster.change_placement(|placement| {
+        placement.groups.push(placement.groups[0].clone());
+        placement.groups[1].stores[0] = get_store_id(TARGET);
+        placement.shards[..40].iter_mut().for_each(|shard| shard.group = 1);
+    });
+    cluster.cut = Some(cluster.complete);
+    cluster.run_for(SECOND);
+    assert!(run_copy(&mut cluster, CopyClass::Quorum, SECOND));
+    assert_eq!(cluster.get_status(TARGET).group_usage[&1].min_epoch, 0);
+}

@@ -76,6 +76,16 @@ fn twelve_stores_repair_a_lost_store_of_an_existing_world() -> Result {
         eprintln!("{successor_count} successors have finished after {duration:?}");
         assert_eq!(successor_count, expected_count);
         copy_durations.push(duration - 5 * simulation.get_plan().get_failure_timeout());
+        // The members of the split groups now have more groups than the others, but no more shards.
+        simulation.run_for(30 * SECOND)?;
+        let placement = simulation.get_placement();
+        for store in (0..16).filter(|index| *index != 9).map(to_store) {
+            let shards = placement.topology.map.list_shards();
+            let count =
+                shards.filter(|it| placement.get_group(*it).stores.contains(&store)).count();
+            let expected = if groups_per_machine == 1 { 24..=32 } else { 24..=26 };
+            assert!(expected.contains(&count), "{store} has {count} shards");
+        }
         force_rollback(&mut simulation, SERVERS[1])?;
         wait_for_completion(&mut simulation)?;
     }
@@ -90,6 +100,8 @@ fn a_group_at_one_replica_saves_again_sooner_because_several_stores_copy_it() ->
         // One store writes a group in 4 s.
         let mut plan = Plan { canvas_bytes: 60_000, ..build_ring_plan(1, 16) };
         (plan.store_bytes_per_s, plan.settings.store.groups_per_machine) = (Some(120_000), 1);
+        // Every snapshot that may be open is then cut before the split.
+        plan.settings.snapshot.interval_ms = 10;
         let mut simulation = start_cluster(plan)?;
         simulation.run_for(15 * SECOND)?;
         simulation.edit_settings(|settings| settings.store.groups_per_machine = groups_per_machine);
