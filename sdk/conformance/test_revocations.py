@@ -37,6 +37,21 @@ def test_only_an_action_that_had_started_is_unknown(language: str, cleanup: Exit
     assert list(map(driver.wait_for_status, action_ids)) == ["unknown", "revoked"]
 
 
+@pytest.mark.parametrize(("generation", "expected"), [(2, "durable"), (3, "lost")])
+def test_an_action_that_a_patch_overtook_is_sent_again(
+    language: str, cleanup: ExitStack, generation: int, expected: str
+) -> None:
+    def run_script(socket: ServerConnection) -> None:
+        receive_actions(socket, 1)
+        send_sync(socket, generation, lossless=True)
+        if expected == "durable":
+            receive_actions(socket, 1)
+            confirm_action(socket, 1)
+
+    driver = start_driver(language, cleanup, run_script)
+    assert driver.wait_for_status(driver.submit_action(kind="pay")) == expected
+
+
 def test_the_game_learns_of_a_lost_history(language: str, cleanup: ExitStack) -> None:
     def run_script(socket: ServerConnection) -> None:
         send_frame(socket, "error", code="session_expired", message="", history_lost=True)

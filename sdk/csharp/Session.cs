@@ -127,8 +127,10 @@ namespace Worldcut
                 earliestEpoch = restored.Value + 1;
             }
             var nextSeq = (long)frame["next_seq"]!;
-            // Without a rollback, later actions were only overtaken by the move, and never started.
-            var isOvertaken = moveGeneration == (long)frame["generation"]!;
+            // Without a rollback, a move or a patch only overtook later actions, which never started.
+            var next = (long)frame["generation"]!;
+            var isPatch = (bool?)frame["lossless"] == true && (generation ?? moveGeneration) == next - 1;
+            var isOvertaken = isPatch || moveGeneration == next;
             moveGeneration = null;
             var missing = new List<ActionHandle>();
             for (var seq = Math.Max(nextSeq, ackSeq + 1); sent.TryGetValue(seq, out var action); seq++)

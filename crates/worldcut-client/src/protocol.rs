@@ -206,6 +206,10 @@ pub struct SyncFrame {
     /// With `restored`: the actions from this one on had not started in that snapshot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revoked_seq: Option<u64>,
+    /// This generation has undone nothing of the one before it, as after a patch. The results of that
+    /// one still hold, and its actions from `next_seq` on never started.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lossless: bool,
 }
 
 /// An action's result, which is provisional until a [`Durable`] names it.

@@ -406,7 +406,9 @@ impl Session {
         let SyncFrame { generation, next_seq, restored, revoked_seq, resume, .. } = sync;
         // The previous connection may have ended within a frame.
         self.fragments.as_mut().map(std::mem::take);
-        if self.move_generation.take() == Some(generation) && restored.is_none() {
+        let previous = self.generation.or(self.move_generation);
+        let is_patch = sync.lossless && previous.is_some_and(|previous| previous + 1 == generation);
+        if (self.move_generation.take() == Some(generation) || is_patch) && restored.is_none() {
             self.requeue_overtaken(next_seq);
         } else {
             self.void_results();
@@ -430,7 +432,7 @@ impl Session {
         Ok(())
     }
 
-    /// Queues the actions again that a move overtook on their way to the server. Without a
+    /// Queues the actions again that a move or a patch overtook on their way to the server. Without a
     /// rollback, they have never started, and the results of the earlier ones still hold.
     fn requeue_overtaken(&mut self, next_seq: u64) {
         while self.get_next_seq() > next_seq

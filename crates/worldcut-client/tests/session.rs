@@ -173,6 +173,19 @@ fn a_rollback_during_a_move_loses_actions_as_usual() {
 }
 
 #[test]
+fn a_patch_voids_nothing_unless_the_client_has_missed_a_generation() {
+    for (generation, expected) in [(2, &[][..]), (3, &["0 Voided", "2 Lost"])] {
+        let mut session = start_session(false, 3);
+        receive_result(&mut session, 1, 5);
+        let mut sync = build_sync(generation, 3);
+        sync["lossless"] = json!(true);
+        receive_frame(&mut session, sync).unwrap();
+        assert_eq!(take_events(&mut session), expected);
+        assert_eq!(take_sent_actions(&mut session).len(), usize::from(expected.is_empty()));
+    }
+}
+
+#[test]
 fn a_cancelled_move_continues_without_a_sync() {
     let mut session = start_session(false, 3);
     start_move(&mut session);

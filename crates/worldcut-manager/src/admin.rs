@@ -3,6 +3,7 @@
 //! A request is evaluated against the catalog again and again until it has an answer. Whatever it
 //! has done so far is in the catalog, so a repeat, even at a new leader, continues from there.
 
+mod patches;
 mod restart_lease;
 mod restores;
 mod retention_sync;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role, ShardId};
 use worldcut_protocol::node::Effects;
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, LeaseAction, SnapshotInfo};
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::split::MAX_CELL_COUNT;
 use worldcut_protocol::topology::{MachineIndex, Topology};
@@ -77,6 +78,8 @@ struct WaitingRequest {
     retention_sync: Option<RetentionSync>,
     /// For a full snapshot, the id of the first rewrite that starts after the request's arrival.
     first_rewrite_id: Option<u64>,
+    /// For a patch's activation, the snapshot that the standbys load before the pause.
+    min_preload: Option<Epoch>,
 }
 
 /// For each zone, the generation and base version of the last order that a request has sent.
@@ -133,6 +136,7 @@ impl Admin {
             restore: RestoreProgress::default(),
             retention_sync: None,
             first_rewrite_id: None,
+            min_preload: None,
         });
         self.needs_evaluation = true;
         None
@@ -322,6 +326,11 @@ impl<'a> Evaluator<'a> {
             &AdminRequest::UndrainServer { server } => {
                 self.wait_for_restart(server).map_or_else(|| self.undrain_server(server), Ok)
             }
+            AdminRequest::RestartLease { action: LeaseAction::Acquire, .. }
+                if self.context.placement.patch.is_some() =>
+            {
+                Err("a patch is in progress; run `patch activate` or `patch abort` first".into())
+            }
             &AdminRequest::RestartLease { machine, action } => self.change_lease(machine, action),
             AdminRequest::SplitZone { cell_count, .. }
                 if !(2..=MAX_CELL_COUNT).contains(cell_count) =>
@@ -333,6 +342,13 @@ impl<'a> Evaluator<'a> {
             AdminRequest::SetTopology { expected, topology } => {
                 plan_topology_change(self.context, key, expected, topology).map(Step::Propose)
             }
+            AdminRequest::PreparePatch { program_hash, machine, ports } => {
+                self.prepare_patch(key, *program_hash, *machine, ports)
+            }
+            &AdminRequest::ActivatePatch { program_hash } => {
+                self.activate_patch(key, program_hash, &mut waiting.min_preload)
+            }
+            &AdminRequest::AbortPatch { program_hash } => self.abort_patch(key, program_hash),
             AdminRequest::ListRemovedNodes => {
                 let removed = catalog.collect_removed(&self.context.placement.topology);
                 Ok(Step::Reply(AdminReply::RemovedNodes(Arc::new(removed))))
@@ -419,6 +435,7 @@ impl<'a> Evaluator<'a> {
         let (is_full, current_id) = (first_rewrite_id.is_some(), catalog.get_rewrite_id());
         let can_rewrite = rounds.is_running
             && placement.handoff.is_none()
+            && !placement.is_paused()
             && (current_id.is_none() || current_id >= first_rewrite_id);
         if !rounds.is_cut_known
             || self.recovery.is_pending()

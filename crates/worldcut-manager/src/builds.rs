@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::protocol::control::{LoadFailure, ServerStatus};
 
+use super::catalog::Change;
 use super::health::{Health, ServerRecord};
 use super::links::Statuses;
 use super::observations::LeaderContext;
@@ -37,10 +38,11 @@ impl Builds {
     }
 
     /// Returns the type hash that members must have: that of the surviving owners, or else that of
-    /// most live servers. A minority of the topology's servers does not replace the running build.
+    /// most live servers. A minority of the topology's servers does not replace the running build, nor
+    /// [`Catalog::type_hash`](super::catalog::Catalog::type_hash) while any live server has that.
     pub(super) fn choose_type_hash(
         &self,
-        LeaderContext { placement, health, rounds, .. }: LeaderContext,
+        LeaderContext { catalog, placement, health, rounds, .. }: LeaderContext,
         is_banned: impl Fn(NodeId) -> bool,
     ) -> Option<u64> {
         let owners = placement.members.iter().filter(|(server, member)| {
@@ -51,13 +53,23 @@ impl Builds {
         if let Some((hash, _)) = find_common_type_hash(owners.map(|(it, _)| *it), health) {
             return Some(hash);
         }
-        let servers = || placement.topology.list_nodes(Role::Server);
-        let live = servers().filter(|server| health.is_up(*server) && !is_banned(*server));
-        match find_common_type_hash(live, health) {
+        let servers = || placement.list_active_servers();
+        let live = || servers().filter(|server| health.is_up(*server) && !is_banned(*server));
+        let has_stored_hash =
+            |it: NodeId| health.servers[&it].status.type_hash == catalog.type_hash;
+        let stored = catalog.type_hash.filter(|_| live().any(has_stored_hash));
+        match find_common_type_hash(live(), health) {
             Some((hash, count)) if 2 * count > servers().count() => Some(hash),
-            common => self.running_type_hash.or(common.map(|(hash, _)| hash)),
+            common => stored.or(self.running_type_hash).or(common.map(|(hash, _)| hash)),
         }
     }
+}
+
+/// Returns the change that records the type hash of a running world, if the catalog has another.
+pub(super) fn plan_type_hash(context: LeaderContext) -> Option<Vec<Change>> {
+    let LeaderContext { catalog, placement, health, .. } = context;
+    let hash = health.get_member_status(placement, placement.shards[0].server)?.type_hash;
+    (context.is_running() && hash != catalog.type_hash).then(|| vec![Change::SetTypeHash(hash)])
 }
 
 /// Returns the type hash that most of `servers` have reported, and their number.

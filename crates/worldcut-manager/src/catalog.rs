@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, Role, Tick};
+use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, Tick};
 use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{Conflict, RollbackInfo, SnapshotInfo};
@@ -177,6 +177,10 @@ pub(super) enum Change {
     SetRestartLease(Option<MachineIndex>),
     /// See [`Catalog::with_checkpoint`].
     AdoptCheckpoint(Box<Catalog>),
+    /// Sets [`Catalog::type_hash`].
+    SetTypeHash(Option<u64>),
+    /// Adds the standbys of a patch to [`Catalog::removals`], in place of their earlier entries.
+    RecordRemoval(Arc<Topology>),
     /// See [`super::result_expiry`].
     ExpireResults {
         end_sequence: u64,
@@ -235,6 +239,8 @@ pub(super) struct Catalog {
     /// A backup has every action that was durable at this time.
     pub backup_unix_time_ms: Option<u64>,
     pub probations: BTreeMap<NodeId, Probation>,
+    /// The type hash of the build that last ran the world. See [`super::builds`].
+    pub type_hash: Option<u64>,
 }
 
 impl Catalog {
@@ -304,6 +310,14 @@ impl Catalog {
             Change::SetRestartLease(machine) => self.restart_lease = machine,
             Change::SetFatalBuilds(hashes) => self.fatal_builds = hashes,
             Change::SetForkedBranch(placement) => self.forked_branch = Some(placement),
+            Change::SetTypeHash(hash) => self.type_hash = hash,
+            Change::RecordRemoval(removed) => {
+                for earlier in &mut self.removals {
+                    Arc::make_mut(earlier).nodes.retain(|it, _| !removed.nodes.contains_key(it));
+                }
+                self.removals.retain(|earlier| !earlier.nodes.is_empty());
+                self.removals.push(removed);
+            }
             Change::SetIdleTick(tick) => self.idle_tick = tick,
             Change::ExpireResults { end_sequence } => remove_expired_results(self, end_sequence),
             Change::SetProbation(server, probation) => {
@@ -362,7 +376,8 @@ impl Catalog {
     fn list_pinned(&self) -> BTreeSet<Epoch> {
         let handoffs = self.placement.iter().flat_map(|placement| placement.list_handoffs());
         let restored = Some(self.newest.id).filter(|id| *id < self.highest_epoch);
-        let preloads = handoffs.map(|handoff| handoff.preload);
+        let patch = self.placement.as_ref().and_then(|placement| placement.patch.as_ref());
+        let preloads = handoffs.map(|handoff| handoff.preload).chain(patch.map(|it| it.preload));
         self.kept.keys().copied().chain(preloads).chain(restored).collect()
     }
 
@@ -460,7 +475,10 @@ impl Catalog {
 
     /// Returns whether `server` should have shards, unless it is on probation.
     pub(super) fn is_in_service(&self, server: NodeId) -> bool {
-        !self.drained.contains(&server) && !self.is_departing(server) && !self.is_stopping(server)
+        !self.drained.contains(&server)
+            && !self.is_departing(server)
+            && !self.is_stopping(server)
+            && !self.placement.as_ref().is_some_and(|placement| placement.is_standby(server))
     }
 
     /// Lists the machines whose servers an operator has all drained, other than for a restart.
@@ -470,7 +488,7 @@ impl Catalog {
         };
         let topology = &placement.topology;
         let list_machines = |is_drained: bool| {
-            let servers = topology.list_nodes(Role::Server).filter(|server| {
+            let servers = placement.list_active_servers().filter(|server| {
                 is_drained
                     == (self.drained.contains(server) && !self.restart_drains.contains(server))
             });

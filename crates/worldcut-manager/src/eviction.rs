@@ -202,6 +202,7 @@ impl Evictions {
             member.is_none_or(|member| member.incarnation != *incarnation)
                 && health.is_up(*server)
                 && !is_banned(*server)
+                && !placement.is_standby(*server)
         });
         let list_peers = |server| {
             let mut stores = health.servers[&server].status.failed_stores.clone();
@@ -268,6 +269,7 @@ impl Evictions {
         let health = context.health;
         let excluded = health.servers.iter().filter(|(server, _)| {
             !self.bans.contains_key(server)
+                && !context.placement.is_standby(**server)
                 && builds::describe_mismatch(**server, self.builds.required_type_hash, health)
                     .is_some()
         });

@@ -21,7 +21,7 @@ use super::health::Health;
 use super::observations::{LeaderContext, Observations};
 use super::planner::layout::build_initial_layout;
 use super::starvation::list_starved_servers;
-use super::{builds, join_names, lost_chains};
+use super::{builds, join_names, lost_chains, patches};
 
 /// A second fault within this time halts the world.
 const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
@@ -45,6 +45,7 @@ impl StartError {
 }
 
 /// The servers of the next generation.
+#[derive(Default)]
 pub(super) struct MemberPlan {
     /// The members that keep their state.
     pub survivors: BTreeMap<NodeId, Member>,
@@ -100,7 +101,7 @@ pub(super) fn plan_first_generation(
         return Err(StartError::Waiting(format!("waiting for {}", join_names(missing))));
     }
     check_stores_reported(&placement, health).map_err(StartError::Waiting)?;
-    let member_plan = list_live_servers(topology, health);
+    let member_plan = list_live_servers(&placement, health);
     let excluded = topology.list_nodes(Role::Server).filter(|it| !member_plan.contains(*it));
     let excluded = join_names(excluded);
     if !excluded.is_empty() {
@@ -137,12 +138,14 @@ pub(crate) fn build_initial_placement(topology: &Arc<Topology>, settings: &Setti
         later_handoffs: Vec::new(),
         pinned: BTreeSet::new(),
         quarantined: BTreeSet::new(),
+        patch: None,
+        lossless_generation: 0,
     }
 }
 
 /// Lists the live servers that have the most common type hash.
-pub(super) fn list_live_servers(topology: &Topology, health: &Health) -> MemberPlan {
-    let live = || topology.list_nodes(Role::Server).filter(|server| health.is_up(*server));
+pub(super) fn list_live_servers(placement: &Placement, health: &Health) -> MemberPlan {
+    let live = || placement.list_active_servers().filter(|server| health.is_up(*server));
     let type_hash = builds::find_common_type_hash(live(), health).map(|(hash, _)| hash);
     let joining = live().filter(|it| builds::describe_mismatch(*it, type_hash, health).is_none());
     MemberPlan { survivors: BTreeMap::new(), joining: joining.collect(), lost: BTreeMap::new() }
@@ -213,15 +216,10 @@ pub(super) fn compute_first_epoch(highest_epoch: Epoch, previous_first_epoch: Ep
     highest_epoch.max(previous_first_epoch - 1) + MAX_OPEN_SNAPSHOTS + 1
 }
 
-pub(super) fn build_next_generation(
-    context: LeaderContext,
-    member_plan: &MemberPlan,
-    preloaded: &Targets,
-    avoided: &BTreeSet<NodeId>,
-) -> Result<Placement, StartError> {
-    check_readiness(context, member_plan)?;
+/// Returns the placement of the next generation, in which every shard still has its old server.
+pub(super) fn advance_generation(context: LeaderContext, member_plan: &MemberPlan) -> Placement {
     let LeaderContext { catalog, placement: old, .. } = context;
-    let mut next = Placement {
+    Placement {
         version: old.version + 1,
         generation: old.generation + 1,
         base: catalog.newest.id,
@@ -230,7 +228,18 @@ pub(super) fn build_next_generation(
         handoff: None,
         later_handoffs: Vec::new(),
         ..old.clone()
-    };
+    }
+}
+
+pub(super) fn build_next_generation(
+    context: LeaderContext,
+    member_plan: &MemberPlan,
+    preloaded: &Targets,
+    avoided: &BTreeSet<NodeId>,
+) -> Result<Placement, StartError> {
+    check_readiness(context, member_plan)?;
+    let LeaderContext { catalog, placement: old, .. } = context;
+    let mut next = advance_generation(context, member_plan);
     for shard in old.topology.map.list_shards() {
         let holder = Some(lost_chains::find_holder(context, shard));
         let holder = holder.filter(|holder| member_plan.survivors.contains_key(holder));
@@ -297,10 +306,11 @@ pub(super) fn check_readiness(
 pub(super) fn start_generation(
     catalog: &Catalog,
     unix_time_ms: u64,
-    placement: Placement,
+    mut placement: Placement,
     member_plan: &MemberPlan,
     cause: String,
 ) -> Vec<Change> {
+    patches::follow_generation(&mut placement, &cause);
     let (generation, base) = (placement.generation, placement.base);
     tracing::warn!("starting generation {generation} from snapshot {base}: {cause}");
     let failure = Conflict::Rollback { cause: cause.clone() };

@@ -28,6 +28,7 @@ use super::health::Health;
 use super::histories::LeaderId;
 use super::identity::Identity;
 use super::observations::{LeaderContext, Observations};
+use super::patches::Patches;
 use super::planned_stops::PlannedStops;
 use super::probation::Probations;
 use super::queries::Queries;
@@ -70,6 +71,7 @@ pub(super) struct Leader {
     groups: GroupMaintenance,
     deletion_proofs: DeletionProofs,
     handoffs: Handoffs,
+    patches: Patches,
     planned_stops: PlannedStops,
     probations: Probations,
     splitter: Splitter,
@@ -142,6 +144,7 @@ impl Leader {
             groups: GroupMaintenance::default(),
             deletion_proofs: DeletionProofs::default(),
             handoffs: Handoffs::default(),
+            patches: Patches::default(),
             planned_stops: PlannedStops::default(),
             probations: Probations::default(),
             splitter: Splitter::default(),
@@ -381,6 +384,7 @@ impl Leader {
         let Some(rounds) = &mut self.observed.rounds else { return Time::MAX };
         let interval = Duration::from_millis(self.observed.config.settings.snapshot.interval_ms);
         let awaited_epoch = self.admin.awaited_epoch.max(self.planned_stops.get_awaited_epoch());
+        let awaited_epoch = awaited_epoch.max(self.patches.final_epoch.unwrap_or(0));
         match rounds.get_next_cut_time(interval, self.requested_epoch.max(awaited_epoch)) {
             Some(time) if time <= now => {
                 rounds.announce_cut(now);

@@ -66,6 +66,7 @@ mod observations;
 mod open_snapshot;
 mod orders;
 mod pacing;
+mod patches;
 mod planned_stops;
 mod planner;
 mod probation;

@@ -235,7 +235,7 @@ fn describe_cause(cause: Cause) -> &'static str {
 /// Lists the servers whose loss caused the last rollback, and another one shortly before.
 fn list_failing_servers(context: LeaderContext) -> Vec<NodeId> {
     let LeaderContext { catalog, placement, .. } = context;
-    let server_count = placement.topology.list_nodes(Role::Server).count();
+    let server_count = placement.list_active_servers().count();
     // The loss of most servers at once, as in a restart of the cluster, is not their fault.
     let mut rollbacks = catalog.rollbacks.iter().rev().filter(|rollback| {
         context.unix_time_ms.abs_diff(rollback.unix_time_ms) < REPEAT_WINDOW_MS

@@ -171,7 +171,7 @@ pub(super) fn plan_generation(
         audits.poll_audit(health.clock, snapshot, &branch.placement, list_holders)?;
     }
     let mut next = build_placement(observed, catalog, &branches, branch, cause);
-    let member_plan = list_live_servers(&next.topology, health);
+    let member_plan = list_live_servers(&next, health);
     next.members = member_plan.list_members(health, next.version);
     if next.members.is_empty() {
         return Err(waiting);

@@ -243,6 +243,7 @@ impl Recovery {
                 && health.is_up(server)
                 && !health.is_nearly_lost(server)
                 && !is_departing(server)
+                && !placement.is_standby(server)
                 && builds::describe_mismatch(server, type_hash, health).is_none()
                 && self.evictions.is_admissible(server, is_rolling_back, health)
         });

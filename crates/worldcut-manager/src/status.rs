@@ -16,7 +16,7 @@ use super::generations::StartError;
 use super::observations::{LeaderContext, Observations};
 use super::recovery::Recovery;
 use super::trace::TRACE_WINDOW;
-use super::{join_names, lost_chains, planner, retention, splitter, topology_change};
+use super::{join_names, lost_chains, patches, planner, retention, splitter, topology_change};
 
 /// A deposed leader loses its quorum, and so its clock stops, well within this time. One that is
 /// still behind the stores afterwards has really lost entries.
@@ -56,13 +56,22 @@ pub(super) fn build_status(
         },
         is_silent: node.role != Role::Manager && health.get_silence(node) > MAX_SILENCE,
         is_drained: catalog.drained.contains(&node),
+        program_hash: health
+            .servers
+            .get(&node)
+            .filter(|_| health.is_up(node))
+            .and_then(|it| it.status.program_hash),
         server: health.servers.get(&node).and_then(|record| record.load.clone()),
         store: health.stores.get(&node).map(|record| record.status.clone()),
         gateway: health.gateways.get(&node).copied(),
         ..NodeStatus::default()
     };
     let nodes = observed.get_topology().nodes.keys();
-    let nodes: BTreeMap<_, _> = nodes.map(|node| (*node, build_node_status(*node))).collect();
+    let mut nodes: BTreeMap<_, _> = nodes.map(|node| (*node, build_node_status(*node))).collect();
+    let states = observed.get_context(catalog).map(patches::list_standby_states);
+    for (_, standby, state) in states.unwrap_or_default() {
+        nodes.entry(standby).and_modify(|node| node.standby = Some(state));
+    }
     let voters = raft_node.list_settled_voters();
     let mut warnings = list_node_warnings(observed, recovery, &nodes, &voters);
     if let Some(context) = observed.get_context(catalog) {
@@ -248,7 +257,7 @@ fn list_node_warnings(
     if voter_count < observed.get_voter_count() {
         warnings.push(format!("only {voter_count} voting managers are in service"));
     }
-    for (node, status) in nodes {
+    for (node, status) in nodes.iter().filter(|(_, status)| status.standby.is_none()) {
         warnings.extend(recovery.evictions.describe_exclusion(*node, &observed.health));
         let server = observed.health.servers.get(node).map(|record| &record.status);
         if let Some(error) = server.filter(|s| s.is_loaded).and_then(|s| s.load_error.as_ref()) {
@@ -295,6 +304,9 @@ fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
             fault.description
         ));
     }
+    warnings.extend(
+        placement.patch.as_ref().map(|_| "a patch is in progress; see `patch status`".into()),
+    );
     warnings.extend(placement.quarantined.iter().map(|handler| format!("quarantined: {handler}")));
     let offset =
         get_serial_offset(placement.generation, placement.lineage.get_current().first_epoch);

@@ -7,6 +7,7 @@
 mod environment;
 mod machine_stop;
 pub mod membership;
+pub mod patch;
 pub mod restart;
 pub mod shutdown;
 pub mod supervisor;

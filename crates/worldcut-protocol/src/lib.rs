@@ -24,6 +24,7 @@ pub mod migration;
 pub mod names;
 pub mod node;
 pub mod origin;
+pub mod patch;
 pub mod placement;
 pub mod protocol;
 pub mod quarantine;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId};
 use crate::lineage::{HistoryId, Lineage, WorldId};
+use crate::patch::Patch;
 use crate::quarantine::HandlerId;
 use crate::topology::Topology;
 
@@ -40,6 +41,11 @@ pub struct Placement {
     pub pinned: BTreeSet<Epoch>,
     /// Handlers that must not run. See [`HandlerId::is_quarantined`].
     pub quarantined: BTreeSet<HandlerId>,
+    #[serde(default)]
+    pub patch: Option<Box<Patch>>,
+    /// The last generation whose base had everything that the generation before it did, or 0.
+    #[serde(default)]
+    pub lossless_generation: Generation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

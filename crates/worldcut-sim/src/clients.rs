@@ -61,8 +61,6 @@ struct Player {
     socket: Option<SocketId>,
     /// The history's index of each action that the session has numbered.
     actions: Vec<ActionIndex>,
-    /// How many of `actions` the session has sent.
-    sent_count: usize,
     preferred_gateway: Option<NodeId>,
     hello_delay: Option<Duration>,
     is_online: bool,
@@ -91,7 +89,6 @@ impl Clients {
                 session,
                 socket: None,
                 actions: Vec::new(),
-                sent_count: 0,
                 preferred_gateway: None,
                 hello_delay: None,
                 is_online: true,
@@ -302,10 +299,11 @@ impl Clients {
             && let Some(id) = player.socket
             && let Some(frame) = player.session.poll_frame()
         {
-            if let ClientFrame::Action(_) = frame {
+            if let ClientFrame::Action(frame) = &frame {
                 let origin = self.sockets[id.0 as usize].origin;
-                checker.history.record_send(player.actions[player.sent_count], origin);
-                player.sent_count += 1;
+                checker
+                    .history
+                    .record_send(crate::game::decode_action_index(&frame.action), origin);
             }
             self.send_frame(index, frame, cluster);
         }

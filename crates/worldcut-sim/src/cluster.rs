@@ -139,6 +139,8 @@ pub(crate) struct Cluster {
     pub topology: Arc<Topology>,
     /// True until a snapshot has completed, like the option that a new cluster directory sets.
     pub may_create_world: bool,
+    /// The servers that a patch has started from another build than the plan's.
+    pub builds: BTreeMap<NodeId, crate::game::Build>,
     /// The option with which each of these managers starts the next time, and only then.
     pub forced_voters: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// The backup from which the cluster was created.
@@ -159,6 +161,7 @@ impl Cluster {
             topology: Arc::new(plan.build_topology()),
             may_create_world: true,
             forced_voters: BTreeMap::new(),
+            builds: BTreeMap::new(),
             origin: None,
             nodes_without_origin: Vec::new(),
             removal_log: RemovalLog::default(),
@@ -177,6 +180,10 @@ impl Cluster {
             self.stop_node(node, StopMode::Crash, Time::MAX);
         }
         for &node in topology.nodes.keys() {
+            // A patch uses the names of the servers that the previous one has removed.
+            if !old_topology.nodes.contains_key(&node) && node.role == Role::Server {
+                self.slots.remove(&node);
+            }
             self.slots.entry(node).or_insert_with(|| {
                 let delay = self.random.draw_duration(Duration::from_millis(20));
                 let start_time = self.queue.get_time() + delay;

@@ -28,6 +28,8 @@ pub struct Plan {
     pub canvas_bytes: usize,
     /// Whether replicas cross borders and clients get updates. That traffic forces cuts too.
     pub has_views: bool,
+    /// The first build of the servers. Without one, they check no stored value.
+    pub build: Option<crate::game::Build>,
     /// Whether each player sends inputs, and subscribes to its assets, a topic and another player's rows.
     /// Inputs must run in order, messages arrive once, and all rows end as in the last snapshot.
     pub has_subscriptions: bool,
@@ -87,6 +89,7 @@ impl Plan {
             player_count: 4,
             canvas_bytes: 600,
             has_views: true,
+            build: None,
             has_subscriptions: false,
             credits_per_tick: 0,
             stream_delay: None,
@@ -133,6 +136,7 @@ impl Plan {
             player_count: random.choose_one(&[2, 3, 4, 6]),
             canvas_bytes: canvas_bytes.expect("the weights are positive"),
             has_views: random.draw_bool(0.3),
+            build: None,
             has_subscriptions: false,
             credits_per_tick: 0,
             stream_delay: None,

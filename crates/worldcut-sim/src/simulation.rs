@@ -173,7 +173,8 @@ impl Simulation {
         self.cluster.queue.schedule_event(self.get_time(), Event::ActionTimer);
     }
 
-    pub(crate) fn start_faults(&mut self) {
+    /// Starts the plan's random faults.
+    pub fn start_faults(&mut self) {
         self.has_faults = true;
         if !std::mem::replace(&mut self.has_fault_timer, true) {
             self.faults.handle_timer(&mut self.cluster);
@@ -516,6 +517,7 @@ impl Simulation {
         self.cluster.may_create_world = self.checker.catalog.get_newest_epoch() == 0;
         if let Message::Placement(placement) = message {
             self.start_added_managers(&placement.topology);
+            self.follow_patched_topology();
         }
         self.faults.observe_send([from, to], message, &mut self.cluster);
         Ok(())

@@ -3,6 +3,7 @@
 //! A supervisor's kill is not a fault, so the checker rejects any rollback that follows from it.
 
 mod environment;
+mod patches;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -47,11 +48,16 @@ struct State {
 impl SupervisedCluster {
     pub fn new(simulation: Simulation) -> Self {
         let machines = Vec::from_iter(simulation.cluster.topology.machines.keys().copied());
-        let (supervisors, supervisor_replies) = Default::default();
-        let state = State { simulation, supervisors, supervisor_replies, last_client: NODE_CLIENT };
-        let cluster = Self(Rc::new(RefCell::new(state)));
+        let cluster = Self::without_supervisors(simulation);
         cluster.start_machines(&machines);
         cluster
+    }
+
+    /// Returns a cluster in which a node stays down for as long as its fault lasts.
+    pub fn without_supervisors(simulation: Simulation) -> Self {
+        let (supervisors, supervisor_replies) = Default::default();
+        let state = State { simulation, supervisors, supervisor_replies, last_client: NODE_CLIENT };
+        Self(Rc::new(RefCell::new(state)))
     }
 
     pub fn use_simulation<T>(&self, operation: impl FnOnce(&mut Simulation) -> T) -> T {

@@ -50,9 +50,14 @@ pub(super) fn classify_fetch(
     let target = placement.and_then(|it| it.find_move(shard)).map(|(_, target)| target);
     let group = placement.map(|placement| placement.shards[shard.to_index()].group);
     let class = group.map(|index| repairer.get_plan().get_class(index, client));
+    let is_standby = placement.is_some_and(|it| it.find_standby_preload(client, shard).is_some());
     match client.role {
         Role::Server if owner == Some(client) => ReadClass::Awaited,
         Role::Server if target == Some(client) => ReadClass::Paced(Work::Preload),
+        Role::Server if is_standby && placement.is_some_and(|it| it.is_paused()) => {
+            ReadClass::Awaited
+        }
+        Role::Server if is_standby => ReadClass::Paced(Work::Preload),
         Role::Server => ReadClass::Failover,
         Role::Store if class == Some(CopyClass::Quorum) => ReadClass::Awaited,
         Role::Store => ReadClass::Paced(Work::RepairRead),

@@ -3,6 +3,9 @@
 //! This binary is both the test and the game. A copy of it runs the release that its file name
 //! gives, and has that name appended, so that each release is a distinct executable.
 
+#[path = "patch/live.rs"]
+mod live;
+
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -113,6 +116,34 @@ fn register_new(game: &mut Game) {
             false => context.send(get_zone(2), relay, &[Asset::All])?,
         }
         context.reply(())
+    });
+}
+
+/// Adds a step that creates a singleton, and an action that a client can repeat.
+fn register_live(game: &mut Game) {
+    register_new(game);
+    register_counter(game);
+    game.add_patch_step("bank", |context| match context.get_id() == get_zone(1) {
+        true => context.mint_currency(Currency(1), 1, 0),
+        false => Ok(()),
+    });
+}
+
+/// An action that replies with the number of its runs.
+fn register_counter(game: &mut Game) {
+    #[derive(Serialize, Deserialize, Message)]
+    #[worldcut(tag = 6, reply = u64)]
+    struct Count;
+
+    #[derive(Serialize, Deserialize, Component)]
+    #[worldcut(tag = 7)]
+    struct RunCount(u64);
+
+    game.add_component::<RunCount>();
+    game.add_action("count", |context, Count| {
+        let count = context.find::<RunCount>(())?.map_or(1, |it| it.0 + 1);
+        context.set((), RunCount(count));
+        context.reply(count)
     });
 }
 
@@ -609,6 +640,11 @@ fn main() -> ExitCode {
     match std::env::current_exe().unwrap().file_name().unwrap().to_str() {
         Some("old") => worldcut::run_cli(register_old),
         Some("new") => worldcut::run_cli(register_new),
+        Some("before") => worldcut::run_cli(|game| {
+            register_old(game);
+            register_counter(game);
+        }),
+        Some("after" | "corrected") => worldcut::run_cli(register_live),
         Some("signed") => worldcut::run_cli(register_signed),
         Some("unsigned") => worldcut::run_cli(register_unsigned),
         Some("lenient" | "strict") => worldcut::run_cli(register_levels),
@@ -650,6 +686,10 @@ fn main() -> ExitCode {
                 ),
                 build_trial("an_ignored_restore_skips_no_check", check_ignored_restore),
                 build_trial("a_refused_upgrade_keeps_the_old_format", check_refused_upgrade),
+                build_trial(
+                    "a_live_patch_closes_no_connection_and_loses_no_action",
+                    live::check_live_patch,
+                ),
                 build_trial("a_rolling_patch_replaces_every_node", check_rolling_patch),
                 build_trial(
                     "a_row_of_another_layout_is_not_repaired_or_shown",

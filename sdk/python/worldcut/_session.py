@@ -208,8 +208,10 @@ class Session:
         if len(lost) < len(missing):
             self._apply_notice(None)
         history_lost, self._history_lost = self._history_lost, False
-        # Without a rollback, these actions were only overtaken by the move, and have never started.
-        is_overtaken = self._move_generation == frame["generation"]
+        # Without a rollback, a move or a patch only overtook these actions, which never started.
+        previous = self._generation or self._move_generation
+        is_patch = frame.get("lossless", False) and previous == frame["generation"] - 1
+        is_overtaken = is_patch or self._move_generation == frame["generation"]
         self._move_generation = None
         if self._resubmit_lost or is_overtaken:
             self._unsent.extendleft(reversed(lost))

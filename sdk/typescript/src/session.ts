@@ -29,6 +29,8 @@ export interface Sync {
   /** The snapshot to which the world has gone back. `onOutcome` has named the actions. */
   restored?: number;
   revoked_seq?: number;
+  /** The generation has undone nothing of the one before it, as after a patch. */
+  lossless?: boolean;
   /** The world may lack any of the actions that were reported as durable. */
   history_lost: boolean;
 }
@@ -208,8 +210,9 @@ export class Session {
     if (lost.length < missing.length) this.#applyNotice(undefined);
     const history_lost = this.#isHistoryLost;
     this.#isHistoryLost = false;
-    // Without a rollback, these actions were only overtaken by the move, and have never started.
-    const isOvertaken = this.#moveGeneration === generation;
+    // Without a rollback, a move or a patch only overtook these actions, which never started.
+    const isPatch = frame.lossless && (this.#generation ?? this.#moveGeneration) === generation - 1;
+    const isOvertaken = isPatch || this.#moveGeneration === generation;
     this.#moveGeneration = undefined;
     if (this.resubmitLost || isOvertaken) this.#unsent.unshift(...lost);
     else for (const action of lost) action.finish({ status: "lost" });

@@ -3,10 +3,14 @@
 use std::any::type_name_of_val;
 
 use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::rows::{RowKey, tag};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::game::ZoneFunction;
-use super::{Game, MAX_VIEW_RADIUS, Zone};
+use super::{Context, Game, MAX_VIEW_RADIUS, Result, Zone};
+
+/// A patch step that fails in every tick is logged once a minute.
+const STEP_WARNING_TICKS: u64 = 1_200;
 
 pub(crate) struct System {
     pub run: ZoneFunction,
@@ -50,6 +54,39 @@ impl Game {
     ) {
         let system = System::new(name, HandlerId::compute_system_tag(name), system);
         self.push_system(format!("system:{name}"), system);
+    }
+
+    /// Registers a handler that runs once on each zone's object, to create what genesis would have
+    /// created in a world that is older than this build. Operators see it as `step:NAME`.
+    ///
+    /// It runs in the zone's first tick under a build that has it, in a new world too. If it fails it
+    /// has no effect, and runs again in the next tick. `name` identifies it in every later build.
+    ///
+    /// # Panics
+    /// If another step has `name`.
+    pub fn add_patch_step(
+        &mut self,
+        name: &str,
+        step: impl Fn(&mut Context) -> Result<()> + Send + Sync + 'static,
+    ) {
+        let name = format!("step:{name}");
+        let key = RowKey::new(tag::PATCH_STEP, xxh3_64(name.as_bytes()));
+        let run_once = move |zone: &mut Zone| {
+            let (object, tick) = (zone.get_zone_object(), zone.get_tick());
+            if zone.dispatcher.shard.table.get_row(object, key).is_none() {
+                let result = zone.run_handler(object, |context| {
+                    context.write_row(key, &tick);
+                    step(context)
+                });
+                if let Err(error) = result
+                    && tick.is_multiple_of(STEP_WARNING_TICKS)
+                {
+                    tracing::warn!(%object, %error, "a patch step keeps failing");
+                }
+            }
+        };
+        let system = System::new(&name, HandlerId::compute_system_tag(&name), run_once);
+        self.push_system(name, System { is_from_game: false, ..system });
     }
 
     /// Lets the engine split crowded zones although this game has systems.

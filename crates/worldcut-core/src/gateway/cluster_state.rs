@@ -140,6 +140,11 @@ impl ClusterState {
         self.generation
     }
 
+    /// Returns whether the generation has undone nothing of the one before it.
+    pub(super) fn is_generation_lossless(&self) -> bool {
+        self.placement.as_ref().is_some_and(|it| it.lossless_generation == self.generation)
+    }
+
     pub(super) fn get_placement_version(&self) -> u64 {
         self.get_followed_placement().map_or(0, |placement| placement.version)
     }

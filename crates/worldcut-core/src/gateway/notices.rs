@@ -45,6 +45,7 @@ impl Session {
             resume: encode_resume(resume, &cluster.list_ancestors()),
             restored: Some(snapshot),
             revoked_seq: first_seq,
+            lossless: false,
         }));
         Ok(())
     }

@@ -361,6 +361,7 @@ impl Session {
             resume: append_order(encode_resume(resume, &self.ancestors), self.moved_from),
             restored: restored.map(|it| it.snapshot),
             revoked_seq: restored.and_then(|it| it.first_seq),
+            lossless: context.cluster.is_generation_lossless(),
         }));
         let results = std::mem::take(&mut self.durable_results);
         for (seq, result) in results.into_iter().filter(|_| restored.is_none()) {

@@ -104,6 +104,8 @@ impl Fixture {
             groups: Vec::new(),
             handoff: None,
             later_handoffs: Vec::new(),
+            patch: None,
+            lossless_generation: 0,
             pinned: Default::default(),
             quarantined: Default::default(),
         }

@@ -3,17 +3,19 @@
 //!
 //! A *lazy* load from the archive fetches only the hot rows. [`super::cold_loading`] adds the rest.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_protocol::archive::{BlockError, Fetch, Selection, Tail, TailParts};
 use worldcut_protocol::defect::Defects;
-use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, ShardId};
 use worldcut_protocol::lineage::{Cause, SnapshotRef};
 use worldcut_protocol::node::{JobClass, Time};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::control::LoadFailure;
 use worldcut_protocol::protocol::storage::FetchReply;
+use worldcut_protocol::rows::RowKey;
 
 use super::cut::OwnedShard;
 use super::decoding::{DecodeQueue, DecodedStep, LoadStep};
@@ -66,12 +68,21 @@ struct Image {
     epoch: Option<Epoch>,
     /// Every block since the base was applied without its cold rows.
     is_lazy: bool,
+    /// The objects whose values have changed since the last compatibility check, if there was one.
+    unchecked_objects: Option<BTreeSet<ObjectId>>,
 }
 
 impl Image {
     fn new(shard: ShardId) -> Box<Self> {
         let (tail, tail_parts) = Default::default();
-        Box::new(Self { shard: Shard::new(shard), tail, tail_parts, epoch: None, is_lazy: false })
+        Box::new(Self {
+            shard: Shard::new(shard),
+            tail,
+            tail_parts,
+            epoch: None,
+            is_lazy: false,
+            unchecked_objects: None,
+        })
     }
 
     fn apply_blocks(
@@ -81,6 +92,10 @@ impl Image {
         for block in blocks.map_err(|error| error.to_string())? {
             if block.starts_base {
                 (self.shard, self.is_lazy) = (Shard::new(self.shard.id), block.is_hot_only);
+                self.unchecked_objects = None;
+            }
+            if let Some(objects) = &mut self.unchecked_objects {
+                objects.extend(block.list_changed_objects());
             }
             let (is_last, part) = (block.is_last, self.shard.apply_block(block));
             if let Some(tail) = part.and_then(|part| self.tail_parts.add_part(part, is_last)) {
@@ -100,16 +115,32 @@ impl Image {
         Ok(())
     }
 
-    /// Checks that `game` can read every stored value, unless its own build wrote the shard.
-    fn check_compatibility(&self, game: &Game) -> Result<(), LoadError> {
+    /// Checks that `game` can read every stored value, unless its own build wrote the shard. A world
+    /// waits for the last check of a patch's standby, so no check repeats the objects of an earlier one.
+    fn check_compatibility(&mut self, game: &Game) -> Result<(), LoadError> {
         if self.shard.find_new_build(game).is_none() {
             return Ok(());
         }
         if !self.shard.residency.is_complete() {
             return Err(LoadError::NeedsColdRows);
         }
-        let rows = self.shard.table.list_rows().map(|(object, key, row)| (object, key, &row[..]));
-        let report = CompatibilityReport::check_shard(game, rows, &self.tail.in_flight);
+        let (table, in_flight) = (&self.shard.table, &self.tail.in_flight);
+        let report = match self.unchecked_objects.replace(BTreeSet::new()) {
+            None => {
+                let rows = table.list_rows().map(|(object, key, row)| (object, key, &row[..]));
+                CompatibilityReport::check_shard(game, rows, in_flight)
+            }
+            Some(mut objects) => {
+                // The zone's object has the layouts against which the others are checked.
+                objects.insert(ObjectId::from_zone(self.shard.id));
+                let objects =
+                    objects.into_iter().filter_map(|id| Some((id, table.get_object(id)?)));
+                let rows = objects.flat_map(|(id, object)| {
+                    object.list_rows(RowKey::META).map(move |(key, row)| (id, key, &row[..]))
+                });
+                CompatibilityReport::check_shard(game, rows, in_flight)
+            }
+        };
         let failure = report.map_err(|error| error.to_string())?.describe_failure();
         failure.map_or(Ok(()), |cause| Err(LoadError::Incompatible(cause)))
     }
@@ -342,6 +373,7 @@ impl Server {
                     }
                 };
                 blockage.iter().for_each(|blockage| tracing::error!("{blockage}"));
+                self.reporter.request_status();
                 let reset = Loader::new(shard, loader.origin);
                 *loader = Loader { failure_count, retry_at, blockage, ..reset };
             }
@@ -387,15 +419,17 @@ impl Server {
             if let Some(Download { fetch, .. }) = &mut loader.download {
                 fetch.add_stores(placement.get_group(shard).list_holders());
                 // Only during a handoff's preload do snapshots complete, and so need short queues.
-                if last.is_some() || handoff.is_none() {
+                let is_following = self.run.is_standby && !self.run.is_paused;
+                if last.is_some() || handoff.is_none() && !is_following {
                     fetch.share_max_window(download_count);
                 }
             }
-            let class = if is_owned { JobClass::Urgent } else { JobClass::Background };
+            let is_awaited = is_owned || self.run.is_paused;
+            let class = if is_awaited { JobClass::Urgent } else { JobClass::Background };
             let context = (&self.game, self.config.defects);
             deadline = deadline.min(loader.poll_fetch(now, context, class, batch_count, effects));
             // A handoff's target would have to fetch the rows again after the source's last cut.
-            let needs_stream = handoff.is_none() && loader.is_partial();
+            let needs_stream = self.run.is_member && handoff.is_none() && loader.is_partial();
             self.loaders.insert(shard, loader);
             if needs_stream {
                 self.start_cold_loading(shard);
@@ -486,6 +520,7 @@ impl Server {
         let is_urgent = placement.find_move(shard).is_none_or(|(it, _)| it.is_evacuation);
         is_urgent
             && !loader.needs_cold_rows
+            && !self.run.is_standby
             && self.game.allows_lazy_loading()
             && self.config.settings.server.load_lazily
     }

@@ -27,6 +27,7 @@ mod retained_copies;
 mod rewrite;
 mod scheduler;
 mod spare_copies;
+mod standby;
 mod status;
 mod step;
 mod tick_queue;
@@ -117,6 +118,7 @@ pub struct Server {
     transport_delay: Duration,
     fatal_handler: Option<HandlerId>,
     origin_reader: Option<OriginReader>,
+    retirement_hook: Option<Box<dyn FnOnce() + Send>>,
     /// The last id given to a run, a loader, a fetch or a rewrite.
     last_id: u64,
 }
@@ -129,6 +131,10 @@ struct Run {
     is_member: bool,
     /// The leader has allowed handlers to run.
     is_running: bool,
+    /// See [`Placement::is_paused`].
+    is_paused: bool,
+    /// See [`Placement::is_standby`].
+    is_standby: bool,
     channels: Channels,
     inbox: Inbox,
     requests: RequestQueue,
@@ -175,6 +181,7 @@ impl Server {
             transport_delay: Duration::ZERO,
             fatal_handler: None,
             origin_reader: None,
+            retirement_hook: None,
             last_id: incarnation >> 1,
         }
     }
@@ -250,7 +257,7 @@ impl Server {
     }
 
     fn handle_split_order(&mut self, FencedOrder { generation, order }: &FencedOrder) {
-        if self.run.is_running
+        if self.may_run_handlers()
             && *generation == self.executor.generation
             && self.executor.owns_shard(order.zone)
             && let Some(owned) = self.shards.get_mut(&order.zone)
@@ -258,6 +265,10 @@ impl Server {
             let (game, executor) = (&*self.game, &mut self.executor);
             Dispatcher { game, shard: &mut owned.shard, executor }.apply_split_order(order);
         }
+    }
+
+    fn may_run_handlers(&self) -> bool {
+        self.run.is_running && !self.run.is_paused
     }
 
     /// A gateway's request can start the generation before its directive does.
@@ -383,6 +394,8 @@ impl Node for Server {
             deadline = deadline.min(self.poll_uploads(now, &placement, effects));
             deadline = deadline.min(self.poll_rewrite(now, &placement, effects));
             self.report_delays(now, &placement, effects);
+        } else if let Some(placement) = self.get_standby_placement() {
+            deadline = self.poll_loaders(now, &placement, effects);
         }
         if self.is_superseded() {
             effects.sends.retain(|(_, message)| !matches!(message, Message::Traffic(_)));

@@ -41,6 +41,7 @@ impl Server {
             self.start_run(&placement, membership.is_some(), spare_epoch, effects);
         }
         self.executor.quarantined.clone_from(&placement.quarantined);
+        self.follow_patch(&placement, effects);
         if self.run.is_member {
             self.fatal_handler.take_if(|handler| placement.quarantined.contains(handler));
             self.run.channels.failure_timeout = self.config.settings.failure.get_timeout();
@@ -75,11 +76,15 @@ impl Server {
         free_value(abandoned, byte_count, effects);
         // This server has missed the placement that ended their handoff.
         self.retain_given_shards(effects, |_, owned| owned.get_last_epoch() < placement.base);
+        // Within one history, the base of a rollback descends from whatever a standby has loaded.
+        let keeps_preloads = placement.is_standby(self.config.id)
+            && self.executor.lineage.get_current().id == placement.get_id().0;
         self.executor.start_generation(placement);
         self.update_owners();
 
         self.retain_loaders(effects, |_, loader| {
             is_member && loader.origin == placement.base
+                || keeps_preloads && loader.is_ready() && loader.origin <= placement.base
                 || spare_epoch.is_some_and(|epoch| loader.has_snapshot(epoch))
         });
         let (base, is_inline) = (placement.base, self.sum_journal_bytes() <= MAX_INLINE_UNDO_BYTES);
@@ -134,10 +139,12 @@ impl Server {
     /// Gives up the shards that have left, and starts loading those that are or may be this server's.
     pub(super) fn reconcile_shards(&mut self, placement: &Placement, effects: &mut Effects) {
         let (own_id, preload) = (self.config.id, self.run.preload.clone());
+        let is_standby = self.run.is_standby;
         // The snapshot from which this server would load `shard`, if it is to have it at all.
         let get_origin = |shard: ShardId| match placement.find_move(shard) {
             Some((handoff, target)) if target == own_id => Some(handoff.preload),
             _ if placement.shards[shard.to_index()].server == own_id => Some(placement.base),
+            _ if is_standby => placement.find_standby_preload(own_id, shard),
             _ => preload.as_ref().and_then(|(it, _)| it.shards.contains(&shard).then_some(it.base)),
         };
         // A source keeps its shard until the handoff ends, in case a rollback undoes the move.

@@ -72,7 +72,7 @@ pub(super) struct Scheduler {
 impl Server {
     /// Runs handlers for one step.
     pub(super) fn run_world(&mut self, now: Time) {
-        if !self.run.is_running {
+        if !self.may_run_handlers() {
             return;
         }
         self.update_pressure();
@@ -116,7 +116,7 @@ impl Server {
     /// Returns the time of the next poll that has handlers to run.
     pub(super) fn get_work_deadline(&self, now: Time) -> Time {
         let (ticker, scheduler) = (&self.run.ticker, &self.run.scheduler);
-        if !self.run.is_running {
+        if !self.may_run_handlers() {
             Time::MAX
         } else if scheduler.is_flushing || scheduler.is_pausing {
             scheduler.resume_time.max(now + FLUSH_DELAY)

@@ -24,7 +24,7 @@ impl Server {
         let is_superseded =
             |epoch: &mut Epoch| *epoch < complete && !self.loaders.values().any(Loader::is_undoing);
         if self.run.spare_epoch.take_if(is_superseded).is_some() {
-            match self.get_placement() {
+            match self.get_placement().or_else(|| self.get_standby_placement()) {
                 Some(placement) => self.reconcile_shards(&placement, effects),
                 None => self.retain_loaders(effects, |_, _| false),
             }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use worldcut_protocol::archive::{Block, BlockError, Change, HotTags, Operation, Tail};
+use worldcut_protocol::columns::Column;
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::rows::RowKey;
 
@@ -63,6 +64,12 @@ impl DecodedBlock {
         let starts_base = (block.layer.from, block.index) == (0, 0);
         let (is_last, is_hot_only) = (block.is_last, hot_tags.is_some());
         Ok(Self { starts_base, is_last, is_hot_only, changes, tail: contents.tail })
+    }
+
+    /// Lists the object of each change to a row that is not in a column.
+    pub(crate) fn list_changed_objects(&self) -> impl Iterator<Item = ObjectId> {
+        let changes = self.changes.iter().filter(|(_, key, _)| Column::from_key(*key).is_none());
+        changes.map(|(object, ..)| *object)
     }
 }
 

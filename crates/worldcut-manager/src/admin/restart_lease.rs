@@ -47,7 +47,7 @@ impl Evaluator<'_> {
         (topology.get_machine(server) == Some(holder)).then(|| self.expire_lease())
     }
 
-    fn expire_lease(&self) -> Step {
+    pub(super) fn expire_lease(&self) -> Step {
         match self.context.health.clock > *self.lease_renewal_time + LEASE_DURATION {
             true => propose_lease(None),
             false => NOT_STARTED,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::Role;
 use worldcut_protocol::node::{Effects, Time};
+use worldcut_protocol::patch::PatchStage;
 
 use super::Leader;
 use crate::catalog::{Catalog, Change, record_fork};
@@ -12,7 +13,7 @@ use crate::consensus::RaftNode;
 use crate::probation::is_on_slow_machine;
 use crate::retention::{self};
 use crate::splitter::{self};
-use crate::{Event, orders, topology_change};
+use crate::{Event, builds, orders, topology_change};
 
 /// The time between two reconciliations: the decisions that look at every node.
 const RECONCILIATION_PERIOD: Duration = Duration::from_millis(50);
@@ -29,6 +30,9 @@ impl Leader {
         raft_node: &mut RaftNode,
         effects: &mut Effects<Event>,
     ) {
+        if let Some(context) = self.observed.get_context(&raft_node.catalog) {
+            self.patches.follow_stage(context);
+        }
         let is_reconciliation_due = now >= self.next_reconciliation_time;
         if is_reconciliation_due {
             self.next_reconciliation_time = now + RECONCILIATION_PERIOD;
@@ -52,6 +56,7 @@ impl Leader {
         let changes = (is_reconciliation_due
             .then(|| self.plan_recovery(now, &raft_node.catalog))
             .flatten())
+        .or_else(|| self.plan_activation(&raft_node.catalog))
         .or_else(|| {
             let (observed, catalog) = (&self.observed, &raft_node.catalog);
             self.admin.serve_requests(
@@ -122,12 +127,21 @@ impl Leader {
             self.next_reconciliation_time = now;
             return Some(changes);
         }
+        if let Some(changes) = context.and_then(|it| self.patches.plan_reversal(it)) {
+            return Some(changes);
+        }
         let changes = self.recovery.plan_changes(&self.observed, catalog, &self.options);
         // The command repeats its choice while it runs. One that has ended must decide nothing.
         self.recovery.choice = None;
         let delay = self.recovery.get_reconciliation_delay(&self.observed.health);
         self.next_reconciliation_time = now + delay.min(RECONCILIATION_PERIOD);
         changes
+    }
+
+    /// Players wait for this step, so it does not wait for a reconciliation.
+    fn plan_activation(&self, catalog: &Catalog) -> Option<Vec<Change>> {
+        let is_allowed = self.observed.is_authoritative(catalog) && !self.recovery.is_pending();
+        self.patches.plan_activation(self.observed.get_context(catalog).filter(|_| is_allowed)?)
     }
 
     fn plan_maintenance(
@@ -141,7 +155,9 @@ impl Leader {
             return None;
         }
         self.recovery.lost_chains.send_verdict(context, effects);
-        let is_steady = context.rounds.is_fenced() && !self.recovery.is_pending();
+        let is_steady = context.rounds.is_fenced()
+            && !self.recovery.is_pending()
+            && !context.placement.is_paused();
         if is_steady {
             let orders = self.splitter.plan_orders(context).into_iter();
             effects.sends.extend(orders.map(|order| splitter::address_order(context, order)));
@@ -159,6 +175,8 @@ impl Leader {
         self.handoffs.links.reconcile(context);
         self.groups
             .plan_changes(context, &mut self.handoffs.links, effects)
+            .or_else(|| is_steady.then(|| builds::plan_type_hash(context)).flatten())
+            .or_else(|| is_steady.then(|| self.patches.plan_maintenance(context)).flatten())
             .or_else(|| is_steady.then(|| self.probations.plan_changes(context)).flatten())
             .or_else(|| is_steady.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
             .or_else(|| is_steady.then(|| orders::finish_rewrite(context)).flatten())
@@ -181,14 +199,18 @@ impl Leader {
     }
 
     fn plan_completion(&mut self, catalog: &Catalog) -> Option<Vec<Change>> {
-        let is_allowed =
-            self.observed.is_authoritative(catalog) && !self.admin.are_completions_paused;
+        // The standbys of a patch are checking the newest snapshot, which will be their base.
+        let stage = catalog.placement.as_ref().and_then(|placement| placement.get_patch_stage());
+        let is_allowed = self.observed.is_authoritative(catalog)
+            && !self.admin.are_completions_paused
+            && stage != Some(PatchStage::Checking);
         let mut info = self.observed.rounds.as_mut().filter(|_| is_allowed)?.take_audited()?;
         info.unix_time_ms = self.observed.unix_time_ms;
         let context = self.observed.get_context(catalog)?;
         let mut changes = vec![Change::Complete(info.clone())];
         changes.extend(context.rounds.plan_id_count(catalog));
         changes.extend(retention::retain_if_due(context, &info));
+        changes.extend(self.patches.plan_check(context.placement, info.id));
         changes.extend(orders::fulfill_orders(catalog, &info));
         Some(changes)
     }

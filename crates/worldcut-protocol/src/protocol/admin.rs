@@ -98,6 +98,14 @@ pub enum AdminRequest {
     /// Announces that `machine` is about to stop. Answered at once by `StopProgress`. The announcement
     /// expires if the machine keeps running and does not repeat it.
     PrepareStop { machine: MachineIndex },
+    /// Begins a [patch](crate::patch) unless that has begun, and adds a standby for each server of
+    /// `machine` that has none. They get `ports`, of which there must be enough. Answered by `Done`.
+    PreparePatch { program_hash: u64, machine: MachineIndex, ports: Vec<u16> },
+    /// Answered by `Done` once the standbys are ready and the world is pausing. The leader then
+    /// finishes the activation by itself, or sets [`crate::patch::Patch::failure`].
+    ActivatePatch { program_hash: u64 },
+    /// Answered by `Done` once the standbys of a patch that is not active are retiring.
+    AbortPatch { program_hash: u64 },
 }
 
 impl AdminRequest {
@@ -312,6 +320,9 @@ pub struct NodeStatus {
     pub is_silent: bool,
     /// An operator has drained this server, so it is given no shards.
     pub is_drained: bool,
+    /// A running server's hash of its executable and the game's parameters.
+    pub program_hash: Option<u64>,
+    pub standby: Option<crate::patch::StandbyState>,
     /// A hash of its executable, which the leader's driver fills in, like the next four fields.
     pub build: Option<u64>,
     /// See [`super::telemetry::Telemetry::routing`].

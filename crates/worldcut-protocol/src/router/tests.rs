@@ -44,6 +44,8 @@ fn build_placement(topology: &Arc<Topology>) -> Placement {
         groups: groups.collect(),
         handoff: None,
         later_handoffs: Vec::new(),
+        patch: None,
+        lossless_generation: 0,
         pinned: BTreeSet::new(),
         quarantined: BTreeSet::new(),
     }

@@ -95,6 +95,8 @@ pub mod tag {
         REPLACEMENT = FIRST_EXTENDED + 22;
         /// A fixed key.
         INPUT = FIRST_EXTENDED + 23;
+        /// In a zone object. Key: the hash of a patch step's name. Value: the tick in which it ran.
+        PATCH_STEP = FIRST_EXTENDED + 32;
     }
 
     /// Returns whether `tag` is that of a component, or of a row that this engine knows.

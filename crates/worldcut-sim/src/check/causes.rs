@@ -35,6 +35,7 @@ pub(crate) struct Causes {
     /// The newest cut when every store of a group stopped, until a later snapshot is complete.
     stopped_group_cut: Option<Epoch>,
     unused_restore_count: u32,
+    unused_activation_count: u32,
     /// The snapshots that a `RestoreSnapshotOnce` request has named. Each explains one restore.
     restore_once_ids: BTreeSet<Epoch>,
     is_recovery_expected: bool,
@@ -64,6 +65,7 @@ impl Causes {
             wiped_stores: BTreeMap::new(),
             stopped_group_cut: None,
             unused_restore_count: 0,
+            unused_activation_count: 0,
             restore_once_ids: BTreeSet::new(),
             is_recovery_expected: false,
             store_ahead_time: None,
@@ -118,6 +120,10 @@ impl Causes {
         self.unused_restore_count += 1;
     }
 
+    pub fn record_activation(&mut self) {
+        self.unused_activation_count += 1;
+    }
+
     pub fn record_restore_once(&mut self, id: Epoch) {
         if self.restore_once_ids.insert(id) {
             self.record_restore();
@@ -168,6 +174,10 @@ impl Causes {
             let has_request = self.unused_restore_count > 0;
             ensure!(has_request, RollbackCause, "generation {generation} repeats a restore");
             self.unused_restore_count -= 1;
+        } else if placement.lossless_generation == generation {
+            let has_request = self.unused_activation_count > 0;
+            ensure!(has_request, RollbackCause, "no operator activated generation {generation}");
+            self.unused_activation_count -= 1;
         } else if generation > 1
             && self.outage_duration < self.timeout / 2
             && !self.is_network_a_cause

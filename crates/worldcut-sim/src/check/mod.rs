@@ -9,6 +9,7 @@ mod features;
 mod history;
 mod last_copies;
 mod lost_files;
+mod patches;
 mod recount;
 mod replicas;
 mod splits;
@@ -77,6 +78,8 @@ pub enum Check {
     RollbackCause,
     /// P6: once the faults are repaired, everything finishes.
     Liveness,
+    /// A generation has one set of types, and the activation of a patch undoes no result.
+    Patch,
     /// The engine's own audit refused to complete a snapshot.
     CommitAudit,
     /// A node panicked, or reported that its state is inconsistent.
@@ -111,6 +114,7 @@ pub(crate) struct Checker {
     pub catalog: catalog::Catalog,
     pub causes: causes::Causes,
     pub history: history::History,
+    patches: patches::Patches,
     pub replicas: replicas::Replicas,
     pub ticks: ticks::Ticks,
     pub server_epochs: BTreeMap<NodeId, Epoch>,
@@ -133,6 +137,7 @@ impl Checker {
             catalog: Default::default(),
             causes: causes::Causes::new(&plan),
             history: history::History::new(plan.player_count),
+            patches: Default::default(),
             replicas: Default::default(),
             ticks: Default::default(),
             server_epochs: BTreeMap::new(),
@@ -152,6 +157,7 @@ impl Checker {
             AdminRequest::Once { request, .. } => self.record_request(request),
             AdminRequest::RestoreSnapshot { .. } => self.causes.record_restore(),
             AdminRequest::RestoreSnapshotOnce { id } => self.causes.record_restore_once(*id),
+            AdminRequest::ActivatePatch { .. } => self.causes.record_activation(),
             AdminRequest::FinishRecovery(choice) => {
                 self.is_data_loss_accepted = choice.accepts_data_loss;
                 self.causes.record_choice();
@@ -225,7 +231,11 @@ impl Checker {
             Message::Written(_) | Message::StoreReport(_) => {
                 self.replicas.track_corrupt_disk(from, cluster.get_disk(from))
             }
+            Message::SessionEvents(batch) if self.plan.build.is_some() => {
+                self.patches.check_events(batch, self.catalog.get_placement().map(|it| &**it))?;
+            }
             Message::ServerStatus(status) => {
+                self.patches.check_status(from, status)?;
                 self.server_epochs.insert(from, status.epoch);
                 if let Some(fault) = &status.fault {
                     return Err(Check::NodeInvariant.fail(format!("{from} reported: {fault}")));
@@ -295,6 +305,7 @@ impl Checker {
             return Ok(());
         }
         tracing::info!(?placement, "new placement");
+        self.patches.check_placement(placement)?;
         let base = placement.base;
         let is_destroyed = self.catalog.destroyed_pins.contains_key(&base);
         ensure!(

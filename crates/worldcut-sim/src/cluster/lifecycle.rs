@@ -89,8 +89,11 @@ impl Cluster {
                 build_program(Manager::open(config, disk.clone(), options)?)
             }
             Role::Server => {
-                let game =
+                let mut game =
                     game::build_game(&self.plan, Arc::clone(&system_run_count), work_clock.clone());
+                if let Some(build) = self.builds.get(&node).copied().or(self.plan.build) {
+                    build.finish_game(&mut game);
+                }
                 let (mut server, clock) = (Server::new(config, Arc::new(game)), work_clock.clone());
                 server.set_clock(Arc::new(move || clock.get_time()));
                 // The first poll is at `now`, and the servers' wall clocks differ by up to 90 ms.

@@ -4,11 +4,13 @@
 //! by itself which steps of which actions it holds. Every result lists the assets that the action
 //! moved, so the results alone predict each player's final balance.
 
+mod builds;
 mod features;
 mod handlers;
 mod subscriptions;
 mod work;
 
+pub use builds::Build;
 pub use features::Feature;
 pub(crate) use features::{CAVE_KIND, Contradiction, PendingAlarm};
 pub(crate) use handlers::build_game;
@@ -20,7 +22,8 @@ use worldcut_client::Json;
 use worldcut_core::api::{Blob, ItemId, ObjectId, ShardId};
 use worldcut_derive::{Component, Message, Stored};
 
-/// Numbers the actions of all players. Nothing is resubmitted, so each runs at most once.
+/// Numbers the actions of all players. Only those that never started are sent again, so each runs at
+/// most once.
 pub type ActionIndex = usize;
 
 pub(crate) const INITIAL_GOLD: i64 = 1_000_000;
@@ -100,6 +103,11 @@ impl Operation {
     pub(crate) fn encode_action(self, index: ActionIndex) -> Json {
         serde_json::json!({ "kind": "run", "index": index, "operation": self }).into()
     }
+}
+
+/// Returns the `index` of [`Operation::encode_action`].
+pub(crate) fn decode_action_index(json: &Json) -> ActionIndex {
+    serde_json::from_str::<Action>(json.as_str()).expect("the simulator has encoded it").index
 }
 
 /// The result of a successful action.

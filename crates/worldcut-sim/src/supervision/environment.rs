@@ -32,7 +32,9 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 /// The host of one command. Its requests to the leader have no timeout, since the simulation has one.
 #[derive(Clone)]
 pub struct SimulatedHost {
-    cluster: SupervisedCluster,
+    pub(super) cluster: SupervisedCluster,
+    /// The executable of the command.
+    pub(super) build: Option<crate::game::Build>,
     machine: Option<MachineIndex>,
     client: ClientId,
     timeout: Duration,
@@ -54,7 +56,14 @@ impl SimulatedHost {
         machine: Option<MachineIndex>,
         client: ClientId,
     ) -> Self {
-        Self { cluster, machine, client, timeout: DEFAULT_TIMEOUT, replacements: Rc::default() }
+        Self {
+            cluster,
+            build: None,
+            machine,
+            client,
+            timeout: DEFAULT_TIMEOUT,
+            replacements: Rc::default(),
+        }
     }
 
     async fn wait_for_value<T>(&self, mut find_value: impl FnMut(&mut State) -> Option<T>) -> T {
@@ -119,6 +128,7 @@ impl Environment for SimulatedHost {
         let _guard = RequestGuard(&self.cluster, id);
         match self.wait_for_value(|state| state.simulation.operator.replies.remove(&id)).await {
             AdminReply::Failed(message) => bail!(message),
+            AdminReply::Conflict(conflict) => Err(conflict.into()),
             reply => Ok(reply),
         }
     }

@@ -16,6 +16,7 @@ mod managers;
 mod origins;
 mod outages;
 mod partitions;
+mod patches;
 mod procedures;
 mod quarantines;
 mod reads;

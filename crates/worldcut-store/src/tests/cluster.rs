@@ -113,6 +113,8 @@ impl Cluster {
             groups: vec![ReplicaGroup { stores, retiring: Vec::new() }],
             handoff: None,
             later_handoffs: Vec::new(),
+            patch: None,
+            lossless_generation: 0,
             pinned: BTreeSet::new(),
         };
         let mut random = Pcg64Mcg::seed_from_u64(seed);

@@ -125,6 +125,9 @@ pub(super) enum AdminCommand {
     /// Add, restart, remove or replace a machine, without a rollback
     #[command(subcommand)]
     Machine(MachineCommand),
+    /// Move the running world to another binary of the game
+    #[command(subcommand)]
+    Patch(super::patches::PatchCommand),
     /// Repair the managers
     #[command(subcommand)]
     Manager(ManagerCommand),

@@ -58,7 +58,8 @@ pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Re
     }
     ensure!(
         has_same_types,
-        "this build changes stored types or the set of handlers, so install it with `down` and `up`"
+        "this build changes stored types or the set of handlers, so install it with `patch prepare` \
+         and `patch activate`, or with `down` and `up`"
     );
     Ok(())
 }

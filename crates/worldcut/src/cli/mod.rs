@@ -10,6 +10,7 @@ mod inspect;
 mod nodes;
 mod objects;
 mod output;
+mod patches;
 mod repair;
 mod resources;
 mod snapshots;

@@ -87,6 +87,9 @@ pub(super) async fn run_admin_command(
         }
         AdminCommand::Zone(command) => zones::run_command(admin, options, command).await,
         AdminCommand::Server(command) => run_server_command(cluster, admin, options, command).await,
+        AdminCommand::Patch(command) => {
+            super::patches::run_command(cluster, admin, options, command, build_game).await
+        }
         AdminCommand::Machine(command) => {
             run_machine_command(cluster, admin, options, command, build_game).await
         }

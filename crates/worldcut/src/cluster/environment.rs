@@ -19,8 +19,8 @@ use super::{Cluster, format_machine, is_present, read_file, remove_if_present, w
 use crate::admin::AdminClient;
 
 pub(crate) struct CommandEnvironment<'a> {
-    cluster: &'a Cluster,
-    admin: AdminClient,
+    pub(super) cluster: &'a Cluster,
+    pub(super) admin: AdminClient,
     start: Instant,
 }
 

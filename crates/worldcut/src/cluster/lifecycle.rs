@@ -181,6 +181,8 @@ impl Cluster {
 fn has_process_joined(status: &ClusterStatus, node: NodeId, pid: u32) -> bool {
     let Some(reported) = status.nodes.get(&node).filter(|it| it.is_up) else { return false };
     let incarnation = match node.role {
+        // A standby is no member, and the world does not wait for it.
+        Role::Server if reported.standby.is_some() => return true,
         Role::Server => {
             status.placement.as_ref().and_then(|it| it.members.get(&node)).map(|it| it.incarnation)
         }

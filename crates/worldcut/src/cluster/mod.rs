@@ -23,6 +23,7 @@ mod node;
 mod node_configs;
 mod operations;
 mod origin;
+mod patch;
 mod ports;
 mod recovery;
 mod replaced_secrets;

@@ -53,6 +53,15 @@ pub(super) fn get_incarnation_pid(incarnation: Incarnation) -> u32 {
     (incarnation % (1 << PID_BITS)) as u32
 }
 
+/// Has the supervisor end this process, which is that of `server`, and not restart it.
+fn retire_server(cluster: Cluster, server: NodeId) {
+    tracing::info!(node = %server, "exiting, because no patch needs this standby any more");
+    std::thread::spawn(move || {
+        cluster.stop_nodes(&[server]).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        std::process::exit(0);
+    });
+}
+
 /// The process of one node, of any role.
 #[derive(Clone)]
 pub(crate) struct NodeProcess {
@@ -158,6 +167,8 @@ impl NodeProcess {
                     server.set_origin_reader(cluster.build_origin_reader());
                 }
                 self.watch_handlers(&mut server)?;
+                let cluster = cluster.clone();
+                server.set_retirement_hook(Box::new(move || retire_server(cluster, id)));
                 run_server(server, config, credentials, hooks)?;
             }
             Role::Store => {

@@ -68,6 +68,8 @@ async fn a_restored_cluster_continues_its_own_copy_of_a_recovered_snapshot() -> 
             groups: Vec::new(),
             handoff: None,
             later_handoffs: Vec::new(),
+            patch: None,
+            lossless_generation: 0,
             pinned: BTreeSet::new(),
             quarantined: BTreeSet::new(),
         };

@@ -69,7 +69,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
 }
 
 /// Returns whether a tool with a machine's `certificate` may send `message` to `receiver`. It may
-/// do what `up`, `status`, `machine restart` and `manager recover` need on that machine.
+/// do what `up`, `status`, `machine restart`, `patch prepare` and `manager recover` need there.
 pub(super) fn may_request(
     certificate: &CertificateInfo,
     message: &Message,
@@ -97,7 +97,9 @@ pub(super) fn may_request(
         | AdminRequest::ReportHandler(HandlerReport { server, .. }) => {
             is_own_node(certificate, *server, topology)
         }
-        AdminRequest::RestartLease { machine, .. } | AdminRequest::PrepareStop { machine } => {
+        AdminRequest::RestartLease { machine, .. }
+        | AdminRequest::PrepareStop { machine }
+        | AdminRequest::PreparePatch { machine, .. } => {
             format_machine(*machine) == certificate.holder
         }
         AdminRequest::StopMachine => is_own_node(certificate, receiver, topology),

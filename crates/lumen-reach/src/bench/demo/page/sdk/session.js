@@ -165,8 +165,9 @@ export class Session {
             this.#applyNotice(undefined);
         const history_lost = this.#isHistoryLost;
         this.#isHistoryLost = false;
-        // Without a rollback, these actions were only overtaken by the move, and have never started.
-        const isOvertaken = this.#moveGeneration === generation;
+        // Without a rollback, a move or a patch only overtook these actions, which never started.
+        const isPatch = frame.lossless && (this.#generation ?? this.#moveGeneration) === generation - 1;
+        const isOvertaken = isPatch || this.#moveGeneration === generation;
         this.#moveGeneration = undefined;
         if (this.resubmitLost || isOvertaken)
             this.#unsent.unshift(...lost);

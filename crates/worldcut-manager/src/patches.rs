@@ -1,0 +1,295 @@
+//! Takes a [`Patch`] through its stages. [`super::admin`] begins, activates and aborts it.
+//!
+//! ```text
+//! Preparing ─▶ Pausing ─▶ Checking ─▶ Starting ─▶ Retiring
+//!     ▲──────────┴───────────┴───────────┘
+//! ```
+//!
+//! The stage is in the placement, so a new leader, a cold start and a catalog reconstruction all
+//! continue it. Only the entries into and out of `Starting` change the build, each for all shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use worldcut_protocol::ids::{Epoch, NodeId};
+use worldcut_protocol::patch::{PATCH_ACTIVATED, Patch, PatchStage, StandbyState};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::control::LoadFailure;
+use worldcut_protocol::topology::Topology;
+
+use super::catalog::{Change, KeptSnapshot, RetentionReason, edit_placement};
+use super::failover::{Targets, assign_lost_shards};
+use super::generations::{MemberPlan, advance_generation, start_generation};
+use super::observations::LeaderContext;
+
+/// The shortest time between two changes of [`Patch::preload`]. Each is a new placement for every node.
+const FOLLOW_PERIOD: Duration = Duration::from_secs(5);
+
+// These are multiples of the failure timeout.
+/// The longest that the old build stays paused under one leader.
+const PAUSE_TIMEOUTS: u32 = 2;
+/// The time that the new build has for its first snapshot.
+const START_TIMEOUTS: u32 = 5;
+/// The time that standbys have to exit.
+const RETIREMENT_TIMEOUTS: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Patches {
+    /// The stage at the last call of [`Self::follow_stage`].
+    stage: Option<PatchStage>,
+    /// When this leader first saw that stage, or a pause. `Checking` continues the time of `Pausing`.
+    start_time: Duration,
+    /// When `preload` last changed.
+    follow_time: Duration,
+    /// While `Pausing`, the first epoch that is cut after every owner has paused.
+    pub final_epoch: Option<Epoch>,
+}
+
+impl Patches {
+    /// Must see every committed stage.
+    pub(super) fn follow_stage(&mut self, context: LeaderContext) {
+        let LeaderContext { placement, health, rounds, .. } = context;
+        let stage = placement.get_patch_stage();
+        let previous = std::mem::replace(&mut self.stage, stage);
+        if previous != stage && stage != Some(PatchStage::Checking) || previous.is_none() {
+            self.start_time = health.clock;
+        }
+        self.final_epoch.take_if(|_| stage != Some(PatchStage::Pausing));
+        let has_paused = |owner: &NodeId| {
+            let status = health.get_member_status(placement, *owner);
+            status.is_some_and(|status| status.placement_version == placement.version)
+        };
+        if stage == Some(PatchStage::Pausing)
+            && self.final_epoch.is_none()
+            && rounds.is_cut_known
+            && rounds.get_owners(Epoch::MAX).iter().all(has_paused)
+        {
+            self.final_epoch = Some(rounds.cut + 1);
+        }
+    }
+
+    /// Returns the change that accompanies the completion of snapshot `epoch`, if it is the final one.
+    pub(super) fn plan_check(&self, placement: &Placement, epoch: Epoch) -> Option<Change> {
+        self.final_epoch.filter(|final_epoch| epoch >= *final_epoch)?;
+        Some(edit_patch(placement, |it| (it.stage, it.preload) = (PatchStage::Checking, epoch)))
+    }
+
+    /// Ends a pause, on the new build or on the old one. No member is lost.
+    pub(super) fn plan_activation(&self, context: LeaderContext) -> Option<Vec<Change>> {
+        let LeaderContext { catalog, placement, health, rounds, .. } = context;
+        let patch = placement.patch.as_ref().filter(|_| placement.is_paused())?;
+        let mut is_ready = patch.stage == PatchStage::Checking;
+        for (server, standby, state) in list_standby_states(context) {
+            match state {
+                StandbyState::Refused(cause) => return Some(resume_world(placement, cause)),
+                _ if !rounds.is_essential(server) => {}
+                StandbyState::Ready => {}
+                StandbyState::Loading { .. } => is_ready = false,
+                StandbyState::Down if !health.is_lost(standby) => is_ready = false,
+                StandbyState::Down | StandbyState::OtherBuild => {
+                    return Some(resume_world(placement, format!("{standby} has stopped")));
+                }
+            }
+        }
+        let max_pause = health.timeout * PAUSE_TIMEOUTS;
+        if !is_ready || !rounds.is_fenced() || catalog.newest.id != patch.preload {
+            let cause = || format!("the final snapshot was not checked within {max_pause:?}");
+            return (health.clock > self.start_time + max_pause)
+                .then(|| resume_world(placement, cause()));
+        }
+        let stage = PatchStage::Starting { old_type_hash: catalog.type_hash };
+        let (mut next, mut changes) = swap_servers(context, stage)?;
+        next.lossless_generation = next.generation;
+        let mut info = catalog.find_snapshot(patch.preload)?.clone();
+        info.name.get_or_insert_with(|| format!("before-patch-{}", next.generation));
+        changes.push(Change::Keep(KeptSnapshot { info, retention: RetentionReason::Manual }));
+        changes.extend(start_swapped_generation(context, next, PATCH_ACTIVATED.into()));
+        Some(changes)
+    }
+
+    /// Returns the world to the old build, if the new one has completed no snapshot in time.
+    pub(super) fn plan_reversal(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+        let LeaderContext { catalog, placement, health, rounds, .. } = context;
+        let patch = placement.patch.as_ref().filter(|patch| is_starting(patch))?;
+        // Until then, the stores may have a durable snapshot of the new build that the catalog lacks.
+        if !rounds.is_cut_known {
+            self.start_time = health.clock;
+        }
+        let timeout = health.timeout * START_TIMEOUTS;
+        if catalog.newest.id > patch.preload || health.clock <= self.start_time + timeout {
+            return None;
+        }
+        let states = list_standby_states(context).into_iter();
+        if 2 * states.filter(|(.., it)| *it == StandbyState::Ready).count() <= patch.standbys.len()
+        {
+            return None;
+        }
+        let (mut next, mut changes) = swap_servers(context, PatchStage::Preparing)?;
+        let mut cause = format!("the new build completed no snapshot within {timeout:?}");
+        let last = catalog.rollbacks.back().filter(|last| last.cause != PATCH_ACTIVATED);
+        cause.extend(last.map(|last| format!(" ({})", last.cause)));
+        next.patch.iter_mut().for_each(|patch| patch.failure = Some(cause.clone()));
+        changes.push(Change::SetFault(None));
+        changes.extend(start_swapped_generation(context, next, cause));
+        Some(changes)
+    }
+
+    /// Plans the steps for which no player waits.
+    pub(super) fn plan_maintenance(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+        let LeaderContext { catalog, placement, health, .. } = context;
+        let patch = placement.patch.as_ref()?;
+        // `machine remove` takes both servers of a pair.
+        let is_present = |server: &NodeId| placement.topology.nodes.contains_key(server);
+        if !patch.standbys.values().all(is_present) {
+            return Some(vec![edit_patch(placement, |it| {
+                it.standbys.retain(|_, it| is_present(it))
+            })]);
+        }
+        let has_newer_snapshot = catalog.newest.id > patch.preload;
+        match patch.stage {
+            PatchStage::Preparing
+                if has_newer_snapshot && health.clock >= self.follow_time + FOLLOW_PERIOD =>
+            {
+                // A new `preload` would restart every unfinished or refused load.
+                let is_unfinished = |state: &StandbyState| {
+                    matches!(state, StandbyState::Loading { .. } | StandbyState::Refused(_))
+                };
+                if list_standby_states(context).iter().any(|(.., state)| is_unfinished(state)) {
+                    return None;
+                }
+                self.follow_time = health.clock;
+                Some(vec![advance_preload(context)])
+            }
+            PatchStage::Starting { .. } if has_newer_snapshot => {
+                tracing::info!("the patch is active, since snapshot {}", catalog.newest.id);
+                Some(vec![edit_patch(placement, |patch| patch.stage = PatchStage::Retiring)])
+            }
+            PatchStage::Retiring
+                if patch.standbys.values().all(|standby| health.is_lost(*standby))
+                    || health.clock > self.start_time + health.timeout * RETIREMENT_TIMEOUTS =>
+            {
+                Some(remove_standbys(context))
+            }
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn is_starting(patch: &Patch) -> bool {
+    matches!(patch.stage, PatchStage::Starting { .. })
+}
+
+pub(super) fn edit_patch(placement: &Placement, edit: impl FnOnce(&mut Patch)) -> Change {
+    edit_placement(placement, |next| edit(next.patch.as_mut().expect("a patch is in progress")))
+}
+
+pub(super) fn advance_preload(context: LeaderContext) -> Change {
+    edit_patch(context.placement, |patch| patch.preload = context.catalog.newest.id)
+}
+
+/// Adapts the patch of `next`, which starts a generation for `cause`. That ends any pause.
+pub(super) fn follow_generation(next: &mut Placement, cause: &str) {
+    let (is_paused, base) = (next.is_paused(), next.base);
+    let Some(patch) = next.patch.as_mut() else { return };
+    if is_paused {
+        patch.stage = PatchStage::Preparing;
+        patch.failure = Some(format!("the world rolled back: {cause}"));
+    } else if is_starting(patch) && base > patch.preload {
+        patch.stage = PatchStage::Retiring;
+    }
+    patch.preload = base;
+}
+
+/// Lists each server that has a standby, that standby, and its state.
+pub(super) fn list_standby_states(context: LeaderContext) -> Vec<(NodeId, NodeId, StandbyState)> {
+    let LeaderContext { placement, health, .. } = context;
+    let Some(patch) = &placement.patch else { return Vec::new() };
+    let mut shard_counts = BTreeMap::<NodeId, usize>::new();
+    placement.shards.iter().for_each(|shard| *shard_counts.entry(shard.server).or_default() += 1);
+    let find_state = |server: NodeId, standby: NodeId| {
+        let Some(record) = health.servers.get(&standby).filter(|_| health.is_up(standby)) else {
+            return StandbyState::Down;
+        };
+        let status = &record.status;
+        let has_build = match patch.stage {
+            PatchStage::Starting { old_type_hash } => status.type_hash == old_type_hash,
+            _ => status.program_hash == Some(patch.program_hash),
+        };
+        if !has_build {
+            return StandbyState::OtherBuild;
+        }
+        // An earlier status is about an earlier `preload`.
+        let is_current = status.placement_version == placement.version;
+        if is_current
+            && let Some(error @ LoadFailure::IncompatibleBuild { .. }) = &status.load_error
+        {
+            return StandbyState::Refused(error.to_string());
+        }
+        let shards = status.preloaded_shards.iter();
+        let loaded_count =
+            shards.filter(|it| placement.shards[it.to_index()].server == server).count();
+        let shard_count = shard_counts.get(&server).copied().unwrap_or(0);
+        match is_current && loaded_count == shard_count {
+            true => StandbyState::Ready,
+            false => StandbyState::Loading { loaded_count, shard_count },
+        }
+    };
+    placement.list_standbys().map(|(it, standby)| (it, standby, find_state(it, standby))).collect()
+}
+
+fn resume_world(placement: &Placement, failure: String) -> Vec<Change> {
+    tracing::warn!("the patch is not activated, and the old build resumes: {failure}");
+    vec![edit_patch(placement, |it| {
+        (it.stage, it.failure) = (PatchStage::Preparing, Some(failure))
+    })]
+}
+
+/// Returns the next generation's placement, in which servers and standbys have changed roles, and the
+/// changes that make the catalog follow that. Returns `None` if the standbys cannot hold the world.
+fn swap_servers(context: LeaderContext, stage: PatchStage) -> Option<(Placement, Vec<Change>)> {
+    let LeaderContext { catalog, placement, health, .. } = context;
+    let states = list_standby_states(context).into_iter();
+    let joining =
+        states.filter(|(.., it)| matches!(it, StandbyState::Ready | StandbyState::Loading { .. }));
+    let joining = BTreeSet::from_iter(joining.map(|(_, standby, _)| standby));
+    let mut changes = vec![Change::SetTypeHash(health.servers[joining.first()?].status.type_hash)];
+    let member_plan = MemberPlan { joining: joining.clone(), ..MemberPlan::default() };
+    let mut next = advance_generation(context, &member_plan);
+    let patch = next.patch.as_mut()?;
+    for shard in &mut next.shards {
+        shard.server = patch.standbys.get(&shard.server).copied().unwrap_or(shard.server);
+    }
+    patch.standbys = placement.list_standbys().map(|(server, standby)| (standby, server)).collect();
+    (patch.stage, patch.preload) = (stage, next.base);
+    assign_lost_shards(&mut next, &joining, &Targets::new(), &BTreeSet::new(), catalog, health)
+        .ok()?;
+    for (server, standby) in placement.list_standbys() {
+        let is_drained = catalog.drained.contains(&server);
+        if is_drained != catalog.drained.contains(&standby) {
+            changes.push(Change::SetDrained { server: standby, is_drained });
+        }
+    }
+    Some((next, changes))
+}
+
+fn start_swapped_generation(context: LeaderContext, next: Placement, cause: String) -> Vec<Change> {
+    start_generation(context.catalog, context.unix_time_ms, next, &MemberPlan::default(), cause)
+}
+
+/// Ends the patch. The standbys' names count as removed, and only a later patch uses them again.
+fn remove_standbys(LeaderContext { catalog, placement, .. }: LeaderContext) -> Vec<Change> {
+    let mut removed =
+        Topology { machines: BTreeMap::new(), ..Topology::clone(&placement.topology) };
+    removed.nodes.retain(|node, _| placement.is_standby(*node));
+    let remove = |it: &Arc<Topology>| Arc::new(Topology::clone(it).difference(&removed));
+    let drained = removed.nodes.keys().filter(|server| catalog.drained.contains(server));
+    let mut changes =
+        Vec::from_iter(drained.map(|&server| Change::SetDrained { server, is_drained: false }));
+    changes.extend([
+        Change::SetTargetTopology(catalog.target_topology.as_ref().map(remove)),
+        edit_placement(placement, |it| (it.topology, it.patch) = (remove(&it.topology), None)),
+    ]);
+    changes.push(Change::RecordRemoval(Arc::new(removed)));
+    changes
+}

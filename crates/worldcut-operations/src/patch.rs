@@ -1,0 +1,208 @@
+//! `patch prepare`, `patch activate` and `patch abort`. A repeat continues an interrupted one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::names::join_names;
+use worldcut_protocol::patch::{PatchStage, StandbyState};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState, ClusterStatus, Conflict};
+use worldcut_protocol::topology::MachineIndex;
+
+use crate::Environment;
+use crate::environment::{create_snapshot, list_machine_nodes};
+
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// How long a started standby has to report its build to the leader.
+const START_TIMEOUT: Duration = Duration::from_mins(2);
+
+/// The further effects of `patch prepare`, on the host of the machines that it prepares.
+#[expect(async_fn_in_trait, reason = "the simulator's futures are not `Send`")]
+pub trait PatchEnvironment: Environment {
+    /// Returns `count` ports that are unused on the host of `machine`.
+    fn allocate_ports(&self, machine: MachineIndex, count: usize) -> Result<Vec<u16>>;
+
+    /// Starts the stopped `standbys` from this command's executable, which their restarts use too.
+    async fn start_standbys(&self, standbys: &[NodeId]) -> Result<()>;
+
+    /// Fails if a started standby has exited with an error.
+    fn check_standbys(&self) -> Result<()>;
+
+    /// Shows the operator how many of the standbys' shards are loaded.
+    fn report_progress(&self, loaded_count: usize, shard_count: usize);
+}
+
+/// The new build cannot read the world. The text names the type.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Incompatibility(String);
+
+/// Returns whether every shard's server has `program_hash`, and no patch can change that.
+pub fn is_program_active(status: &ClusterStatus, program_hash: u64) -> bool {
+    status.placement.as_ref().is_some_and(|placement| {
+        let mut owners = placement.shards.iter().map(|shard| status.nodes.get(&shard.server));
+        placement.get_patch_stage().is_none_or(|stage| stage == PatchStage::Retiring)
+            && owners.all(|owner| owner.is_some_and(|it| it.program_hash == Some(program_hash)))
+    })
+}
+
+/// Returns the status once no activation or retirement is in progress, and every owner has reported.
+/// It leaves the directory with that status's topology.
+async fn wait_until_settled(
+    environment: &impl Environment,
+) -> Result<(ClusterStatus, Arc<Placement>)> {
+    loop {
+        let status = environment.get_status().await?;
+        if let ClusterState::Blocked { reason, .. } = &status.state {
+            bail!("the cluster is blocked: {reason}");
+        }
+        if let Some(placement) = status.placement.clone()
+            && placement.get_patch_stage().is_none_or(|stage| stage == PatchStage::Preparing)
+            && status.state == ClusterState::Running
+        {
+            environment.refresh_topology().await?;
+            return Ok((status, placement));
+        }
+        environment.sleep(POLL_PERIOD).await;
+    }
+}
+
+/// Starts a standby with the build `program_hash` for each server of `machines`, and waits until they
+/// have checked their shards. Returns false if that build is active already.
+///
+/// # Errors
+/// With an [`Incompatibility`] if the build cannot read a shard. The standbys then remain.
+pub async fn prepare_patch(
+    environment: &impl PatchEnvironment,
+    program_hash: u64,
+    machines: &[MachineIndex],
+) -> Result<bool> {
+    if is_program_active(&wait_until_settled(environment).await?.0, program_hash) {
+        return Ok(false);
+    }
+    for &machine in machines {
+        add_standbys(environment, program_hash, machine).await?;
+    }
+    let (status, placement) = wait_until_settled(environment).await?;
+    let is_selected =
+        |it: &NodeId| placement.topology.get_machine(*it).is_some_and(|it| machines.contains(&it));
+    let standbys = Vec::from_iter(placement.list_standbys().map(|it| it.1).filter(is_selected));
+    // A supervisor starts a new node from the executable of its neighbors.
+    let mut outdated = standbys.clone();
+    outdated.retain(|it| status.nodes.get(it).and_then(|it| it.program_hash) != Some(program_hash));
+    environment.stop_local_nodes(&placement.topology, &outdated).await?;
+    environment.start_standbys(&outdated).await?;
+    wait_for_standbys(environment, program_hash, &standbys).await.map(|()| true)
+}
+
+async fn add_standbys(
+    environment: &impl PatchEnvironment,
+    program_hash: u64,
+    machine: MachineIndex,
+) -> Result<()> {
+    loop {
+        let nodes = list_machine_nodes(&environment.refresh_topology().await?.topology, machine)?;
+        let server_count = nodes.iter().filter(|node| node.role == Role::Server).count();
+        let ports = environment.allocate_ports(machine, server_count)?;
+        let request = AdminRequest::PreparePatch { program_hash, machine, ports };
+        match environment.send_request(request).await {
+            Err(error) if error.is::<Conflict>() => environment.sleep(POLL_PERIOD).await,
+            result => return result.map(drop),
+        }
+    }
+}
+
+async fn wait_for_standbys(
+    environment: &impl PatchEnvironment,
+    program_hash: u64,
+    standbys: &[NodeId],
+) -> Result<()> {
+    let mut running_time = environment.get_time();
+    loop {
+        environment.check_standbys()?;
+        let status = environment.get_status().await?;
+        let patch = status.placement.as_ref().and_then(|placement| placement.patch.as_ref());
+        if patch
+            .is_none_or(|it| it.program_hash != program_hash || it.stage != PatchStage::Preparing)
+        {
+            let status = wait_until_settled(environment).await?.0;
+            ensure!(
+                is_program_active(&status, program_hash),
+                "another command has aborted or tried to activate the patch"
+            );
+            return Ok(());
+        }
+        let (mut stopped, mut loading_counts) = (Vec::new(), Vec::new());
+        for standby in standbys {
+            match status.nodes.get(standby).and_then(|node| node.standby.clone()) {
+                Some(StandbyState::Refused(cause)) => return Err(Incompatibility(cause).into()),
+                Some(StandbyState::Down | StandbyState::OtherBuild) => stopped.push(standby),
+                Some(StandbyState::Loading { loaded_count, shard_count }) => {
+                    loading_counts.push((loaded_count, shard_count));
+                }
+                Some(StandbyState::Ready) | None => {}
+            }
+        }
+        if stopped.is_empty() && loading_counts.is_empty() {
+            return Ok(());
+        } else if stopped.is_empty() {
+            running_time = environment.get_time();
+        }
+        ensure!(
+            environment.get_time() < running_time + START_TIMEOUT,
+            "{} did not report the new build in {START_TIMEOUT:?}; can the supervisor read this executable?",
+            join_names(stopped)
+        );
+        let (loaded_counts, shard_counts): (Vec<_>, Vec<_>) = loading_counts.into_iter().unzip();
+        environment.report_progress(loaded_counts.iter().sum(), shard_counts.iter().sum());
+        environment.sleep(POLL_PERIOD).await;
+    }
+}
+
+/// Moves the world to the prepared build, and waits until the old servers have left. If no patch is in
+/// progress, it succeeds only if `own_program_hash` is active.
+///
+/// # Errors
+/// If the old build has resumed. The patch then stays prepared.
+pub async fn activate_patch(environment: &impl Environment, own_program_hash: u64) -> Result<()> {
+    let (status, placement) = wait_until_settled(environment).await?;
+    let Some(program_hash) = placement.patch.as_ref().map(|patch| patch.program_hash) else {
+        ensure!(
+            is_program_active(&status, own_program_hash),
+            "no patch is prepared; run `patch prepare` with the new binary"
+        );
+        return Ok(());
+    };
+    // With a long interval between snapshots, the pause would have to save all play since the last.
+    create_snapshot(environment).await?;
+    let context = "the patch is not active, and the old build runs";
+    environment
+        .send_request(AdminRequest::ActivatePatch { program_hash })
+        .await
+        .context(context)?;
+    let (status, placement) = wait_until_settled(environment).await?;
+    let failure = placement.patch.as_ref().and_then(|patch| patch.failure.as_deref());
+    ensure!(
+        is_program_active(&status, program_hash),
+        "{context}: {}",
+        failure.unwrap_or("another command has aborted the patch, or has started other binaries")
+    );
+    Ok(())
+}
+
+/// Removes the standbys of a patch that is not active. Returns false if none was in progress.
+pub async fn abort_patch(environment: &impl Environment) -> Result<bool> {
+    let placement = environment.refresh_topology().await?;
+    let Some(program_hash) = placement.patch.as_ref().map(|patch| patch.program_hash) else {
+        return Ok(false);
+    };
+    environment.send_request(AdminRequest::AbortPatch { program_hash }).await?;
+    let (status, _) = wait_until_settled(environment).await?;
+    ensure!(
+        !is_program_active(&status, program_hash),
+        "the patch is active already; to undo it, prepare and activate the old binary"
+    );
+    Ok(true)
+}

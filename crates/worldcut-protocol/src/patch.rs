@@ -1,0 +1,92 @@
+//! A live patch, which moves the whole world to another build at one cut.
+//!
+//! Each server gets a *standby*: a second server on its machine, which is no member and so exchanges
+//! no game message. It loads the shards of its server. One new generation then makes all standbys the
+//! members, and the old servers their standbys.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Epoch, NodeId, Role, ShardId};
+use crate::placement::Placement;
+
+/// The cause of the generation that activates a patch.
+pub const PATCH_ACTIVATED: &str = "an operator activated a patch";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Patch {
+    /// The program hash of the new build.
+    pub program_hash: u64,
+    /// The standby of each server that has one.
+    pub standbys: BTreeMap<NodeId, NodeId>,
+    /// The snapshot that the standbys load. It is pinned.
+    pub preload: Epoch,
+    pub stage: PatchStage,
+    /// Why the last activation ended in [`PatchStage::Preparing`].
+    pub failure: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PatchStage {
+    /// The old build runs, and [`Patch::preload`] follows its snapshots.
+    Preparing,
+    /// The old build runs no handler. The leader cuts once every owner has confirmed that.
+    Pausing,
+    /// [`Patch::preload`] has everything that the old build has done, and the standbys check it.
+    Checking,
+    /// The new build runs. Until it has completed a snapshot, the world can return to the standbys,
+    /// which have the old build.
+    Starting { old_type_hash: Option<u64> },
+    /// The patch is active or aborted, and the standbys exit.
+    Retiring,
+}
+
+/// What the leader knows of a standby.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StandbyState {
+    Down,
+    /// Its process does not have the build that the standbys need.
+    OtherBuild,
+    Loading {
+        loaded_count: usize,
+        shard_count: usize,
+    },
+    /// It has checked each of its server's shards at [`Patch::preload`].
+    Ready,
+    /// Its build cannot read a stored value. The text names the type.
+    Refused(String),
+}
+
+impl Placement {
+    pub fn is_standby(&self, server: NodeId) -> bool {
+        self.list_standbys().any(|(_, standby)| standby == server)
+    }
+
+    /// Lists the topology's servers that are no standbys.
+    pub fn list_active_servers(&self) -> impl Iterator<Item = NodeId> {
+        let standbys = BTreeSet::from_iter(self.list_standbys().map(|(_, standby)| standby));
+        self.topology.list_nodes(Role::Server).filter(move |server| !standbys.contains(server))
+    }
+
+    /// Lists each server that has a standby, with that standby.
+    pub fn list_standbys(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.patch.iter().flat_map(|it| &it.standbys).map(|(server, standby)| (*server, *standby))
+    }
+
+    pub fn get_patch_stage(&self) -> Option<PatchStage> {
+        self.patch.as_ref().map(|patch| patch.stage)
+    }
+
+    /// Returns whether servers must run no handler, because a patch is being activated.
+    pub fn is_paused(&self) -> bool {
+        matches!(self.get_patch_stage(), Some(PatchStage::Pausing | PatchStage::Checking))
+    }
+
+    /// Returns the snapshot at which `standby` has to hold `shard`, if it is the standby of its owner.
+    pub fn find_standby_preload(&self, standby: NodeId, shard: ShardId) -> Option<Epoch> {
+        let patch = self.patch.as_ref().filter(|patch| patch.stage != PatchStage::Retiring)?;
+        let owner = self.shards.get(shard.to_index())?.server;
+        (patch.standbys.get(&owner) == Some(&standby)).then_some(patch.preload)
+    }
+}
