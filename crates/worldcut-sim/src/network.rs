@@ -81,6 +81,8 @@ pub(crate) struct Network {
     congestions: Vec<(Congestion, Time)>,
     /// When the last retransmission on each link succeeds.
     retransmission_times: BTreeMap<Link, Time>,
+    /// If present, links keep their order as TCP does, and this has the last arrival on each.
+    last_arrivals: Option<BTreeMap<Link, Time>>,
 }
 
 impl Network {
@@ -90,7 +92,12 @@ impl Network {
             outages: Vec::new(),
             congestions: Vec::new(),
             retransmission_times: BTreeMap::new(),
+            last_arrivals: None,
         }
+    }
+
+    pub fn enable_fifo_links(&mut self) {
+        self.last_arrivals = Some(BTreeMap::new());
     }
 
     pub fn start_outage(&mut self, outage: Outage, end_time: Time) {
@@ -126,7 +133,11 @@ impl Network {
             arrival += congestion.delay;
         }
         let is_lost = random.draw_bool(self.profile.loss_probability);
-        (!is_lost).then(|| arrival + self.profile.latency.draw_delay(random))
+        let arrival = (!is_lost).then(|| arrival + self.profile.latency.draw_delay(random))?;
+        let Some(last_arrivals) = &mut self.last_arrivals else { return Some(arrival) };
+        let last_arrival = last_arrivals.entry(link).or_default();
+        *last_arrival = arrival.max(*last_arrival);
+        Some(*last_arrival)
     }
 
     /// The same within a host, where only outages apply.

@@ -82,7 +82,8 @@ pub struct ScaleOptions {
     /// The mean delay between two machines.
     #[arg(long, default_value_t = 1.0)]
     pub link_delay_ms: f64,
-    /// The share of the packets whose delay is up to ten times as long.
+    /// The share of the packets whose delay is up to ten times as long. Later ones on their link
+    /// wait for them.
     #[arg(long, default_value_t = 0.0)]
     pub slow_packet_fraction: f64,
     /// The mean time of a job, such as an `fsync`.
@@ -124,6 +125,9 @@ struct ScaleRun {
 impl ScaleRun {
     fn new(options: &ScaleOptions) -> Self {
         let mut cluster = Cluster::new(Arc::new(build_plan(options)));
+        if options.slow_packet_fraction > 0.0 {
+            cluster.network.enable_fifo_links();
+        }
         let (topology, mut random) = (cluster.topology.clone(), Random::new(1, Stream::Plan));
         let mut core_counts = vec![options.cores; topology.machines.len()];
         let start_period = Duration::from_millis(options.start_period_ms);
