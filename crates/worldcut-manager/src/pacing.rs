@@ -2,7 +2,8 @@
 //!
 //! The measure of saturation is the queue delay on the way to the median server and back. Unlike the
 //! duration of a whole round, it does not grow with distance, a slow disk, a lost message or a
-//! straggler, which fewer snapshots would not help.
+//! straggler, which fewer snapshots would not help. Nor would they help against a constant delay, so
+//! one that lasts becomes part of the [`Baseline`] (`journal/decisions/round-latency.md`).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -19,13 +20,72 @@ const QUEUE_DELAYS_PER_INTERVAL: u32 = 3;
 /// A longer interval would save little more.
 const MAX_INTERVAL: Duration = Duration::from_millis(300);
 
+/// The baseline rises to the lowest round trip of a window of this length.
+const MIN_BASELINE_WINDOW: Duration = Duration::from_secs(10);
+/// Each rise that brings saturation back doubles the window, up to this length.
+const MAX_BASELINE_WINDOW: Duration = Duration::from_secs(320);
+/// A smaller difference between two round trips is noise.
+const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(2);
+
+/// The round trip without queue delay: a windowed minimum.
+///
+/// Lasting saturation raises that minimum too. So each rise is a trial for one window: if the shorter
+/// interval makes the round trip grow again, the delay was a queue, and the old value returns.
+struct Baseline {
+    round_trip: Duration,
+    /// The value before the rise that is on trial.
+    previous_round_trip: Option<Duration>,
+    window_length: Duration,
+    window_start: Time,
+    window_minimum: Duration,
+}
+
+impl Baseline {
+    fn new(now: Time, round_trip: Duration) -> Self {
+        Self {
+            round_trip,
+            previous_round_trip: None,
+            window_length: MIN_BASELINE_WINDOW,
+            window_start: now,
+            window_minimum: round_trip,
+        }
+    }
+
+    /// Returns the part of `round_trip` that is queue delay.
+    fn measure_queue_delay(&mut self, now: Time, round_trip: Duration) -> Duration {
+        self.round_trip = self.round_trip.min(round_trip);
+        self.window_minimum = self.window_minimum.min(round_trip);
+        let delay = round_trip - self.round_trip;
+        if let Some(previous) = self.previous_round_trip {
+            if delay > ROUND_TRIP_TOLERANCE.max(self.round_trip.saturating_sub(previous) / 2) {
+                self.round_trip = self.round_trip.min(previous);
+                self.window_length = MAX_BASELINE_WINDOW.min(2 * self.window_length);
+                self.start_window(now, None);
+            } else if now >= self.window_start + MIN_BASELINE_WINDOW {
+                self.window_length = MIN_BASELINE_WINDOW;
+                self.start_window(now, None);
+            }
+        } else if delay <= ROUND_TRIP_TOLERANCE {
+            self.start_window(now, None);
+        } else if now >= self.window_start + self.window_length {
+            let previous = std::mem::replace(&mut self.round_trip, self.window_minimum);
+            self.start_window(now, Some(previous));
+        }
+        round_trip - self.round_trip
+    }
+
+    fn start_window(&mut self, now: Time, previous_round_trip: Option<Duration>) {
+        self.previous_round_trip = previous_round_trip;
+        (self.window_start, self.window_minimum) = (now, Duration::MAX);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Pacer {
     /// Oldest first, each with the time of its cut.
     round_trips: VecDeque<(Time, Duration)>,
     queue_delay: Duration,
-    /// The round trip without queue delay.
-    min_round_trip: Option<Duration>,
+    baseline: Option<Baseline>,
     /// See [`worldcut_protocol::router::compute_cut_interval`].
     host_intervals: BTreeMap<NodeId, Duration>,
     max_host_interval: Duration,
@@ -50,8 +110,8 @@ impl Pacer {
             self.round_trips.pop_front();
         }
         let recent = self.round_trips.iter().map(|sample| sample.1).fold(round_trip, Duration::min);
-        let min_round_trip = recent.min(self.min_round_trip.unwrap_or(recent));
-        (self.min_round_trip, self.queue_delay) = (Some(min_round_trip), recent - min_round_trip);
+        let baseline = self.baseline.get_or_insert_with(|| Baseline::new(now, recent));
+        self.queue_delay = baseline.measure_queue_delay(now, recent);
     }
 
     pub(super) fn get_min_interval(&self) -> Duration {
@@ -92,6 +152,39 @@ mod tests {
             !pacer.get_min_interval().is_zero()
         });
         assert_eq!(rise_index, Some(51));
+    }
+
+    /// Cuts for 300 s at the pacer's interval, or at least 15 ms apart, and returns each interval. The
+    /// round trip is 5 ms for the first second, and then `get_round_trip_ms` of the last interval.
+    fn list_intervals(get_round_trip_ms: impl Fn(f64) -> f64) -> Vec<(Time, Duration)> {
+        let (mut pacer, mut now, mut intervals) = (Pacer::default(), Time::ZERO, Vec::new());
+        while now < Time::from_secs(300) {
+            let interval = pacer.get_min_interval().max(Duration::from_millis(15));
+            let round_trip_ms = match now < SAMPLE_WINDOW {
+                true => 5.0,
+                false => get_round_trip_ms(interval.as_secs_f64() * 1e3),
+            };
+            now += interval;
+            pacer.record_round_trip(now, Duration::from_secs_f64(round_trip_ms / 1e3));
+            intervals.push((now, interval));
+        }
+        intervals
+    }
+
+    #[test]
+    fn a_constant_delay_lengthens_the_interval_for_only_one_window() {
+        let intervals = list_intervals(|_| 35.0);
+        let (time, interval) = intervals.iter().rfind(|(_, it)| it.as_millis() > 15).unwrap();
+        assert_eq!((time.as_secs(), interval.as_millis()), (12, 90));
+    }
+
+    #[test]
+    fn lasting_saturation_keeps_the_interval_long() {
+        // The queue delay is 20 ms at an interval of 60 ms, and grows with the rate of cuts.
+        let intervals = list_intervals(|interval_ms| 20.0 + 300.0 / interval_ms);
+        let short = intervals.iter().filter(|(time, it)| time.as_secs() > 2 && it.as_millis() < 50);
+        let short_time: Duration = short.map(|(_, interval)| *interval).sum();
+        assert!(short_time < Duration::from_secs(6), "intervals were short for {short_time:?}");
     }
 
     #[test]
