@@ -71,6 +71,10 @@ impl BatchCounter {
         });
     }
 
+    pub(super) fn has_new_counts(&self) -> bool {
+        self.ended.back().is_some_and(|ended| ended.report_time.is_none())
+    }
+
     /// Takes the counts that have not gone to the router.
     pub(super) fn take_new_counts(&mut self, now: Time) -> impl Iterator<Item = BatchCounts> {
         self.ended.iter_mut().filter(|ended| ended.report_time.is_none()).map(move |ended| {

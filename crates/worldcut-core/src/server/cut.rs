@@ -251,6 +251,16 @@ impl Server {
         }
     }
 
+    /// Returns whether this poll has counts to send, a part to encode or a new one to upload.
+    pub(super) fn has_round_work(&mut self) -> bool {
+        let cuts = &mut self.run.cuts;
+        cuts.counter.seal_epochs();
+        let is_sealed = |part: &OpenPart| part.epoch <= cuts.counter.get_sealed();
+        cuts.counter.has_new_counts()
+            || !cuts.is_encoding && cuts.open_parts.front().is_some_and(is_sealed)
+            || self.run.uploader.has_new_part()
+    }
+
     /// Encodes the oldest sealed part. Parts go one at a time, since each extends the totals of
     /// the one before.
     pub(super) fn start_encoding(&mut self, effects: &mut Effects) {

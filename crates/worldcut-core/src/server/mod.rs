@@ -376,7 +376,10 @@ impl Node for Server {
         if let Some(placement) = self.get_placement() {
             self.expire_preload(now, &placement, effects);
             deadline = self.poll_loaders(now, &placement, effects);
-            self.run_world(now);
+            // Every server waits for the last one's counts and part, so no game code precedes them.
+            if !self.has_round_work() {
+                self.run_world(now);
+            }
             self.poll_game_jobs(now, effects);
             self.flush_outputs(effects);
             deadline = deadline.min(self.poll_cold_loaders(now, &placement, effects));

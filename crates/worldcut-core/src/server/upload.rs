@@ -245,6 +245,11 @@ impl Uploader {
         }
     }
 
+    /// Returns whether no poll has started the upload of the newest part.
+    pub(super) fn has_new_part(&self) -> bool {
+        self.parts.back().is_some_and(|part| part.start_time.is_none())
+    }
+
     pub(super) fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
         let groups = self.parts.iter_mut().flat_map(|part| part.groups.values_mut());
         let mut uploads = groups.filter_map(|group| group.uploads.get_mut(&store));

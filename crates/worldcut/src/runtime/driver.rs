@@ -11,10 +11,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::node::{Effects, Job, JobClass, Node, NodeConfig};
-use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_protocol::protocol::telemetry::Telemetry;
 use worldcut_protocol::protocol::trust::Trust;
+use worldcut_protocol::protocol::{Lane, Message};
 
 use super::builds::hash_executable;
 use super::expiry::read_public_expiry;
@@ -31,9 +31,10 @@ const EVENT_QUEUE_CAPACITY: usize = 4096;
 /// How long a busy node is polled before its sockets are. A tick has dozens of short slices.
 const YIELD_PERIOD: Duration = Duration::from_micros(500);
 
-/// The sends of a poll that starts this long after the previous one are written at once. They may
-/// have the only heartbeat between two long handlers.
-const LONG_POLL_GAP: Duration = Duration::from_millis(100);
+/// After a poll of this length, the sends of every poll are written at once for [`EAGER_FLUSH_TIME`].
+/// The next poll may be as long, and they would wait for it.
+const LONG_POLL_TIME: Duration = Duration::from_millis(5);
+const EAGER_FLUSH_TIME: Duration = Duration::from_millis(250);
 
 type ExitHook = Box<dyn Fn() + Send + Sync>;
 
@@ -140,16 +141,22 @@ impl<N: Node> Driver<N> {
 
     async fn run_loop(&mut self, mut after_poll: impl FnMut(&mut N)) {
         let mut timer = pin!(sleep_until(self.start));
-        let (mut last_yield, mut last_poll) = (self.start, Duration::ZERO);
+        let (mut last_yield, mut eager_flush_end) = (self.start, Duration::ZERO);
         while self.handle_inputs().is_continue() {
             let now = self.start.elapsed();
             let next_poll = self.node.poll(now, &mut self.effects);
             after_poll(&mut self.node);
+            let end = self.start.elapsed();
+            if end - now > LONG_POLL_TIME {
+                eager_flush_end = end + EAGER_FLUSH_TIME;
+            }
+            let must_flush = self.has_urgent_effects()
+                || now < eager_flush_end && !self.effects.sends.is_empty();
             let has_handled_event = self.perform_effects();
             let is_busy = has_handled_event || next_poll <= now;
-            let transport_deadline = self.transport.flush_port(is_busy);
+            let transport_deadline = self.transport.flush_port(is_busy && !must_flush);
             // The wait below runs no other task if an input is already queued.
-            if now - std::mem::replace(&mut last_poll, now) > LONG_POLL_GAP {
+            if must_flush {
                 tokio::task::yield_now().await;
                 last_yield = Instant::now();
             }
@@ -271,6 +278,15 @@ impl<N: Node> Driver<N> {
             let revoked_serials = holders.map(|holder| (holder, u64::MAX)).collect();
             self.credentials.merge_trust(&Trust { revoked_serials, ..Trust::default() });
         }
+    }
+
+    /// Returns whether a server has counts, a part or a status to send, for which a round may wait.
+    fn has_urgent_effects(&self) -> bool {
+        let is_urgent =
+            |message: &Message| matches!(message.get_lane(), Lane::Control | Lane::Archive);
+        self.id.role == Role::Server
+            && (!self.effects.batch_counts.is_empty()
+                || self.effects.sends.iter().any(|(_, message)| is_urgent(message)))
     }
 
     /// Returns whether the node has handled the result of an inline job, and so needs a poll.
