@@ -21,6 +21,7 @@ mod inbox;
 mod loading;
 mod meter;
 mod part;
+mod phase;
 mod recovery;
 mod requests;
 mod retained_copies;
@@ -112,6 +113,7 @@ pub struct Server {
     game_jobs: game_jobs::GameJobs,
     meter: Meter,
     reporter: Reporter,
+    tick_phase: phase::TickPhase,
     clock: Clock,
     coarse_clock: Option<Clock>,
     wall_clock: Box<dyn Fn(Time) -> Duration + Send>,
@@ -175,6 +177,7 @@ impl Server {
             game_jobs: Default::default(),
             meter: Meter::default(),
             reporter: Reporter::default(),
+            tick_phase: Default::default(),
             clock: Arc::new(|| Duration::ZERO),
             coarse_clock: None,
             wall_clock: Box::new(|now| now),
@@ -252,6 +255,7 @@ impl Server {
         }
         self.directive = Some((leader, directive));
         self.reporter.last_directive = now;
+        self.tick_phase.record_directive(now, &directive);
         self.release_spare_copies(directive.complete, effects);
         self.follow_directive(effects);
     }

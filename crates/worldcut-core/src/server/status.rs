@@ -37,6 +37,8 @@ pub(super) struct Reporter {
     due: Time,
     core_count: Option<usize>,
     host_interval: Duration,
+    /// The host has under two cores for each server, so their ticks must not run at the same time.
+    pub is_host_crowded: bool,
     /// The last status had `has_changes`, `needs_cut` or `has_large_backlog`.
     has_reported: (bool, bool, bool),
     /// As of the server's last status as a member.
@@ -51,6 +53,8 @@ impl Reporter {
     pub(super) fn set_topology(&mut self, id: NodeId, topology: &Topology, settings: &Settings) {
         if let Some(core_count) = self.core_count {
             self.host_interval = compute_cut_interval(id, core_count, topology, settings);
+            let servers = topology.list_host_nodes(id).filter(|node| node.role == Role::Server);
+            self.is_host_crowded = core_count < 2 * servers.count();
         }
     }
 

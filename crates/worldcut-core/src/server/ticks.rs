@@ -22,9 +22,6 @@ use super::scheduler::MAX_UNPLANNED_COST;
 use super::step::{Clock, STEP_TIME, Step};
 use crate::world::{Dispatcher, MAX_MISSED_TICKS, Shard, TickProgress, TickTask};
 
-/// The number of evenly spaced times within a period at which servers tick.
-const PHASE_COUNT: u32 = 25;
-
 /// The most ticks that a server runs without waiting, to keep its schedule.
 pub(super) const MAX_LATE_TICKS: u64 = 2;
 
@@ -133,7 +130,8 @@ impl Server {
                 || step.now < max_time && progress.is_between_namesakes(&self.game))
             && let Some(task) = progress.take_remaining_system()
         {
-            self.run_tick_work(shard, &mut step, |dispatcher| dispatcher.run_tick_task(task));
+            let cost = self.run_tick_work(shard, &mut step, |it| it.run_tick_task(task));
+            self.tick_phase.record_system(cost);
         }
         self.run.ticker.work_time += step.now;
     }
@@ -176,13 +174,12 @@ impl Server {
     /// Runs a step of the tick that is under way or due. Returns the cost of the slowest queued
     /// handler that may follow, or `None` if the tick's next step must.
     pub(super) fn advance_tick(&mut self, step: &mut Step) -> Option<Duration> {
-        // Servers start at one directive. Their ticks would stay in phase, and arrive as one burst.
-        let phase =
-            TICK_PERIOD * (self.config.id.index % PHASE_COUNT * 7 % PHASE_COUNT) / PHASE_COUNT;
         let start = step.now;
         let Some(due) = self.run.ticker.due else {
             // The driver learns the first tick's deadline only after this poll.
-            self.run.ticker.due = Some(start + phase);
+            let (index, may_align) = (self.config.id.index, !self.reporter.is_host_crowded);
+            self.run.ticker.due =
+                Some(self.tick_phase.schedule_first_tick(start, index, may_align));
             return Some(self.run.ticker.get_gap_slack(start));
         };
         if !self.run.ticker.is_in_tick() {
@@ -269,7 +266,9 @@ impl Server {
             run.grants.record_thread_usage(usage);
         }
         // A late tick shortens the next gap, which keeps the rate; a long delay is not made up.
-        ticker.due = Some((due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD)));
+        let next_due = (due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD));
+        ticker.due =
+            Some(self.tick_phase.schedule_next_tick(next_due, !self.reporter.is_host_crowded));
         ticker.pending_shards.extend(self.shards.keys().rev());
         ticker.progress.retain(|shard, _| self.shards.contains_key(shard));
         ticker.previous_work_time = std::mem::take(&mut ticker.work_time);
@@ -346,7 +345,10 @@ impl Server {
             self.run.ticker.max_batch_length =
                 (BATCH_TIME * length).div_duration_f32(cost).min(MAX_BATCH_LENGTH) as u32;
         }
-        let Some(object) = task.get_object() else { return Some(()) };
+        let Some(object) = task.get_object() else {
+            self.tick_phase.record_system(cost);
+            return Some(());
+        };
         self.run.ticker.handler_time += cost;
         // If neither holds, the slow handler is unknown. It took less than the clock's resolution.
         if cost > STEP_TIME && (length == 1 || has_clock_advanced) {
