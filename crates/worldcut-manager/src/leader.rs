@@ -383,6 +383,7 @@ impl Leader {
     fn cut_if_due(&mut self, now: Time) -> Time {
         let Some(rounds) = &mut self.observed.rounds else { return Time::MAX };
         let interval = Duration::from_millis(self.observed.config.settings.snapshot.interval_ms);
+        rounds.update_demand_interval(&self.observed.config.settings.snapshot);
         let awaited_epoch = self.admin.awaited_epoch.max(self.planned_stops.get_awaited_epoch());
         let awaited_epoch = awaited_epoch.max(self.patches.final_epoch.unwrap_or(0));
         match rounds.get_next_cut_time(interval, self.requested_epoch.max(awaited_epoch)) {
@@ -414,6 +415,7 @@ fn build_directive(
         placement_version: placement.version,
         is_running: context.is_running(),
         is_idle: rounds.is_idle,
+        cuts_on_demand: rounds.demand_interval.is_some(),
         is_blocked: false,
         cut: if_announced(rounds.cut),
         sealed: if_announced(rounds.sealed),

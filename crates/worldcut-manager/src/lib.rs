@@ -46,6 +46,7 @@ mod cold_start;
 mod confirmations;
 mod consensus;
 mod deletion_proofs;
+mod demand;
 mod drains;
 mod eviction;
 mod exits;

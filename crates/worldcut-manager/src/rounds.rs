@@ -15,9 +15,10 @@ use worldcut_protocol::protocol::admin::SnapshotInfo;
 use worldcut_protocol::protocol::control::{
     BatchTotal, MAX_OPEN_SNAPSHOTS, ServerStatus, StoreReport,
 };
-use worldcut_protocol::settings::TICK_PERIOD;
+use worldcut_protocol::settings::{SnapshotSettings, TICK_PERIOD};
 
 use super::catalog::{Catalog, Change};
+use super::demand::DemandPolicy;
 use super::open_snapshot::{OpenSnapshot, Ownership};
 use super::pacing::{Pacer, find_median};
 use super::stored_audits::add_totals;
@@ -35,6 +36,9 @@ const CUTS_PER_ROUND: u32 = 5;
 
 /// The longest interval while a server reports [`ServerStatus::is_budget_low`].
 const LOW_BUDGET_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A result causes no early cut while this many snapshots are open, since it would wait for them.
+const ON_DEMAND_OPEN_SNAPSHOTS: u64 = 2;
 
 /// Cuts pause after this long without a change. An epoch between two ticks often has none.
 const IDLE_DELAY: Duration = TICK_PERIOD.saturating_mul(2);
@@ -72,6 +76,11 @@ pub(super) struct Rounds {
     pub is_cut_known: bool,
     last_cut_time: Option<Time>,
     pub pacer: Pacer,
+    pub demand_policy: DemandPolicy,
+    /// While cuts are made on demand, the shortest time between one and the cut before it.
+    pub demand_interval: Option<Duration>,
+    /// See [`ServerStatus::has_new_results`].
+    has_new_results: bool,
     pub tracer: Tracer,
     needs_cut: bool,
     needs_repair_cut: bool,
@@ -124,6 +133,9 @@ impl Rounds {
             is_cut_known: !is_inherited,
             last_cut_time: None,
             pacer: Pacer::default(),
+            demand_policy: DemandPolicy::default(),
+            demand_interval: None,
+            has_new_results: false,
             tracer: Tracer::default(),
             needs_cut: false,
             needs_repair_cut: false,
@@ -270,6 +282,7 @@ impl Rounds {
         self.needs_repair_cut |= status.needs_repair_cut;
         self.is_budget_low |= status.is_budget_low;
         self.has_changes |= status.has_changes;
+        self.has_new_results |= status.has_new_results;
         if status.is_loaded {
             self.unloaded.remove(&server);
             self.start_if_ready(&server);
@@ -386,6 +399,12 @@ impl Rounds {
         is_due.then(|| vec![Change::SetIdleTick(tick)])
     }
 
+    pub(super) fn update_demand_interval(&mut self, settings: &SnapshotSettings) {
+        let size = (self.get_owners(self.cut + 1), self.placement.shards.len());
+        let min_interval = self.pacer.get_min_interval();
+        self.demand_interval = self.demand_policy.compute_interval(settings, size, min_interval);
+    }
+
     /// Returns when the next cut is due, or `None` while it depends on a status or a commit.
     /// `requested_epoch` is the highest epoch that an admin request waits for.
     pub(super) fn get_next_cut_time(
@@ -414,6 +433,9 @@ impl Rounds {
         }
         let interval =
             if self.is_budget_low { interval.min(LOW_BUDGET_INTERVAL) } else { interval };
+        let is_demanded =
+            self.has_new_results && self.cut - self.complete < ON_DEMAND_OPEN_SNAPSHOTS;
+        let interval = self.demand_interval.filter(|_| is_demanded).unwrap_or(interval);
         match self.last_cut_time {
             _ if is_urgent || is_handoff || requested_epoch > self.cut => Some(Time::ZERO),
             None => Some(Time::ZERO),
@@ -441,7 +463,7 @@ impl Rounds {
             (self.is_paused, self.last_change_time) = (false, Some(now));
         }
         (self.needs_cut, self.has_changes, self.is_idle) = (false, false, false);
-        (self.needs_repair_cut, self.is_budget_low) = (false, false);
+        (self.needs_repair_cut, self.is_budget_low, self.has_new_results) = (false, false, false);
         let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
         let info = SnapshotInfo { id, generation, tick, ..SnapshotInfo::default() };
         self.open.insert(id, OpenSnapshot::new(now, self.get_ownership(id).clone(), info));

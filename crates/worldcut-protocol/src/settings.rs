@@ -59,6 +59,9 @@ pub struct Settings {
 define_section!(SnapshotSettings {
     /// The shortest time between two cuts. A host with few cores for its servers lengthens it.
     interval_ms: u64 = 15,
+    /// Whether a small, lightly loaded cluster cuts before `interval_ms` has passed when an action
+    /// waits for `durable`. It has no effect if `interval_ms` is above its default.
+    cut_on_demand: bool = true,
     /// The highest rate at which each server rewrites its state for a full snapshot.
     rewrite_mib_per_s: u64 = 64,
 });

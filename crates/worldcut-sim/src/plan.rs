@@ -279,6 +279,8 @@ fn draw_network(random: &mut Random) -> NetworkProfile {
 fn build_direct_settings() -> Settings {
     let mut settings = Settings::default();
     settings.transport.mode = TransportMode::Direct;
+    // Simulated handlers take no time, so every run would have several times as many rounds.
+    settings.snapshot.cut_on_demand = false;
     settings
 }
 

@@ -111,6 +111,8 @@ pub(super) struct Cuts {
     /// See [`worldcut_protocol::protocol::control::Directive::sealed`].
     pub sealed_everywhere: Epoch,
     pub has_sent_messages: bool,
+    /// See [`worldcut_protocol::protocol::control::ServerStatus::has_new_results`].
+    pub has_new_results: bool,
     /// The last epoch that had a change or a handoff, and the tick of its cut.
     pub last_change: (Epoch, Tick),
     /// The last cut was the last one for some of this server's shards.
@@ -190,7 +192,7 @@ impl Server {
         }
         self.run.channels.has_stopped_sending = cuts.has_given_away_shards
             && !part.shards.iter().any(|cut| self.executor.owns_shard(cut.shard));
-        cuts.has_sent_messages = false;
+        (cuts.has_sent_messages, cuts.has_new_results) = (false, false);
         cuts.needs_first_delta = part.shards.iter().any(|cut| cut.parent == 0);
         if !part.shards.is_empty() {
             cuts.counter.end_epoch(epoch);

@@ -6,7 +6,7 @@ use worldcut_protocol::codec;
 use worldcut_protocol::defect::Defect;
 use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::session::SessionEvents;
+use worldcut_protocol::protocol::session::{EventKind, SessionEvents};
 use worldcut_protocol::protocol::traffic::{Batch, Payload, Traffic};
 
 use super::inbox::filter_batch;
@@ -55,6 +55,7 @@ impl Server {
         self.flush_topics();
         let (generation, color) = (self.executor.generation, self.executor.epoch);
         let history = self.executor.lineage.get_current().id;
+        self.request_cut_for_results();
         self.executor.events.sort_by_key(|(gateway, _)| *gateway);
         let mut events = self.executor.events.drain(..).peekable();
         while let Some(&(gateway, _)) = events.peek() {
@@ -72,6 +73,18 @@ impl Server {
                 let (game, executor) = (&*self.game, &mut self.executor);
                 Dispatcher { game, shard: &mut owned.shard, executor }.send_topic_messages();
             }
+        }
+    }
+
+    /// Reports the first result of an epoch at once, if the leader then cuts early.
+    fn request_cut_for_results(&mut self) {
+        let mut events = self.executor.events.iter();
+        if self.directive.is_some_and(|(_, directive)| directive.cuts_on_demand)
+            && !self.run.cuts.has_new_results
+            && events.any(|(_, event)| matches!(event.kind, EventKind::Result { .. }))
+        {
+            self.run.cuts.has_new_results = true;
+            self.reporter.request_status();
         }
     }
 

@@ -193,6 +193,7 @@ impl Server {
             unchanged_since: self.find_unchanged_since(),
             finished_tick: self.get_finished_tick(),
             needs_cut: self.needs_cut(),
+            has_new_results: self.run.cuts.has_new_results,
             is_budget_low: self.executor.low_budget_epoch == Some(self.executor.epoch),
             has_large_backlog: self.has_large_backlog(now),
             broken_groups: placement

@@ -46,6 +46,9 @@ impl Leader {
             self.next_reconciliation_time =
                 self.next_reconciliation_time.min(now + recovery::GATHER_DELAY);
         }
+        if let Some((rounds, load)) = rounds.as_mut().zip(status.load.as_ref()) {
+            rounds.demand_policy.record_load(server, load);
+        }
         if health.record_server(server, status)
             && let Some(rounds) = rounds
             && let Some(status) = health.get_member_status(&rounds.placement, server)

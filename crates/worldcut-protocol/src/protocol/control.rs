@@ -44,6 +44,8 @@ pub struct Directive {
     pub is_running: bool,
     /// The last snapshot had no changes, so the leader waits for a server that `has_changes`.
     pub is_idle: bool,
+    /// A server reports at once that it [`ServerStatus::has_new_results`].
+    pub cuts_on_demand: bool,
     /// The world waits for a node or an operator, even if this generation has run.
     pub is_blocked: bool,
     /// The newest announced cut of this generation, or 0.
@@ -133,6 +135,8 @@ pub struct ServerStatus {
     pub finished_tick: Tick,
     /// The server needs a cut now, to start a base or to bound its journal.
     pub needs_cut: bool,
+    /// An action has finished in the current epoch, so a client waits for its snapshot.
+    pub has_new_results: bool,
     /// Results or events of the current epoch fill a budget that only their snapshot frees.
     pub is_budget_low: bool,
     /// The server has so many bytes of messages in flight, or of parts that wait for the stores, that
