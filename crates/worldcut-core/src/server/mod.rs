@@ -118,6 +118,7 @@ pub struct Server {
     coarse_clock: Option<Clock>,
     wall_clock: Box<dyn Fn(Time) -> Duration + Send>,
     transport_delay: Duration,
+    has_freed_much: bool,
     fatal_handler: Option<HandlerId>,
     origin_reader: Option<OriginReader>,
     retirement_hook: Option<Box<dyn FnOnce() + Send>>,
@@ -182,6 +183,7 @@ impl Server {
             coarse_clock: None,
             wall_clock: Box::new(|now| now),
             transport_delay: Duration::ZERO,
+            has_freed_much: false,
             fatal_handler: None,
             origin_reader: None,
             retirement_hook: None,
@@ -208,6 +210,11 @@ impl Server {
     /// Returns the tracker through which a watchdog sees the running handler.
     pub fn get_handler_tracker(&self) -> Arc<HandlerTracker> {
         self.executor.process.tracker.clone()
+    }
+
+    /// Returns whether a job has freed a large value, such as a shard, since the last call.
+    pub fn take_large_free(&mut self) -> bool {
+        std::mem::take(&mut self.has_freed_much)
     }
 
     /// Asks the managers to quarantine `handler`, which ended this server's previous process.
@@ -357,7 +364,8 @@ impl Node for Server {
             }
             JobResult::BaseEncoded(rows) => self.run.rewrite.handle_encoded_rows(rows),
             JobResult::Game(id, result) => self.handle_game_job(id, result),
-            JobResult::PartEncoded { .. } | JobResult::Freed => {}
+            JobResult::Freed => self.has_freed_much = true,
+            JobResult::PartEncoded { .. } => {}
         }
     }
 

@@ -87,6 +87,11 @@ impl NodeProcess {
         }
         #[cfg(target_os = "linux")]
         crate::runtime::tuning::tune_process(id, &cluster.get_topology())?;
+        // A quorum hides the page faults of a store or a follower.
+        #[cfg(target_os = "linux")]
+        if matches!(id.role, Role::Server | Role::Gateway) {
+            crate::runtime::purges::start_purge_thread()?;
+        }
         create_directory(&cluster.get_data_directory(id))?;
         // A full disk must not keep the node from starting.
         _ = cluster.record_node_config(id);

@@ -14,6 +14,8 @@ mod memory;
 #[cfg(target_os = "linux")]
 mod priority;
 mod public_listener;
+#[cfg(target_os = "linux")]
+pub(crate) mod purges;
 pub(crate) mod routing_majority;
 #[cfg(target_os = "linux")]
 mod stall_monitor;

@@ -75,6 +75,9 @@ pub(crate) fn run_server(
         let after_poll = move |server: &mut Server| {
             booster.set_deadline(server.get_tick_deadline());
             huge_pages.set_rewriting(server.is_rewriting());
+            if server.take_large_free() {
+                super::purges::record_large_free();
+            }
         };
         Ok(tokio::task::spawn_local(driver.run(after_poll)).await?)
     })
