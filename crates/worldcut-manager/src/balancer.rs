@@ -9,6 +9,7 @@ use worldcut_protocol::ids::{Incarnation, NodeId, ShardId};
 use super::handoff_links::GroupLink;
 use super::observations::LeaderContext;
 use super::planner::shards::MemoryPlan;
+use super::reserved_machine::{MIN_TENURE, list_reserved_servers};
 use super::starvation::list_starved_servers;
 
 /// Servers measure their load about once a second.
@@ -78,7 +79,9 @@ impl Balancer {
             return BTreeMap::new();
         }
         let mut layout = self.build_layout(context, failed_links);
-        layout.empty_leaving_servers();
+        let reserved =
+            list_reserved_servers(context.leader, &placement.topology, &context.settings.manager);
+        layout.plan_evacuation_avoiding(&reserved);
         layout.moves
     }
 
@@ -105,11 +108,19 @@ impl Balancer {
     ) -> Option<BTreeMap<ShardId, NodeId>> {
         let LeaderContext { health, catalog, placement, rounds, .. } = context;
         let is_sample_due = health.clock >= self.next_sample_time;
-        let is_empty = |it: &NodeId| catalog.is_assignable(*it) && !rounds.is_essential(*it);
+        let reserved =
+            list_reserved_servers(context.leader, &placement.topology, &context.settings.manager);
+        let is_empty = |it: &NodeId| {
+            catalog.is_assignable(*it) && !rounds.is_essential(*it) && !reserved.contains(it)
+        };
         if !is_sample_due && !placement.members.keys().any(is_empty) {
             return None;
         }
         let mut layout = self.build_layout(context, failed_links);
+        layout.reserve_servers(&reserved);
+        if !reserved.is_empty() && context.settings.manager.balance && health.clock >= MIN_TENURE {
+            layout.empty_leaving_servers();
+        }
         layout.fill_servers();
         if is_sample_due {
             self.next_sample_time = health.clock + SAMPLE_PERIOD;
@@ -286,6 +297,28 @@ impl<'a> Layout<'a> {
 
     fn can_take_shard(&self, target: NodeId, shard: ShardId) -> bool {
         self.can_reach_stores(target, shard) && self.memory.has_memory(shard, target)
+    }
+
+    /// Treats the `reserved` servers as leaving, unless that would leave no target.
+    fn reserve_servers(&mut self, reserved: &BTreeSet<NodeId>) {
+        if self.list_targets().any(|(id, _)| !reserved.contains(&id)) {
+            for (_, server) in self.servers.iter_mut().filter(|(id, _)| reserved.contains(id)) {
+                (server.is_leaving, server.is_target) = (true, false);
+            }
+        }
+    }
+
+    /// Empties the leaving servers. Only a shard that fits nowhere else goes to a `reserved` one.
+    fn plan_evacuation_avoiding(&mut self, reserved: &BTreeSet<NodeId>) {
+        let targets = Vec::from_iter(
+            self.list_targets().map(|(id, _)| id).filter(|it| reserved.contains(it)),
+        );
+        for is_target in [false, true] {
+            for id in &targets {
+                self.servers.entry(*id).or_default().is_target = is_target;
+            }
+            self.empty_leaving_servers();
+        }
     }
 
     /// Also moves the shards whose stores their server is about to be unable to write to.

@@ -20,6 +20,7 @@ use super::failover::{Targets, assign_lost_shards};
 use super::health::Health;
 use super::observations::{LeaderContext, Observations};
 use super::planner::layout::build_initial_layout;
+use super::reserved_machine::{list_reserved_servers, reassign_shards};
 use super::starvation::list_starved_servers;
 use super::{builds, join_names, lost_chains, patches};
 
@@ -84,7 +85,8 @@ pub(super) fn plan_first_generation(
     origin: Option<&Origin>,
 ) -> Result<Vec<Change>, StartError> {
     let topology = &config.topology;
-    let mut placement = build_initial_placement(topology, &config.settings);
+    let reserved = list_reserved_servers(config.id, topology, &config.settings.manager);
+    let mut placement = build_placement_without(topology, &config.settings, &reserved);
     let id = HistoryId(leader_id.create_rng(placement.version).random());
     placement.lineage = Lineage::new(id);
     if let Some(origin @ Origin { restore, .. }) = origin {
@@ -117,10 +119,21 @@ pub(super) fn plan_first_generation(
 
 /// Returns the placement of a new world, without members.
 pub(crate) fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) -> Placement {
+    build_placement_without(topology, settings, &BTreeSet::new())
+}
+
+/// Like [`build_initial_placement`], but the `reserved` servers get no shard.
+fn build_placement_without(
+    topology: &Arc<Topology>,
+    settings: &Settings,
+    reserved: &BTreeSet<NodeId>,
+) -> Placement {
     let servers: Vec<_> = topology.list_nodes(Role::Server).collect();
     let shard_count = topology.map.get_shard_count();
     // These are the map's initial servers, unless the map comes from a cluster of another size.
-    let owners = Vec::from_iter((0..shard_count).map(|i| servers[i * servers.len() / shard_count]));
+    let mut owners =
+        Vec::from_iter((0..shard_count).map(|i| servers[i * servers.len() / shard_count]));
+    reassign_shards(&mut owners, reserved, topology);
     let (groups, shards) =
         build_initial_layout(topology, &owners, settings.store.groups_per_machine);
     Placement {

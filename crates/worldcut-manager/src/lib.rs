@@ -76,6 +76,7 @@ mod quarantine;
 mod queries;
 mod reconstruction;
 mod recovery;
+mod reserved_machine;
 mod residency;
 mod result_expiry;
 mod retention;

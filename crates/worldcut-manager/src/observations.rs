@@ -28,6 +28,7 @@ pub(super) struct LeaderContext<'a> {
     pub unix_time_ms: u64,
     /// The age of the newest snapshot at `unix_time_ms`, which no step of the wall clock changes.
     pub snapshot_age_ms: u64,
+    pub leader: NodeId,
     pub leader_id: LeaderId,
 }
 
@@ -100,6 +101,7 @@ impl Observations {
             settings: &self.config.settings,
             unix_time_ms: self.unix_time_ms,
             snapshot_age_ms: self.snapshot_age.get_observed_age_ms(catalog.newest.id),
+            leader: self.config.id,
             leader_id: self.leader_id,
         })
     }

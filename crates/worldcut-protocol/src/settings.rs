@@ -108,6 +108,9 @@ define_section!(ServerSettings {
 define_section!(ManagerSettings {
     /// Whether the manager moves shards and splits zones to even out the servers' load.
     balance: bool = true,
+    /// Whether the leader's machine owns no shards. Unset, that holds in a cluster of 32 hosts or more
+    /// with at least 8 shards for each server.
+    reserve_leader_machine: Option<bool> = None,
     /// The number of managers that vote. See [`ManagerSettings::get_voter_count`].
     voter_count: Option<usize> = None,
     /// The availability zones that racks 0, 1 and so on stand for. `init --zones` sets them.

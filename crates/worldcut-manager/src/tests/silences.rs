@@ -55,6 +55,7 @@ fn a_new_leader_of_a_large_cluster_starts_no_self_test_during_its_takeover() {
                 settings: &settings,
                 unix_time_ms: time_ms,
                 snapshot_age_ms: 0,
+                leader: to_manager(0),
                 leader_id: LeaderId { incarnation: 1, term: 2, defects },
             };
             self_test.send_probes(now, (to_manager(0), context), SECOND, &mut effects);

@@ -24,6 +24,7 @@ mod regressions;
 mod reports;
 mod residency;
 mod rewrites;
+mod round_latency;
 mod rounds;
 mod routers;
 mod rules;
