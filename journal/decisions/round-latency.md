@@ -1,0 +1,113 @@
+# The latency of a round
+
+## Problem
+
+On 63 hosts, a round of the customer's world took 70 to 80 ms for the median server: cut 14, seal 33 to 43, write 15 and commit 7. One machine
+with the same load for each server needed about 8. The benchmark also flattered the engine. It ran its 20 ms of game logic in slices of 0.8 ms, and
+a survivor got none of the work of the shards that it took over.
+
+With `game_logic = "indivisible"`, the median to `durable` on `customer-slice` with smaller objects rose from 21.5 to 76 ms, and the p99 from 32 to 125.
+
+Unless stated, figures are from three alternating runs on a quiet 32-core machine, of `customer-slice` with 300,000 objects of 2 kB, for 8 s.
+*Simulated* figures are from one deterministic run each, without clients:
+
+```sh
+worldcut-sim scale --servers 250 --servers-per-machine 4 --cores 8 --link-delay-ms 1.5 --slow-packet-fraction 0.03 \
+    --cpu-factor 0 --settling-ms 2000 --duration-ms 1500 --tick-cpu-ms 20 [--indivisible]
+```
+
+**Nothing here has run on many real hosts.**
+
+## The roofline
+
+From the leader's announcement to the gateway's notice. A wake-up takes 40 µs, and one direct, synced write 0.6 ms. A crossing of the tunnelled
+network takes at least 1 ms, and 3 on average under load. A busy router reads its links every 0.5 ms.
+
+| | `customer-slice`, one host | 250 servers on 63 hosts |
+|---|---|---|
+| Network crossings: directive 2, markers 2, write 1, store report 2, Raft 2, notice 2 | None | 11: 11 ms |
+| Passes through a router, half a step each | 4: 1 ms | 12: 3 ms |
+| Wake-ups: one for each receiver, and two for each sync's job | 11: 0.4 ms | 11: 0.4 ms |
+| Syncs: the store's and the followers' | 2: 1.2 ms | 2: 1.2 ms |
+| Bytes: a part of about 8 kB, by estimate, to three stores | 0.03 ms | 0.03 ms |
+| The slowest server's current step of game logic, at the cut and at the seal | 2 of 1.7 ms | 2 of 1.7 ms |
+| **Floor of a round** | **6 ms** | **19 ms** |
+| Measured before these changes | About 8 ms | 70 to 80 ms |
+| An action adds its own hops, and half an interval on average | 5 + 7.5 ms | About 10 + 9 ms |
+
+One host is near its floor, so its latency is the interval and the game logic. Bytes matter nowhere. On many hosts the floor is of little use,
+because three steps wait for the slowest of all, and so cost the tail of a crossing's delay and not its mean.
+
+### Why the seal took 33 to 43 ms
+
+A server seals when the last host's marker has arrived: two crossings for that host's directive, and two for its marker.
+
+| Part | ms | How I know |
+|---|---|---|
+| The slowest of 63 such paths, less the server's own directive | 24 | Sampled, with exponential crossings of 3 ms, which the 14 ms of `cut` imply |
+| Steps of game logic that the server ran while it already had the counts or the part to send | Up to 3 of 1.7 ms | The code. They are longer on a host that loses CPU time. |
+| Page faults of the slowest tick thread | Unknown | 2.5 to 4 a second on each server, of 6 ms at the median on such hosts. Among 250 servers, four would be in one at any time. |
+
+The first is the price of a log at the receiver: no part can be written before the slowest message has arrived. Only fewer packets, or a better
+network, shorten it. The other two are removed below.
+
+## Changes, each alone
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| Aligned ticks | Indivisible: median; p99 | 76 / 74 / 75; 129 / 128 / 126 | 22 / 21 / 21; 43 / 45 / 47 |
+| | Simulated, indivisible: median round | 150 | 130 |
+| The round's work before game code | Sliced, at an interval of 10 ms: median; p99 | 20.5 / 18.8 / 18.4; 30.4 / 27.9 / 27.1 | 17.9 / 17.8 / 17.2; 26.8 / 26.8 / 26.0 |
+| | The same: the trace's `seal` | 1.9 / 1.7 / 1.7 | 1.4 / 1.4 / 1.4 |
+| | Simulated: median round, sliced; indivisible and aligned | 142; 130 | 143; 124 |
+| Cuts on demand | 3 servers, 1,000 payments/s: median; p99 | 12.9 / 12.0 / 11.9; 21 / 20 / 20 | 5.7 / 5.4 / 5.5; 8.6 / 8.7 / 8.4 |
+| | The same: cores | 0.79 / 0.66 / 0.60 | 1.61 / 1.41 / 1.47 |
+| No shards on the leader's machine | Simulated: median round without game logic; sliced; indivisible | 117; 143; 124 | 112; 129; 129 |
+| No timed purges, two runs | Whole `customer-slice`: faults a second on ten tick threads; GB | 25 / 40; 23.7 | 0 / 0; 23.9 |
+| A windowed minimum in the pacer | A constant 30 ms more, in its unit test: interval | 90 ms for good | 90 ms for 11 s |
+
+### Aligned ticks
+
+With ticks spread over the period, some server is always inside its system, so both of a round's waits take the whole 20 ms, and each hop of an action
+waits 40% of the time. Aligned, all are idle for the same 27 ms. The phase comes from the directives' `send_time`, whose minimum offset needs no
+synchronized clock. It moves by 2 ms a tick at most.
+
+Only servers with a long system align, and only with two cores for each: on a crowded host, aligned ticks would queue for the cores.
+Aligning sliced ticks too gave 17.8 / 16.8 / 16.3 ms for 17.9 / 17.8 / 17.2, and p99s of 28.6 / 26.3 / 25.6 for 26.8 / 26.8 / 26.0. That is too little to
+risk bursts of packets on hosts whose network is the limit.
+
+### Cuts on demand
+
+A round costs about 0.9 ms for each server, so the same policy on `customer-slice` would add a core or more. It is therefore limited to small clusters
+whose servers are nearly idle. My first version never saw a server as busy, because the leader takes the load out of a status before the rounds read it.
+That is why the sliced runs above had an interval of 10 ms. `a_busy_cluster_keeps_its_interval` now covers it.
+
+The simulator's plans turn it off unless a test asks for it. Their handlers take no time, so every run had four times the rounds, and the checker's
+recursive search overflowed its stack on the longer chains.
+
+### The pacer
+
+A plain windowed minimum would ratchet under lasting saturation: each window would absorb the queue delay into the baseline, and the interval would
+fall until the queue had grown by as much again. So a rise of the baseline is a trial. If the round trip grows afterwards, the old baseline returns,
+and the next trial waits twice as long.
+
+### Purges
+
+mimalloc returned free pages every 4 s, and the next journal or buffer faulted a huge page in again. Turning that off for good would keep the memory of
+every shard that has left, on which the leader's placement relies. A thread now purges 2 s after growth or a large free, and doubles that delay each time.
+Reused encoder buffers were not needed: without purges, the allocator reuses them.
+
+### The leader's machine
+
+The alternative was to give the managers' machines no servers. But 250 servers on 245 machines leave five with two servers on two cores, and each round
+would wait for those. Instead the first leader creates the world without its machine, whose shards go one each to other machines. The simulator gives
+each thread of a machine a free core, so it understates the gain; a model fitted to 125 real hosts predicts 16 to 30 ms.
+
+## Not built
+
+| Option | Most that it could gain | Why not |
+|---|---|---|
+| A network thread that cuts during a system | Emulated earlier: 29; 60 ms, where aligned ticks gave 30; 51 | An action must wait for the system in any case. In the simulation of many hosts, aligned indivisible ticks are as fast as sliced ones. Every write of a system would need a second journal. |
+| One sync for each frame, into a prewritten file | Without the marker's sync: 5.6 / 5.1 / 5.1 ms for 5.7 / 5.4 / 5.5, and 0.03 to 0.1 cores for three stores at 270 cuts a second. The model of 125 hosts predicts 5 of 165 ms. | A torn frame would be one that still has sectors of a filler pattern. That replaces the rule which tells lost data from a torn write, and a power loss could no longer be emulated by truncation, as every outside test does. It is worth more on disks whose sync takes milliseconds. |
+| A list of a part's unchanged shards | 160 bytes for each idle shard and replica | Every reader of a layer takes the shard's tail from it. In the customer's world nearly every shard changes in every epoch. |
+| Cuts at times that the leader announces ahead | 4 to 10 of 165 ms, in the model | The slowest host's messages still have to arrive. |
