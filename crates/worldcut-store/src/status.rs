@@ -104,7 +104,9 @@ impl Store {
             groups.filter(|(_, group)| group.list_holders().any(|it| it == self.config.id));
         let mut states =
             BTreeMap::from_iter(groups.map(|(index, _)| (index, without_shards.clone())));
-        let has_unverified_data = !self.archive.damage.is_empty()
+        // A torn frame does not count. On full disks its proof waits for an open snapshot, and that
+        // snapshot for the release of a group, which this flag would prevent.
+        let has_unverified_data = self.archive.damage.has_read_fault()
             || !self.writer.health.is_readable()
             || !self.writer.unconfirmed.is_empty();
         for (shard, ShardPlacement { group, .. }) in

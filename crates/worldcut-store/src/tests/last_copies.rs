@@ -94,6 +94,7 @@ fn misread_frames_that_a_truncated_sync_marker_omits_are_kept_and_later_served()
 #[test]
 fn a_torn_write_moves_no_block_and_reports_no_damage() {
     let mut cluster = super::build_cluster(1, 0);
+    cluster.is_proof_sent = false;
     cluster.kill_store(0);
     let name = cluster.list_file_names(0).into_iter().find(|it| it.ends_with(".bulk")).unwrap();
     cluster.disks[0].append(&name, &[&[0; 40]]).unwrap();
