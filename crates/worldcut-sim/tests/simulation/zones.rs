@@ -143,9 +143,7 @@ impl Scenario {
     /// Keeps saving until every group has one replica in each zone again, and checks the final state.
     fn finish(mut self, expected_rollback_count: u64) -> Result {
         let zone_size = self.simulation.get_plan().machines_per_rack;
-        // Returned stores take their groups back a few at a time.
-        let timeout = if zone_size == ZONE_SIZE { 90 * SECOND } else { 300 * SECOND };
-        let deadline = self.simulation.get_time() + timeout;
+        let deadline = self.simulation.get_time() + 90 * SECOND;
         while let Some(group) = self.simulation.get_placement().groups.iter().find(|group| {
             let zones = BTreeSet::from_iter(group.stores.iter().map(|it| it.index / zone_size));
             zones.len() < 3 || group.list_holders().count() > 3

@@ -1,6 +1,7 @@
 //! 250 servers on 63 machines in three zones, with half-full disks.
 
-use worldcut_sim::Plan;
+use worldcut_protocol::ids::Role;
+use worldcut_sim::{Fault, Plan, StopMode};
 
 use super::{SECOND, Scenario, build_plan};
 use crate::support::*;
@@ -46,6 +47,24 @@ fn a_zone_and_then_a_machine_are_lost_and_return_with_stale_disks() -> Result {
     scenario.lose_machines(&Vec::from_iter(0..ZONE_SIZE), 30 * SECOND)?;
     scenario.expect_saving(4 * SECOND)?;
     scenario.lose_machines(&[38], 24 * SECOND)?;
+    scenario.expect_saving(18 * SECOND)?;
+    scenario.finish(2)
+}
+
+#[test]
+#[ignore = "takes minutes; run it after a change of the planner"]
+fn an_existing_world_loses_a_machine_and_then_a_zone() -> Result {
+    let mut scenario = start_scenario(3, 1)?;
+    let simulation = &mut scenario.simulation;
+    simulation.edit_settings(|settings| settings.store.groups_per_machine = 4);
+    let managers = simulation.get_placement().topology.list_nodes(Role::Manager).collect();
+    simulation.inject_fault(Fault::Stop(managers, StopMode::Crash), SECOND / 10);
+    simulation.run_for(3 * SECOND)?;
+    scenario.lose_machines(&[17], 40 * SECOND)?;
+    scenario.expect_saving(11 * SECOND)?;
+    assert_eq!(scenario.simulation.get_placement().groups.len(), 72);
+    assert_eq!(scenario.count_min_replicas(), 3);
+    scenario.lose_machines(&Vec::from_iter(2 * ZONE_SIZE..3 * ZONE_SIZE), 24 * SECOND)?;
     scenario.expect_saving(18 * SECOND)?;
     scenario.finish(2)
 }
