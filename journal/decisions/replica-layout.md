@@ -86,3 +86,7 @@ In the simulator, which limits a store's writes but not its reads (`zones/group_
 On real processes, the previous release created a world of 16 machines with 17 MiB on each store, and repair was capped at 0.5 MiB/s. Three replicas took 20.8 s
 with that release (one run), and 17.3 and 16.8 s after an upgrade. That run also showed that balancing by the number of groups then moved whole groups away from the
 neighbors, which had more groups but no more data. A move must now also even out the numbers of shards.
+
+With 250 simulated servers on 63 machines, half-full disks and three zones (`zones/large_cluster.rs`), each loss of a machine or a zone cost one rollback and 1.9 to 2.2 s
+without a snapshot, and their return cost none. A shard has 100 kB there, so those times say nothing about loading. The run with a ring found that a group could stay in
+two zones for good: the emptiest store of the third had many small groups, the limit on groups rejected it, and no other store was tried.

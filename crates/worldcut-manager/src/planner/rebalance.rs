@@ -151,14 +151,17 @@ impl ReplicaPlanner<'_> {
         let candidate_count = self.stores.values().filter(|info| info.is_candidate).count();
         let mean_count = (self.groups.len() * self.group_size).div_ceil(candidate_count);
         let health = self.context.health;
-        self.choose_store(index, members, CLASS).filter(|store| {
-            !self.shares_rack(*store, members)
-                && !self.stores[store].is_avoided
-                && !self.history.error_times.contains_key(store)
-                && self.stores[store].group_count < get_max_group_count(mean_count)
-                && move_counts.get_count(*store) < MAX_RACK_COPY_COUNT
-                && health.get_uptime(*store) >= health.timeout
-        })
+        // The emptiest store may have the most groups, if those are the parts of a split.
+        let max_count = get_max_group_count(mean_count);
+        self.choose_store_among(index, members, CLASS, |it| it.group_count < max_count).filter(
+            |store| {
+                !self.shares_rack(*store, members)
+                    && !self.stores[store].is_avoided
+                    && !self.history.error_times.contains_key(store)
+                    && move_counts.get_count(*store) < MAX_RACK_COPY_COUNT
+                    && health.get_uptime(*store) >= health.timeout
+            },
+        )
     }
 
     /// Lists the members of a group whose disks are clearly worse than another member's. If all are

@@ -102,11 +102,23 @@ impl<'a> ReplicaPlanner<'a> {
         members: &[NodeId],
         class: CopyClass,
     ) -> Option<NodeId> {
+        self.choose_store_among(index, members, class, |_| true)
+    }
+
+    /// Like [`Self::choose_store`], among the stores for which `is_eligible` holds.
+    pub(super) fn choose_store_among(
+        &self,
+        index: usize,
+        members: &[NodeId],
+        class: CopyClass,
+        is_eligible: impl Fn(&StoreInfo) -> bool,
+    ) -> Option<NodeId> {
         let group = &self.groups[index];
         let members = Vec::from_iter(members.iter().map(|member| self.stores[member]));
         let group_bytes = self.usage.get_group_bytes(index);
         let candidates = self.stores.iter().filter(|(store, info)| {
             info.is_candidate
+                && is_eligible(info)
                 && !group.stores.contains(store)
                 && members.iter().all(|member| member.machine != info.machine)
                 && (class == CopyClass::Quorum

@@ -37,6 +37,11 @@ pub(super) fn remove_marked_file(disk: &MemoryDisk, index: usize) -> Option<Stri
     Some(name)
 }
 
+/// Returns whether `disk` has a file that its store deletes unread at its next start.
+pub(super) fn has_temporary_file(disk: &MemoryDisk) -> bool {
+    disk.list_files().is_ok_and(|files| files.iter().any(|(name, _)| name.ends_with(".tmp")))
+}
+
 pub(super) fn hide_marked_file(disk: &MemoryDisk, index: usize) {
     if let Some(name) = find_marked_file(disk, index) {
         _ = disk.rename_file(&name, &format!("{HIDDEN_FILE_PREFIX}{name}"));

@@ -230,7 +230,10 @@ impl Simulation {
 
     fn remove_redundant_files(&mut self, files: &[(NodeId, usize)], duration: Duration) {
         files.iter().for_each(|(node, _)| self.stop_node(*node, StopMode::PowerLoss, duration));
-        for &(node, index) in files {
+        // The checker would count the blocks of a file whose removal the power loss has interrupted.
+        let has_removal = (self.cluster.topology.list_nodes(Role::Store))
+            .any(|store| files::has_temporary_file(self.cluster.get_disk(store)));
+        for &(node, index) in files.iter().filter(|_| !has_removal) {
             let disk = self.cluster.copy_disk(node);
             if let Some(name) = files::remove_marked_file(&disk, index)
                 && self.checker.is_loss_repairable(node, &disk, &self.cluster)
