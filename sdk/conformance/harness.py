@@ -52,6 +52,7 @@ DRIVER_COMMANDS: dict[str, list[str | Path]] = {
     "typescript": ["node", "--experimental-websocket", DRIVER_DIRECTORY / "driver.mjs"],
     "python": [sys.executable, DRIVER_DIRECTORY / "driver.py"],
     "csharp": ["dotnet", TARGET_DIRECTORY / "sdk/csharp/Driver.dll"],
+    "c": [TARGET_DIRECTORY / "sdk/driver"],
 }
 
 

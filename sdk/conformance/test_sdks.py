@@ -1,6 +1,7 @@
 """What every SDK must do, checked against a real cluster."""
 
 import json
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -13,7 +14,15 @@ import trustme
 from websockets.sync.client import connect
 from websockets.sync.server import ServerConnection
 
-from harness import DRIVER_COMMANDS, TIMEOUT_S, Cluster, Driver, start_mock_gateway, wait_until
+from harness import (
+    DRIVER_COMMANDS,
+    TARGET_DIRECTORY,
+    TIMEOUT_S,
+    Cluster,
+    Driver,
+    start_mock_gateway,
+    wait_until,
+)
 
 # The number of newer sessions of an actor that evict its oldest one.
 EVICTING_SESSION_COUNT = 8
@@ -87,6 +96,18 @@ def test_pipelined_actions_take_effect_once(player: Player) -> None:
     assert list_statuses(driver, player.submit_payments(driver, 500)) == ["durable"] * 500
     assert driver.inspect_gold() == gold - 500
     assert driver.wait_for_event("update")["update"]["type"] == "update"
+
+
+def test_the_cmake_example_pays(cluster: Cluster, cleanup: ExitStack) -> None:
+    cluster.start_nodes()
+    player = Player(cluster, "c", cleanup)
+    command = [
+        f"{TARGET_DIRECTORY}/sdk/example/pay",
+        cluster.gateways[0],
+        player.token,
+        player.payee,
+    ]
+    assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S).endswith("paid\n")
 
 
 def test_views_follow_a_player_over_borders_and_a_rollback(
