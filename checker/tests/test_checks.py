@@ -329,8 +329,14 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("a record of snapshot 2 has the wrong", lambda run: run.exports[2][0].update(gold=-1)),
     ("no snapshots with assets in flight", lambda run: run.exports.pop(2)),
     ("another payload size for ['A']", lambda run: run.exports[8][0].update(payload={"size": 3})),
-    ("outdated components of ['A']", lambda run: set_skills(run, {2: (3, 4), 7: (3, 4), 8: (3, 4), 10: (3, 4)})),
-    ("outdated components of ['A']", lambda run: set_skills(run, {2: (2, 5), 7: (2, 5), 8: (2, 5), 10: (2, 5)})),
+    (
+        "outdated components of ['A']",
+        lambda run: set_skills(run, {2: (3, 4), 7: (3, 4), 8: (3, 4), 10: (3, 4)}),
+    ),
+    (
+        "outdated components of ['A']",
+        lambda run: set_skills(run, {2: (2, 5), 7: (2, 5), 8: (2, 5), 10: (2, 5)}),
+    ),
     ("outdated components of ['A']", lambda run: set_skills(run, {2: (3, 5)})),
     ("P1: snapshot 7 differs", lambda run: run.insert_events("steal", OTHER_EXPORT)),
     ("shard 1 differs", lambda run: fail_verification(run, "shard 1 differs on a and b")),

@@ -12,6 +12,7 @@ from random import Random
 from .cluster import Cluster, wait_until
 from .connection import CONNECTION_ERRORS, Connection
 from .history import Json
+from .watcher import SUBSCRIPTIONS, Watcher
 
 PING_DELAY_S = 1.0
 SILENCE_TIMEOUT_S = 2.5
@@ -49,6 +50,8 @@ class Session:
         self._next_seq = 1
         self._actions: dict[int, tuple[Json, float]] = {}
         self._durable_seqs: set[int] = set()
+        self._watcher: Watcher | None = None
+        self._input_number = 0
 
     def count_unsettled_actions(self) -> int:
         return self._next_seq - 1 - self._ack_seq - len(self._durable_seqs)
@@ -70,6 +73,29 @@ class Session:
 
     def request_reconnect(self) -> None:
         self._is_reconnect_due = True
+
+    async def set_watcher(self, watcher: Watcher | None) -> None:
+        """Subscribes now and after each `sync`, or unsubscribes."""
+        self._watcher = watcher
+        if watcher:
+            watcher.input_number = self._input_number
+            await self._send_subscriptions()
+        elif connection := self._connection:
+            for index in range(len(SUBSCRIPTIONS)):
+                await connection.send_frame({"type": "unsubscribe", "id": index})
+
+    async def _send_subscriptions(self) -> None:
+        if self._watcher and (connection := self._connection):
+            for frame in self._watcher.list_subscriptions(self._generation):
+                await connection.send_frame(frame)
+
+    async def send_input(self, is_repeat: bool = False) -> None:
+        if self._watcher and self._connection:
+            self._input_number += not is_repeat
+            self._watcher.input_number = self._input_number
+            step = {"kind": "move", "x": 3, "y": 0, "is_relative": True}
+            fields = {"generation": self._generation, "number": self._input_number}
+            await self._connection.send_frame({"type": "input", **fields, "input": step})
 
     async def submit_action(self, action: Json) -> None:
         """Sends `action` if the session is synchronized. A lost action is not resubmitted."""
@@ -134,6 +160,7 @@ class Session:
                 frame = await self._receive_significant_frame(connection)
                 if frame["type"] == "sync":
                     self._handle_sync(connection, frame)
+                    await self._send_subscriptions()
                     await self._send_late_frames(stale, hello)
                 elif frame["type"] == "durable":
                     self._handle_durable(frame)
@@ -157,7 +184,10 @@ class Session:
                         while (frame := await connection.receive_frame())["type"] in (
                             "result",
                             "update",
+                            "changes",
                         ):
+                            if self._watcher:
+                                self._watcher.handle_frame(frame)
                             self._handle_result(frame)
                         return frame
                 except TimeoutError:
@@ -182,7 +212,10 @@ class Session:
 
     def _handle_result(self, frame: Json) -> None:
         if frame.get("ok") and frame["seq"] in self._actions:
-            self._handle_value(self._actions[frame["seq"]][0], frame["value"])
+            action, _ = self._actions[frame["seq"]]
+            self._handle_value(action, frame["value"])
+            if self._watcher and action["kind"] == "inspect":
+                self._watcher.inventory = frame["value"]
 
     def _handle_durable(self, frame: Json) -> None:
         for seq in frame["seqs"]:

@@ -14,6 +14,7 @@ FRAMES: dict[str, Json] = {
     "result": {"seq": int, "epoch": int, "ok": bool},
     "durable": {"snapshot": int, "seqs": [int]},
     "update": {"generation": int},
+    "changes": {"id": int},
     "error": {
         "code": {"unauthorized", "malformed", "overloaded", "session_expired", "replaced"},
         "message": str,
@@ -29,7 +30,7 @@ VALUES: dict[str, Any] = {
     "trade_offer": {"offer": str},
     "trade_accept": {"paid": GOODS, "received": GOODS},
     "move": {"x": float, "y": float},
-    "publish": NoneType,
+    **dict.fromkeys(["publish", "say", "set_quote"], NoneType),
     "read_events": {"events": [{"id": str, "epoch": int, "value": {"number": int}}]},
 }
 RECORDS: dict[str, Json] = {

@@ -16,6 +16,7 @@ from . import (
     repairs,
     restores,
     storage,
+    subscriptions,
     zones,
 )
 
@@ -32,6 +33,7 @@ FAULTS = {
         overload,
         reads,
         intervals,
+        subscriptions,
     )
     for name, fault in module.FAULTS.items()
 }
