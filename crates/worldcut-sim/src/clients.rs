@@ -164,11 +164,7 @@ impl Clients {
 
     /// Describes a subscription or an input that differs from `snapshot`, which is at rest.
     pub fn find_outdated_subscriber(&self, snapshot: &Snapshot) -> Option<String> {
-        let watched = self.plan.list_players().skip(1).chain([self.plan.get_player(0)]);
-        let mut pairs = self.players.iter().zip(watched);
-        pairs.find_map(|(player, watched)| {
-            player.subscriber.as_ref()?.find_difference(watched, snapshot)
-        })
+        self.players.iter().find_map(|player| player.subscriber.as_ref()?.find_difference(snapshot))
     }
 
     /// Reconnects, and stalls what is in transit on the old connection for `delay`.

@@ -10,6 +10,9 @@ use crate::check::{Check, Snapshot, Violation, ensure};
 use crate::game::{ActionIndex, BEAT_OBJECT, Beat, Receipt, Stage};
 use crate::plan::Plan;
 
+/// A currency that players get only by credits, and never spend.
+const TOKENS: u64 = 40;
+
 /// What one player has seen of the topic, and of the next player's actions.
 #[derive(Clone, Debug, Default)]
 pub struct Sightings {
@@ -21,8 +24,10 @@ pub struct Sightings {
 
 pub(super) struct Subscriber {
     actor: ObjectId,
+    next_player: ObjectId,
     balances: Subscription,
     items: Subscription,
+    credit_sums: Subscription,
     /// Those of the next player.
     receipts: Subscription,
     beats: Subscription,
@@ -40,6 +45,8 @@ impl Subscriber {
         let select = SubscriptionOptions::new;
         Self {
             actor: plan.get_player(index),
+            next_player,
+            credit_sums: session.subscribe(select("credit_sums")),
             balances: session.subscribe(select("balances")),
             items: session.subscribe(select("items")),
             receipts: session.subscribe(select("receipts").with_object(next_player)),
@@ -52,7 +59,9 @@ impl Subscriber {
     }
 
     pub(super) fn send_input(&mut self, session: &mut Session, shard: Option<ShardId>) {
-        let input = json!({"kind": "steer", "number": self.last_input_number + 1, "shard": shard});
+        let number = self.last_input_number + 1;
+        let payment = json!({"payee": self.next_player, "currency": TOKENS});
+        let input = json!({"kind": "steer", "number": number, "shard": shard, "payment": payment});
         self.last_input_number = session.send_input(input.into());
     }
 
@@ -65,6 +74,7 @@ impl Subscriber {
         }
         poll_changes(&mut self.balances)?;
         poll_changes(&mut self.items)?;
+        poll_changes(&mut self.credit_sums)?;
         while let Some(Changes { messages, has_gap, .. }) = poll_changes(&mut self.beats)? {
             self.sightings.gap_count += u64::from(has_gap);
             self.next_beat.take_if(|_| has_gap);
@@ -89,8 +99,8 @@ impl Subscriber {
     }
 
     /// Describes how the player's state differs from `snapshot`, in which the world is at rest.
-    pub(super) fn find_difference(&self, watched: ObjectId, snapshot: &Snapshot) -> Option<String> {
-        let actor = self.actor;
+    pub(super) fn find_difference(&self, snapshot: &Snapshot) -> Option<String> {
+        let (actor, watched) = (self.actor, self.next_player);
         let gold = self.balances.get_row(0).and_then(|json| json.parse().ok());
         let items = snapshot.item_owners.iter().filter(|(_, owner)| **owner == actor);
         let receipts = snapshot.receipt_keys.range((watched, 0)..=(watched, u64::MAX));
@@ -98,6 +108,7 @@ impl Subscriber {
             ("gold", gold == snapshot.gold.get(&actor).copied()),
             ("items", items.map(|it| *it.0).eq(self.items.copy_rows().into_keys().map(ItemId))),
             ("receipts", receipts.map(|it| it.1).eq(self.receipts.copy_rows().into_keys())),
+            ("credits", self.balances.get_row(TOKENS) == self.credit_sums.get_row(TOKENS)),
             ("input", snapshot.get_input_number(actor) == self.last_input_number),
         ];
         let (subject, _) = subjects.into_iter().find(|(_, is_equal)| !is_equal)?;
