@@ -145,6 +145,15 @@ function waitForPosition(id, position) {
   return page.waitForFunction(isThere, {}, { id, ...position });
 }
 
+/** Inputs have no order with actions, so a test waits for its steps before the next one moves the character. */
+async function waitForSteps() {
+  await page.waitForSelector("#steps li[data-state=confirmed]");
+  // The page takes the steps of a queued tap, or the rest of a walk, within one period.
+  for (let idleCount = 0; idleCount < 2; await page.evaluate(() => new Promise((resolve) => setTimeout(resolve, 100)))) {
+    idleCount = (await page.$("#steps li[data-state=predicted]")) ? 0 : idleCount + 1;
+  }
+}
+
 async function moveCharacter(owner, position) {
   await submitAction(owner, { kind: "move", ...position });
   await waitForPosition(await readActor(owner), position);
@@ -177,6 +186,7 @@ test("a payment, a theft and a trade with a bot go from provisional to saved", a
   await waitForAction(page, "Steal up to 7 gold", "provisional");
   await runAction("#trade", 100);
   await waitForGold(gold - 25 + 7 + 100);
+  await waitForMatch(page, "#log li", /for 100 gold\s*accepted/);
   await createSnapshot();
   for (const summary of ["Pay 25 gold", "Steal up to 7 gold", "an item for 100 gold"]) {
     await waitForAction(page, summary, "saved");
@@ -213,8 +223,8 @@ test("the character walks to another server", async () => {
   await page.keyboard.down("ArrowRight");
   await waitForMatch(page, "#location", "zone 6, on server-1");
   await page.keyboard.up("ArrowRight");
+  await waitForSteps();
   await createSnapshot();
-  await page.waitForSelector("#steps li[data-state=saved]");
 });
 
 test("a killed server loses the provisional payment and returns its gold", async () => {
@@ -225,6 +235,9 @@ test("a killed server loses the provisional payment and returns its gold", async
   await waitForAction(page, "Pay 40 gold", "lost");
   await waitForGold(gold);
   await waitForMatch(page, "#notice", "rolled back");
+  // The snapshot has saved the inputs of the walk.
+  assert.equal((await submitAction(page, { kind: "locate" })).zone, 6);
+  await waitForMatch(page, "#chat", "Some lines may be missing");
   // The page still plays in the new generation.
   await runAction("#pay", 5);
   await waitForGold(gold - 5);
@@ -256,9 +269,49 @@ test("every short key tap is a step, and the server changes only where the chara
   const tapKey = () => page.evaluate(() => ["keydown", "keyup"].forEach((type) => dispatchEvent(new KeyboardEvent(type, { key: "ArrowRight" }))));
   for (let count = 0; count < 3; count++) await tapKey();
   await waitForPosition(actor, { x: 202.5, y: 190 });
+  await waitForSteps();
+  assert.deepEqual((await submitAction(page, { kind: "inspect" })).position, { x: 202.5, y: 190 });
   assert.match(await page.$eval("#location", (it) => it.textContent), /zone 3,/);
   await page.keyboard.press("ArrowRight");
   await waitForMatch(page, "#location", "zone 6,");
+  await waitForSteps();
+});
+
+test("a step is drawn before the world has its input", async () => {
+  await moveCharacter(page, { x: 180, y: 180 });
+  // Pausing a node could cause a rollback, so the page's own socket holds the input.
+  await page.evaluate(() => {
+    const { send } = WebSocket.prototype;
+    const heldCalls = [];
+    WebSocket.prototype.send = function (data) {
+      if (data.includes('"type":"input"')) heldCalls.push(() => send.call(this, data));
+      else send.call(this, data);
+    };
+    window.releaseInputs = () => ((WebSocket.prototype.send = send), heldCalls.forEach((call) => call()));
+    for (const type of ["keydown", "keyup"]) dispatchEvent(new KeyboardEvent(type, { key: "ArrowDown" }));
+  });
+  await page.waitForFunction(() => gameScene.getPlayer().drawn.y > 182);
+  assert.equal(await page.evaluate(() => gameScene.getPlayer().actual.y), 180);
+  await page.evaluate(() => releaseInputs());
+  await page.waitForFunction(() => gameScene.getPlayer().actual.y === 182.5 && gameScene.predictedOffset.y === 0);
+});
+
+test("another player sees a chat line once, and a bid until it is withdrawn", async () => {
+  const other = await openTab(page.browserContext());
+  await other.waitForSelector("#plaza", { visible: true });
+  const actor = await readActor(page);
+  for (const text of ["<b>first</b>", "second"]) {
+    await page.$eval("#chat-text", (input, text) => ((input.value = text), input.form.requestSubmit()), text);
+    await waitForMatch(other, "#chat", text);
+  }
+  assert.deepEqual(await other.$$eval("#chat li", (rows) => rows.map((row) => row.innerText)), [`${actor}: <b>first</b>`, `${actor}: second`]);
+
+  await page.$eval("#amount", (input) => void (input.value = 77));
+  await pressElement(page, "#bid");
+  await waitForMatch(other, "#quotes", `^${actor}: 77 gold$`);
+  await pressElement(page, "#quotes button");
+  await other.waitForSelector("#quotes li", { hidden: true });
+  await other.close();
 });
 
 test("a press on the map walks there", async () => {
@@ -269,6 +322,7 @@ test("a press on the map walks there", async () => {
   await pressScene(9);
   await page.waitForFunction((x) => Math.abs(gameScene.getPlayer().actual.x - x) < 0.2, {}, start.x + 9);
   await page.evaluate(() => delete gameScene.findCharacterAt);
+  await waitForSteps();
 });
 
 test("a click selects the nearest character, and a closed tab's character leaves", async () => {

@@ -1,6 +1,5 @@
 /** Shows each action's way from sent, through provisional, to saved or lost. */
 
-const MAX_STEP_COUNT = 40;
 const MAX_ROW_COUNT = 100;
 
 /** For each element, the id of each action of this session that it shows, and the handler of its events. */
@@ -8,7 +7,7 @@ let outcomeHandlers = new WeakMap();
 /** For each element, its `show(state, detail)`. */
 const stateSetters = new WeakMap();
 
-const listElements = () => document.querySelectorAll("#log li, #steps li");
+const listElements = () => document.querySelectorAll("#log li");
 
 export function createElement(tag, properties) {
   return Object.assign(document.createElement(tag), properties);
@@ -54,13 +53,6 @@ export function invalidateEndedSessions() {
     if (outcomeHandlers.has(element) || element.dataset.state === "lost") continue;
     stateSetters.get(element)("unknown", "the world may have been restored");
   }
-}
-
-export function recordStep(handle) {
-  const list = document.getElementById("steps");
-  const cell = list.appendChild(createElement("li"));
-  if (list.childElementCount > MAX_STEP_COUNT) list.firstElementChild.remove();
-  trackAction(handle, cell, (state) => (cell.dataset.state = cell.title = state));
 }
 
 /** Returns the row, and its `show(state, detail)`. */

@@ -1,16 +1,17 @@
-/** Logs in, and turns input into the reference game's actions. */
+/** Logs in, and turns input into the reference game's actions and inputs. */
 
-import { invalidateEndedSessions, recordAction, recordOutcome, recordSessionEnd, recordStep } from "./history.js";
+import { invalidateEndedSessions, recordAction, recordOutcome, recordSessionEnd } from "./history.js";
 import { callApi, logIn } from "./login.js";
 import { addSender, refreshOffers } from "./offers.js";
 import { inspectWithOffers, invalidateOpenOffers, loadOffers, recordOffer } from "./own-offers.js";
+import { joinPlaza } from "./plaza.js";
 import { Scene } from "./scene.js";
 import { Client } from "./sdk/client.js";
+import { Steps } from "./steps.js";
 
 const STEP_PERIOD_MS = 100;
 const STEP_LENGTH = 2.5;
-/** More steps than this without a result would only queue up while the world recovers. */
-const MAX_PENDING_STEP_COUNT = 4;
+const GOLD_KEY = "0";
 const MAX_QUEUED_TAP_COUNT = 20;
 const POLL_PERIOD_MS = 400;
 const NOTICE_DURATION_MS = 6_000;
@@ -31,10 +32,10 @@ const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs)
 const pressedKeys = new Set();
 /** The key presses that have not caused a step yet. A tap can end between two steps. */
 const tappedKeys = [];
-let client, scene, generation, noticeTimer, stalenessTimer, playerLocation, selectedId, targetId, viewPosition;
+let client, steps, scene, generation, noticeTimer, stalenessTimer, playerLocation, selectedId, targetId, viewPosition;
 /** What remains of the walk to the last click. */
 let remainingOffset = { x: 0, y: 0 };
-let pendingStepCount = 0;
+/** The ids of the player's items, in ascending order. */
 let items = [];
 let isDemoStopped = false;
 /** `client` has started its session, and has not stopped. */
@@ -77,17 +78,25 @@ async function pollWorld() {
   }
 }
 
-/** Other players pay and steal without notice, so the inventory is polled. */
-async function refreshInventory() {
+function subscribeToAssets() {
+  const subscribe = (name, showRows) => {
+    const { rows } = client.subscribe({ name, onChanges: ({ error }) => error || showRows(rows) });
+  };
+  subscribe("balances", (rows) => setText("gold", (rows.get(GOLD_KEY) ?? 0).toLocaleString()));
+  subscribe("items", (rows) => {
+    items = [...rows.keys()].sort((a, b) => Number(BigInt(a) - BigInt(b)));
+    setText("items", items.length);
+  });
+}
+
+/** A subscription is silent while nothing changes, so this also tests whether the world answers. */
+async function refreshOwnOffers() {
   const inspection = inspectWithOffers(client);
   stalenessTimer ??= setTimeout(() => (getElement("staleness").hidden = false), STALENESS_DELAY_MS);
   const result = await inspection.result;
   if (!result?.ok) return;
   clearTimeout(stalenessTimer);
   [stalenessTimer, getElement("staleness").hidden] = [undefined, true];
-  items = result.value.items;
-  setText("gold", result.value.gold.toLocaleString());
-  setText("items", items.length);
 }
 
 /** Just past a border the position does not determine the zone, so the server is asked. */
@@ -133,7 +142,9 @@ function handleSync(sync) {
   if (hasSession) enterWorld();
 }
 
-function handleUpdate({ objects, event }) {
+function handleUpdate(update) {
+  const { objects, event } = update;
+  steps?.handleUpdate(update);
   if (event?.name === "OfferReceived") addSender(event.value.from);
   if (!objects) return;
   scene.setView(objects);
@@ -155,7 +166,7 @@ function handleUpdate({ objects, event }) {
 }
 
 function takeStep() {
-  if (pendingStepCount >= MAX_PENDING_STEP_COUNT) return;
+  if (steps.isFull()) return;
   const keys = [...new Set([...pressedKeys, ...tappedKeys.splice(0, 1)])];
   if (keys.length > 0) {
     const sum = (axis) => keys.reduce((total, key) => total + DIRECTIONS[key][axis], 0);
@@ -167,10 +178,7 @@ function takeStep() {
   const fraction = Math.min(1, STEP_LENGTH / distance);
   const [x, y] = [remainingOffset.x * fraction, remainingOffset.y * fraction];
   remainingOffset = { x: remainingOffset.x - x, y: remainingOffset.y - y };
-  const handle = client.submit({ kind: "move", x, y, is_relative: true });
-  pendingStepCount += 1;
-  handle.result.then(() => (pendingStepCount -= 1));
-  recordStep(handle);
+  steps.addStep(x, y);
 }
 
 /** `build(amount)` returns the action and its summary. */
@@ -216,11 +224,11 @@ function bindControls() {
     if (!scene.getPlayer()) return;
     const position = scene.getEventPosition(event);
     const character = scene.findCharacterAt(position);
-    if (!character) remainingOffset = scene.measureOffset(scene.getPlayer().actual, position);
+    if (!character) remainingOffset = scene.measureOffset(scene.predictPosition(scene.getPlayer()), position);
     else if (character.id !== scene.playerId) selectedId = targetId = character.id;
   };
   onkeydown = (event) => {
-    if (!(event.key in DIRECTIONS) || event.target === getElement("amount")) return;
+    if (!(event.key in DIRECTIONS) || event.target instanceof HTMLInputElement) return;
     event.preventDefault();
     pressedKeys.add(event.key);
     if (!event.repeat && tappedKeys.length < MAX_QUEUED_TAP_COUNT) tappedKeys.push(event.key);
@@ -254,13 +262,17 @@ async function connectClient(actor) {
 async function runSession(actor) {
   hasSession = true;
   recordAction(enterWorld(), "Enter the world");
+  steps = new Steps(client, scene);
+  subscribeToAssets();
+  joinPlaza(client, actor, showNotice);
   pollRepeatedly(pollWorld);
-  pollRepeatedly(refreshInventory);
+  pollRepeatedly(refreshOwnOffers);
   const listOthers = () => [...scene.characters.keys()].filter((id) => id !== actor && !scene.characters.get(id).isMonster);
   pollRepeatedly(() => refreshOffers(client, listOthers()));
   const stepTimer = setInterval(takeStep, STEP_PERIOD_MS);
   const reason = await client.closed;
   clearInterval(stepTimer);
+  steps.close();
   hasSession = false;
   recordSessionEnd();
   for (const id of ["actions", "dungeon", "attack"]) getElement(id).disabled = true;

@@ -18,6 +18,8 @@ function getServerColor(server, lightness, alpha = 1) {
 export class Scene {
   /** The characters of the last view, by id, with the positions `actual` and `drawn`. */
   characters = new Map();
+  /** The sum of the player's steps that the last view does not account for. */
+  predictedOffset = { x: 0, y: 0 };
   /** The dungeon that the player is in, with its `id` and `dimensions`. Its edges are walls. */
   space;
 
@@ -28,6 +30,11 @@ export class Scene {
 
   getPlayer() {
     return this.characters.get(this.playerId);
+  }
+
+  predictPosition({ id, actual }) {
+    if (id !== this.playerId) return actual;
+    return { x: actual.x + this.predictedOffset.x, y: actual.y + this.predictedOffset.y };
   }
 
   /** Takes the `objects` of an `update` frame, which replace all earlier ones. */
@@ -95,8 +102,9 @@ export class Scene {
     const player = this.getPlayer();
     if (!player) return;
     const fraction = 1 - Math.exp(-elapsedMs / SMOOTHING_MS);
-    for (const { actual, drawn } of this.characters.values()) {
-      const { x, y } = this.measureOffset(drawn, actual);
+    for (const character of this.characters.values()) {
+      const { drawn } = character;
+      const { x, y } = this.measureOffset(drawn, this.predictPosition(character));
       drawn.x += x * fraction;
       drawn.y += y * fraction;
     }
