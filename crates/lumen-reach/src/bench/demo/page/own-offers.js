@@ -49,7 +49,8 @@ export function inspectWithOffers(client) {
 async function updateOffer(offer, reminder, inspection) {
   const [check, inventory] = await Promise.all([reminder.result, inspection.result]);
   if (offer.isVoid) return offers.delete(offer);
-  if (offer.isEndPending || !inventory?.ok) return;
+  // The end may have been saved while this check was under way.
+  if (offer.isEndPending || !offers.has(offer) || !inventory?.ok) return;
   if (check?.ok) {
     if (!offer.row) [offer.row, offer.show] = addRow(offer.summary);
     offer.wasOpen = true;
