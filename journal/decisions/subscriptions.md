@@ -65,6 +65,19 @@ So the credit starts a timer in the same commit. Timers are rows, so the handler
 Every frame carries its server's color, which raises the gateway's before a client sees it. The simulator's players act on what they have seen, and each snapshot
 is checked for an effect without its cause. With `Defect::SkipActionColor` those checks fail.
 
+## On a running cluster
+
+`chat.toml` and `battle-inputs.toml` with thin LTO, on a quiet 32-core machine that also ran the load generator; one run each, all valid.
+Latencies run from an action's scheduled time, so they include the action itself.
+
+| 40,000 players, 12,000 migrations a minute | Chat line, p50 / p99 / max, ms | Gaps or repeats | Cores: servers, gateways |
+|---|---|---|---|
+| One line a second to all | 49 / 93 / 150 | 0 | 1.71, 1.31 |
+| Also each player's balances and items | 48 / 88 / 141 | 0 | 2.01, 1.72 |
+| Also 10,000 subscribers of 100 quotes a second, with a p99 of 139 ms | 63 / 107 / 195 | 0 | 2.26, 4.37 |
+
+A line's latency is mostly its 5,000 socket writes on each gateway's one thread, at 10 µs each.
+
 ## The C library
 
 It wraps the Rust SDK, so there is no fifth implementation of the session's rules. Game engines own their main loop, and their objects are not thread-safe.
