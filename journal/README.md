@@ -19,7 +19,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Stores keep a checkpoint of the whole catalog](decisions/catalog-checkpoint.md)
 - [The checker against the deliberate defects](decisions/checker-defects.md)
 - [Code structure after the redesign](decisions/code-structure.md)
-- [A cold start continues the newest stored epoch](decisions/cold-start.md)
+- [A cold start completes the newest stored epoch](decisions/cold-start.md)
 - [Columns for gold and positions](decisions/columns.md)
 - [Consensus and the restart rule](decisions/consensus.md)
 - [A continuous backup is segments on top of ordinary copies](decisions/continuous-backup.md)
@@ -32,6 +32,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [One decaying score for each disk](decisions/disk-scores.md)
 - [Disks that fill, and the snapshot that undoes a restore](decisions/disk-space.md)
 - [Tick gaps during a full snapshot](decisions/full-snapshots.md)
+- [The CPU time of gateways and routers](decisions/gateway-cost.md)
 - [Histories](decisions/histories.md)
 - [Ids that a busy zone cannot use up](decisions/ids.md)
 - [The independent check](decisions/independent-check.md)
@@ -61,6 +62,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Resuming after a lost machine](decisions/restore.md)
 - [The actions that follow a rollback](decisions/resubmission.md)
 - [Flow control for results](decisions/result-flow-control.md)
+- [The latency of a round](decisions/round-latency.md)
 - [Routers on a grid](decisions/routers.md)
 - [Scaling](decisions/scaling.md)
 - [The tick thread is scheduled by time](decisions/scheduler.md)
@@ -75,6 +77,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The spatial index, walkers and the cost of a transfer](decisions/spatial-index.md)
 - [Speed on one machine](decisions/speed.md)
 - [One damage state, and deletion only with a proof](decisions/store-damage.md)
+- [Inputs, topics and subscriptions](decisions/subscriptions.md)
 - [The supervisor owns the processes, and SIGTERM drains](decisions/supervisor.md)
 - [Identifying systems across patches](decisions/system-identity.md)
 - [Metadata is stored with its names](decisions/tagged-metadata.md)
@@ -102,6 +105,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`backup push --take-over` could fail for good](bugs/backup/backup-take-over-refused.md)
 - [Drills used up a backup's generations](bugs/backup/drills-use-up-generations.md)
 - [A fence stopped the backups of the cluster to which a location was returned](bugs/backup/fence-blocks-returned-location.md)
+- [A follower stopped at a lost snapshot, and segments outlived their copies](bugs/backup/follower-stops-at-lost-snapshot.md)
 - [One of two concurrent prunes reported damage in an intact backup](bugs/backup/overlapping-prunes-report-damage.md)
 - [A paused `backup push` undid another cluster's take-over](bugs/backup/paused-push-undoes-take-over.md)
 - [A prune that overlapped a take-over deleted the new cluster's layers](bugs/backup/prune-beside-take-over.md)
@@ -195,6 +199,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`machine replace` removed the healthy successor of an interrupted one](bugs/commands/replace-removes-healthy-machine.md)
 - [With one of three machines dead and another's disk full, the replacement never finished](bugs/commands/replace-waits-for-failing-disk.md)
 - [With two of three machines dead, the replacement of one never finished](bugs/commands/replace-waits-for-other-dead-machine.md)
+- [A request that met its supervisor's exit waited for 130 s](bugs/commands/request-at-supervisor-exit.md)
 - [`machine restart` killed a drained server that had shards again](bugs/commands/restart-kills-reloaded-server.md)
 - [`machine restart` started nodes after `down` had succeeded](bugs/commands/restart-undoes-down.md)
 - [`machine restart` ended a drain that an operator had requested](bugs/commands/restart-undrains-from-stale-record.md)
@@ -278,6 +283,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A hung disk rolled the world back through a server's log](bugs/monitoring/hung-disk-blocks-logging.md)
 - [The play page showed undone actions as saved, and old gold as current](bugs/monitoring/play-page-stale.md)
 - [The quorum metric ignored full disks](bugs/monitoring/quorum-metric-full-disks.md)
+- [A saved offer turned provisional again on the play page](bugs/monitoring/saved-offer-turns-provisional.md)
 - [`status` calls a running world blocked in a directory that lacks the new authority](bugs/monitoring/status-for-refused-directory.md)
 - [`status` listed a voter whose demotion was under way](bugs/monitoring/status-lists-demoted-voter.md)
 - [A leader without a quorum answered tools from its catalog](bugs/monitoring/unconfirmed-status.md)
@@ -433,6 +439,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A store took the loss of an acknowledged write for a torn one](bugs/store/lost-write-taken-for-torn.md)
 - [A store that was low on space deleted the layers after a misread one](bugs/store/low-space-misread-deletes-layers.md)
 - [A store took a misread for a torn write, and deleted an intact file](bugs/store/misread-deletes-intact-file.md)
+- [A misread frame was taken for a torn one, and deleted without a proof](bugs/store/misread-frame-counts-as-torn.md)
 - [A misread record file counted as damaged, and was overwritten](bugs/store/misread-record-files.md)
 - [`manager recover` lost a durable payment although a sync marker proved that a file was missing](bugs/store/missing-file-despite-marker.md)
 - [An empty frame hid that every delta failed](bugs/store/probe-hides-failing-writes.md)
@@ -453,6 +460,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [One read of wrong bytes made a store give up an intact file](bugs/store/store-trusts-one-bad-read.md)
 - [Shards that no store supplied starved the repair of others](bugs/store/unavailable-shards-starve-repair.md)
 - [A store kept writing behind a frame that it knew to be damaged](bugs/store/writes-follow-damaged-frame.md)
+- [A file that lacked its sync marker and read as zeros gave no `read_error`](bugs/store/zeroed-file-without-marker.md)
 
 ## Bugs: tests
 

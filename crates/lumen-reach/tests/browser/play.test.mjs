@@ -82,8 +82,6 @@ after(async () => {
 
 afterEach(async (context) => {
   if (context.passed !== false) return;
-  // The demo takes snapshots only on request, so an unplanned rollback undoes much of a test.
-  context.diagnostic(`rollbacks: ${JSON.stringify((await runWorldcut("status")).rollbacks)}`);
   for (const tab of await page.browserContext().pages()) {
     context.diagnostic(`page: ${JSON.stringify((await tab.evaluate(() => document.body.innerText)).slice(0, 900))}`);
   }
@@ -272,7 +270,7 @@ test("every short key tap is a step, and the server changes only where the chara
   await waitForSteps();
   assert.deepEqual((await submitAction(page, { kind: "inspect" })).position, { x: 202.5, y: 190 });
   assert.match(await page.$eval("#location", (it) => it.textContent), /zone 3,/);
-  await page.keyboard.press("ArrowRight");
+  await tapKey();
   await waitForMatch(page, "#location", "zone 6,");
   await waitForSteps();
 });
