@@ -126,6 +126,7 @@ pub(super) fn build_status(
         nodes,
         foreign_peers: Vec::new(),
         handlers: Vec::new(),
+        game_metrics: Vec::new(),
         certificates: BTreeMap::new(),
         split_zones: observed
             .get_context(catalog)

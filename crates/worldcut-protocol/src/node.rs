@@ -10,7 +10,7 @@ use crate::ids::{Epoch, Generation, Incarnation, NodeId};
 use crate::lineage::WorldId;
 use crate::protocol::Message;
 use crate::protocol::control::BatchCounts;
-use crate::protocol::telemetry::HandlerUsage;
+use crate::protocol::telemetry::{GameMetric, HandlerUsage};
 use crate::settings::Settings;
 use crate::topology::{MachineIndex, Topology};
 
@@ -75,6 +75,11 @@ pub trait Node {
 
     /// Returns the counters of the game's handlers since the start of the process.
     fn list_handler_usage(&self) -> Vec<HandlerUsage> {
+        Vec::new()
+    }
+
+    /// Returns the game's counters since the start of the process, and the gauges of a server's shards.
+    fn list_game_metrics(&self) -> Vec<GameMetric> {
         Vec::new()
     }
 

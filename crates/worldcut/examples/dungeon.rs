@@ -92,7 +92,11 @@ pub(crate) fn register(game: &mut Game) {
         }
         cx.call(attack.monster, attack, &[])
     });
-    game.add_handler("monster", drop_loot);
+    let kills = game.add_counter("monster_kills", "Monsters that players have destroyed");
+    game.add_handler("monster", move |cx, attack| {
+        cx.add_to_counter(kills, 1);
+        drop_loot(cx, attack)
+    });
 
     game.add_action("leave", |cx, Leave| cx.leave_space().and_then(|()| cx.reply(())));
     // The run ends when a player leaves. The others return to where they entered, and the monsters
@@ -177,4 +181,5 @@ fn a_party_clears_its_own_dungeon_and_returns() {
     assert_eq!(world.find_shard(friend), Some(friend.get_home()));
     assert_eq!(world.find_shard(serde_json::from_value(dungeon).unwrap()), None);
     assert_eq!(players.map(|player| world.get_balance(player, Currency::GOLD)), [5, 8, 0]);
+    assert_eq!(world.get_metric("monster_kills"), 2.0);
 }

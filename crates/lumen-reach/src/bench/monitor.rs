@@ -309,6 +309,7 @@ mod tests {
             nodes: BTreeMap::new(),
             foreign_peers: Vec::new(),
             handlers: Vec::new(),
+            game_metrics: Vec::new(),
             split_zones: Vec::new(),
             warnings: Vec::new(),
         }

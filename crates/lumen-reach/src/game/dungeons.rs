@@ -99,7 +99,10 @@ pub fn register(game: &mut Game, settings: Dungeons) {
         context.reply(())
     });
     game.add_handler(DUNGEON, remove_visitor);
-    game.add_handler(DUNGEON, |context, CloseDungeon| {
+    let expiries =
+        game.add_counter("expired_dungeons", "Dungeons that were open for their whole lifetime");
+    game.add_handler(DUNGEON, move |context, CloseDungeon| {
+        context.add_to_counter(expiries, 1);
         context.close_space(0)?;
         context.reply(())
     });
@@ -107,7 +110,11 @@ pub fn register(game: &mut Game, settings: Dungeons) {
     game.add_handler(MONSTER, wound_monster);
     game.add_tick_handler(MONSTER, move_monster);
     if settings.opened_per_s > 0.0 {
-        game.add_named_system("dungeons", move |zone| open_due_dungeons(zone, settings));
+        let objects = game.add_gauge("objects_outside_dungeons", "Objects that are in no dungeon");
+        game.add_named_system("dungeons", move |zone| {
+            zone.set_gauge(objects, zone.get_object_count() as f64);
+            open_due_dungeons(zone, settings);
+        });
     }
 }
 

@@ -100,3 +100,16 @@ fn a_survivor_runs_the_game_logic_of_the_shards_that_it_takes_over() {
         });
     }
 }
+
+#[test]
+fn the_games_own_counters_and_gauges_are_exported() {
+    let cluster = TestCluster::start("--set dungeons.opened_per_s=5 --set dungeons.lifetime_s=0.5");
+    for name in ["worldcut_game_expired_dungeons_total ", "worldcut_game_objects_outside_dungeons "]
+    {
+        wait_until(|| {
+            let metrics = read_metrics(&cluster);
+            let value = metrics.lines().find_map(|line| line.strip_prefix(name));
+            value.is_some_and(|value| value.parse::<f64>().unwrap() > 0.0)
+        });
+    }
+}

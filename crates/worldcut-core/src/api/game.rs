@@ -53,6 +53,7 @@ pub struct Game {
     pub(crate) jobs: Map<u32, super::jobs::JobFunction>,
     /// By tag.
     pub(super) resources: Map<u32, super::resources::ResourceType>,
+    pub(super) metrics: Vec<worldcut_protocol::protocol::telemetry::GameMetric>,
     /// By keyed kind.
     pub(super) key_initializers: Map<&'static str, TickHandler>,
     /// By the tag of the indexed component.
@@ -97,6 +98,7 @@ impl Game {
             tick_handlers: Map::default(),
             jobs: Map::default(),
             resources: Map::default(),
+            metrics: Vec::new(),
             key_initializers: Map::default(),
             indexes: Map::default(),
             systems: Vec::new(),

@@ -378,6 +378,11 @@ impl Node for Server {
         self.transport_delay = delay;
     }
 
+    fn list_game_metrics(&self) -> Vec<worldcut_protocol::protocol::telemetry::GameMetric> {
+        let shards = self.shards.iter().filter(|(id, _)| self.runs_shard(**id));
+        self.game.list_metrics(&self.executor, shards.map(|(_, owned)| &owned.shard))
+    }
+
     fn list_handler_usage(&self) -> Vec<HandlerUsage> {
         self.executor.process.handler_meter.list_usage(&self.game)
     }

@@ -206,6 +206,15 @@ impl TestWorld {
         self.shards[key.compute_home(self.shards.len()).to_index()].find_keyed_object(key.to_row())
     }
 
+    /// Returns the value of the game's counter or gauge with `name`.
+    ///
+    /// # Panics
+    /// If there is none.
+    pub fn get_metric(&self, name: &str) -> f64 {
+        let mut metrics = self.game.list_metrics(&self.executor, self.shards.iter()).into_iter();
+        metrics.find(|metric| metric.name == name).expect("the metric is registered").value
+    }
+
     /// Advances the wall clock without a tick, as downtime does. The clock starts at 2030-01-01
     /// 00:00 UTC, gains 50 ms in each tick, and is not affected by a rollback.
     pub fn advance_time(&mut self, duration: Duration) {

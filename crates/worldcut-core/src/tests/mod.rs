@@ -11,6 +11,7 @@ mod indexes;
 mod jobs;
 mod keys;
 mod large_objects;
+mod metrics;
 mod mirrors;
 mod misuse;
 mod presence;

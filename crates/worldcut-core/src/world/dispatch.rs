@@ -284,6 +284,10 @@ impl Dispatcher<'_> {
     fn commit_staging(&mut self, id: ObjectId, slot: usize) {
         let (staging, shard) = (&mut self.executor.staging, &mut *self.shard);
         shard.summary.counters = staging.counters;
+        for (counter, amount) in &staging.counter_increments {
+            let total = self.executor.process.game_counters.entry(*counter).or_default();
+            *total = total.saturating_add(*amount);
+        }
         if let Some(word) = staging.rows.get_written_word(Column::Gold) {
             shard.table.write_word(slot, Column::Gold, word);
         }

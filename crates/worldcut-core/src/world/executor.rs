@@ -23,7 +23,7 @@ use super::outbox::Outbox;
 use super::prefetch::{RandomSlots, prefetch_value};
 use super::session::UnansweredChecks;
 use super::staging::Staging;
-use crate::api::{Error, Game, Result};
+use crate::api::{CounterValues, Error, Game, Result};
 
 /// Counters since the start of the process.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +47,7 @@ pub(crate) struct ProcessState {
     pub has_views: bool,
     /// The wall-clock time at the start of the current step.
     pub unix_time: Duration,
+    pub game_counters: CounterValues,
 }
 
 /// A rollback resets every field but `process`, `server` and `map`.
@@ -118,6 +119,7 @@ impl Executor {
             statistics: Statistics::default(),
             has_views: false,
             unix_time: Duration::ZERO,
+            game_counters: CounterValues::new(),
         };
         Self {
             process,

@@ -65,6 +65,7 @@ impl Staging {
         self.message_bytes.append(&mut inner.message_bytes);
         self.message_ends.extend(inner.message_ends.iter().map(|&(to, end)| (to, offset + end)));
         self.events.append(&mut inner.events);
+        self.counter_increments.append(&mut inner.counter_increments);
         self.topic_messages.append(&mut inner.topic_messages);
         self.mints.push((Holding::Object(id), 0));
         self.mints.append(&mut inner.mints);

@@ -19,7 +19,7 @@ use super::residency::Residency;
 use super::suspension::SuspendedMessage;
 use super::table::Table;
 use super::{Executor, Mirrors, Value, Views};
-use crate::api::{Game, IndexBuilds, PushState, ZONE_KIND};
+use crate::api::{Game, GaugeValues, IndexBuilds, PushState, ZONE_KIND};
 use crate::compatibility::record_layouts;
 
 pub(crate) struct Shard {
@@ -56,6 +56,7 @@ pub(crate) struct Shard {
     pub suspension_cursor: Option<SuspendedMessage>,
     pub index_builds: IndexBuilds,
     pub push_state: PushState,
+    pub game_gauges: GaugeValues,
     /// The last epoch in which an id was requested, and the number of ids before that epoch.
     epoch_id_count: Cell<(Epoch, u64)>,
     zone_area: OnceCell<Area>,
@@ -85,6 +86,7 @@ impl Shard {
             suspension_cursor: None,
             index_builds: IndexBuilds::default(),
             push_state: PushState::default(),
+            game_gauges: GaugeValues::new(),
             epoch_id_count: Cell::default(),
             zone_area: OnceCell::new(),
         }

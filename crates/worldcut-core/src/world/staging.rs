@@ -11,7 +11,7 @@ use worldcut_protocol::rows::{Envelope, Holding, RowKey};
 use super::Value;
 use super::sorted_list::SortedList;
 use super::staged_rows::StagedRows;
-use crate::api::{Error, Progress};
+use crate::api::{CounterId, Error, Progress};
 
 #[derive(Default)]
 pub(crate) struct Staging {
@@ -44,6 +44,8 @@ pub(crate) struct Staging {
     /// The size of the events in `outbox_rows`.
     pub event_bytes: usize,
     pub counters: IdCounters,
+    /// They are no change of the world.
+    pub counter_increments: Vec<(CounterId, u64)>,
     /// Assets have been put in the attached pocket, so some may have to be returned.
     pub has_used_attached: bool,
     pub step_count: u32,
@@ -78,6 +80,7 @@ impl Staging {
             self.outbox_rows.clear();
         }
         self.minted_amounts.clear();
+        self.counter_increments.clear();
         self.event_bytes = 0;
         self.counters = counters;
         self.has_used_attached = false;

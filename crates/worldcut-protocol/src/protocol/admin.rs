@@ -305,6 +305,8 @@ pub struct ClusterStatus {
     pub split_zones: Vec<ZoneLoad>,
     /// The totals of all servers, which the leader's driver fills in.
     pub handlers: Vec<HandlerUsage>,
+    /// The same for the game's own metrics.
+    pub game_metrics: Vec<super::telemetry::GameMetric>,
     /// The nodes that last reported each certificate, which the leader's driver fills in.
     pub certificates: BTreeMap<CertificateInfo, Vec<NodeId>>,
     /// Why the removal of a store cannot finish. It is also among the `warnings`.

@@ -24,7 +24,18 @@ pub struct Telemetry {
     pub trust_hash: u64,
     /// Every handler of a server's game, in the order of their tags.
     pub handlers: Vec<HandlerUsage>,
+    /// Every metric of a server's game, in the order of registration.
+    pub game_metrics: Vec<GameMetric>,
     pub sent_bytes: SentBytes,
+}
+
+/// A counter or a gauge that the game defines.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GameMetric {
+    pub name: String,
+    pub help: String,
+    pub is_counter: bool,
+    pub value: f64,
 }
 
 /// The bytes that a process has sent since its start, without the headers of TCP and TLS.

@@ -180,6 +180,15 @@ impl Collector for Scrape {
                 encode_value(&mut metric.encode_family(&labels)?, *metric_type, value)?;
             }
         }
+        for it in &status.game_metrics {
+            let (name, metric_type) =
+                (format!("game_{}", it.name), if it.is_counter { Counter } else { Gauge });
+            encode_value(
+                &mut encoder.encode_descriptor(&name, &it.help, None, metric_type)?,
+                metric_type,
+                it.value,
+            )?;
+        }
         for Metric(name, metric_type, help, get_value) in NODE_METRICS {
             let mut metric = encoder.encode_descriptor(name, help, None, *metric_type)?;
             for (id, value) in

@@ -316,7 +316,7 @@ impl<N: Node> Driver<N> {
         let (now, mut reports) = (Instant::now(), Vec::new());
         self.telemetry.record_credentials(&self.credentials);
         for (to, message) in &mut self.effects.sends {
-            let report = self.telemetry.take_report(now, *to, || self.node.list_handler_usage());
+            let report = self.telemetry.take_report(now, *to, &self.node);
             reports.extend(report.map(|report| (*to, report)));
             self.telemetry.complete_status(message);
         }

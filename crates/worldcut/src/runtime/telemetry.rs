@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::node::Node;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminReply;
-use worldcut_protocol::protocol::telemetry::{HandlerCounters, HandlerUsage, Telemetry};
+use worldcut_protocol::protocol::telemetry::{
+    GameMetric, HandlerCounters, HandlerUsage, Telemetry,
+};
 
 use super::Credentials;
 use super::routing_majority::Routing;
@@ -22,6 +25,8 @@ pub(super) struct TelemetryExchange {
     reports: BTreeMap<NodeId, Telemetry>,
     /// By tag. They do not fall when a server restarts.
     totals: BTreeMap<u32, HandlerUsage>,
+    /// The same for the game's counters, by name.
+    game_counters: BTreeMap<String, GameMetric>,
     /// By manager.
     next_report_times: BTreeMap<NodeId, Instant>,
 }
@@ -29,7 +34,13 @@ pub(super) struct TelemetryExchange {
 impl TelemetryExchange {
     pub(super) fn new(id: NodeId, own_report: Telemetry) -> Self {
         let reports = [(id, own_report)].into();
-        Self { id, reports, totals: BTreeMap::new(), next_report_times: BTreeMap::new() }
+        Self {
+            id,
+            reports,
+            totals: BTreeMap::new(),
+            game_counters: BTreeMap::new(),
+            next_report_times: BTreeMap::new(),
+        }
     }
 
     pub(super) fn set_disk_id(&mut self, disk_id: u64) {
@@ -53,14 +64,15 @@ impl TelemetryExchange {
         &mut self,
         now: Instant,
         to: NodeId,
-        list_usage: impl FnOnce() -> Vec<HandlerUsage>,
+        node: &impl Node,
     ) -> Option<Message> {
         let is_due = to.role == Role::Manager
             && self.next_report_times.get(&to).is_none_or(|time| *time <= now);
         is_due.then(|| {
             self.next_report_times.insert(to, now + REPORT_PERIOD);
             Message::Telemetry(Box::new(Telemetry {
-                handlers: list_usage(),
+                handlers: node.list_handler_usage(),
+                game_metrics: node.list_game_metrics(),
                 sent_bytes: read_sent_bytes(),
                 ..self.reports[&self.id].clone()
             }))
@@ -85,13 +97,40 @@ impl TelemetryExchange {
             total.counters.error_count += usage.counters.error_count - old.error_count;
             total.counters.busy_time += usage.counters.busy_time - old.busy_time;
         }
+        for (index, metric) in
+            report.game_metrics.iter_mut().enumerate().filter(|(_, it)| it.is_counter)
+        {
+            let old = last.and_then(|last| last.game_metrics.get(index)).map_or(0.0, |it| it.value);
+            metric.value = metric.value.max(old);
+            let total = self.game_counters.entry(metric.name.clone());
+            total.or_insert_with(|| GameMetric { value: 0.0, ..metric.clone() }).value +=
+                metric.value - old;
+        }
         self.reports.insert(node, report);
+    }
+
+    /// Returns the totals of the game's counters, and the sums of the gauges of `live_nodes`.
+    fn sum_game_metrics(&self, live_nodes: impl Iterator<Item = NodeId>) -> Vec<GameMetric> {
+        let mut gauges = BTreeMap::new();
+        let metrics =
+            live_nodes.filter_map(|id| self.reports.get(&id)).flat_map(|it| &it.game_metrics);
+        for gauge in metrics.filter(|metric| !metric.is_counter) {
+            gauges
+                .entry(&gauge.name)
+                .or_insert_with(|| GameMetric { value: 0.0, ..gauge.clone() })
+                .value += gauge.value;
+        }
+        // A patch can turn a counter into a gauge.
+        let counters = self.game_counters.values().filter(|it| !gauges.contains_key(&it.name));
+        counters.chain(gauges.values()).cloned().collect()
     }
 
     /// Adds the reports to `message`, if it is the leader's status for a tool.
     pub(super) fn complete_status(&self, message: &mut Message) {
         if let Message::AdminReply { reply: AdminReply::Status(status), .. } = message {
             status.handlers = self.totals.values().cloned().collect();
+            let live_nodes = status.nodes.iter().filter(|(_, node)| node.is_up);
+            status.game_metrics = self.sum_game_metrics(live_nodes.map(|(id, _)| *id));
             for (id, node) in &mut status.nodes {
                 let Some(report) = self.reports.get(id) else { continue };
                 (node.build, node.routing) = (Some(report.build), report.routing);
@@ -113,6 +152,28 @@ impl TelemetryExchange {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_game_counter_outlasts_its_server_and_a_gauge_does_not() {
+        let mut exchange =
+            TelemetryExchange::new(NodeId::new(Role::Manager, 0), Telemetry::default());
+        for (index, incarnation, value) in [(0, 1, 5.0), (1, 1, 10.0), (0, 1, 3.0), (0, 2, 1.0)] {
+            let build_metric = |is_counter: bool| GameMetric {
+                name: is_counter.to_string(),
+                help: String::new(),
+                is_counter,
+                value,
+            };
+            let report = Telemetry {
+                incarnation,
+                game_metrics: [true, false].map(build_metric).into(),
+                ..Telemetry::default()
+            };
+            exchange.record_report(NodeId::new(Role::Server, index), report);
+        }
+        let metrics = exchange.sum_game_metrics([NodeId::new(Role::Server, 0)].into_iter());
+        assert_eq!(Vec::from_iter(metrics.iter().map(|metric| metric.value)), [16.0, 1.0]);
+    }
 
     #[test]
     fn totals_count_each_run_once_across_reordered_reports_and_restarts() {
