@@ -1,0 +1,28 @@
+# Spaces
+
+## Problem
+
+Instances were emulated with a view policy on shared coordinates. Every search then found the objects of all of them, and 50 saturated a server. The target was 2,000 instances of
+5 players and 40 monsters on 32 cores, with 100 opened and closed each second, and no cost for a million empty ones.
+
+## Positions
+
+| Option | Verdict |
+|---|---|
+| Keep members in the position column, and filter by space | Not built. Searches, mirrors, cells, splits and views would each need the filter, and one omission leaks across spaces. |
+| **A separate row, and no position column** | Chosen. The main map's code never sees a member. A step costs a row write and not a word. |
+
+A grid takes over 32 KiB, so a space gets one only at 128 members, and a smaller one is scanned. An empty space has no index entry and does not tick: a tick of 16 zones took 2.9 µs with a million of them, and 2.3 µs with none
+(`cargo bench -p worldcut-core --bench collections --profile dev`).
+
+The space and the height reach clients as two engine components in the existing view format, so no SDK changed.
+
+## Membership
+
+The first design gave each admission an id, which the member returned when it left. Two admissions of one object can overtake each other, and then either the record outlives the membership or the
+reverse. A count commutes: each admission adds one, and ends in exactly one failure or release. The notice of a closing can overtake an admission too, so the admission's
+continuation repeats it. A random test fails without that.
+
+## Placement
+
+Servers know each other's pressure, but not their load. A new space takes a random shard without pressure or a split, and the balancer corrects the rest by moving shards.
