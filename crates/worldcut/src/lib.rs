@@ -50,4 +50,5 @@ struct GameApiGuide;
 #[doc = include_str!("../spaces.md")]
 #[doc = include_str!("../collections.md")]
 #[doc = include_str!("../jobs-and-resources.md")]
+#[doc = include_str!("../loading.md")]
 struct FeatureGuides;
