@@ -86,7 +86,7 @@ pub enum Defect {
 }
 
 impl Defect {
-    pub const ALL: [Self; 33] = [
+    pub const ALL: [Self; 39] = [
         Self::SkipColorCheck,
         Self::SkipInFlightLog,
         Self::SkipLateMessages,
@@ -95,6 +95,12 @@ impl Defect {
         Self::CoalesceUndo,
         Self::SkipMirrorColor,
         Self::KeepMirrors,
+        Self::RunNonresident,
+        Self::SkipWaitingMessages,
+        Self::RewriteNonresident,
+        Self::InstallLateRows,
+        Self::ReadBelowMinEpoch,
+        Self::FreeOldCopy,
         Self::ParkStaleBounce,
         Self::AcceptStaleHello,
         Self::SkipActionColor,

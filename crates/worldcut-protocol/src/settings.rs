@@ -95,7 +95,7 @@ define_section!(ServerSettings {
     /// Whether a late tick gets real-time priority, where the host permits it.
     boost_late_ticks: bool = true,
     /// Whether a shard may run before its cold rows have loaded, if the game allows that.
-    load_lazily: bool = false,
+    load_lazily: bool = true,
     /// The bytes of queued messages above which new actions and requests fail with `overloaded`.
     max_queue_bytes: usize = 32 << 20,
     /// The bytes of unsaved changes above which new actions and requests fail with `overloaded`.

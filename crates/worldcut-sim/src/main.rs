@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::{Parser, Subcommand};
@@ -38,6 +38,9 @@ struct Arguments {
     /// Makes half of the actions use spaces, keyed objects, indexes, alarms, jobs or resources.
     #[arg(long, global = true)]
     features: bool,
+    /// Lets every seed load lazily, with only misses for this long after each load.
+    #[arg(long, global = true)]
+    stream_delay_ms: Option<u64>,
     /// Gives every seed routers.
     #[arg(long, global = true)]
     routers: bool,
@@ -56,6 +59,7 @@ impl Arguments {
             None => Plan::from_seed(seed),
         };
         plan.disasters = self.disasters.clone().unwrap_or(plan.disasters);
+        plan.stream_delay = self.stream_delay_ms.map(Duration::from_millis).or(plan.stream_delay);
         if let Some(count) = self.server_count {
             (plan.server_count, plan.machine_count) = (count, count.div_ceil(4).max(3));
         }

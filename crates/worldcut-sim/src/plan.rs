@@ -163,7 +163,14 @@ impl Plan {
             hashes_messages: false,
         };
         let plan = if random.draw_bool(0.3) { plan.draw_routers(random) } else { plan };
-        plan.draw_storage_faults()
+        plan.draw_storage_faults().draw_stream_delay()
+    }
+
+    fn draw_stream_delay(self) -> Self {
+        let random = &mut Random::new(!self.seed, Stream::Plan);
+        let delay_ms =
+            random.choose_one(&[None, None, Some(0), Some(100), Some(1_000), Some(3_000)]);
+        Self { stream_delay: delay_ms.map(milliseconds), ..self }
     }
 
     fn draw_storage_faults(mut self) -> Self {

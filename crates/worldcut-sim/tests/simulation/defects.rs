@@ -39,7 +39,7 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
             (Check::CommitAudit, Scenario(residency::use_a_nonresident_player))
         }
         Defect::RewriteNonresident => {
-            (Check::ReplicaContents, Scenario(residency::rewrite_a_partial_shard))
+            (Check::ConsistentCut, Scenario(residency::rewrite_a_partial_shard))
         }
         Defect::InstallLateRows => {
             (Check::ConsistentCut, Scenario(residency::deliver_a_stream_late))

@@ -82,13 +82,11 @@ pub fn use_a_nonresident_player(plan: Plan) -> Result {
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn messages_and_actions_wait_for_their_object_across_cuts_and_a_rollback() -> Result {
     use_a_nonresident_player(build_manual_plan())
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_credit_needs_no_residency() -> Result {
     let mut simulation = start_lazy_cluster(build_manual_plan(), LONG_DELAY)?;
     fail_over(&mut simulation)?;
@@ -102,7 +100,6 @@ fn a_credit_needs_no_residency() -> Result {
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_game_with_systems_loads_eagerly_unless_it_opts_in() -> Result {
     let mut simulation = start_cluster(build_manual_plan())?;
     simulation.hold_messages(|_, _, message| {
@@ -128,7 +125,6 @@ pub fn rewrite_a_partial_shard(plan: Plan) -> Result {
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_full_snapshot_waits_for_every_cold_row() -> Result {
     rewrite_a_partial_shard(build_manual_plan())
 }
@@ -159,7 +155,6 @@ pub fn deliver_a_stream_late(plan: Plan) -> Result {
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_late_reply_does_not_replace_newer_rows() -> Result {
     deliver_a_stream_late(build_manual_plan())
 }
@@ -183,13 +178,11 @@ pub fn miss_beside_an_older_snapshot(plan: Plan) -> Result {
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_miss_reads_neither_an_older_snapshot_nor_an_abandoned_one() -> Result {
     miss_beside_an_older_snapshot(build_manual_plan())
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_miss_succeeds_after_compaction_has_removed_the_loaded_snapshot() -> Result {
     let mut plan = Plan { credits_per_tick: 1, player_count: 3, ..Plan::without_faults(1) };
     plan.settings.manager.balance = false;
@@ -211,17 +204,18 @@ pub fn lose_the_disks_after_a_drain(plan: Plan) -> Result {
     assert!(measure_owner(&mut simulation)?.nonresident_count > 0);
     wipe_stores(&mut simulation)?;
     take_snapshot(&mut simulation)?;
-    check_rewrite(simulation, 15, 0)
+    assert_eq!(simulation.get_placement().generation, 1);
+    fail_over(&mut simulation)?;
+    run_loot(&mut simulation, 1)?;
+    take_snapshot(&mut simulation).map(drop)
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_drained_server_supplies_the_rows_that_the_stores_have_lost() -> Result {
     lose_the_disks_after_a_drain(build_manual_plan())
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_removed_server_supplies_the_rows_that_the_stores_have_lost() -> Result {
     let mut simulation = start_lazy_cluster(build_manual_plan(), LONG_DELAY)?;
     let pause = 2 * simulation.get_plan().get_failure_timeout();
@@ -234,7 +228,6 @@ fn a_removed_server_supplies_the_rows_that_the_stores_have_lost() -> Result {
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_drain_ends_when_the_new_owner_has_every_row_and_the_copy_is_freed() -> Result {
     let mut simulation = start_lazy_cluster(build_manual_plan(), Duration::from_secs(3))?;
     let retained_count = Rc::new(Cell::new(0));
@@ -257,7 +250,6 @@ fn a_drain_ends_when_the_new_owner_has_every_row_and_the_copy_is_freed() -> Resu
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_partial_table_is_no_spare_copy() -> Result {
     let mut simulation = start_lazy_cluster(build_manual_plan(), LONG_DELAY)?;
     fail_over(&mut simulation)?;
@@ -280,7 +272,6 @@ fn a_partial_table_is_no_spare_copy() -> Result {
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn rows_that_nobody_can_supply_block_the_cluster() -> Result {
     let mut simulation = start_lazy_cluster(build_manual_plan(), LONG_DELAY)?;
     fail_over(&mut simulation)?;
@@ -295,7 +286,6 @@ fn rows_that_nobody_can_supply_block_the_cluster() -> Result {
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn a_silent_store_delays_only_the_first_miss() -> Result {
     let plan = Plan { player_count: 12, ..build_manual_plan() };
     let mut simulation = start_lazy_cluster(plan, LONG_DELAY)?;
@@ -313,7 +303,6 @@ fn a_silent_store_delays_only_the_first_miss() -> Result {
 }
 
 #[test]
-#[ignore = "the stores answer no row query yet"]
 fn every_promise_holds_for_seeds_with_long_periods_of_misses() {
     let build_plan = |seed| Plan {
         stream_delay: Some(Duration::from_secs(3)),
