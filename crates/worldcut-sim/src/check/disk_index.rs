@@ -74,6 +74,24 @@ impl DiskIndex {
         Self { blocks: disks.flat_map(|disk| disk.blocks.clone()).collect(), ..Self::default() }
     }
 
+    /// Like [`Self::join_disks`], without the layers of which a disk has only some blocks. Repair copies
+    /// no such layer.
+    pub fn join_whole_layers<'a>(disks: impl Iterator<Item = &'a Self>) -> Self {
+        let mut joined = Self::default();
+        for disk in disks {
+            for (key, _) in disk.blocks.iter().filter(|(_, stored)| stored.block.is_last) {
+                let keys = BlockKey { index: 0, inode: 0, ..*key }..=*key;
+                if (0..key.index).all(|index| disk.find_block(BlockKey { index, ..*key }).is_some())
+                {
+                    joined
+                        .blocks
+                        .extend(disk.blocks.range(keys).map(|(key, it)| (*key, it.clone())));
+                }
+            }
+        }
+        joined
+    }
+
     pub fn has_lost_file(&self, disk: &MemoryDisk) -> bool {
         let files = disk.list_durable_files();
         self.offsets.keys().any(|inode| !files.contains_key(inode))

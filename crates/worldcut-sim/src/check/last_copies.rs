@@ -66,7 +66,7 @@ impl Checker {
             disks.iter_mut().any(|(it, index)| is_member(it, vertex.0) && index.has_chain(vertex))
         }) && kept.into_iter().all(|vertex| {
             let members = disks.iter().filter(|(it, _)| is_member(it, vertex.0));
-            DiskIndex::join_disks(members.map(|(_, index)| index)).has_chain(vertex)
+            DiskIndex::join_whole_layers(members.map(|(_, index)| index)).has_chain(vertex)
         });
         disks.insert(store, old_index);
         is_repairable
