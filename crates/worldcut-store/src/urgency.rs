@@ -40,7 +40,7 @@ pub(super) fn classify_fetch(
         return match (&query.objects, client.role) {
             (ObjectSet::Listed(_), _) if request.is_urgent => ReadClass::Miss,
             (_, Role::Server) if request.is_urgent => ReadClass::Awaited,
-            (_, Role::Server) => ReadClass::Paced(Work::Preload),
+            (_, Role::Server) => ReadClass::Paced(Work::ColdRead),
             _ => ReadClass::Paced(Work::ToolRead),
         };
     }
@@ -129,6 +129,7 @@ impl Pacer {
             (Work::Repair, is_stalled && !has_awaited_work),
             (Work::RepairRead, is_stalled && !has_awaited_work),
             (Work::Preload, !has_play || view.get_directive().is_some_and(|it| it.is_evacuating)),
+            (Work::ColdRead, !has_play),
             (Work::ToolRead, !has_play),
         ] {
             self.budget.set_urgency(work, if is_unpaced { UNPACED } else { 1.0 });

@@ -22,6 +22,9 @@ pub enum Work {
     RepairRead,
     /// Reading for the target of a handoff.
     Preload,
+    /// Reading the cold rows of a shard that runs without them. Until that ends, misses delay players,
+    /// and after a crash no server has a copy.
+    ColdRead,
     /// Reading for a backup or an export.
     ToolRead,
     /// The bases that this machine's servers send, and those that its store receives.
@@ -33,7 +36,7 @@ pub enum Work {
 impl Work {
     fn get_weight(self) -> f64 {
         match self {
-            Self::Repair | Self::RepairRead => 8.0,
+            Self::Repair | Self::RepairRead | Self::ColdRead => 8.0,
             Self::Preload => 4.0,
             Self::ToolRead | Self::Rewrite | Self::Compaction => 2.0,
             Self::Scrub => 1.0,
@@ -43,6 +46,7 @@ impl Work {
     /// Returns the bytes per second that the work gets whatever the delays are.
     fn get_min_rate(self) -> f64 {
         match self {
+            Self::ColdRead => 32.0 * MIB,
             Self::Preload | Self::ToolRead => 8.0 * MIB,
             Self::Repair | Self::RepairRead | Self::Compaction => 4.0 * MIB,
             Self::Rewrite | Self::Scrub => MIB,
