@@ -161,6 +161,11 @@ fn operations_keep_the_history_consistent() {
     assert_eq!(rollback_count, 1);
 }
 
+#[test]
+fn a_patch_keeps_every_result() {
+    assert_eq!(run_events(r#"{at_s=0.5, kind="patch"}"#), 1);
+}
+
 /// A cluster that `up` started, which is stopped when the test ends.
 struct RunningCluster(TempDir);
 

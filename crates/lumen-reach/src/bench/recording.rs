@@ -229,6 +229,8 @@ pub enum Impact {
     Restores,
     /// Like `Degrades`, and the nodes also miss ticks.
     Throttles,
+    /// `patch activate`, which pauses play and starts one generation that undoes nothing.
+    Patches,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The faults and operations that a workload schedules.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -88,6 +89,10 @@ pub enum EventKind {
     },
     AddServer {},
     Drain {},
+    /// A live patch to `binary`, or else to a copy of this executable with another program hash.
+    Patch {
+        binary: Option<PathBuf>,
+    },
 }
 
 fn get_one() -> f64 {
@@ -112,12 +117,17 @@ impl TryFrom<EventTable> for Event {
     type Error = anyhow::Error;
 
     fn try_from(EventTable { at_s, target, duration_s, kind }: EventTable) -> Result<Self> {
-        use EventKind::{Disconnect, FullSnapshot, Restore, Rewrite};
+        use EventKind::{Disconnect, FullSnapshot, Patch, Restore, Rewrite};
         let target = match (target, &kind) {
             (Some(target), _) => target.parse()?,
-            (None, Disconnect { .. } | Rewrite { .. } | FullSnapshot { .. } | Restore { .. }) => {
-                Target::All
-            }
+            (
+                None,
+                Disconnect { .. }
+                | Rewrite { .. }
+                | FullSnapshot { .. }
+                | Restore { .. }
+                | Patch { .. },
+            ) => Target::All,
             (None, _) => bail!("missing field `target`"),
         };
         Ok(Self { at_s, kind, target, duration_s })
@@ -179,6 +189,7 @@ impl EventKind {
             Self::Restore { .. } => "restore",
             Self::AddServer {} => "add_server",
             Self::Drain {} => "drain",
+            Self::Patch { .. } => "patch",
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use worldcut_protocol::ids::{Generation, NodeId, Role};
+use worldcut_protocol::patch::PATCH_ACTIVATED;
 use worldcut_protocol::protocol::admin::RollbackInfo;
 use worldcut_protocol::settings::{HEARTBEAT_PERIOD, Settings};
 
@@ -72,6 +73,7 @@ impl<'a> Timeline<'a> {
         let is_restore = self.cluster.snapshots.restores.contains_key(&rollback.generation);
         let mut take_event = |server: Option<NodeId>| {
             let can_explain = |event: &EventRecord| match server {
+                None if rollback.cause == PATCH_ACTIVATED => event.impact == Impact::Patches,
                 None if is_restore => event.impact == Impact::Restores,
                 None => self.count_lost_servers(event) >= self.server_count,
                 Some(server) => self.can_lose_servers(event) && event.nodes.contains(&server),
@@ -115,6 +117,11 @@ impl<'a> Timeline<'a> {
                     rollback.cause, rollback.lost_servers
                 );
                 violations.add_violation("rollback_without_cause", example);
+            }
+            let mut recoveries = self.list_recoveries(Disruption::Rollback(generation));
+            if rollback.cause == PATCH_ACTIVATED && recoveries.any(|it| it.undone.is_some()) {
+                let example = format_args!("generation {generation} has undone a result");
+                violations.add_violation("patch_undid_result", example);
             }
             // A restore replaces all earlier promises with the restored snapshot.
             let restore = self.cluster.snapshots.restores.range(..=generation).next_back();

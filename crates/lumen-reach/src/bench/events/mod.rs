@@ -2,9 +2,11 @@
 
 mod disk;
 mod injector;
+mod patch;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -154,6 +156,9 @@ impl<'a> EventRunner<'a> {
             }
             return self.run_fault(index, event, nodes).await;
         }
+        if let EventKind::Patch { binary } = &event.kind {
+            return self.run_patch(index, binary.as_deref()).await;
+        }
         self.workers.send_order(&Order::Event { index, nodes: nodes.clone() }).await;
         self.run_operation(index, event, &nodes).await?;
         self.update_record(index, |record| record.interval.end_s = self.clock.get_time_s());
@@ -257,6 +262,28 @@ impl<'a> EventRunner<'a> {
         Ok(())
     }
 
+    /// The event's interval is the activation, so the preparation suspends no check.
+    async fn run_patch(&self, index: usize, binary: Option<&Path>) -> Result<()> {
+        let _guard = self.topology_lock.lock().await;
+        let directory = self.plan.cluster.get_directory();
+        let binary = match binary {
+            Some(binary) => binary.to_owned(),
+            None => {
+                let directory = directory.to_owned();
+                tokio::task::spawn_blocking(move || patch::copy_executable(&directory, index))
+                    .await??
+            }
+        };
+        patch::run_command(&binary, directory, "prepare").await?;
+        let start_s = self.clock.get_time_s();
+        self.update_record(index, |record| {
+            (record.impact, record.interval) = (Impact::Patches, Interval::new(start_s, start_s));
+        });
+        patch::run_command(&binary, directory, "activate").await?;
+        self.update_record(index, |record| record.interval.end_s = self.clock.get_time_s());
+        Ok(())
+    }
+
     /// A rollback may abandon it; whether that had a cause is checked separately. It is then taken
     /// again only if a `restore` needs it.
     async fn take_full_snapshot(&self, index: usize) -> Result<()> {
@@ -309,7 +336,7 @@ impl<'a> EventRunner<'a> {
 
 /// Returns whether `kind` acts on nodes from outside, and not through the cluster's own interfaces.
 fn is_fault(kind: &EventKind) -> bool {
-    use EventKind::{AddServer, Disconnect, Drain, FullSnapshot, Restore, Rewrite};
+    use EventKind::{AddServer, Disconnect, Drain, FullSnapshot, Patch, Restore, Rewrite};
     !matches!(
         kind,
         Disconnect { .. }
@@ -318,6 +345,7 @@ fn is_fault(kind: &EventKind) -> bool {
             | Restore { .. }
             | AddServer {}
             | Drain {}
+            | Patch { .. }
     )
 }
 

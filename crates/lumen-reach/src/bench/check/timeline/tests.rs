@@ -67,6 +67,18 @@ fn nothing_else_explains_a_rollback() {
 }
 
 #[test]
+fn a_patch_explains_only_its_activation_which_undoes_no_result() {
+    let mut cluster = create_run(create_event(Impact::Patches, &[], 0.5), &[(10.2, &[])]);
+    assert_rules(&cluster, &[], &["rollback_without_cause"]);
+    cluster.observations.rollbacks.get_mut(&2).unwrap().0.cause = PATCH_ACTIVATED.into();
+    assert_rules(&cluster, &[], &[]);
+    let recovery = Recovery { undone: Some(Interval::new(10.0, 10.1)), ..Default::default() };
+    let recoveries = [(Disruption::Rollback(2), recovery)].into();
+    let clients = [ClientSummary { recoveries, ..Default::default() }];
+    assert_rules(&cluster, &clients, &["patch_undid_result"]);
+}
+
+#[test]
 fn only_a_restore_may_go_behind_a_durable_notice() {
     let clients = [ClientSummary { newest_durable: [(1, 101)].into(), ..Default::default() }];
     let cluster = create_run(create_event(Impact::Terminates, &[1], 5.0), &[(10.2, &[1])]);
