@@ -53,3 +53,9 @@ for each round of statuses. `StoredHead` is in every status instead, and lists e
 
 A store that is late for the cold start cannot be told from a dead one. `manager.cold_start_needs_all_stores` trades availability for that
 case. It is off because the promises require a cold start to succeed without one machine.
+
+## Abandoned branches
+
+A fork retains the last stored epoch of each abandoned branch, which may never have been complete. The simulator found handlers running on
+one after `snapshot restore`. A generation whose base has no completion record now completes a snapshot of it first, as after `manager recover`.
+An audit during the fork was rejected: a damaged abandoned branch would then delay the chosen one.

@@ -22,6 +22,10 @@ use super::stored_audits::StoredAudits;
 const ADVICE: &str =
     "start or repair them, or give those actions up with `manager recover --accept-data-loss`";
 
+/// The cluster is blocked if a candidate has no quorum after this many failure timeouts. Its copy may
+/// first wait for a source that is down.
+const COPY_TIMEOUTS: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct ColdStart {
     /// An audited epoch that waited for its quorum in the last reconciliation.
@@ -86,7 +90,7 @@ impl ColdStart {
              {ADVICE}",
             join_names(BTreeSet::from_iter(stores))
         );
-        match health.clock > audit.start_time + health.timeout {
+        match health.clock > audit.start_time + health.timeout * COPY_TIMEOUTS {
             true => Err(StartError::Blocked(reason)),
             false => Err(StartError::Waiting(reason)),
         }

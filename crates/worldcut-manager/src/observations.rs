@@ -37,12 +37,15 @@ impl<'a> LeaderContext<'a> {
         Replicas { placement: self.placement, statuses: self.health }
     }
 
-    /// Returns whether servers may run handlers. The base that a catalog reconstruction has adopted may
-    /// lack a quorum, so the generation first completes a snapshot of it without any change.
+    /// Returns whether servers may run handlers. A base that a catalog reconstruction has adopted or
+    /// retained may never have been complete, so the generation first completes a snapshot of it
+    /// without any change.
     pub(super) fn is_running(&self) -> bool {
+        let base = &self.catalog.newest;
+        let lacks_completion_record = base.id != 0 && base.unix_time_ms == 0;
+        let may_be_open = self.placement.lineage.is_recovered(base.id) || lacks_completion_record;
         self.rounds.is_running
-            && (!self.placement.lineage.is_recovered(self.catalog.newest.id)
-                || self.leader_id.defects.contains(Defect::ConfirmRecoveredSnapshot))
+            && (!may_be_open || self.leader_id.defects.contains(Defect::ConfirmRecoveredSnapshot))
     }
 
     /// Returns whether `server` owns a shard, is about to, or retains one for its new owner.

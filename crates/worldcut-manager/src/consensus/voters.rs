@@ -48,7 +48,7 @@ impl VoterPlanner<'_> {
     }
 
     fn list_successors(&self) -> impl Iterator<Item = NodeId> + Clone {
-        let voter_count = self.list_voters().count();
+        let voter_count = self.list_voters().filter(|it| !self.members[it].is_removed).count();
         let allows_drained = voter_count < *VOTER_COUNTS.start()
             || 2 * (self.count_drained_voters() + 1) < voter_count + 1;
         let is_ready = move |it: &Member| {

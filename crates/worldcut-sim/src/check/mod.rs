@@ -219,6 +219,10 @@ impl Checker {
                     self.catalog.check_complete_epochs(from, &inventory.complete_epochs)?;
                 }
                 self.record_store_status(from, status, cluster.get_time());
+                // A cold start takes this as the acknowledgement of the open epochs.
+                if status.head.is_synced && !status.head.open_epochs.is_empty() {
+                    self.replicas.track_corrupt_disk(from, cluster.get_disk(from));
+                }
                 if let Some(placement) = self.catalog.get_placement() {
                     let disk = cluster.get_disk(from);
                     let groups = status.list_in_sync_groups(placement);

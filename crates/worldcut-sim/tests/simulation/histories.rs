@@ -221,6 +221,36 @@ fn a_branch_counts_whose_store_has_only_the_layers_after_the_fork() -> Result {
     Ok(())
 }
 
+#[test]
+fn a_restored_open_epoch_of_an_abandoned_branch_completes_before_handlers_run() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let images = simulation.copy_disks();
+    pay_durably(&mut simulation, 0)?;
+    simulation.run_for(milliseconds(1_500))?;
+    let last_complete = simulation.get_newest_snapshot().epoch;
+    simulation.hold_messages(|_, _, message| {
+        matches!(message, Message::StoreReport(_) | Message::Written(_))
+    });
+    simulation.request_snapshot();
+    simulation.run_for(milliseconds(200))?;
+    simulation.power_off(&simulation.list_nodes());
+    simulation.discard_messages();
+    simulation.start_from_stale_disks(&images, &STORES[..1])?;
+    take_snapshot(&mut simulation)?;
+    simulation.power_on(&STORES[..1], Duration::ZERO);
+    simulation.run_for(milliseconds(1_500))?;
+    let choice = RecoveryChoice::from_history(simulation.get_history());
+    assert_eq!(simulation.finish_recovery(choice)?, Ok(()));
+    let id = last_complete + 1;
+    let pinned = &simulation.get_placement().pinned;
+    assert!(pinned.contains(&id), "snapshot {id} is not in {pinned:?}");
+    simulation.run_for(milliseconds(2_000))?;
+    let request = simulation.send_admin_request(AdminRequest::RestoreSnapshot { id });
+    simulation.wait_for_reply(request)?;
+    assert_eq!(simulation.get_placement().base, id);
+    simulation.finish().map(drop)
+}
+
 /// Either branch may have drawn the higher epochs, and so the higher connection ids.
 #[test]
 fn connected_clients_and_all_stores_follow_either_choice() -> Result {

@@ -357,3 +357,18 @@ fn drained_machines_keep_only_a_minority_of_the_votes() {
         assert_eq!(list_voter_machines(&mut cluster).len(), machine_count.min(5) as usize);
     }
 }
+
+#[test]
+fn a_drained_standby_replaces_a_removed_voter_if_no_other_can() {
+    let mut cluster = Cluster::new(1, 4, 4).with_voter_count(3).create_world();
+    let machines = list_voter_machines(&mut cluster);
+    let standby = (0..4).find(|machine| !machines.contains(machine)).unwrap();
+    set_drained(&mut cluster, &[standby, machines[0]], true);
+    let expected = cluster.topology.clone();
+    let mut topology = Topology::clone(&expected);
+    topology.nodes.retain(|id, it| id.role != Role::Manager || it.machine != machines[1]);
+    cluster.ask_managers(1, &AdminRequest::SetTopology { expected, topology: topology.into() });
+    cluster.run_for(5 * SECOND);
+    let voters = list_voter_machines(&mut cluster);
+    assert!(voters.len() == 3 && voters.contains(&standby), "{voters:?}");
+}

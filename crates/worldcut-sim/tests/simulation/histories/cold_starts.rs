@@ -148,7 +148,7 @@ fn find_single_copy(plan: Plan) -> Result<(Simulation, Epoch)> {
     simulation.run_for(milliseconds(200))?;
     simulation.power_off(&simulation.list_nodes());
     start_without(&mut simulation, &[]);
-    simulation.run_for(milliseconds(5_000))?;
+    simulation.run_for(milliseconds(10_000))?;
     assert!(get_blocked_reason(&mut simulation)?.contains("store-1, store-2 to copy epoch"));
     assert_eq!(simulation.get_placement().generation, 1);
     assert_eq!(simulation.get_status()?.newest_complete_snapshot, complete);
