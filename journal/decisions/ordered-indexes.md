@@ -20,6 +20,6 @@ An update rewrites one node of each level for the removal and for the insertion,
 (computed, not measured). Rows that change twice in an epoch are saved once.
 
 A stored index can disagree with a patched `get_key`, which a derived one cannot. The header has the versions of the index and of the component. Without a new version, each row that a scan
-returns is compared with its entry, and a mismatch starts a rebuild; a count cannot be checked that way. The nodes use a tag of the game's, so a build without the index is refused, and cannot write rows behind its back.
+returns is compared with its entry, and a mismatch starts a rebuild. That alone left counts wrong, so the patch check also compares every index with its rows. The nodes use a tag of the game's, so a build without the index is refused, and cannot write rows behind its back.
 
 A build starts at the first read and not at the patch, which would have to load every cold object.

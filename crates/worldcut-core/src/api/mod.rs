@@ -50,7 +50,7 @@ pub(crate) use messages::{CallRow, Origin, TimerRow};
 pub use messages::{MAX_MESSAGE_BYTES, MAX_RESULT_BYTES, MAX_SENT_BYTES, Outcome, Step, TimerId};
 pub use metrics::{CounterId, GaugeId, MAX_METRICS};
 pub(crate) use metrics::{CounterValues, GaugeValues};
-pub(crate) use ordered::IndexBuilds;
+pub(crate) use ordered::{IndexBuilds, IndexCheck};
 pub use ordered::{IndexKey, IndexReader, IndexRows, MAX_INDEX_KEY_BYTES, OrderedIndex};
 pub(crate) use output::PushState;
 pub(crate) use output::check_json;

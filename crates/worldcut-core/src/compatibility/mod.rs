@@ -34,7 +34,7 @@ pub(crate) use self::record::record_layouts;
 pub(crate) use self::round_trip::assert_round_trip;
 pub(crate) use self::sampling::{Sampler, TypeTracer};
 pub(crate) use self::signatures::Signatures;
-use crate::api::{CallRow, Game, ResourceRow, Result, TimerRow, TypedExt};
+use crate::api::{CallRow, Game, IndexCheck, ResourceRow, Result, TimerRow, TypedExt};
 use crate::world::can_resume_systems;
 
 const AMBIGUOUS_SYSTEMS: &str = "this build cannot tell which systems have run, because it renames \
@@ -179,6 +179,7 @@ impl Checker<'_> {
         // An object's first row sets it.
         let mut kind = "";
         let (mut unfinished_tick, mut system_names, mut build) = (None, None, None);
+        let mut indexes = IndexCheck::default();
         for (object, key, row) in rows {
             let (usage, value) = match key.tag {
                 tag::META => {
@@ -227,6 +228,7 @@ impl Checker<'_> {
                     None => continue,
                 },
                 tag::FIRST_COMPONENT..=tag::LAST_COMPONENT => {
+                    indexes.add_row(self.game, object, key, row);
                     let value = Typed::from_row(key.tag - tag::FIRST_COMPONENT, row)?;
                     if let Err(error) = self.game.check_key(value.tag, key.key) {
                         let id = (value.tag, value.version, Usage::Component);
@@ -245,6 +247,10 @@ impl Checker<'_> {
                 _ => continue,
             };
             self.check_value(object, Some(kind), usage, value);
+        }
+        for (object, tag, version) in indexes.list_outdated_indexes(self.game) {
+            let cause = format!("`get_key` no longer yields the entries that object {object} has");
+            self.add_failure((tag, version, Usage::Layout), (object, 1), cause);
         }
         if let (Some(tick_row), Some((object, names_row))) = (unfinished_tick, system_names)
             && !can_resume_systems(

@@ -10,6 +10,7 @@ use worldcut_protocol::rows::tag;
 
 use super::*;
 use crate::api::{Error, MAX_INDEX_KEY_BYTES, OrderedIndex};
+use crate::compatibility::CompatibilityReport;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Component)]
 #[worldcut(tag = 1, key = u64, crate = crate::api)]
@@ -91,6 +92,14 @@ fn install_patch(world: &mut TestWorld, register: fn(&mut Game)) {
     register(&mut world.game);
 }
 
+/// Returns why the world's game could not take over the world's rows.
+fn check_patch(world: &TestWorld) -> Option<String> {
+    let rows = world.shards[0].table.list_rows().map(|(id, key, row)| (id, key, &row[..]));
+    CompatibilityReport::check_shard(&world.game, rows, &Default::default())
+        .unwrap()
+        .describe_failure()
+}
+
 /// Writes rows and reads the index in each tick, and returns the number of reads that were refused.
 fn count_refusals<I: ScoreIndex>(
     world: &mut TestWorld,
@@ -98,6 +107,7 @@ fn count_refusals<I: ScoreIndex>(
     random: &mut Pcg64Mcg,
 ) -> usize {
     let results = [(); 10].map(|()| {
+        assert_eq!(check_patch(world), None);
         let write = |cx: &mut Context| {
             write_random_rows(cx, random, 50, 0.3);
             Ok(())
@@ -172,9 +182,11 @@ fn a_reverted_patch_rebuilds_the_index_that_has_missed_a_write() {
 }
 
 #[test]
-fn a_scan_detects_a_changed_key_function_without_a_new_version() {
+fn the_patch_check_and_a_scan_detect_a_changed_key_function_without_a_new_version() {
     let (mut world, board, mut random) = create_board(Game::add_index::<Original>, 500);
     install_patch(&mut world, Game::add_index::<ByScore<0, 7>>);
+    let failure = check_patch(&world).unwrap();
+    assert!(failure.contains("changed without a new version: `get_key`"), "{failure}");
     let read_first =
         |cx: &mut Context| cx.get_index::<ByScore<0, 7>>()?.list_rows(..).next().unwrap();
     assert_eq!(world.run_handler(board, read_first).unwrap_err().code, Error::OVERLOADED);

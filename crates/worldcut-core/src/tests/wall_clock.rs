@@ -29,6 +29,16 @@ fn start_timer(cx: &mut Context, delay: Duration) -> Result<crate::api::TimerId>
 }
 
 #[test]
+fn two_executables_that_store_a_time_can_exchange_messages() {
+    let [first, second] = [1, 2].map(|executable_hash| {
+        let mut game = create_world().0.game;
+        game.set_build(executable_hash);
+        game.get_build().unwrap().type_hash
+    });
+    assert_eq!(first, second);
+}
+
+#[test]
 fn a_timer_fires_in_the_first_tick_at_or_after_its_time() {
     let (mut world, player) = create_world();
     world.run_handler(player, |cx| start_timer(cx, Duration::from_micros(100_001))).unwrap();

@@ -5,6 +5,7 @@
 //! A leaf entry is the encoded index key, followed by the row's key in 8 big-endian bytes.
 
 mod builds;
+mod check;
 mod key;
 mod node;
 mod reader;
@@ -17,6 +18,7 @@ use worldcut_protocol::codec;
 use worldcut_protocol::rows::{RowKey, Typed, tag};
 
 pub(crate) use self::builds::IndexBuilds;
+pub(crate) use self::check::IndexCheck;
 pub use self::key::IndexKey;
 pub use self::reader::{IndexReader, IndexRows};
 use self::tree::{Stale, Tree, TreeWriter};
@@ -30,7 +32,7 @@ pub const MAX_INDEX_KEY_BYTES: usize = 240;
 pub trait OrderedIndex: 'static {
     /// Identifies the index in the archive. It shares its range with [`Stored::TAG`].
     const TAG: u32;
-    /// Increment it whenever [`Self::get_key`] changes. The index is then rebuilt, as it is after a
+    /// Increment it whenever [`Self::get_key`] changes, or the patch is refused. The index is then rebuilt, as it is after a
     /// new version of the component.
     const VERSION: u16 = 0;
     /// The component whose rows are ordered.
@@ -92,6 +94,11 @@ impl IndexType {
 
     fn get_component_row_tag(&self) -> u32 {
         tag::FIRST_COMPONENT + self.component_tag
+    }
+
+    fn decode_header(&self, row: &[u8]) -> Header {
+        codec::decode::<(u8, Header)>(row)
+            .map_or(self.create_header(State::Clearing), |(_, header)| header)
     }
 
     fn create_header(&self, state: State) -> Header {
@@ -205,9 +212,7 @@ impl Context<'_> {
     }
 
     fn read_header(&self, index: &IndexType) -> Option<Header> {
-        let row = self.read_row(RowKey::new(index.get_row_tag(), 0))?;
-        let header = codec::decode::<(u8, Header)>(row).map(|(_, header)| header);
-        Some(header.unwrap_or(index.create_header(State::Clearing)))
+        self.read_row(RowKey::new(index.get_row_tag(), 0)).map(|row| index.decode_header(row))
     }
 
     fn write_header(&mut self, index: &IndexType, header: Header) {

@@ -161,7 +161,8 @@ impl<I: OrderedIndex> IndexReader<'_, I> {
         (node, first_rank..first_rank + count_entries(node) as usize)
     }
 
-    /// Handles an entry that a patch has outdated, by changing `get_key` without a new version.
+    /// Handles an entry that `get_key` no longer yields: the object has come from a server with another
+    /// build, or that function depends on more than its arguments.
     fn report_stale_index(&self) -> Error {
         self.context.shard.index_builds.request_build(self.context.id, IndexType::new::<I>(), true);
         self.context.describe_unbuilt_index::<I>()
