@@ -25,6 +25,7 @@ use super::link::{Endpoint, LinkId};
 use super::local::{LocalStream, end_encryption, is_same_user};
 use super::rejection::{CertificateRejection, connect_tls, explain_tls_error};
 use super::ring::RingPair;
+use super::wake_up::WakeUpFiles;
 use crate::runtime::credentials::Credentials;
 use crate::runtime::credentials::admin_token::TokenProof;
 use crate::runtime::credentials::authority::parse_certificate;
@@ -53,7 +54,7 @@ pub(super) type ActiveStream = Box<dyn Socket>;
 pub(super) struct Stream {
     socket: IdleSocket,
     pub peer: Peer,
-    pub rings: Option<RingPair>,
+    pub rings: Option<(RingPair, WakeUpFiles)>,
 }
 
 /// What the other end of a connection has proved.

@@ -1,7 +1,7 @@
 //! Links: lossy, bidirectional frame streams that outlive their connections.
 
 use std::convert::Infallible;
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -30,6 +30,7 @@ use super::rejection::CertificateRejection;
 use super::retransmissions::SegmentCounter;
 use super::ring::{RingPair, WakeOn};
 use super::ring_links::{RingLinks, RingStream};
+use super::wake_up::WakeUpFiles;
 use super::{Shared, access, decode_message, local};
 use crate::runtime::threads::{Task, get_io_runtime, run_on_io_thread};
 
@@ -146,7 +147,6 @@ impl Links {
     pub(super) fn write_ring(&mut self, peer: Endpoint, frames: &mut Vec<u8>, is_urgent: bool) {
         if !frames.is_empty() && !self.shared.is_partitioned_from(peer.get_node()) {
             self.rings.write_frames(peer, frames, is_urgent);
-            self.wake_peers();
         }
     }
 
@@ -157,7 +157,6 @@ impl Links {
                 deliver(peer, frames);
             }
         });
-        self.wake_peers();
     }
 
     /// See [`RingLinks::request_wake_up`].
@@ -165,10 +164,9 @@ impl Links {
         self.rings.request_wake_up(wake_on)
     }
 
-    fn wake_peers(&mut self) {
-        while let Some(peer) = self.rings.pop_sleeping_peer() {
-            self.get_outbox(LinkId { peer, lane: Lane::World }).push_frame(&());
-        }
+    /// Waits for a wake-up that [`Self::request_wake_up`] has asked for, or for space in a full ring.
+    pub(super) async fn wait_for_wake_up(&self) {
+        poll_fn(|context| self.rings.poll_wake_up(context)).await;
     }
 
     pub(super) fn add_rings(&mut self, peer: Endpoint, mut stream: RingStream) {
@@ -322,7 +320,7 @@ impl Worker {
         self,
         reader: ReadHalf<ActiveStream>,
         Peer { certificate, is_operator }: Peer,
-        rings: Option<RingPair>,
+        rings: Option<(RingPair, WakeUpFiles)>,
     ) {
         let LinkId { peer, lane } = self.id;
         let mut reader = FrameReader::new(reader, self.id.get_buffer_bytes().1);
@@ -331,10 +329,14 @@ impl Worker {
         let mut revocation = pin!(self.shared.credentials.wait_until_revoked(&certificate));
         let is_restricted = peer.get_node().role == Role::Tool && !is_operator;
         let mut ring_closure = OptionFuture::default();
-        if let Some(rings) = rings {
+        if let Some((rings, wake_up_files)) = rings {
+            let Ok(wake_ups) = wake_up_files.activate() else { return };
             let (sender, receiver) = oneshot::channel();
             ring_closure = Some(receiver).into();
-            _ = self.inputs.send(Input::Rings(peer, RingStream::new(rings, sender))).await;
+            _ = self
+                .inputs
+                .send(Input::Rings(peer, RingStream::new(rings, wake_ups, sender)))
+                .await;
         }
         loop {
             let result = tokio::select! {

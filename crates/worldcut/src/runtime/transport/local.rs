@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -21,9 +21,13 @@ use tokio::net::UnixListener;
 use tokio_rustls::TlsStream;
 
 use super::ring::RingPair;
+use super::wake_up::WakeUpFiles;
 
 /// Each read first zeroes its part of the buffer, which for a large frame is far more than a socket holds.
 const MAX_READ_BYTES: usize = 256 << 10;
+
+/// The memory of a pair of rings, and the listener's and the dialer's `eventfd`.
+const RING_FILE_COUNT: usize = 3;
 
 /// Returns the name, in Linux's abstract namespace, that stands for a TCP address.
 fn format_name((host, port): &(String, u16)) -> String {
@@ -45,41 +49,47 @@ pub(super) fn is_same_user(socket: &tokio::net::UnixStream) -> bool {
 
 /// Ends TLS. The dialer's last record and the listener's first plain byte each prove that the
 /// other end's TLS reader, which reads ahead, will take no more. If the link `needs_rings` and the
-/// system supports them, their file comes with that byte.
+/// system supports them, their files come with that byte.
 pub(super) async fn end_encryption(
     stream: TlsStream<tokio::net::UnixStream>,
     needs_rings: bool,
-) -> io::Result<(UnixStream, Option<RingPair>)> {
+) -> io::Result<(UnixStream, Option<(RingPair, WakeUpFiles)>)> {
     match stream {
         TlsStream::Client(mut stream) => {
             stream.write_u8(0).await?;
             stream.flush().await?;
             let socket = stream.into_inner().0;
-            let file = socket.async_io(Interest::READABLE, || receive_file(&socket)).await?;
-            Ok((socket.into_std()?, file.as_ref().map(RingPair::open).transpose()?))
+            let files = socket.async_io(Interest::READABLE, || receive_files(&socket)).await?;
+            let rings = match <[File; RING_FILE_COUNT]>::try_from(files) {
+                Ok([file, peer, own]) => Some((RingPair::open(&file)?, WakeUpFiles { own, peer })),
+                Err(_) => None,
+            };
+            Ok((socket.into_std()?, rings))
         }
         TlsStream::Server(mut stream) => {
             stream.read_u8().await?;
             let socket = stream.into_inner().0;
-            let (rings, file) = needs_rings.then(RingPair::create).and_then(Result::ok).unzip();
-            socket.async_io(Interest::WRITABLE, || send_file(&socket, file.as_ref())).await?;
-            Ok((socket.into_std()?, rings))
+            let create_rings = || Some((RingPair::create().ok()?, WakeUpFiles::create().ok()?));
+            let rings = needs_rings.then(create_rings).flatten();
+            let files = rings.iter().flat_map(|((_, file), it)| [file, &it.own, &it.peer]);
+            let descriptors = Vec::from_iter(files.map(File::as_fd));
+            socket.async_io(Interest::WRITABLE, || send_files(&socket, &descriptors)).await?;
+            Ok((socket.into_std()?, rings.map(|((rings, _), files)| (rings, files))))
         }
     }
 }
 
-fn send_file(socket: impl AsFd, file: Option<&File>) -> io::Result<usize> {
-    let descriptor = file.map(File::as_fd);
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+fn send_files(socket: impl AsFd, descriptors: &[BorrowedFd]) -> io::Result<usize> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(RING_FILE_COUNT))];
     let mut control = SendAncillaryBuffer::new(&mut space);
-    if descriptor.is_some() {
-        control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
+    if !descriptors.is_empty() {
+        control.push(SendAncillaryMessage::ScmRights(descriptors));
     }
     Ok(sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::empty())?)
 }
 
-fn receive_file(socket: impl AsFd) -> io::Result<Option<File>> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+fn receive_files(socket: impl AsFd) -> io::Result<Vec<File>> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(RING_FILE_COUNT))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let received =
         recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::empty())?;
@@ -87,10 +97,11 @@ fn receive_file(socket: impl AsFd) -> io::Result<Option<File>> {
     if received.bytes == 0 || received.flags.contains(ReturnFlags::CTRUNC) {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    Ok(control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next().map(File::from),
+    let files = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(descriptors) => Some(descriptors.map(File::from).collect()),
         _ => None,
-    }))
+    });
+    Ok(files.unwrap_or_default())
 }
 
 /// Tokio's own stream watches for writability all the time, so every read of the peer would wake
@@ -101,16 +112,19 @@ pub(super) struct LocalStream {
     full_socket: Option<AsyncFd<UnixStream>>,
 }
 
-fn register_socket(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd<UnixStream>> {
-    // SAFETY: a `UnixStream` owns its descriptor, and nothing here replaces the stream.
-    #[expect(unsafe_code, reason = "tokio has no safe way to choose a socket's interest")]
-    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
+pub(super) fn register_descriptor<T: AsRawFd + Into<OwnedFd>>(
+    owner: T,
+    interest: Interest,
+) -> io::Result<AsyncFd<T>> {
+    // SAFETY: `owner` owns its descriptor, and no caller replaces it.
+    #[expect(unsafe_code, reason = "tokio has no safe way to choose a descriptor's interest")]
+    Ok(unsafe { AsyncFd::register_with_interest(owner, interest) }?)
 }
 
 impl LocalStream {
     /// Registers `socket` with the current runtime.
     pub(super) fn new(socket: UnixStream) -> io::Result<Self> {
-        Ok(Self { socket: register_socket(socket, Interest::READABLE)?, full_socket: None })
+        Ok(Self { socket: register_descriptor(socket, Interest::READABLE)?, full_socket: None })
     }
 }
 
@@ -151,7 +165,7 @@ impl AsyncWrite for LocalStream {
             match self.socket.get_ref().write(bytes) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     let socket = self.socket.get_ref().try_clone()?;
-                    self.full_socket = Some(register_socket(socket, Interest::WRITABLE)?);
+                    self.full_socket = Some(register_descriptor(socket, Interest::WRITABLE)?);
                 }
                 result => return Poll::Ready(result),
             }

@@ -21,6 +21,7 @@ mod sent_bytes;
 mod stop_requests;
 #[cfg(test)]
 mod tests;
+mod wake_up;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -316,7 +317,11 @@ impl Transport {
     /// Waits until [`Transport::receive_all`] has input. Cancelling the call loses nothing.
     pub(super) async fn wait_for_input(&mut self) {
         if self.loopback.is_empty() && !self.has_ring_input {
-            self.input_receiver.recv_many(&mut self.inputs, INPUT_QUEUE_CAPACITY).await;
+            tokio::select! {
+                biased;
+                _ = self.input_receiver.recv_many(&mut self.inputs, INPUT_QUEUE_CAPACITY) => {}
+                () = self.links.wait_for_wake_up() => {}
+            }
         } else {
             tokio::task::yield_now().await;
         }

@@ -1,7 +1,9 @@
 //! The links of one thread that carry their frames in [shared rings](super::ring).
 //!
 //! The thread reads and writes the rings itself, with no task and no system call. Each link keeps
-//! its socket, which shows when the peer has exited, and on which an empty frame wakes the peer.
+//! its socket, which shows when the peer has exited.
+
+use std::task::{Context, Poll};
 
 use foldhash::HashMap;
 use tokio::sync::oneshot;
@@ -10,6 +12,7 @@ use super::Destination;
 use super::frame::MAX_BODY_BYTES;
 use super::link::Endpoint;
 use super::ring::{CorruptRing, RingPair, WakeOn};
+use super::wake_up::WakeUps;
 
 /// A link drops new frames while this many bytes wait for space in its ring.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
@@ -20,6 +23,7 @@ const MAX_RETAINED_BYTES: usize = 512 << 10;
 /// The rings of one connection.
 pub(super) struct RingStream {
     rings: RingPair,
+    wake_ups: WakeUps,
     pub destination: Destination,
     /// Closed with the connection. Dropping it closes the connection.
     connection: Option<oneshot::Sender<()>>,
@@ -33,9 +37,10 @@ pub(super) struct RingStream {
 }
 
 impl RingStream {
-    pub(super) fn new(rings: RingPair, connection: oneshot::Sender<()>) -> Self {
+    pub(super) fn new(rings: RingPair, wake_ups: WakeUps, connection: oneshot::Sender<()>) -> Self {
         Self {
             rings,
+            wake_ups,
             destination: Destination::Uncounted,
             connection: Some(connection),
             partial_packet: Vec::new(),
@@ -104,13 +109,16 @@ impl RingStream {
         Ok(transfer.must_wake_peer)
     }
 
-    /// Returns whether `result` asks for a wake-up, and closes the connection if it is an error.
-    fn check_result(&mut self, peer: Endpoint, result: Result<bool, CorruptRing>) -> bool {
-        result.unwrap_or_else(|error| {
-            tracing::warn!("closing the link to {peer}: {error}");
-            self.connection = None;
-            false
-        })
+    /// Wakes the peer if `result` asks for that, and closes the connection if it is an error.
+    fn handle_result(&mut self, peer: Endpoint, result: Result<bool, CorruptRing>) {
+        match result {
+            Ok(true) => self.wake_ups.wake_peer(),
+            Ok(false) => {}
+            Err(error) => {
+                tracing::warn!("closing the link to {peer}: {error}");
+                self.connection = None;
+            }
+        }
     }
 }
 
@@ -121,7 +129,6 @@ pub(super) struct RingLinks {
     /// The index in `streams` of each peer's newest.
     indices: HashMap<Endpoint, usize>,
     read_buffer: Vec<u8>,
-    sleeping_peers: Vec<Endpoint>,
 }
 
 impl RingLinks {
@@ -136,7 +143,7 @@ impl RingLinks {
         if let Some(stream) = stream.filter(|stream| stream.is_open()) {
             stream.destination.add_bytes(frames.len());
             let result = stream.write_frames(frames, is_urgent);
-            self.sleeping_peers.extend(stream.check_result(peer, result).then_some(peer));
+            stream.handle_result(peer, result);
             frames.clear();
         }
     }
@@ -152,13 +159,15 @@ impl RingLinks {
             let result = stream
                 .read_frames(&mut self.read_buffer, |frames| deliver(*peer, frames))
                 .and_then(|must_wake_peer| Ok(stream.write_backlog()? || must_wake_peer));
-            self.sleeping_peers.extend(stream.check_result(*peer, result).then_some(*peer));
+            stream.handle_result(*peer, result);
         }
     }
 
-    /// Returns a peer that needs a wake-up because of an earlier call.
-    pub(super) fn pop_sleeping_peer(&mut self) -> Option<Endpoint> {
-        self.sleeping_peers.pop()
+    /// Is ready if any peer has sent a wake-up since the last call.
+    pub(super) fn poll_wake_up(&self, context: &mut Context) -> Poll<()> {
+        let streams = self.streams.iter();
+        let woken = streams.filter(|(_, stream)| stream.wake_ups.poll_wake_up(context).is_ready());
+        if woken.count() > 0 { Poll::Ready(()) } else { Poll::Pending }
     }
 
     /// Call this before the thread waits. If it returns true, the thread must poll again instead.
@@ -169,27 +178,54 @@ impl RingLinks {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use std::fs::File;
+    use std::future::poll_fn;
     use std::os::unix::fs::FileExt;
 
     use tokio::sync::oneshot::error::TryRecvError;
     use worldcut_protocol::ids::{NodeId, Role};
 
     use super::super::ring::tests::create_ends;
+    use super::super::wake_up::WakeUpFiles;
     use super::*;
 
     const PEER: Endpoint = Endpoint::Node(NodeId::new(Role::Server, 0));
 
-    fn build_links(rings: RingPair) -> (RingLinks, oneshot::Receiver<()>) {
-        let (mut links, (sender, connection)) = (RingLinks::default(), oneshot::channel());
-        links.add_stream(PEER, RingStream::new(rings, sender));
-        (links, connection)
+    /// Returns the links of both ends with their connections, and the file of the rings.
+    fn create_links() -> ([(RingLinks, oneshot::Receiver<()>); 2], File) {
+        let ((first, second, file), files) = (create_ends(), WakeUpFiles::create().unwrap());
+        let [own, peer] = [&files.peer, &files.own].map(|file| file.try_clone().unwrap());
+        let build_links = |(rings, files): (RingPair, WakeUpFiles)| {
+            let (mut links, (sender, connection)) = (RingLinks::default(), oneshot::channel());
+            links.add_stream(PEER, RingStream::new(rings, files.activate().unwrap(), sender));
+            (links, connection)
+        };
+        ([(first, files), (second, WakeUpFiles { own, peer })].map(build_links), file)
     }
 
-    #[test]
-    fn a_reader_that_was_paused_gets_whole_packets_in_order_up_to_the_limit() {
+    /// Returns whether `links` has had a wake-up since the last call.
+    async fn take_wake_up(links: &RingLinks) -> bool {
+        // This polls the files.
+        tokio::task::yield_now().await;
+        poll_fn(|context| Poll::Ready(links.poll_wake_up(context).is_ready())).await
+    }
+
+    #[tokio::test]
+    async fn each_requested_wake_up_arrives_once() {
+        let ([(mut writer, _first), (mut reader, _second)], _) = create_links();
+        for wake_on in [WakeOn::AnyWrite, WakeOn::Nothing, WakeOn::AnyWrite, WakeOn::AnyWrite] {
+            assert!(!reader.request_wake_up(wake_on));
+            writer.write_frames(PEER, &mut vec![1], false);
+            assert_eq!(take_wake_up(&reader).await, wake_on == WakeOn::AnyWrite);
+            assert!(!take_wake_up(&reader).await && !take_wake_up(&writer).await);
+            reader.poll(|_, frames| assert_eq!(frames, [1]));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_reader_that_was_paused_gets_whole_packets_in_order_up_to_the_limit() {
         const PACKET_BYTES: usize = MAX_UNSENT_BYTES / 4;
-        let (first, second, _) = create_ends();
-        let [(mut writer, _first), (mut reader, _second)] = [first, second].map(build_links);
+        let ([(mut writer, _first), (mut reader, _second)], _) = create_links();
         for index in 0..8 {
             writer.write_frames(PEER, &mut vec![index; PACKET_BYTES], false);
         }
@@ -201,17 +237,16 @@ mod tests {
                     indices.push(packet[0]);
                 }
             });
-            if reader.pop_sleeping_peer().is_some() {
+            if take_wake_up(&writer).await {
                 writer.poll(|_, _| {});
             }
         }
         assert_eq!(indices, [0, 1, 2, 3, 4]);
     }
 
-    #[test]
-    fn a_corrupt_ring_closes_its_connection_and_a_closed_connection_takes_no_frames() {
-        let (first, second, file) = create_ends();
-        let [(mut reader, mut first), (mut writer, second)] = [first, second].map(build_links);
+    #[tokio::test]
+    async fn a_corrupt_ring_closes_its_connection_and_a_closed_connection_takes_no_frames() {
+        let ([(mut reader, mut first), (mut writer, second)], file) = create_links();
         file.write_at(&[0xff; 8], 0).unwrap();
         reader.poll(|_, frames| panic!("delivered {frames:?}"));
         assert_eq!(first.try_recv(), Err(TryRecvError::Closed));
@@ -224,10 +259,9 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_large_packet_waits_for_the_ring_without_a_copy() {
-        let (first, second, _) = create_ends();
-        let [(mut writer, _first), (mut reader, _second)] = [first, second].map(build_links);
+    #[tokio::test]
+    async fn a_large_packet_waits_for_the_ring_without_a_copy() {
+        let ([(mut writer, _first), (mut reader, _second)], _) = create_links();
         let expected = Vec::from_iter((0..4 << 20).map(|index: u32| (index % 251) as u8));
         let (mut packet, mut received) = (expected.clone(), Vec::new());
         let address = packet.as_ptr();

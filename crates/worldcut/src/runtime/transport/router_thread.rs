@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::yield_now;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::router::{Router, find_sending_node, has_urgent_frame, split_frames};
 use worldcut_protocol::settings::HEARTBEAT_PERIOD;
@@ -105,7 +105,12 @@ async fn run_router(shared: Arc<Shared>, mut links: Links, mut inputs: mpsc::Rec
         }
         if router.as_ref().is_none_or(Router::is_idle) {
             if !links.request_wake_up(WakeOn::AnyWrite) {
-                first_input = timeout_at(start + deadline, inputs.recv()).await.ok().flatten();
+                first_input = tokio::select! {
+                    biased;
+                    input = inputs.recv() => input,
+                    () = links.wait_for_wake_up() => None,
+                    () = sleep_until(start + deadline) => None,
+                };
             }
         } else {
             links.request_wake_up(WakeOn::Nothing);
