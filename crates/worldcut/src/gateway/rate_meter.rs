@@ -1,0 +1,29 @@
+//! Measures how often something happens.
+
+use std::time::{Duration, Instant};
+
+/// Several ticks, since a server sends its views in bursts.
+const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
+
+pub(super) struct RateMeter {
+    sample_start: Instant,
+    count: usize,
+    rate_per_s: u32,
+}
+
+impl RateMeter {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { sample_start: now, count: 0, rate_per_s: 0 }
+    }
+
+    /// Adds `count` events, and returns the rate of the last finished sample.
+    pub(super) fn measure_rate(&mut self, now: Instant, count: usize) -> u32 {
+        self.count += count;
+        let elapsed = now - self.sample_start;
+        if elapsed >= SAMPLE_PERIOD {
+            let rate_per_s = (self.count as f64 / elapsed.as_secs_f64()) as u32;
+            *self = Self { rate_per_s, ..Self::new(now) };
+        }
+        self.rate_per_s
+    }
+}
