@@ -45,3 +45,48 @@ it would be a second write path. It was not built.
 A worker polled its sockets only if it had 2,000 players, and since a change for resume times, four times as many workers run. So nearly none polled, and the gateways paid for an
 interprocessor interrupt that no remote client causes. Workers now poll from 2,000 frames a second on. The gateways' time for waking them fell from 0.11 to 0.02 cores on `customer-slice`, and
 from 0.49 to 0.06 with payments. **That is a correction of the measurement, and no gain of the engine.**
+
+## Each change
+
+A quiet 32-core machine, thin LTO, 8 s without faults, three alternating runs. `customer-slice` had 300,000 objects of 500 bytes, and ran beside the payments. The engine's cores exclude the game's 4.0.
+
+| `customer-slice` | The engine's cores | Gateways and routers | Result p50, ms | Main number, ms | Kept |
+|---|---|---|---|---|---|
+| Before, with a polling generator | 2.88 / 2.77 / 2.66 | 1.21 / 1.20 / 1.12 | 5.4 | 34.1 / 32.8 / 32.7 | |
+| Rings wake their reader through an `eventfd`, and not through the socket and its two tasks | 2.55 / 2.45 / 2.60 | 1.06 / 1.03 / 1.15 | 5.4 | 33.0 / 32.7 / 33.0 | yes |
+| And the passes follow the rate of frames, and not the number of clients | 2.21 / 2.19 / 2.09 | 0.79 / 0.78 / 0.77 | 7.2 | 34.8 / 34.8 / 34.5 | yes |
+| That, with `transport.linger_us = 2000` for 750 | 2.06 / 2.01 / 2.02 | 0.70 / 0.68 / 0.69 | 9.1 | 38.3 / 38.0 / 37.8 | no |
+| That, with 3000, and passes of 4 ms for 2 | 1.89 / 1.92 / 1.87 | 0.60 / 0.61 / 0.60 | 11.5 | 42.1 / 42.0 / 42.4 | no |
+| The third row, with a cut every 25 ms for 15 | 1.91 | 0.76 | 7.3 | 44.4 | no |
+| The third row, with one router for two | 2.07 | 0.70 | 6.9 | 33.4 | no |
+
+The longer periods each cost more of the main number than they save of the CPU time, and they are settings already. With one router, the loss of its machine makes every node connect directly.
+The target of 1.3 cores is missed. What is left is 0.8 in the servers, 0.55 in gateways, 0.37 in stores, 0.23 in routers and 0.2 in managers.
+
+| Payments at 50,000/s | µs for each | Of which gateways | Result p50, ms | p99 to `durable`, ms | Kept |
+|---|---|---|---|---|---|
+| Before, with a polling generator | 61 / 59 / 57 | 36 / 34 / 33 | 17 | 47.5 / 47.2 / 46.0 | |
+| The new passes, which are as long at this rate | 57 / 56 / 52 | 34 / 32 / 30 | 17 | 46.8 / 46.3 / 45.2 | yes |
+| And a result waits for its notice | 50 / 49 / 49 | 26 / 25 / 26 | 31 | 46.7 / 45.6 / 46.3 | yes |
+| That, with a prefetch of each batch's actors in the server | 49 / 50 / 48 | 26 / 26 / 25 | 31 | 46.0 / 46.0 / 46.0 | no |
+| The third row, with `gateway.max_linger_us = 4000` | 54 | 28 | 21 | 37.6 | no |
+
+| Payments, before and after the kept changes | Cores | Result p50, ms | Median to `durable`, ms | p99, ms |
+|---|---|---|---|---|
+| 1,000/s, before | 0.84 / 0.79 / 0.78 | 16.3 | 24.8 / 24.4 / 24.1 | 40.4 / 40.2 / 39.5 |
+| After | 1.07 / 1.09 / 1.02 | 1.5 | 13.5 / 13.7 / 13.3 | 22.4 / 23.0 / 22.2 |
+| 125,000/s, before | 4.75 / 4.68 / 4.68 | 67 / 56 / 55 | 80 / 70 / 68 | 155 / 115 / 136 |
+| After | 4.41 / 4.35 / 4.25 | 43 / 42 / 40 | 44 / 43 / 41 | 77 / 100 / 73 |
+
+The old rule paced a gateway with 3,300 nearly idle clients at 10 ms, which was nearly half of the time to `durable`. Undoing that costs a quarter of a core.
+
+`local-250` with 600,000 objects, one run each, went from 16.7 to 15.9 cores and from 170 to 156 ms. The first run had some steal time, and the gateways took 5.4 cores in both, so
+no gain is shown. Its notices follow their results by 75 ms, so none is held. Its servers take 9.0 cores, of which the kernel has 1.0 and no function over 0.5; its routers take 0.7.
+
+## Wrong guesses, and what was not built
+
+- I expected a held result to save the 10 µs of its packet, and the gateway to near its floor of 13 µs. It saves 7: the rest of the 26 is the read, and cache misses spread over the sockets' tasks and the sessions.
+- I expected the prefetch to save a tenth of the servers' time, since their profile is mostly cache misses. They took 0.82 / 0.83 / 0.81 cores for 0.85 / 0.81 / 0.82. The commit "Prefetch the actors of a batch of requests" has it.
+- One event loop for a gateway and its router was not built. A busy router steps every 0.5 ms and a gateway now every 2 to 4 ms, so a shared loop would save at most the gateway's 500 wake-ups a second, or 0.03 cores.
+  Every routed message would wait for the gateway's writes, which take 1 ms for each hundred views.
+- Holding a result or a notice for the next view would merge few packets: with ten views a second, a wait of 20 ms meets one in five.

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use worldcut_protocol::ids::{NodeId, ObjectId, ShardId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::session::{
@@ -18,10 +17,6 @@ use super::actor_limits::ActorLimits;
 use super::fair_queue::FairQueue;
 use super::step::Step;
 use super::{Effects, Server};
-use crate::world::PREFETCH_COUNT;
-
-/// The rows of more actors would leave the cache before their requests are served.
-const MAX_PREFETCHED_CHUNK_COUNT: usize = 8;
 
 /// What a queued request counts for in `server.max_queue_bytes`, beside an action's JSON.
 const REQUEST_COST: usize = 256;
@@ -165,27 +160,9 @@ impl Server {
             self.executor.low_budget_epoch = Some(color);
         }
         let max_cost = self.config.settings.server.max_queue_bytes.max(MIN_QUEUE_COST);
-        let chunks = requests.chunks(PREFETCH_COUNT).take(MAX_PREFETCHED_CHUNK_COUNT);
-        chunks.for_each(|chunk| self.prefetch_actors(chunk));
         for request in requests {
             self.run.requests.push_request(gateway, request, max_cost);
         }
-    }
-
-    /// Requests each link of the chain from an actor's id to its rows' values for all `requests` at once.
-    fn prefetch_actors(&self, requests: &[SessionRequest]) {
-        let lookups =
-            SmallVec::<[_; PREFETCH_COUNT]>::from_iter(requests.iter().filter_map(|request| {
-                let objects = self.shards.get(&request.shard)?.shard.table.get_objects();
-                objects.prefetch_link(request.actor);
-                Some((objects, request.actor))
-            }));
-        let actors = lookups
-            .iter()
-            .filter_map(|(objects, id)| objects.get_value(objects.prefetch_entry(*id)));
-        let actors = SmallVec::<[_; PREFETCH_COUNT]>::from_iter(actors);
-        actors.iter().for_each(|actor| actor.prefetch_first_rows());
-        actors.iter().for_each(|actor| actor.prefetch_first_values());
     }
 
     /// Suspends `flow` if its oldest request would run game code on a nonresident actor, so that the

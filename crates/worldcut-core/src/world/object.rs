@@ -15,9 +15,6 @@ const ROW_KEY_BYTES: usize = 20;
 /// What an action's row counts for beside its bytes. It bounds the number of such rows.
 const RESULT_ROW_COST: usize = 1 << 10;
 
-const PREFETCHED_ROW_COUNT: usize = 20;
-const PREFETCHED_VALUE_BYTES: usize = 64;
-
 /// Returns the size of a row for limits and statistics.
 pub(super) fn get_row_bytes(value: Option<&[u8]>) -> usize {
     value.map_or(0, |value| ROW_KEY_BYTES + value.len())
@@ -265,23 +262,6 @@ impl Object {
         let leaf = self.rows.get_first_leaf();
         prefetch_value(&leaf[..leaf.len().min(NEAR_COUNT)]);
         self.prefetch_components();
-    }
-
-    /// Prefetches the rows that an action reads first, which include those of its session.
-    pub(crate) fn prefetch_first_rows(&self) {
-        prefetch_value(self.get_first_rows());
-    }
-
-    /// Prefetches the start of the value of each row of [`Self::prefetch_first_rows`].
-    pub(crate) fn prefetch_first_values(&self) {
-        for Row { value, .. } in self.get_first_rows() {
-            prefetch_value(&value[..value.len().min(PREFETCHED_VALUE_BYTES)]);
-        }
-    }
-
-    fn get_first_rows(&self) -> &[Row] {
-        let leaf = self.rows.get_first_leaf();
-        &leaf[..leaf.len().min(PREFETCHED_ROW_COUNT)]
     }
 
     /// Prefetches the last rows, which are those of the components.
