@@ -400,7 +400,12 @@ fn check_rolling_patch(root: &Path) -> Result<()> {
     };
     ensure!(expect_release(2).is_err());
     for machine in 0..3 {
-        second.run_json(&format!("machine restart machine-{machine}"))?;
+        let mut command = Command::new(&second.executable);
+        command.arg("--dir").arg(&second.directory).args(["machine", "restart"]);
+        let output = command.arg(format!("machine-{machine}")).output()?;
+        let notes = String::from_utf8(output.stderr)?;
+        ensure!(output.status.success(), "{notes}");
+        ensure!(notes.contains("the world is not checked again") == (machine > 0), "{notes}");
         wait_for_builds(machine + 1)?;
     }
     expect_release(2)?;

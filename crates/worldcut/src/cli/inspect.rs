@@ -1,14 +1,16 @@
 //! `snapshot check`, `diff` and `ledger`.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use worldcut_core::api::{Game, REPAIR_REASON};
-use worldcut_protocol::ids::{Currency, Epoch, ItemId};
+use worldcut_protocol::ids::{Currency, Epoch, ItemId, NodeId};
+use worldcut_protocol::protocol::admin::ClusterState;
 
 use super::Options;
 use super::output::{format_table, print_result, start_progress};
 use crate::admin::{
     AdminClient, LedgerLine, ObjectChange, RepairedComponent, SnapshotReader, WorldLedger,
+    require_placement,
 };
 
 /// The most item ids in one cell of a table.
@@ -49,8 +51,21 @@ pub(super) async fn check_snapshot(
     Ok(())
 }
 
-/// Fails unless `game` can run beside the build that wrote the newest snapshot.
+/// Fails unless `game` can run beside the build that wrote the newest snapshot. It reads the
+/// world only if no owner of a shard runs that build yet, so once for all machines.
 pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Result<()> {
+    let status = admin.get_status().await?;
+    let program_hash = game.get_build().context("the game has no build")?.program_hash;
+    let placement = require_placement(&status)?;
+    let mut owners = placement.shards.iter().map(|shard| shard.server);
+    let runs_build = |server: &NodeId| {
+        status.nodes.get(server).is_some_and(|node| node.program_hash == Some(program_hash))
+    };
+    if let Some(server) = owners.find(runs_build).filter(|_| status.state == ClusterState::Running)
+    {
+        eprintln!("note: {server} runs this build, so the world is not checked again");
+        return Ok(());
+    }
     let (report, has_same_types) =
         open_snapshot(admin, None).await?.check_game(game.into()).await?;
     if let Some(cause) = report.describe_failure() {
