@@ -5,7 +5,10 @@ import pytest
 
 # The C library has the Rust client's connections, so by default it skips the slow tests of those.
 C_MODULES = {"test_outcome_stream", "test_revocations", "test_subscriptions"}
-C_TESTS = {"test_pipelined_actions_take_effect_once"}
+C_TESTS = {
+    "test_a_full_world_stops_a_login_with_the_time_to_retry",
+    "test_pipelined_actions_take_effect_once",
+}
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

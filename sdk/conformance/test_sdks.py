@@ -235,6 +235,18 @@ def test_a_forged_token_stops_the_client(player: Player) -> None:
     assert driver.wait_for_event("closed")["code"] == "unauthorized"
 
 
+def test_a_full_world_stops_a_login_with_the_time_to_retry(
+    player: Player, cleanup: ExitStack
+) -> None:
+    def refuse_login(connection: ServerConnection) -> None:
+        connection.recv()
+        error = {"type": "error", "code": "full", "message": "", "retry_after_ms": 7_000}
+        connection.send(json.dumps(error))
+
+    driver = player.start_driver(gateways=[start_mock_gateway(refuse_login, cleanup)])
+    driver.wait_for_event("closed", code="full", retry_after_ms=7_000)
+
+
 def test_a_replaced_client_stops_with_unknown_outcomes(cluster: Cluster, player: Player) -> None:
     first = player.start_driver()
     first.wait_for_event("sync")

@@ -163,7 +163,7 @@ namespace Worldcut
         private static bool IsTransient(Exception error) => error switch
         {
             // A reconnect would fail again, or displace the actor's newer client.
-            ClientException { Code: "unauthorized" or "malformed" or "replaced" } => false,
+            ClientException { Code: "unauthorized" or "malformed" or "replaced" or "full" } => false,
             _ => error is ClientException or WebSocketException or IOException
                 or OperationCanceledException or ObjectDisposedException,
         };
@@ -379,6 +379,7 @@ namespace Worldcut
                         var code = (string)frame["code"]!;
                         if (code == "session_expired") session.Restart((bool?)frame["history_lost"] == true);
                         error = new ClientException(code, (string)frame["message"]!);
+                        if ((long?)frame["retry_after_ms"] is { } delayMs) error.RetryAfter = TimeSpan.FromMilliseconds(delayMs);
                         if (!IsTransient(error) && session.TakePendingNotice() is { } notice) callbacks.PostSync(notice);
                         break;
                 }

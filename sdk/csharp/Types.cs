@@ -29,6 +29,8 @@ namespace Worldcut
     {
         /// <summary>The gateway's error code, or "unreachable", or "closed".</summary>
         public string Code { get; }
+        /// <summary>With the code "full": how long to wait before the next login.</summary>
+        public TimeSpan? RetryAfter { get; internal set; }
 
         internal ClientException(string code, string message, Exception? cause = null)
             : base($"{code}: {message}", cause) => Code = code;

@@ -85,6 +85,9 @@ const char *worldcut_get_error_code(void);
 // Like `worldcut_get_error_code`, for the failure's message.
 const char *worldcut_get_error_message(void);
 
+// After `worldcut_connect` has failed with the code `full`: how long to wait before the next call.
+uint64_t worldcut_get_retry_after_ms(void);
+
 // Starts a new session, and blocks until a gateway has accepted it. Returns NULL on failure.
 struct WorldcutClient *worldcut_connect(const struct WorldcutOptions *options);
 

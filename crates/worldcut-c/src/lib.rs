@@ -11,13 +11,13 @@
 mod events;
 mod types;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_char};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use tokio::runtime::{Builder, Runtime};
-use worldcut_client::{ActionError, ClientOptions, Json, SubscriptionOptions};
+use worldcut_client::{ActionError, ClientError, ClientOptions, Json, SubscriptionOptions};
 
 use self::events::{EventQueue, OwnedEvent, build_error, convert_error, convert_text, read_text};
 pub use self::types::{Event, EventKind, Options, Status};
@@ -25,6 +25,7 @@ pub use self::types::{Event, EventKind, Options, Status};
 thread_local! {
     /// The code and the message.
     static LAST_ERROR: RefCell<[CString; 2]> = RefCell::default();
+    static RETRY_AFTER_MS: Cell<u64> = const { Cell::new(0) };
 }
 
 /// A session of one actor, with a thread of its own for the connection. Only one thread at a time may
@@ -85,6 +86,12 @@ pub extern "C" fn worldcut_get_error_message() -> *const c_char {
     LAST_ERROR.with_borrow(|[_, message]| message.as_ptr())
 }
 
+/// After `worldcut_connect` has failed with the code `full`: how long to wait before the next call.
+#[unsafe(no_mangle)]
+pub extern "C" fn worldcut_get_retry_after_ms() -> u64 {
+    RETRY_AFTER_MS.get()
+}
+
 /// Starts a new session, and blocks until a gateway has accepted it. Returns NULL on failure.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn worldcut_connect(options: Option<&Options>) -> Option<Box<Client>> {
@@ -94,8 +101,11 @@ pub unsafe extern "C" fn worldcut_connect(options: Option<&Options>) -> Option<B
         let options = unsafe { read_options(options) }?;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.map_err(|error| build_error("unreachable", error))?;
-        let client =
-            runtime.block_on(worldcut_client::Client::connect(options)).map_err(convert_error)?;
+        let client = runtime.block_on(worldcut_client::Client::connect(options));
+        if let Err(ClientError::Refused(refusal)) = &client {
+            RETRY_AFTER_MS.set(refusal.retry_after_ms.unwrap_or(0));
+        }
+        let client = client.map_err(convert_error)?;
         Ok(Some(Box::new(Client {
             events: EventQueue::new(client.subscribe_outcomes()),
             client,

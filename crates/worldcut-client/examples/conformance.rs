@@ -154,6 +154,9 @@ async fn report_events(client: &Client) -> Result<ClientError, Box<dyn Error>> {
 
 fn report_closure(error: ClientError) -> Result<(), Box<dyn Error>> {
     let ClientError::Refused(error) = error else { return Err(error.into()) };
-    println!("{}", json!({"event": "closed", "code": error.code}));
+    println!(
+        "{}",
+        json!({"event": "closed", "code": error.code, "retry_after_ms": error.retry_after_ms})
+    );
     Ok(())
 }

@@ -265,12 +265,15 @@ pub struct GatewayError {
     /// With [`ErrorCode::SessionExpired`]: the world may lack any of the session's durable actions.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub history_lost: bool,
+    /// With [`ErrorCode::Full`]: how long to wait before the next login.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
 }
 
 impl GatewayError {
     /// Creates an error of kind `code`.
     pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
-        Self { code, message: message.to_string(), history_lost: false }
+        Self { code, message: message.to_string(), history_lost: false, retry_after_ms: None }
     }
 }
 
@@ -278,7 +281,7 @@ impl GatewayError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
-    /// The token is invalid or expired, or its actor does not exist.
+    /// The token is invalid or expired, its actor does not exist, or the player is banned or kicked.
     Unauthorized,
     /// A frame broke the protocol or one of its limits.
     Malformed,
@@ -291,6 +294,8 @@ pub enum ErrorCode {
     Replaced,
     /// The gateway has too many connections to take one that follows an [`AffinityHint`].
     Declined,
+    /// The world takes no further login. See [`GatewayError::retry_after_ms`].
+    Full,
     /// A code that a later version added.
     #[serde(other)]
     Other,
@@ -299,7 +304,7 @@ pub enum ErrorCode {
 impl ErrorCode {
     /// Returns whether a reconnect would fail again, or would displace the actor's newer client.
     pub fn is_fatal(self) -> bool {
-        matches!(self, Self::Unauthorized | Self::Malformed | Self::Replaced)
+        matches!(self, Self::Unauthorized | Self::Malformed | Self::Replaced | Self::Full)
     }
 }
 

@@ -7,6 +7,7 @@ mod patches;
 mod restart_lease;
 mod restores;
 mod retention_sync;
+mod sanctions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use super::catalog::{
     Catalog, Change, KeptSnapshot, Operation, RequestKey, RequestStage, RetentionReason,
     SnapshotRequest, edit_placement,
 };
+use super::histories::LeaderId;
 use super::leader::CheckpointSender;
 use super::observations::{LeaderContext, Observations};
 use super::orders::count_rewrites;
@@ -175,6 +177,7 @@ impl Admin {
         let context = observed.get_context(catalog).filter(|_| is_checked);
         let mut evaluator = context.map(|context| Evaluator {
             context,
+            leader_id: observed.leader_id,
             recovery,
             retention,
             checkpoint_sender,
@@ -231,6 +234,7 @@ fn check_unblocked(blocked_reason: &Option<String>) -> Result<(), String> {
 
 struct Evaluator<'a> {
     context: LeaderContext<'a>,
+    leader_id: LeaderId,
     recovery: &'a Recovery,
     retention: &'a mut Retention,
     checkpoint_sender: &'a mut CheckpointSender,
@@ -349,6 +353,12 @@ impl<'a> Evaluator<'a> {
                 self.activate_patch(key, program_hash, &mut waiting.min_preload)
             }
             &AdminRequest::AbortPatch { program_hash } => self.abort_patch(key, program_hash),
+            &AdminRequest::Sanction { actor, sanction } => {
+                self.propose_sanction(key, actor, sanction)
+            }
+            AdminRequest::ListBans => {
+                Ok(Step::Reply(AdminReply::Bans(catalog.bans.banned_actors.clone())))
+            }
             AdminRequest::ListRemovedNodes => {
                 let removed = catalog.collect_removed(&self.context.placement.topology);
                 Ok(Step::Reply(AdminReply::RemovedNodes(Arc::new(removed))))
@@ -381,6 +391,9 @@ impl<'a> Evaluator<'a> {
             Operation::Created(info) => self.report_creation(waiting, info),
             Operation::Done if matches!(waiting.request, AdminRequest::DeleteSnapshot { .. }) => {
                 Ok(self.report_deletion(waiting))
+            }
+            Operation::Done if matches!(waiting.request, AdminRequest::Sanction { .. }) => {
+                self.report_sanction(waiting)
             }
             Operation::Applied | Operation::Done => Ok(Step::Reply(AdminReply::Done)),
             Operation::Conflict(conflict) => {

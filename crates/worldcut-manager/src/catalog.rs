@@ -10,10 +10,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, Tick};
+use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, ObjectId, Tick};
 use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{Conflict, RollbackInfo, SnapshotInfo};
+use worldcut_protocol::protocol::bans::{BanList, Sanction};
 use worldcut_protocol::topology::{Hosts, MachineIndex, Topology};
 
 use super::probation_record::Probation;
@@ -181,6 +182,13 @@ pub(super) enum Change {
     SetTypeHash(Option<u64>),
     /// Adds the standbys of a patch to [`Catalog::removals`], in place of their earlier entries.
     RecordRemoval(Arc<Topology>),
+    /// See [`BanList::apply_sanction`].
+    ApplySanction {
+        actor: ObjectId,
+        sanction: Sanction,
+        version: u64,
+    },
+    SetBans(Arc<BanList>),
     /// See [`super::result_expiry`].
     ExpireResults {
         end_sequence: u64,
@@ -241,6 +249,7 @@ pub(super) struct Catalog {
     pub probations: BTreeMap<NodeId, Probation>,
     /// The type hash of the build that last ran the world. See [`super::builds`].
     pub type_hash: Option<u64>,
+    pub bans: Arc<BanList>,
 }
 
 impl Catalog {
@@ -310,6 +319,10 @@ impl Catalog {
             Change::SetRestartLease(machine) => self.restart_lease = machine,
             Change::SetFatalBuilds(hashes) => self.fatal_builds = hashes,
             Change::SetForkedBranch(placement) => self.forked_branch = Some(placement),
+            Change::ApplySanction { actor, sanction, version } => {
+                Arc::make_mut(&mut self.bans).apply_sanction(actor, sanction, version)
+            }
+            Change::SetBans(bans) => self.bans = bans,
             Change::SetTypeHash(hash) => self.type_hash = hash,
             Change::RecordRemoval(removed) => {
                 for earlier in &mut self.removals {

@@ -10,6 +10,7 @@ use worldcut_protocol::lineage::{Cause, HistoryId, Lineage};
 use worldcut_protocol::origin::Origin;
 use worldcut_protocol::placement::{Member, Placement};
 use worldcut_protocol::protocol::admin::{Conflict, RollbackInfo};
+use worldcut_protocol::protocol::bans::BanList;
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::settings::Settings;
@@ -114,7 +115,11 @@ pub(super) fn plan_first_generation(
     }
     placement.members = member_plan.list_members(health, placement.version);
     tracing::info!("creating the world on {} servers", placement.members.len());
-    Ok(vec![Change::SetPlacement(Box::new(placement))])
+    let bans = origin.filter(|origin| !origin.banned_actors.is_empty()).map(|origin| {
+        let banned_actors = origin.banned_actors.clone();
+        Change::SetBans(Arc::new(BanList { version: id.0, banned_actors, ..Default::default() }))
+    });
+    Ok([Change::SetPlacement(Box::new(placement))].into_iter().chain(bans).collect())
 }
 
 /// Returns the placement of a new world, without members.

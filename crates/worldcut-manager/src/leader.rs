@@ -211,6 +211,12 @@ impl Leader {
             }
             (Role::Gateway, Message::GatewayStatus(status)) if is_known => {
                 self.observed.health.record_gateway(from, status);
+                if status.ban_version != catalog.bans.version
+                    && self.observed.is_authoritative(catalog)
+                {
+                    let position = (self.term, self.applied_index);
+                    self.tickets.send_bans(now, from, position, &catalog.bans, effects);
+                }
                 status.placement_version
             }
             (Role::Gateway, Message::TicketRequest { request_id, count }) => {

@@ -4,10 +4,14 @@
 //! one act inside the earlier snapshot. So a quorum confirms the leadership after each request.
 
 use std::cell::LazyCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use worldcut_protocol::ids::NodeId;
-use worldcut_protocol::node::Effects;
+use worldcut_protocol::node::{Effects, Time};
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::bans::BanList;
 use worldcut_protocol::protocol::session::{ConnectionId, Ticket};
 
 use super::Event;
@@ -16,6 +20,9 @@ use super::consensus::RaftNode;
 use super::health::Health;
 use super::histories::LeaderId;
 use super::rounds::Rounds;
+
+/// A long list can take several heartbeats to arrive.
+const BAN_RESEND_DELAY: Duration = Duration::from_secs(1);
 
 struct Request {
     gateway: NodeId,
@@ -27,6 +34,8 @@ struct Request {
 pub(super) struct Tickets {
     waiting: ConfirmationQueue<Request>,
     issued_count: u64,
+    /// The version of the bans that each gateway was last sent, and when.
+    sent_bans: BTreeMap<NodeId, (u64, Time)>,
 }
 
 impl Tickets {
@@ -38,6 +47,22 @@ impl Tickets {
         raft_node: &mut RaftNode,
     ) {
         self.waiting.add_request(Request { gateway, request_id, count }, raft_node);
+    }
+
+    /// Sends `list` to a gateway that lacks it, and therefore cannot use its tickets.
+    pub(super) fn send_bans(
+        &mut self,
+        now: Time,
+        gateway: NodeId,
+        position: (u64, u64),
+        list: &Arc<BanList>,
+        effects: &mut Effects<Event>,
+    ) {
+        let last = self.sent_bans.get(&gateway).filter(|(version, _)| *version == list.version);
+        if last.is_none_or(|(_, send_time)| now >= *send_time + BAN_RESEND_DELAY) {
+            self.sent_bans.insert(gateway, (list.version, now));
+            effects.send(gateway, Message::Bans { position, list: list.clone() });
+        }
     }
 
     pub(super) fn serve_requests(
@@ -52,6 +77,11 @@ impl Tickets {
         let ConnectionId { term, counter } =
             leader_id.get_first_connection(&rounds.placement.lineage);
         let mean_connection_count = LazyCell::new(|| compute_mean_connection_count(health));
+        let count_players = |gateway: &NodeId| {
+            let status = health.gateways.get(gateway).filter(|_| health.is_up(*gateway));
+            status.map_or(0, |status| status.player_count)
+        };
+        let player_count = LazyCell::new(|| health.gateways.keys().map(count_players).sum::<u32>());
         while let Some(request) = self.waiting.pop_confirmed(raft_node) {
             let first = Ticket {
                 term: leader_id.term,
@@ -60,6 +90,8 @@ impl Tickets {
                 generation: rounds.placement.generation,
                 epoch: rounds.cut + 1,
                 mean_connection_count: *mean_connection_count,
+                other_player_count: *player_count - count_players(&request.gateway),
+                ban_version: raft_node.catalog.bans.version,
             };
             self.issued_count += u64::from(request.count);
             effects

@@ -3,12 +3,13 @@
 //! Its first generation is like any new world's: servers obtain their shards without the stores,
 //! write them as bases, and take no action until that snapshot has passed the audit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Block;
-use crate::ids::ShardId;
+use crate::ids::{ObjectId, ShardId};
 use crate::lineage::{HistoryId, Lineage, Restore};
 
 /// Where a cluster's history starts.
@@ -24,6 +25,9 @@ pub struct Origin {
     /// The tags of the handlers that an operator had quarantined in the earlier cluster.
     #[serde(default)]
     pub quarantined_tags: Vec<u32>,
+    /// The players that were banned there.
+    #[serde(default)]
+    pub banned_actors: BTreeSet<ObjectId>,
 }
 
 impl Origin {
@@ -57,6 +61,7 @@ mod tests {
             earlier_lineage: Some(Lineage::from_restores(&[unfinished])),
             earlier_restores: Vec::new(),
             quarantined_tags: Vec::new(),
+            banned_actors: Default::default(),
         };
         let lineage = origin.build_lineage(HistoryId(1));
         let first_epochs = lineage.list_histories().iter().map(|history| history.first_epoch);

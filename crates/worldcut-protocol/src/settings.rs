@@ -179,6 +179,8 @@ define_section!(GatewaySettings {
     max_frames_per_s: NonZeroU32 = NonZeroU32::new(20_000).unwrap(),
     /// The most client sockets of one gateway. Further WebSocket handshakes get 503.
     max_connections: u32 = 16_384,
+    /// With this many players connected to the whole world, a login gets `full`. Reconnects pass.
+    max_players: Option<u32> = None,
     /// The longest that a busy gateway lets input accumulate before it handles it in one pass.
     max_linger_us: u64 = 10_000,
     /// A PEM certificate chain. With it and `tls_key`, gateways serve `wss://` instead of `ws://`.

@@ -47,6 +47,7 @@ fn register(game: &mut Game) {
         cx.call(action.guild, action, &[])
     });
     game.add_action("say", |cx, action: Say| cx.call(action.guild, action, &[]));
+    game.limit_action_rate("say", 5, std::time::Duration::from_secs(10));
     game.add_handler("guild", set_membership);
     game.add_handler("guild", publish_line);
 }

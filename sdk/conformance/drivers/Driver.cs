@@ -125,7 +125,7 @@ static void Report(object line) => Console.WriteLine(JsonSerializer.Serialize(li
 static void ReportClosure(ClientException error)
 {
     Console.Error.WriteLine(error);
-    Report(new { @event = "closed", code = error.Code });
+    Report(new { @event = "closed", code = error.Code, retry_after_ms = error.RetryAfter?.TotalMilliseconds });
 }
 
 static object? DescribeResult(ActionResult? result) => result == null

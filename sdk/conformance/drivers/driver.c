@@ -145,7 +145,8 @@ static WorldcutClient *connect_client(const char *config) {
 int main(int argument_count, char **arguments) {
   WorldcutClient *client = argument_count == 2 ? connect_client(arguments[1]) : NULL;
   if (!client) {
-    printf("{\"event\":\"closed\",\"code\":\"%s\"}\n", worldcut_get_error_code());
+    printf("{\"event\":\"closed\",\"code\":\"%s\",\"retry_after_ms\":%llu}\n", worldcut_get_error_code(),
+           (unsigned long long)worldcut_get_retry_after_ms());
     return 0;
   }
   // `poll` does not see the lines in a buffer.

@@ -63,5 +63,5 @@ try {
   }
   client.close();
 } catch (error) {
-  report("closed", { code: error.code ?? `${error}` });
+  report("closed", { code: error.code ?? `${error}`, retry_after_ms: error.retryAfterMs });
 }

@@ -100,7 +100,7 @@ async def main() -> None:
                         has_result = await handle.wait_for_result() is not None
                         report("reread", status=status, has_result=has_result)
         except ClientError as error:
-            report("closed", code=error.code)
+            report("closed", code=error.code, retry_after_ms=error.retry_after_ms)
 
 
 asyncio.run(main())

@@ -23,7 +23,7 @@ from ._view import View
 # The reader yields to the event loop after it has decoded frames for this long.
 MAX_DECODE_TIME_S = 0.05
 # After these, a reconnect would fail again or displace the actor's newer client.
-FATAL_CODES = frozenset({"unauthorized", "malformed", "replaced"})
+FATAL_CODES = frozenset({"unauthorized", "malformed", "replaced", "full"})
 # A gateway that has lost the archive manager may still send results and updates.
 LIVENESS_TYPES = frozenset({"sync", "durable", "pong"})
 # After these answers to the `hello` of a move, the previous connection is still the actor's.
@@ -35,9 +35,11 @@ logger = logging.getLogger("worldcut")
 class ClientError(Exception):
     """Why a client stopped. `code` is the gateway's, or `unreachable`, or `closed`."""
 
-    def __init__(self, code: str, message: str) -> None:
+    def __init__(self, code: str, message: str, retry_after_ms: int | None = None) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
+        self.retry_after_ms = retry_after_ms
+        """With the code `full`: how long to wait before the next login."""
 
 
 @asynccontextmanager
@@ -366,4 +368,4 @@ class Client:
                 notice = frame["code"] in FATAL_CODES and self._session.take_pending_notice()
                 if notice and self._on_sync:
                     call_soon(self._on_sync, notice)
-                raise ClientError(frame["code"], frame["message"])
+                raise ClientError(frame["code"], frame["message"], frame.get("retry_after_ms"))

@@ -17,7 +17,7 @@ export type { ActionHandle, Sync } from "./session.js";
 export type { Changes, Subscription, SubscriptionOptions } from "./subscriptions.js";
 
 /** After these, a reconnect would fail again or displace the actor's newer client. */
-const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
+const FATAL_CODES = ["unauthorized", "malformed", "replaced", "full"];
 /** A gateway that has lost the archive manager may still send results and updates. */
 const LIVENESS_TYPES = ["sync", "durable", "pong"];
 /** After these answers to the `hello` of a move, the previous connection is still the actor's. */
@@ -47,6 +47,8 @@ export class ClientError extends Error {
   constructor(
     readonly code: string,
     message: string,
+    /** With the code `full`: how long to wait before the next login. */
+    readonly retryAfterMs?: number,
   ) {
     super(message);
   }
@@ -59,7 +61,13 @@ type Frame =
   | ({ type: "changes" } & ChangesFrame)
   | { type: "update" | "fragment" | "pong" }
   | { type: "affinity"; url: string; location: number }
-  | { type: "error"; code: string; message: string; history_lost?: boolean };
+  | {
+      type: "error";
+      code: string;
+      message: string;
+      history_lost?: boolean;
+      retry_after_ms?: number;
+    };
 
 /** A session of one actor. It reconnects by itself until it is closed or refused. */
 export class Client {
@@ -243,7 +251,7 @@ export class Client {
         if (FATAL_CODES.includes(frame.code)) {
           const notice = this.#session.takePendingNotice();
           if (notice) runCallback(() => this.#options.onSync?.(notice));
-          return this.#stop(frame.code, frame.message);
+          return this.#stop(frame.code, frame.message, frame.retry_after_ms);
         }
         if (frame.code === "session_expired") this.#session.restart(frame.history_lost);
         return this.#reconnect();
@@ -294,8 +302,8 @@ export class Client {
     this.#setTimer(delayMs, () => this.#openSocket());
   }
 
-  #stop(code: string, message: string): void {
-    this.#error ??= new ClientError(code, message);
+  #stop(code: string, message: string, retryAfterMs?: number): void {
+    this.#error ??= new ClientError(code, message, retryAfterMs);
     clearTimeout(this.#timer);
     this.#closeSocket();
     this.#session.close();

@@ -15,6 +15,7 @@ mod membership;
 mod monitoring;
 mod object_history;
 mod objects;
+mod players;
 mod repair;
 mod replicas;
 mod restarts;

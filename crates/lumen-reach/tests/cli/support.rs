@@ -9,6 +9,8 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use worldcut::cluster::{Cluster, Signal};
 use worldcut::runtime::Faults;
+use worldcut_client::ClientError;
+use worldcut_client::protocol::GatewayError;
 use worldcut_client::{ActionHandle, Client, ClientOptions, Outcome};
 
 pub const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/workload.toml");
@@ -117,11 +119,25 @@ impl TestCluster {
     }
 
     pub fn connect_with_token(&self, token: &str) -> Player {
+        self.try_connect(token).unwrap()
+    }
+
+    /// Returns the error with which a gateway refuses a login of `character`.
+    pub fn find_refusal(&self, character: &Value) -> Option<GatewayError> {
+        let token =
+            self.run_command(&format!("token --actor {}", character["id"].as_str().unwrap()));
+        self.try_connect(token.trim()).err().map(|error| match error {
+            ClientError::Refused(error) => error,
+            error => panic!("{error}"),
+        })
+    }
+
+    fn try_connect(&self, token: &str) -> Result<Player, ClientError> {
         let gateways = serde_json::from_value(self.run_json("status")["gateways"].take()).unwrap();
         let mut options = ClientOptions::new(gateways, token.into());
         (options.resubmit_lost, options.connect_timeout) = (true, TIMEOUT);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        Player { client: runtime.block_on(Client::connect(options)).unwrap(), runtime }
+        Ok(Player { client: runtime.block_on(Client::connect(options))?, runtime })
     }
 }
 

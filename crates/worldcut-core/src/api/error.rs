@@ -41,6 +41,8 @@ impl Error {
     pub const INVALID_ACTION: &'static str = "invalid_action";
     /// An object, a message, an amount or a key would exceed its limit.
     pub const LIMIT_EXCEEDED: &'static str = "limit_exceeded";
+    /// The player has exceeded a limit of [`super::Game::limit_action_rate`].
+    pub const RATE_LIMITED: &'static str = "rate_limited";
     /// A stored value cannot be read as the requested type.
     pub const UNREADABLE: &'static str = "unreadable";
     /// The handler has hung or ended a server, or an operator has quarantined it.

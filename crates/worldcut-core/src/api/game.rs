@@ -40,6 +40,7 @@ pub struct Game {
     pub(crate) view_names: super::view_names::ViewNames,
     pub(crate) view_policy: Option<super::ViewPolicy>,
     pub(super) actions: Map<&'static str, ActionHandler>,
+    pub(super) rate_limited_actions: BTreeSet<&'static str>,
     pub(crate) inputs: Map<&'static str, ActionHandler>,
     /// What clients can subscribe to.
     pub(crate) sources: Vec<super::Source>,
@@ -90,6 +91,7 @@ impl Game {
             view_names: Default::default(),
             view_policy: None,
             actions: Map::default(),
+            rate_limited_actions: BTreeSet::new(),
             inputs: Map::default(),
             sources: super::subscriptions::list_builtin_sources(),
             has_credit_handlers: false,

@@ -1,5 +1,7 @@
 //! The registration of a game's handlers, and their lookup for an action, a message or a tick.
 
+mod rate_limits;
+
 use std::any::type_name;
 
 use serde_json::Value as Json;

@@ -116,9 +116,13 @@ impl ClusterState {
         }
     }
 
+    pub(super) fn is_current_term(&self, term: u64) -> bool {
+        term >= self.follower.term
+    }
+
     /// A ticket of a deposed leader or an abandoned generation may name too low an epoch.
     pub(super) fn is_current_ticket(&self, ticket: &Ticket) -> bool {
-        ticket.term >= self.follower.term
+        self.is_current_term(ticket.term)
             && Some(ticket.history) == self.get_history()
             && ticket.generation >= self.generation
     }

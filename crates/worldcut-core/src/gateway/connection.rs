@@ -1,10 +1,13 @@
 //! One client connection: waits for its ticket and its `hello`, and then drives its session.
 
 use worldcut_client::protocol::{
-    Action, AffinityHint, Durable, ErrorCode, GatewayError, GatewayFrame, Hello,
+    Action, AffinityHint, Durable, ErrorCode, GatewayError, GatewayFrame,
 };
+use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::node::Time;
-use worldcut_protocol::protocol::session::{ConnectionId, RequestKind, Resume, SessionEvent};
+use worldcut_protocol::protocol::session::{
+    ConnectionId, Principal, RequestKind, Resume, SessionEvent,
+};
 
 use super::affinity::Affinity;
 use super::cluster_state::ClusterState;
@@ -30,6 +33,12 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn get_id(&self) -> Option<ConnectionId> {
         self.id
+    }
+
+    /// Returns its actor, if it has sent a `hello` with a player's token.
+    pub(super) fn get_player(&self) -> Option<ObjectId> {
+        let Identity { actor, principal } = self.session.as_ref()?.identity;
+        (principal == Principal::Player).then_some(actor)
     }
 
     /// Returns the bytes of its actions without a result.
@@ -62,16 +71,12 @@ impl Connection {
         self.check_ticket(context)
     }
 
-    pub(super) fn handle_hello(
+    pub(super) fn start_session(
         &mut self,
-        identity: Identity,
-        hello: Hello,
+        session: Session,
         context: &mut Context,
     ) -> Result<(), GatewayError> {
-        if self.session.is_some() {
-            return Err(build_malformed_error("a connection sends `hello` only once"));
-        }
-        self.session = Some(Session::new(identity, hello, context.cluster)?);
+        self.session = Some(session);
         self.check_ticket(context)
     }
 

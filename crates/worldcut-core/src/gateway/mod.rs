@@ -13,6 +13,7 @@
 //!    Results are sent no faster than the socket takes them; see [`Output::Flush`].
 //! 4. **Affinity.** If the actor is on another machine, a hint names that machine's gateway.
 
+mod admission;
 mod affinity;
 mod cluster_state;
 mod connection;
@@ -49,6 +50,7 @@ use worldcut_protocol::protocol::session::{
 };
 use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 
+use self::admission::Admission;
 pub use self::affinity::format_gateway_url;
 use self::affinity::{Affinity, MAX_HINTS_PER_HEARTBEAT, MAX_SCANNED_PER_HEARTBEAT};
 use self::cluster_state::ClusterState;
@@ -56,7 +58,7 @@ use self::connection::Connection;
 use self::context::Context;
 use self::outbox::Outbox;
 use self::retry::AnswerDelay;
-use self::session::MAX_GATEWAY_ACTION_BYTES;
+use self::session::{MAX_GATEWAY_ACTION_BYTES, Session, build_malformed_error};
 use self::subscriptions::Feeds;
 use self::tickets::TicketQueue;
 
@@ -154,6 +156,7 @@ pub struct Gateway {
     /// The index in `connections` at which the last search for due affinity hints ended.
     hint_cursor: usize,
     affinity: Affinity,
+    admission: Admission,
     /// The driver sets it. See [`GatewayStatus::retransmission_percent`].
     pub retransmission_percent: u32,
     /// The driver sets it. See [`GatewayStatus::available_memory_bytes`].
@@ -170,6 +173,7 @@ impl Gateway {
             retransmission_percent: 0,
             available_memory_bytes: None,
             affinity: Affinity::new(&config),
+            admission: Admission::new(config.settings.gateway.max_players),
             cluster: ClusterState::new(config),
             connections: IndexMap::default(),
             sockets_by_connection: IndexMap::default(),
@@ -286,6 +290,7 @@ impl Gateway {
         connection.get_deadline().map(|deadline| self.deadlines.remove(&(deadline, socket)));
         self.tickets.remove_socket(socket);
         self.result_byte_count -= connection.get_result_bytes();
+        self.admission.player_count -= u32::from(connection.get_player().is_some());
         if let Some(session) = &connection.session {
             self.feeds.remove_socket(socket, &session.subscriptions);
         }
@@ -317,14 +322,36 @@ impl Gateway {
         }
     }
 
+    fn handle_hello(&mut self, now: Time, socket: SocketId, identity: Identity, hello: Hello) {
+        let capacity = self.affinity.check_capacity(&hello, self.get_connection_count());
+        let admission = self.admission.check_hello(socket, identity, &hello).and(capacity);
+        let Some(connection) = self.connections.get(&socket) else { return };
+        // `remove_connection` counts the player out again, even if this `hello` closes the socket.
+        let session = match (admission, &connection.session) {
+            (_, Some(_)) => Err(build_malformed_error("a connection sends `hello` only once")),
+            (admission, None) => {
+                admission.and_then(|()| Session::new(identity, hello, &self.cluster))
+            }
+        };
+        self.admission.player_count +=
+            u32::from(session.is_ok() && identity.principal == Principal::Player);
+        self.update_connection(now, socket, |connection, context| {
+            connection.start_session(session?, context)
+        });
+    }
+
     fn handle_tickets(&mut self, now: Time, request_id: u64, first: Ticket) {
-        if !self.cluster.is_current_ticket(&first) {
+        // The request is repeated, and the leader sends the bans in answer to the next status.
+        if !self.cluster.is_current_ticket(&first)
+            || first.ban_version != self.admission.bans.version
+        {
             return;
         }
         self.update_cluster_state(now, |cluster| {
             cluster.observe_epoch(first.generation, first.epoch)
         });
         self.affinity.mean_connection_count = first.mean_connection_count;
+        self.admission.other_player_count = first.other_player_count;
         for (socket, id) in self.tickets.assign_ids(request_id, first.connection) {
             self.update_connection(now, socket, |connection, context| {
                 connection.handle_ticket(id, context)
@@ -375,6 +402,8 @@ impl Gateway {
             retransmission_percent: self.retransmission_percent,
             available_memory_bytes: self.available_memory_bytes,
             durable_latencies: self.outbox.durable_latencies,
+            player_count: self.admission.player_count,
+            ban_version: self.admission.bans.version,
         };
         self.cluster.send_to_leader(Message::GatewayStatus(status), effects);
         if self.cluster.is_cut_off_from_leader() {
@@ -501,6 +530,7 @@ impl Node for Gateway {
                 }
             }
             Message::Tickets { request_id, first } => self.handle_tickets(now, request_id, first),
+            Message::Bans { position, list } => self.handle_bans(now, position, list),
             Message::SessionEvents(batch) => self.handle_session_events(now, from, batch),
             _ => tracing::debug!(%from, "ignored a message that is not for a gateway"),
         }
@@ -516,12 +546,7 @@ impl Node for Gateway {
             Input::Hello(..) if now < self.suspension.end => {
                 self.update_connection(now, socket, |_, _| Err(build_shutdown_error()));
             }
-            Input::Hello(identity, hello) => {
-                let capacity = self.affinity.check_capacity(&hello, self.get_connection_count());
-                self.update_connection(now, socket, |connection, context| {
-                    capacity.and_then(|()| connection.handle_hello(identity, hello, context))
-                });
-            }
+            Input::Hello(identity, hello) => self.handle_hello(now, socket, identity, hello),
             Input::Action(action) => {
                 self.update_connection(now, socket, |connection, context| {
                     connection.handle_action(action, context)

@@ -501,5 +501,8 @@ pub(super) fn build_refusal_error(
         Refusal::Reconnect => (ErrorCode::Overloaded, "the session needs a new connection".into()),
         Refusal::Overloaded => (ErrorCode::Overloaded, describe_unacknowledged_limit()),
     };
-    GatewayError { code, message, history_lost: refusal == Refusal::HistoryLost }
+    GatewayError {
+        history_lost: refusal == Refusal::HistoryLost,
+        ..GatewayError::new(code, message)
+    }
 }

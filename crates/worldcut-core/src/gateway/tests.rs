@@ -166,6 +166,8 @@ impl Fixture {
             generation: 1,
             epoch,
             mean_connection_count: 400,
+            other_player_count: 0,
+            ban_version: 0,
         };
         self.deliver_message(Message::Tickets { request_id: self.ticket_request_id, first });
     }
@@ -269,6 +271,7 @@ fn describe_output(output: Output) -> String {
     }
 }
 
+mod admission;
 mod latencies;
 mod missing_actors;
 mod moves;

@@ -16,6 +16,7 @@ mod mirrors;
 mod misuse;
 mod presence;
 mod pushed_events;
+mod rate_limits;
 mod residency;
 mod resources;
 mod sessions;

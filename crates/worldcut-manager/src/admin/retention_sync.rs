@@ -1,4 +1,4 @@
-//! Delays the reply to a change of the retained snapshots until the stores have synced it.
+//! Delays the reply to a change of the retained snapshots or the bans until the stores have synced it.
 //! `manager recover` reads that change from them.
 
 use std::time::Duration;
@@ -45,12 +45,28 @@ impl Evaluator<'_> {
         })
     }
 
-    pub(super) fn report_deletion(&mut self, waiting: &mut WaitingRequest) -> Step {
+    /// Returns whether a quorum has synced a checkpoint with the change that `waiting` has made.
+    pub(super) fn poll_checkpoint_sync(
+        &mut self,
+        waiting: &mut WaitingRequest,
+    ) -> Result<bool, String> {
         let RetentionSync { checkpoint_version, start_time } = self.start_sync(waiting);
+        let is_synced =
+            |it: &StoreStatus| it.synced_checkpoint_version.includes(checkpoint_version);
+        match has_synced_quorum(self.context, is_synced) {
+            false if self.context.health.clock >= start_time + CREATION_SYNC_TIMEOUT => Err(
+                "the request has taken effect, but too few stores have saved it; start or repair \
+                     the stores, or `manager recover` may drop it"
+                    .into(),
+            ),
+            is_synced => Ok(is_synced),
+        }
+    }
+
+    pub(super) fn report_deletion(&mut self, waiting: &mut WaitingRequest) -> Step {
+        let start_time = self.start_sync(waiting).start_time;
         let is_finished = self.context.health.clock >= start_time + DELETION_SYNC_TIMEOUT
-            || has_synced_quorum(self.context, |it| {
-                it.synced_checkpoint_version.includes(checkpoint_version)
-            });
+            || self.poll_checkpoint_sync(waiting) == Ok(true);
         if is_finished { Step::Reply(AdminReply::Done) } else { SYNCING }
     }
 

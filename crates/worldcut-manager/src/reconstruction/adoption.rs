@@ -1,6 +1,7 @@
 //! Builds the reconstructed catalog from the newest checkpoint of the chosen branch.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::lineage::Lineage;
@@ -34,6 +35,11 @@ pub(super) fn build_catalog(
     // `next` has the quarantines of every branch.
     for (_, other) in branches.branches.iter().filter_map(|it| branches.find_catalog(it)) {
         result.fatal_builds.extend(&other.fatal_builds);
+        if !other.bans.banned_actors.is_subset(&result.bans.banned_actors) {
+            let bans = Arc::make_mut(&mut result.bans);
+            bans.banned_actors.extend(&other.bans.banned_actors);
+            bans.version = next.get_id().0.0;
+        }
     }
     result
 }

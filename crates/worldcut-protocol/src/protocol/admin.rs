@@ -106,6 +106,10 @@ pub enum AdminRequest {
     ActivatePatch { program_hash: u64 },
     /// Answered by `Done` once the standbys of a patch that is not active are retiring.
     AbortPatch { program_hash: u64 },
+    /// Answered by `Done` once every gateway that is up has applied it, and the stores have saved it.
+    Sanction { actor: crate::ids::ObjectId, sanction: super::bans::Sanction },
+    /// Answered by `Bans`.
+    ListBans,
 }
 
 impl AdminRequest {
@@ -124,6 +128,7 @@ impl AdminRequest {
                 | Self::FinishRecovery(_)
                 | Self::AwaitRestore { .. }
                 | Self::ListRemovedNodes
+                | Self::ListBans
                 | Self::RestartLease { .. }
                 | Self::PrepareStop { .. }
         )
@@ -200,6 +205,7 @@ pub enum AdminReply {
     /// A gateway's answer to `SuspendClients`.
     Suspended(Suspension),
     StopProgress(StopProgress),
+    Bans(std::collections::BTreeSet<crate::ids::ObjectId>),
     /// A node's answer to `Trust`: all that it has saved.
     Trust(Box<super::trust::Trust>),
     /// The `transport.mode` and `transport.relay_count` of a process, and whether it has ever

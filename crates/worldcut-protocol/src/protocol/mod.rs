@@ -1,6 +1,7 @@
 //! Every message that nodes exchange.
 
 pub mod admin;
+pub mod bans;
 pub mod bulk;
 pub mod control;
 pub mod difference;
@@ -129,6 +130,9 @@ pub enum Message {
     Routing((crate::settings::TransportMode, u32)),
     /// Leader to a store, repeatedly while it makes or supplies an urgent copy.
     RepairPlan(crate::capacity::RepairPlan),
+    /// Leader to a gateway whose status has another [`bans::BanList::version`]. `position` is the
+    /// leader's term and the last index that it has applied, and orders these messages.
+    Bans { position: (u64, u64), list: Arc<bans::BanList> },
 }
 
 /// `manager recover` raises the Raft term by at least this much, which elections never do.

@@ -95,6 +95,9 @@ pub mod tag {
         REPLACEMENT = FIRST_EXTENDED + 22;
         /// A fixed key.
         INPUT = FIRST_EXTENDED + 23;
+        /// Key: the hash of an action's name. Value: the world time, in microseconds, at which the
+        /// actor's earlier actions no longer count for its rate limit.
+        ACTION_RATE = FIRST_EXTENDED + 24;
         /// In a zone object. Key: the hash of a patch step's name. Value: the tick in which it ran.
         PATCH_STEP = FIRST_EXTENDED + 32;
     }

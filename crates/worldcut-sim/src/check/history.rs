@@ -50,6 +50,8 @@ pub(crate) struct History {
     confirmed: Vec<Vec<(ActionIndex, ActionResult)>>,
     /// The cluster has left a branch of the world, and so cannot answer for every session.
     has_forked: bool,
+    /// An operator has kicked or banned a player.
+    pub(super) has_sanctions: bool,
     /// The action whose result first showed each id.
     issued_ids: BTreeMap<game::NewId, ActionIndex>,
     /// The outcome of each action that has one.
@@ -68,6 +70,7 @@ impl History {
             revoked: Vec::new(),
             confirmed: vec![Vec::new(); player_count],
             has_forked: false,
+            has_sanctions: false,
             issued_ids: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             chests: Vec::new(),
@@ -193,6 +196,7 @@ impl History {
             Event::Error(error) if error.history_lost && self.has_forked => {
                 self.confirmed[player].clear();
             }
+            Event::Error(error) if error.code == ErrorCode::Unauthorized && self.has_sanctions => {}
             // Each player has one session, and this is its newest connection.
             Event::Error(error) => {
                 ensure!(

@@ -158,6 +158,7 @@ impl Checker {
             AdminRequest::RestoreSnapshot { .. } => self.causes.record_restore(),
             AdminRequest::RestoreSnapshotOnce { id } => self.causes.record_restore_once(*id),
             AdminRequest::ActivatePatch { .. } => self.causes.record_activation(),
+            AdminRequest::Sanction { .. } => self.history.has_sanctions = true,
             AdminRequest::FinishRecovery(choice) => {
                 self.is_data_loss_accepted = choice.accepts_data_loss;
                 self.causes.record_choice();

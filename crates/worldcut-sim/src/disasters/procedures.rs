@@ -192,6 +192,7 @@ impl Simulation {
             earlier_lineage: Some(backup.lineage.clone()),
             earlier_restores: Vec::new(),
             quarantined_tags: Vec::new(),
+            banned_actors: Default::default(),
         };
         let shards = Arc::clone(&backup.shards);
         self.cluster.origin =

@@ -1,6 +1,7 @@
 //! Typed requests to the leader of the managers.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -8,11 +9,13 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{
     AdminReply, AdminRequest, ClusterState, ClusterStatus, RecoveryChoice, SnapshotInfo,
 };
+use worldcut_protocol::protocol::bans::Sanction;
 use worldcut_protocol::protocol::trust::Trust;
 use worldcut_protocol::quarantine::HandlerReport;
 use worldcut_protocol::topology::Topology;
@@ -150,6 +153,19 @@ impl AdminClient {
     /// Quarantines the handler with `tag` on all objects, or releases it on all.
     pub async fn set_quarantine(&self, tag: u32, is_quarantined: bool) -> Result<()> {
         self.wait_until_done(AdminRequest::SetQuarantine { tag, is_quarantined }).await
+    }
+
+    /// Kicks, bans or unbans the player whose actor is `actor`.
+    pub async fn apply_sanction(&self, actor: ObjectId, sanction: Sanction) -> Result<()> {
+        self.wait_until_done(AdminRequest::Sanction { actor, sanction }).await
+    }
+
+    /// Returns the actors of the banned players.
+    pub async fn list_bans(&self) -> Result<BTreeSet<ObjectId>> {
+        match self.send_unless_blocked(AdminRequest::ListBans).await? {
+            AdminReply::Bans(actors) => Ok(actors),
+            reply => Err(describe_unexpected(reply)),
+        }
     }
 
     /// Waits until `zone` has at least `cell_count` cells, and that is durable.

@@ -114,7 +114,8 @@ impl Follower {
         }
         for id in ids.into_iter().filter(|id| (end_id + 1..=present_id).contains(id)) {
             let reader = admin.open_snapshot(Some(id)).await?;
-            report.uploaded_bytes += self.upload_segment(cluster, &tail.end, &reader).await?;
+            report.uploaded_bytes +=
+                self.upload_segment(cluster, admin, &tail.end, &reader).await?;
             tail.ids.insert(id);
             tail.end = reader;
         }
@@ -230,6 +231,7 @@ impl Follower {
     async fn upload_segment(
         &self,
         cluster: &Cluster,
+        admin: &AdminClient,
         from: &SnapshotReader,
         to: &SnapshotReader,
     ) -> Result<u64> {
@@ -240,6 +242,7 @@ impl Follower {
             config: cluster.get_config().to_toml(),
             lineage: to.placement.lineage.clone(),
             quarantined_tags: list_quarantined_tags(&to.placement),
+            banned_actors: admin.list_bans().await?,
             layers: self.backup.upload_packs(&cluster_id, from.get_snapshot().id, to).await?,
         };
         let ends = (&compute_key(from), &compute_key(to));

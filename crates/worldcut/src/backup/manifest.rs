@@ -43,6 +43,9 @@ pub(crate) struct Manifest {
     /// this was the newest copy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) quarantined_tags: Vec<u32>,
+    /// The banned players, as of that push too.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) banned_actors: BTreeSet<worldcut_protocol::ids::ObjectId>,
     /// The stores' [ids](worldcut_protocol::protocol::telemetry::Telemetry::disk_id), as of that push too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) disk_ids: BTreeSet<u64>,

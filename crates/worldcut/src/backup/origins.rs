@@ -79,10 +79,20 @@ impl Backup {
         );
         let first_epoch = epoch + rand::random_range(SKIPPED_EPOCHS);
         let restore = Restore { snapshot: restored.snapshot.id, generation, first_epoch };
+        // After a take-over, another cluster has copied `restored`, and its last push counts too.
+        let (mut quarantined_tags, mut banned_actors) =
+            (newest.quarantined_tags.clone(), newest.banned_actors.clone());
+        if newest.cluster_id != restored.cluster_id {
+            let last = self.find_last_copy_of_cluster(restored).await?;
+            let tags = last.quarantined_tags.iter();
+            quarantined_tags.extend(tags.filter(|it| !newest.quarantined_tags.contains(it)));
+            banned_actors.extend(last.banned_actors);
+        }
         Ok(Origin {
             restore,
             earlier_lineage: collect_histories(&newest, restored),
-            quarantined_tags: self.collect_quarantined_tags(&newest, restored).await?,
+            quarantined_tags,
+            banned_actors,
             earlier_restores: newest.restores,
         })
     }
@@ -95,23 +105,6 @@ impl Backup {
     async fn read_origin(&self, generation: u64) -> Result<Origin> {
         let path = get_json_path(ORIGINS_PREFIX, generation);
         self.read_object(&path, |json| Ok(serde_json::from_slice(&json)?)).await
-    }
-
-    /// Returns the quarantines of `newest`, and those at the last push of the cluster that copied
-    /// `restored`. That is another cluster after a take-over.
-    async fn collect_quarantined_tags(
-        &self,
-        newest: &Manifest,
-        restored: &Manifest,
-    ) -> Result<Vec<u32>> {
-        let mut tags = newest.quarantined_tags.clone();
-        if newest.cluster_id != restored.cluster_id {
-            let last = self.find_last_copy_of_cluster(restored).await?;
-            tags.extend(
-                last.quarantined_tags.iter().filter(|it| !newest.quarantined_tags.contains(it)),
-            );
-        }
-        Ok(tags)
     }
 
     /// Returns the newest readable manifest of the cluster that wrote `copy`.

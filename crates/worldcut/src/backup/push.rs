@@ -317,7 +317,7 @@ impl Push<'_> {
     }
 
     /// Gives each copy the name that its snapshot has received since, and the copy `newest_id` the
-    /// current disks and, if the world `is_running`, quarantines. Returns false if a concurrent
+    /// current disks and, if the world `is_running`, quarantines and bans. Returns false if a concurrent
     /// command has changed the backup.
     async fn update_manifests(
         &mut self,
@@ -344,11 +344,15 @@ impl Push<'_> {
             if has_new_disk {
                 manifest.disk_ids.clone_from(&self.disk_ids);
             }
+            let mut has_new_bans = false;
             if id == newest_id && is_running {
+                let banned_actors = self.admin.list_bans().await?;
+                has_new_bans = banned_actors != manifest.banned_actors;
+                manifest.banned_actors = banned_actors;
                 manifest.quarantined_tags = list_quarantined_tags(placement);
             }
             let (name, tags) = (&manifest.snapshot.name, &manifest.quarantined_tags);
-            if (has_new_disk || (name, tags) != (&old_fields.0, &old_fields.1))
+            if (has_new_disk || has_new_bans || (name, tags) != (&old_fields.0, &old_fields.1))
                 && !self.commit_copy(&manifest).await?
             {
                 return Ok(false);
@@ -403,6 +407,7 @@ impl Push<'_> {
             lineage: Some(lineage.clone()),
             restores: Vec::new(),
             quarantined_tags: list_quarantined_tags(&placement),
+            banned_actors: self.admin.list_bans().await?,
             disk_ids: self.disk_ids.clone(),
             layer_ends,
             chains,

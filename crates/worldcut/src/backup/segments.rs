@@ -29,6 +29,8 @@ pub(super) struct Segment {
     pub config: String,
     pub lineage: Lineage,
     pub quarantined_tags: Vec<u32>,
+    #[serde(default)]
+    pub banned_actors: std::collections::BTreeSet<worldcut_protocol::ids::ObjectId>,
     pub layers: PackedLayers,
 }
 
@@ -81,6 +83,7 @@ impl Backup {
         while let Some(segment) = segments.try_next().await? {
             copy.segments.push(segment.layers);
             (copy.snapshot, copy.config) = (segment.snapshot, segment.config);
+            copy.banned_actors = segment.banned_actors;
             (copy.lineage, copy.quarantined_tags) =
                 (Some(segment.lineage), segment.quarantined_tags);
         }

@@ -110,6 +110,9 @@ pub(super) enum AdminCommand {
     /// Change one object's assets or components, and wait until that is durable
     #[command(subcommand)]
     Repair(RepairCommand),
+    /// Kick, ban or unban a player
+    #[command(subcommand)]
+    Player(super::players::PlayerCommand),
     /// Split a crowded zone among servers, or merge it, without a rollback
     #[command(subcommand)]
     Zone(ZoneCommand),

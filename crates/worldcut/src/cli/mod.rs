@@ -11,6 +11,7 @@ mod nodes;
 mod objects;
 mod output;
 mod patches;
+mod players;
 mod repair;
 mod resources;
 mod snapshots;

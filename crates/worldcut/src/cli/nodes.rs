@@ -85,6 +85,7 @@ pub(super) async fn run_admin_command(
         AdminCommand::Resource(command) => {
             super::resources::run_command(admin, options, command).await
         }
+        AdminCommand::Player(command) => super::players::run_command(admin, options, command).await,
         AdminCommand::Zone(command) => zones::run_command(admin, options, command).await,
         AdminCommand::Server(command) => run_server_command(cluster, admin, options, command).await,
         AdminCommand::Patch(command) => {

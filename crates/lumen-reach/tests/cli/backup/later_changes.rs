@@ -60,6 +60,18 @@ fn a_restored_cluster_keeps_an_operators_quarantine() {
     assert_eq!(get_quarantined(&backup.restore_cluster(&id)), expected);
 }
 
+#[test]
+fn a_restored_cluster_keeps_a_ban_from_after_its_snapshot() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    wait_until_idle(&cluster);
+    let [banned, other] = cluster.find_characters();
+    let id = backup.push_from(&cluster)["snapshots"][0].take();
+    cluster.run_command(&format!("player ban {}", banned["id"].as_str().unwrap()));
+    backup.push_from(&cluster);
+    let restored = backup.restore_cluster(&id);
+    assert_eq!([banned, other].map(|it| restored.find_refusal(&it).is_some()), [true, false]);
+}
+
 /// Returns a cluster, one that was restored from its backup, that backup, and the id of its newest
 /// copy, which is the first cluster's and above the second's ids.
 fn push_past_restored_cluster() -> (TestCluster, TestCluster, TestBackup, Value) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use worldcut_protocol::ids::Role;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, RecoveryChoice};
+use worldcut_protocol::protocol::bans::Sanction;
 use worldcut_protocol::topology::Topology;
 use worldcut_sim::{Plan, Simulation};
 
@@ -54,6 +55,47 @@ fn a_quarantine_outlives_the_abandonment_of_its_branch() -> Result {
     let [_, running] = prove_fork(&mut simulation, &images)?;
     assert_eq!(simulation.finish_recovery(RecoveryChoice::from_history(running))?, Ok(()));
     assert!(has_quarantine(&simulation));
+    Ok(())
+}
+
+fn sanction_player(simulation: &mut Simulation, sanction: Sanction) -> Result {
+    let actor = simulation.get_plan().get_player(1);
+    run_request(simulation, AdminRequest::Sanction { actor, sanction })
+}
+
+/// Returns whether the sanctioned player can act. Its client reconnects after any error.
+fn can_player_act(simulation: &mut Simulation) -> Result<bool> {
+    // An action that precedes the `sync` of a new generation would be lost.
+    simulation.run_for(milliseconds(1_000))?;
+    let action = submit_loot(simulation, 1);
+    simulation.run_for(milliseconds(3_000))?;
+    Ok(simulation.has_result(action))
+}
+
+#[test]
+fn a_ban_and_its_end_outlive_a_rollback_and_every_catalog() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    for (sanction, expected) in [(Sanction::Ban, false), (Sanction::Unban, true)] {
+        sanction_player(&mut simulation, sanction)?;
+        assert_eq!(can_player_act(&mut simulation)?, expected);
+        force_rollback(&mut simulation, SERVERS[1])?;
+        assert_eq!(can_player_act(&mut simulation)?, expected);
+        recover_without_catalog(&mut simulation)?;
+        assert_eq!(can_player_act(&mut simulation)?, expected);
+    }
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_ban_outlives_the_abandonment_of_its_branch() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let images = simulation.copy_disks();
+    sanction_player(&mut simulation, Sanction::Ban)?;
+    pay_durably(&mut simulation, 0)?;
+    let [_, running] = prove_fork(&mut simulation, &images)?;
+    assert_eq!(simulation.finish_recovery(RecoveryChoice::from_history(running))?, Ok(()));
+    take_snapshot(&mut simulation)?;
+    assert!(!can_player_act(&mut simulation)?);
     Ok(())
 }
 

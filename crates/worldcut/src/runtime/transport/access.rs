@@ -53,6 +53,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         | Message::SplitOrder(_)
         | Message::BatchTotal(_)
         | Message::Tickets { .. }
+        | Message::Bans { .. }
         | Message::Consensus(_) => role == Role::Manager,
         Message::ServerStatus(_) | Message::Write(_) | Message::RetainedRows(_) => {
             role == Role::Server
@@ -87,6 +88,7 @@ pub(super) fn may_request(
         | AdminRequest::GetSequence
         | AdminRequest::GetTopology
         | AdminRequest::ListSnapshots
+        | AdminRequest::ListBans
         | AdminRequest::AwaitRestore { .. }
         | AdminRequest::PinSnapshot { .. }
         | AdminRequest::CreateSnapshot { is_full: false, is_retained: false, name: None } => true,

@@ -6,7 +6,7 @@ import { Subscriptions, } from "./subscriptions.js";
 import { Timeouts } from "./timeouts.js";
 import { View } from "./view.js";
 /** After these, a reconnect would fail again or displace the actor's newer client. */
-const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
+const FATAL_CODES = ["unauthorized", "malformed", "replaced", "full"];
 /** A gateway that has lost the archive manager may still send results and updates. */
 const LIVENESS_TYPES = ["sync", "durable", "pong"];
 /** After these answers to the `hello` of a move, the previous connection is still the actor's. */
@@ -14,10 +14,14 @@ const MOVE_REFUSAL_CODES = ["unauthorized", "declined"];
 /** Why a client stopped. `code` is the gateway's, or `unreachable`, or `closed`. */
 export class ClientError extends Error {
     code;
+    retryAfterMs;
     name = "ClientError";
-    constructor(code, message) {
+    constructor(code, message, 
+    /** With the code `full`: how long to wait before the next login. */
+    retryAfterMs) {
         super(message);
         this.code = code;
+        this.retryAfterMs = retryAfterMs;
     }
 }
 /** A session of one actor. It reconnects by itself until it is closed or refused. */
@@ -191,7 +195,7 @@ export class Client {
                     const notice = this.#session.takePendingNotice();
                     if (notice)
                         runCallback(() => this.#options.onSync?.(notice));
-                    return this.#stop(frame.code, frame.message);
+                    return this.#stop(frame.code, frame.message, frame.retry_after_ms);
                 }
                 if (frame.code === "session_expired")
                     this.#session.restart(frame.history_lost);
@@ -243,8 +247,8 @@ export class Client {
         const delayMs = this.#timeouts.takeReconnectDelay() * (0.5 + Math.random() / 2);
         this.#setTimer(delayMs, () => this.#openSocket());
     }
-    #stop(code, message) {
-        this.#error ??= new ClientError(code, message);
+    #stop(code, message, retryAfterMs) {
+        this.#error ??= new ClientError(code, message, retryAfterMs);
         clearTimeout(this.#timer);
         this.#closeSocket();
         this.#session.close();
