@@ -131,7 +131,8 @@ impl Report {
         let outages = timeline.list_outages();
         let windows = merge_windows(clients, duration_s, &outages);
         let rollback_flags = Vec::from_iter(windows.iter().map(|(_, has_rollback)| *has_rollback));
-        let steady_windows = (0..).zip(&windows).filter(|(_, (_, has_rollback))| !has_rollback);
+        let is_steady = |has_rollback: bool| !has_rollback || !rollback_flags.contains(&false);
+        let steady_windows = (0..).zip(&windows).filter(|(_, window)| is_steady(window.1));
         let steady_p99s_ms = BTreeMap::from_iter(steady_windows.map(|(index, (window, _))| {
             (index, window.durable.get_quantile_ms(0.99).unwrap_or(0.0))
         }));

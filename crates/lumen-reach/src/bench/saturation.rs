@@ -112,7 +112,7 @@ pub struct GeneratorReport {
 }
 
 impl GeneratorReport {
-    /// `steady_p99s_ms` has the p99 to `durable` of each window without a rollback. In the others
+    /// `steady_p99s_ms` has the p99 to `durable` of the main number's windows. In the others
     /// the workers repeat seconds of actions at once, which `resume_ms` includes.
     pub fn new(
         clients: &[ClientSummary],
