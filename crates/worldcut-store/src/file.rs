@@ -98,10 +98,19 @@ impl File {
         self.verified_length.load(Relaxed) != Self::INTACT
     }
 
+    /// Only a log is read ahead. Its deltas are small, and their neighbors are usually needed soon.
+    /// Other files have large blocks, of which a fetch needs only those of one shard and one class.
+    pub(super) fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        if self.kind != FileKind::Log {
+            self.disk.disable_readahead(&self.name);
+        }
+        self.disk.read_at(&self.name, offset, length)
+    }
+
     /// Reads the block of `entry` at `offset` and verifies its checksum, in up to two attempts.
     pub(super) fn read_block(&self, offset: u64, entry: &Entry) -> Result<Block, ReadFault> {
         let read_once = || {
-            let bytes = self.disk.read_at(&self.name, offset, entry.length as usize)?;
+            let bytes = self.read_at(offset, entry.length as usize)?;
             let block = entry.build_block(bytes.into());
             block.verify().map_err(|_| ReadFault::Corrupt)?;
             Ok(block)
@@ -258,10 +267,10 @@ impl StoredBlock {
         let Some(((_, first), (_, last))) = pages.first().zip(pages.last()) else {
             return Ok(Vec::new());
         };
-        let (File { disk, name, .. }, start) = (&*self.file, first.start);
+        let start = first.start;
         let read_once = || {
             let bytes =
-                Bytes::from(disk.read_at(name, self.offset + start as u64, last.end - start)?);
+                Bytes::from(self.file.read_at(self.offset + start as u64, last.end - start)?);
             let pages = pages.iter().map(|(page, range)| {
                 let bytes = bytes.slice(range.start - start..range.end - start);
                 page.is_intact(&bytes).then_some((**page, bytes)).ok_or(ReadFault::Corrupt)

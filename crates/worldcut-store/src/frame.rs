@@ -219,7 +219,7 @@ pub(super) fn has_torn_sector(
     let sector_bytes = file.disk.get_sector_bytes();
     let start = (range.start - range.start % sector_bytes).max(frame_offset);
     let end = range.end.next_multiple_of(sector_bytes).min(file.length.load(Relaxed));
-    let bytes = file.disk.read_at(&file.name, start, (end - start) as usize)?;
+    let bytes = file.read_at(start, (end - start) as usize)?;
     let first_length = ((sector_bytes - start % sector_bytes) as usize).min(bytes.len());
     let (first, rest) = bytes.split_at(first_length);
     let mut sectors = std::iter::once(first).chain(rest.chunks(sector_bytes as usize));
@@ -243,7 +243,7 @@ fn measure_prefix(bytes: &[u8]) -> Option<usize> {
 /// holds if no interrupted write can leave its header and directory, or if an intact frame follows
 /// before `limit`. Such a frame is not indexed, since it could also be part of a game's value.
 pub(super) fn is_frame_corrupt(file: &File, offset: u64, limit: u64) -> io::Result<bool> {
-    let bytes = file.disk.read_at(&file.name, offset, (limit - offset) as usize)?;
+    let bytes = file.read_at(offset, (limit - offset) as usize)?;
     // A frame that ends with its directory has no blocks to lose.
     if let Some(length) = measure_prefix(&bytes).filter(|length| *length < bytes.len())
         && bytes[..4] != crc32c::crc32c(&bytes[4..length]).to_le_bytes()
@@ -294,7 +294,7 @@ pub(super) fn read_blocks(
     let start = entries.first().map_or(0, |(offset, _)| *offset);
     let payload = entries.last().and_then(|(offset, entry)| {
         let length = (offset - start) as usize + entry.length as usize;
-        file.disk.read_at(&file.name, start, length).ok().map(Bytes::from)
+        file.read_at(start, length).ok().map(Bytes::from)
     });
     entries.into_iter().map(move |(offset, entry)| {
         let index = (offset - start) as usize;
@@ -329,7 +329,7 @@ impl Frame {
 
     fn read_once(file: &File, offset: u64, limit: u64) -> Result<Self, ReadFault> {
         let read_range = |start: u64, length: u32| match start + u64::from(length) <= limit {
-            true => Ok(file.disk.read_at(&file.name, start, length as usize)?),
+            true => Ok(file.read_at(start, length as usize)?),
             false => Err(ReadFault::Corrupt),
         };
         let header = read_range(offset, HEADER_BYTES as u32)?;

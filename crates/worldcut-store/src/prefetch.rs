@@ -46,7 +46,7 @@ impl Prefetch {
             if total_bytes > MAX_TOTAL_BYTES {
                 break;
             }
-            if let Ok(bytes) = file.disk.read_at(&file.name, position.1, length as usize) {
+            if let Ok(bytes) = file.read_at(position.1, length as usize) {
                 ranges.push((position, bytes.into()));
             }
         }

@@ -43,6 +43,10 @@ pub trait Disk: Send + Sync + 'static {
     /// only advice, and changes the result of no other call.
     fn release_cache(&self, _name: &str) {}
 
+    /// Makes later reads of the file load only the bytes that they name. It is only advice, and may
+    /// expire, so it must precede each such read.
+    fn disable_readahead(&self, _name: &str) {}
+
     /// Frees the space of the file's bytes in `range`, which read as zeros afterwards. The file keeps
     /// its length. A power loss may undo that.
     fn punch_hole(&self, _name: &str, _range: Range<u64>) -> io::Result<()> {

@@ -7,7 +7,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once};
 
 use rustix::fs::{
     Access, AtFlags, Dir, FileType, Mode, OFlags, XattrFlags, access, fgetxattr, fsetxattr, openat,
@@ -44,6 +44,7 @@ const APPEND: OFlags = OFlags::RDWR.union(OFlags::APPEND).union(OFlags::CREATE);
 struct OpenFile {
     file: File,
     flags: OFlags,
+    readahead_advice: Once,
     /// Held during `fsync`, since the kernel reports a failed write-back to one caller only.
     sync_state: Mutex<SyncState>,
 }
@@ -134,7 +135,7 @@ impl FileDisk {
             write_synced_length(&file, length)?;
         }
         let sync_state = Mutex::new(SyncState { has_failed: false, length });
-        let file = Arc::new(OpenFile { file, flags, sync_state });
+        let file = Arc::new(OpenFile { file, flags, readahead_advice: Once::new(), sync_state });
         files.insert(name.to_owned(), file.clone());
         Ok(file)
     }
@@ -221,6 +222,15 @@ impl Disk for FileDisk {
     fn release_cache(&self, name: &str) {
         if let Ok(open) = self.get_file(name, READ) {
             _ = rustix::fs::fadvise(&open.file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn disable_readahead(&self, name: &str) {
+        if let Ok(open) = self.get_file(name, READ) {
+            open.readahead_advice.call_once(|| {
+                _ = rustix::fs::fadvise(&open.file, 0, None, rustix::fs::Advice::Random);
+            });
         }
     }
 
