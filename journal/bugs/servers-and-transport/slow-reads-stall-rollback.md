@@ -1,4 +1,4 @@
-# A rollback stays with a store whose reads are slow (open)
+# A rollback stays with a store whose reads are slow (partly open)
 
 **Found by** an independent model tester of disk faults.
 
@@ -7,7 +7,11 @@
 **Cause.** `Fetch::is_searching` leaves a store only when it stops answering, and `Streams::is_stalled` stops the answers only when one read exceeds the failure timeout.
 `has_slow_disk` measures only writes of the log.
 
-**Why it is open.** Two changes were considered, and neither was built. A lower limit in `is_stalled` keeps fetches from opening while every replica is slow.
+**Why it is open after the first chunk.** Two changes were considered, and neither was built. A lower limit in `is_stalled` keeps fetches from opening while every replica is slow.
 A takeover by throughput restarts the fetch, since each store has its own path, and would also fire when all stores are merely busy, as in every large rollback.
 
-**Test.** `known_issue_a_fetch_leaves_a_store_whose_reads_take_just_under_the_failure_timeout`.
+**Fix for a store that is slow from the start.** Until its first chunk a fetch has nothing to restart, so it hedges: every 0.3 s it asks one more store, and keeps the
+first that sends a chunk. If all are busy, that costs at most four duplicate chunks from each. Paced fetches do not hedge, since they wait by design.
+
+**Tests.** `an_awaited_fetch_leaves_a_store_whose_reads_take_just_under_the_failure_timeout`,
+`known_issue_a_fetch_leaves_a_store_whose_reads_become_slow_after_its_first_chunk`.

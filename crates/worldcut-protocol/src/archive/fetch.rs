@@ -17,6 +17,8 @@ const PROBE_PERIOD: Duration = Duration::from_millis(100);
 /// The unanswered probes after which another store may take over a stream. Counting probes rather
 /// than time means that a pause of the client's own process does not count against the store.
 const INITIAL_PROBE_LIMIT: u32 = 8;
+/// An awaited fetch also asks another store after each this many probes without a first chunk.
+const HEDGE_PROBE_COUNT: u32 = 3;
 /// The unanswered requests after which a store counts toward [`Fetch::is_unavailable`].
 const UNAVAILABLE_PROBE_COUNT: u32 = 10;
 
@@ -51,6 +53,10 @@ pub struct Fetch {
     /// The most chunks that are requested and not yet taken.
     window: u32,
     stream: Option<Stream>,
+    /// Play waits for the fetch, although it may not be urgent.
+    is_awaited: bool,
+    /// The streams of other stores while `stream` has no chunk. The first to send one replaces it.
+    hedged_streams: BTreeMap<NodeId, Stream>,
     streams_to_close: BTreeSet<NodeId>,
     /// The highest `nearest` of any [`FetchReplyBody::Unavailable`].
     pub nearest_epoch: Option<Epoch>,
@@ -82,6 +88,7 @@ struct Stream {
     /// It replaces an unfinished stream of the same store.
     is_reopened: bool,
     omits_cold_rows: bool,
+    probe_count: u32,
     chunk_count: u32,
     /// The index of the next chunk to hand to the caller.
     next_index: u32,
@@ -93,6 +100,26 @@ struct Stream {
 }
 
 impl Stream {
+    /// Request `sequence` has opened the stream, and has named its first chunks.
+    fn new(store: NodeId, id: u64, chunk_count: u32, omits_cold_rows: bool, sequence: u64) -> Self {
+        Self {
+            store,
+            id,
+            is_reopened: false,
+            omits_cold_rows,
+            probe_count: 0,
+            chunk_count: chunk_count.max(1),
+            next_index: 0,
+            received: BTreeMap::new(),
+            requested: (0..MIN_WINDOW.min(chunk_count)).map(|index| (index, sequence)).collect(),
+            position: None,
+        }
+    }
+
+    fn has_chunk(&self) -> bool {
+        self.next_index > 0 || !self.received.is_empty()
+    }
+
     /// Marks the window's missing chunks as requested by request `sequence`, and returns them.
     fn request_chunks(&mut self, sequence: u64, window: u32) -> Vec<u32> {
         let end = self.chunk_count.min(self.next_index.saturating_add(window));
@@ -149,6 +176,8 @@ impl Fetch {
             probe_limit: INITIAL_PROBE_LIMIT,
             window: MIN_WINDOW,
             stream: None,
+            is_awaited: false,
+            hedged_streams: BTreeMap::new(),
             streams_to_close: BTreeSet::new(),
             nearest_epoch: None,
             needs_restart: false,
@@ -183,8 +212,10 @@ impl Fetch {
     }
 
     /// Widens the window to an equal share of [`MAX_FETCH_WINDOW`] among `fetch_count` fetches. That
-    /// hides long round trips, and lengthens the network's queues for other traffic.
+    /// hides long round trips, and lengthens the network's queues for other traffic. Like an urgent
+    /// fetch, this one then also leaves a store whose first chunk is late.
     pub fn share_max_window(&mut self, fetch_count: usize) {
+        self.is_awaited = true;
         self.window = (MAX_FETCH_WINDOW / fetch_count.max(1) as u32).max(MIN_WINDOW);
     }
 
@@ -216,6 +247,11 @@ impl Fetch {
         active_store.is_none_or(|store| store.unanswered_count > self.probe_limit)
     }
 
+    /// Returns whether a change of the store would lose nothing, and is worth duplicate reads.
+    fn may_hedge(&self) -> bool {
+        (self.is_awaited || self.is_urgent) && !self.stream.as_ref().is_some_and(Stream::has_chunk)
+    }
+
     /// Sends the requests that are due, and returns the time of the next call.
     pub fn poll(&mut self, now: Time, sends: &mut Vec<(NodeId, Message)>) -> Time {
         self.close_streams(sends);
@@ -228,7 +264,11 @@ impl Fetch {
         }
         let active_store = self.stream.as_ref().map(|stream| stream.store);
         let mut probed_stores = Vec::from_iter(active_store.filter(|_| is_probe_due));
-        if is_probe_due && self.is_searching() {
+        let is_late = self.stream.as_mut().filter(|_| is_probe_due).is_some_and(|stream| {
+            stream.probe_count += 1;
+            stream.probe_count.is_multiple_of(HEDGE_PROBE_COUNT)
+        });
+        if is_probe_due && self.is_searching() || is_late && self.may_hedge() {
             let store = self.stores[self.next_store_index].id;
             self.next_store_index = (self.next_store_index + 1) % self.stores.len();
             if Some(store) != active_store {
@@ -254,10 +294,15 @@ impl Fetch {
         // A store whose answer is still in flight has a stream too.
         let asked = self.stores.iter().filter(|store| store.unanswered_count > 0);
         self.streams_to_close.extend(asked.map(|store| store.id));
+        self.close_hedged_streams();
         let is_received = self.is_received();
         self.streams_to_close
             .extend(self.stream.take().filter(|_| !is_received).map(|it| it.store));
         self.close_streams(sends);
+    }
+
+    fn close_hedged_streams(&mut self) {
+        self.streams_to_close.extend(std::mem::take(&mut self.hedged_streams).into_keys());
     }
 
     fn close_streams(&mut self, sends: &mut Vec<(NodeId, Message)>) {
@@ -300,9 +345,14 @@ impl Fetch {
             {
                 (store.stale_sequence, store.unanswered_count) = (sequence, 0);
                 (store.has_failed, store.lacks_path) = (false, false);
-                self.select_stream(from, stream_id, chunk_count, sequence);
+                self.select_stream(Stream::new(
+                    from,
+                    stream_id,
+                    chunk_count,
+                    omits_cold_rows,
+                    sequence,
+                ));
                 if let Some(stream) = self.stream.as_mut().filter(|stream| stream.store == from) {
-                    stream.omits_cold_rows = omits_cold_rows;
                     let requested = &mut stream.requested;
                     requested.retain(|index, sent| *sent > sequence || pending.contains(index));
                 }
@@ -329,12 +379,16 @@ impl Fetch {
         }
     }
 
-    /// Adopts a stream that `store` has opened, unless another one is making progress.
-    fn select_stream(&mut self, store: NodeId, id: u64, chunk_count: u32, sequence: u64) {
+    /// Adopts a stream that its store has `opened`, unless another one is making progress.
+    fn select_stream(&mut self, opened: Stream) {
+        let Stream { store, id, .. } = opened;
         match &self.stream {
             Some(stream) if stream.store == store && stream.id == id => return,
             Some(stream) if stream.store != store && !self.is_searching() => {
-                self.streams_to_close.insert(store);
+                match self.may_hedge() {
+                    true => _ = self.hedged_streams.insert(store, opened),
+                    false => _ = self.streams_to_close.insert(store),
+                }
                 return;
             }
             // A failed read ends a stream, and repair may give that store new paths without end.
@@ -347,22 +401,23 @@ impl Fetch {
             None => {}
         }
         let is_reopened = self.stream.as_ref().is_some_and(|stream| stream.store == store);
+        self.replace_stream(Stream { is_reopened, ..opened });
+    }
+
+    fn replace_stream(&mut self, stream: Stream) {
         self.drop_stream();
-        self.streams_to_close.remove(&store);
-        self.stream = Some(Stream {
-            store,
-            id,
-            is_reopened,
-            omits_cold_rows: false,
-            chunk_count: chunk_count.max(1),
-            next_index: 0,
-            received: BTreeMap::new(),
-            requested: (0..MIN_WINDOW.min(chunk_count)).map(|index| (index, sequence)).collect(),
-            position: None,
-        });
+        self.streams_to_close.remove(&stream.store);
+        self.hedged_streams.remove(&stream.store);
+        self.stream = Some(stream);
     }
 
     fn receive_chunk(&mut self, store: NodeId, stream_id: u64, index: u32, blocks: Vec<Block>) {
+        if let Some(hedged) = self.hedged_streams.remove(&store) {
+            match hedged.id == stream_id && self.may_hedge() {
+                true => self.replace_stream(hedged),
+                false => _ = self.streams_to_close.insert(store),
+            }
+        }
         let stream = self.stream.as_mut().filter(|s| s.store == store && s.id == stream_id);
         let Some(stream) = stream else { return };
         let offset = index.checked_sub(stream.next_index);
@@ -374,6 +429,7 @@ impl Fetch {
         }
         stream.requested.remove(&index);
         stream.received.insert(index, blocks);
+        self.close_hedged_streams();
         if self.is_received() {
             self.streams_to_close.insert(store);
         }

@@ -54,6 +54,8 @@ pub(super) struct Cluster {
     pub max_row_bytes: usize,
     /// Otherwise bases are written as an earlier release wrote them, and compaction converts them.
     pub has_paged_bases: bool,
+    /// Fetches are like those of a rollback, and not like those of a repair.
+    pub are_fetches_awaited: bool,
     /// Applies to each store from its next start.
     pub settings: StoreSettings,
     /// The delay of ticks that the servers on each store's machine report.
@@ -145,6 +147,7 @@ impl Cluster {
             snapshots: BTreeMap::from([(0, vec![ShardImage::default(); shard_count])]),
             block_bytes: 0,
             has_paged_bases: true,
+            are_fetches_awaited: false,
             now: Time::ZERO,
             processes: (0..STORE_COUNT).map(|_| None).collect(),
             messages: Vec::new(),
@@ -469,6 +472,9 @@ impl Cluster {
         let fetch =
             Fetch::new(self.next_id, shard, from, self.placement.lineage.locate(to), stores);
         let mut fetch = fetch.with_selection(selection);
+        if self.are_fetches_awaited {
+            fetch.share_max_window(4);
+        }
         let (mut last_available, start) = (self.now, self.now);
         while self.now < last_available + Duration::from_secs(2) {
             assert!(self.now < start + MAX_FETCH_DURATION, "the fetch neither ends nor fails");

@@ -125,15 +125,30 @@ fn a_fetch_leaves_a_store_that_keeps_replacing_its_stream() {
     assert_eq!(asked_stores, [0, 0, 0, 1, 1]);
 }
 
-#[test]
-#[should_panic(expected = "the fetch has stayed with the slow store")]
-fn known_issue_a_fetch_leaves_a_store_whose_reads_take_just_under_the_failure_timeout() {
+fn build_cluster_with_slow_store() -> Cluster {
     let mut cluster = Cluster::new(1);
     (cluster.max_row_bytes, cluster.has_paged_bases) = (600_000, false);
     cluster.complete_snapshots(1);
+    cluster.are_fetches_awaited = true;
+    cluster
+}
+
+#[test]
+fn an_awaited_fetch_leaves_a_store_whose_reads_take_just_under_the_failure_timeout() {
+    let mut cluster = build_cluster_with_slow_store();
     cluster.job_duration = SECOND * 6 / 5;
-    let (layer, start_time) =
-        (LayerId { shard: SHARDS[0], from: 0, to: cluster.complete }, cluster.now);
-    cluster.fetch_image(&[0, 1, 2], layer, |_, _| {}).unwrap();
-    assert!(cluster.now < start_time + 4 * SECOND, "the fetch has stayed with the slow store");
+    let start_time = cluster.now;
+    let image =
+        cluster.fetch_image(&[0, 1, 2], BASE, |_, event| assert_ne!(*event, FetchEvent::Restart));
+    assert!(image.as_ref() == Some(&cluster.snapshots[&1][0]));
+    assert!(cluster.now < start_time + SECOND, "the fetch has stayed with the slow store");
+}
+
+#[test]
+#[should_panic(expected = "the fetch has stayed with the slow store")]
+fn known_issue_a_fetch_leaves_a_store_whose_reads_become_slow_after_its_first_chunk() {
+    let mut cluster = build_cluster_with_slow_store();
+    let start_time = cluster.now;
+    cluster.fetch_image(&[0, 1, 2], BASE, |it, _| it.job_duration = SECOND * 6 / 5).unwrap();
+    assert!(cluster.now < start_time + 2 * SECOND, "the fetch has stayed with the slow store");
 }

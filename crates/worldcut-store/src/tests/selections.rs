@@ -118,7 +118,7 @@ fn every_selection_of_every_kept_snapshot_is_right_while_layers_are_merged_and_r
     for seed in 0..4 {
         let mut cluster = Cluster::new(seed);
         cluster.max_row_bytes = [100, 40_000][seed as usize % 2];
-        cluster.has_paged_bases = seed < 2;
+        (cluster.has_paged_bases, cluster.are_fetches_awaited) = (seed < 2, true);
         for step in 0..40 {
             cluster.complete_snapshots(5);
             match step % 10 {
