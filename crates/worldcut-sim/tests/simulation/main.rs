@@ -27,6 +27,7 @@ mod rewrites;
 mod round_latency;
 mod rounds;
 mod routers;
+mod row_reads;
 mod rules;
 mod scheduling;
 mod seeds;
