@@ -45,7 +45,11 @@ The steady cost compares development builds of the commit and its parent, run si
 
 | | Before | After |
 |---|---|---|
-CPU_ROWS
+| CPU seconds of three stores | 13.1 / 12.3 / 12.1 | 13.4 / 12.4 / 12.4 |
+| CPU seconds of three servers | 13.2 / 12.3 / 12.6 | 12.9 / 12.2 / 12.3 |
+| MiB that the stores wrote | 233 / 237 / 230 | 237 / 237 / 234 |
+
+No base was replaced in that time, so the figures omit that work.
 
 ## Readahead
 

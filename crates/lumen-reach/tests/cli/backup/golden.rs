@@ -63,3 +63,8 @@ fn a_backup_with_blocks_of_format_3_restores_whole_and_takes_further_pushes() {
 fn a_backup_with_blocks_of_format_4_restores_whole_and_takes_further_pushes() {
     check_golden_backup("format-2-blocks-4", &["base", "delta", "before-restore-of-4", "restored"]);
 }
+
+#[test]
+fn a_backup_with_blocks_of_format_5_restores_whole_and_takes_further_pushes() {
+    check_golden_backup("format-2-blocks-5", &["base", "delta", "before-restore-of-4", "restored"]);
+}
