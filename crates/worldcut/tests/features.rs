@@ -30,6 +30,10 @@ struct ListItems;
 #[worldcut(tag = 101)]
 struct Items(Vec<ItemId>);
 
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 102)]
+struct ClaimReward;
+
 fn register_game(game: &mut Game) {
     dungeon::register(game);
     market::register(game);
@@ -41,6 +45,8 @@ fn register_game(game: &mut Game) {
     game.add_action("list_items", |cx, ListItems| {
         cx.reply(Items(cx.list_items(Pocket::Main).collect()))
     });
+    game.add_action("claim_reward", |cx, ClaimReward| cx.reply(()));
+    game.limit_action_rate("claim_reward", 1, std::time::Duration::from_hours(24));
 }
 
 async fn connect_player(cluster: &Cluster, shard: u16) -> Result<Client> {
@@ -150,6 +156,21 @@ async fn check_market(cluster: &Cluster) -> Result<()> {
     verify_snapshot(cluster)
 }
 
+async fn check_rate_limit(cluster: &Cluster) -> Result<()> {
+    let claim_reward = async || {
+        run_action(&connect_player(cluster, 0).await?, &json!({"kind": "claim_reward"})).await
+    };
+    run_command(cluster, "up --detach")?;
+    let snapshot: Json = serde_json::from_slice(&run_command(cluster, "--json snapshot create")?)?;
+    ensure!(claim_reward().await?.is_null());
+    run_command(cluster, "down")?;
+    run_command(cluster, "up --detach")?;
+    ensure!(claim_reward().await? == "rate_limited");
+    run_command(cluster, &format!("snapshot restore {}", snapshot["id"]))?;
+    ensure!(claim_reward().await?.is_null());
+    Ok(())
+}
+
 fn main() -> ExitCode {
     if std::env::args().any(|argument| argument.starts_with("--dir")) {
         return worldcut::run_cli(register_game);
@@ -160,6 +181,9 @@ fn main() -> ExitCode {
         }),
         Trial::test("a_market_outlasts_a_restart_and_pushes_its_sales", || {
             support::run_test(check_market)
+        }),
+        Trial::test("a_rate_limit_outlasts_a_restart_and_follows_a_restore", || {
+            support::run_test(check_rate_limit)
         }),
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()

@@ -36,7 +36,7 @@ impl Admission {
         Self { max_player_count, ..Self::default() }
     }
 
-    /// A `resume` that is forged passes here, and then gets `session_expired` from the server.
+    /// Any `hello` with a `resume` counts as a reconnect, since only the actor's server knows its session.
     pub(super) fn check_hello(
         &self,
         socket: SocketId,
