@@ -52,16 +52,16 @@ pub(super) async fn check_snapshot(
 }
 
 /// Fails unless `game` can run beside the build that wrote the newest snapshot. It reads the
-/// world only if no owner of a shard runs that build yet, so once for all machines.
+/// world only if no member runs that build yet, so once for all machines.
 pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Result<()> {
     let status = admin.get_status().await?;
     let program_hash = game.get_build().context("the game has no build")?.program_hash;
     let placement = require_placement(&status)?;
-    let mut owners = placement.shards.iter().map(|shard| shard.server);
+    let mut members = placement.members.keys().copied();
     let runs_build = |server: &NodeId| {
         status.nodes.get(server).is_some_and(|node| node.program_hash == Some(program_hash))
     };
-    if let Some(server) = owners.find(runs_build).filter(|_| status.state == ClusterState::Running)
+    if let Some(server) = members.find(runs_build).filter(|_| status.state == ClusterState::Running)
     {
         eprintln!("note: {server} runs this build, so the world is not checked again");
         return Ok(());
