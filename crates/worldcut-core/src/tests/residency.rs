@@ -179,3 +179,26 @@ fn a_rollback_keeps_installed_rows_and_undoes_later_changes() {
     world.roll_back();
     assert_eq!(read_log(&mut world, object), [1]);
 }
+
+#[test]
+fn a_tick_handler_skips_no_tick_if_the_rows_arrive_in_the_middle_of_one() {
+    for step_count in 1..=4 {
+        let (mut world, object) = create_world();
+        let start_ticking = |context: &mut Context| {
+            context.set_ticking(true);
+            Ok(())
+        };
+        world.run_handler(object, start_ticking).unwrap();
+        world.create_object(SHARD, "rock", start_ticking);
+        let (rows, mut progress) = (unload_object(&mut world, object), TickProgress::default());
+        world.run_ticks(3);
+        let mut run_step = |world: &mut TestWorld| {
+            world.run_system(SHARD, |zone| zone.dispatcher.run_tick_step(&mut progress))
+        };
+        let has_ended = (0..step_count).any(|_| run_step(&mut world));
+        world.shards[0].install_cold_rows(object, rows);
+        while !has_ended && !run_step(&mut world) {}
+        world.run_ticks(1);
+        assert_eq!(read_log(&mut world, object), [1, 2, 3, 4, 5], "after {step_count} steps");
+    }
+}

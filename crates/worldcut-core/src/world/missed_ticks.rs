@@ -7,7 +7,7 @@ use worldcut_protocol::ids::{ObjectId, Tick};
 use worldcut_protocol::rows::RowKey;
 
 use super::dispatch::Dispatcher;
-use super::{LoadPriority, Shard, TickTask, Value};
+use super::{Shard, TickTask, Value};
 
 /// A shard skips the missed ticks beyond this many, and an object that has more skips them all.
 pub(crate) const MAX_MISSED_TICKS: u64 = 200;
@@ -97,7 +97,7 @@ impl Shard {
         for id in Vec::from_iter(self.table.indexes.handled_ticks.keys().copied()) {
             if !self.table.get_object(id).is_some_and(|object| object.is_ticking) {
                 self.table.write_row(id, RowKey::HANDLED_TICK, None);
-            } else if !self.has_had_tick(id) {
+            } else if !self.has_had_tick(id) && self.admit_tick(id, self.get_object_tick(id)) {
                 let first_tick = self.get_object_tick(id);
                 tasks.extend((first_tick..tick).map(|tick| TickTask::MissedTick(id, tick)));
             }
@@ -153,7 +153,7 @@ impl Dispatcher<'_> {
     pub(super) fn run_tick_handler(&mut self, id: ObjectId, tick: Tick) {
         let (game, table) = (self.game, &self.shard.table);
         let slot = table.find_object(id).filter(|slot| table.get_slot(*slot).1.is_ticking);
-        if slot.is_some() && !self.shard.residency.request_object(id, LoadPriority::Tick) {
+        if slot.is_some() && !self.shard.admit_tick(id, tick) {
             return self.shard.postpone_tick(id, tick);
         }
         let Some(slot) = slot.filter(|_| self.shard.advance_handled_tick(id, tick)) else { return };

@@ -41,6 +41,8 @@ pub(crate) struct Residency {
     refusal_count: Cell<u64>,
     /// The due tick and the id of each object's first timer that has had to wait.
     waiting_timers: BTreeMap<ObjectId, (Tick, u64)>,
+    /// The objects whose tick handler has had to wait, and has not caught up since.
+    waiting_tick_handlers: BTreeSet<ObjectId>,
     defects: Defects,
 }
 
@@ -161,6 +163,24 @@ impl Shard {
             _ => return None,
         };
         (!game.is_hot_handler(handler_tag) && !self.request_residency(to)).then_some(to)
+    }
+
+    /// Returns whether the tick handler of `object` may run for `tick`. An object that becomes resident
+    /// in the middle of a tick must first run for those that the tick has passed over.
+    #[inline]
+    pub(super) fn admit_tick(&mut self, object: ObjectId, tick: Tick) -> bool {
+        if !self.residency.request_object(object, LoadPriority::Tick) {
+            self.residency.waiting_tick_handlers.insert(object);
+            return false;
+        }
+        if !self.residency.waiting_tick_handlers.contains(&object) {
+            return true;
+        }
+        let is_next = tick <= self.get_object_tick(object);
+        if is_next && tick >= self.summary.tick {
+            self.residency.waiting_tick_handlers.remove(&object);
+        }
+        is_next
     }
 
     /// Returns whether the timer `(due, timer_id)` of `object` may fire. An object that becomes

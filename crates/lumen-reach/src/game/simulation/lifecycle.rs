@@ -69,6 +69,7 @@ impl ZoneTick<'_, '_> {
                 && !targets.iter().any(|population| population.is_popular(object))
                 && !protected.iter().any(|hot_set| hot_set.contains(object))
         })?;
-        self.zone.run_handler(object, destroy_with_assets).ok()
+        let result = self.zone.run_handler(object, destroy_with_assets);
+        self.send_if_nonresident(result, object, Despawn)
     }
 }

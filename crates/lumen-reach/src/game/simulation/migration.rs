@@ -3,10 +3,23 @@
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use worldcut::{ObjectId, ShardId};
+use serde::{Deserialize, Serialize};
+use worldcut::{Game, Message, ObjectId, ShardId};
 
 use super::ZoneTick;
 use crate::game::CHARACTER;
+
+/// Migrates an object that was nonresident when its zone chose it.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 88)]
+struct Migrate(ShardId);
+
+pub fn register(game: &mut Game) {
+    game.add_default_handler(|context, Migrate(shard)| {
+        context.migrate_to(shard)?;
+        context.reply(())
+    });
+}
 
 impl ZoneTick<'_, '_> {
     /// Returns this zone's rate of migrations, relative to the mean of all zones.
@@ -24,7 +37,8 @@ impl ZoneTick<'_, '_> {
     pub(super) fn migrate_object(&mut self, sequence: u64) -> Option<()> {
         let object = self.choose_migrant()?;
         let shard = self.choose_hot_shard().or_else(|| self.choose_remote_shard(sequence))?;
-        self.zone.run_handler(object, |context| context.migrate_to(shard)).ok()
+        let result = self.zone.run_handler(object, |context| context.migrate_to(shard));
+        self.send_if_nonresident(result, object, Migrate(shard))
     }
 
     /// A zone that has no object of the sort that is due sends one of the other sort.

@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
-use worldcut::{Component, Context, Game, ObjectId, Result, ShardId, Zone};
+use worldcut::{Component, Context, Error, Game, ObjectId, Result, ShardId, Zone};
 
 pub use self::cpu::burn_cpu;
 use super::TICKS_PER_SECOND;
@@ -128,6 +128,7 @@ pub fn register(game: &mut Game, blueprint: &Arc<Blueprint>) {
     game.add_component::<Progress>();
     control::register(game);
     lifecycle::register(game);
+    migration::register(game);
     walkers::register(game);
     traffic::register(game, blueprint.payload_writer);
     rewrite::register(game, blueprint);
@@ -267,6 +268,20 @@ impl ZoneTick<'_, '_> {
     /// Returns whether another server than this one runs `shard`.
     fn is_remote(&self, shard: ShardId) -> bool {
         self.zone.get_server(shard) != self.zone.get_server(self.zone.get_shard())
+    }
+
+    /// If `result` is a refusal for residency, sends `message`, which does the same once `object` has
+    /// loaded. The operation is then late, and neither lost nor applied to another object.
+    fn send_if_nonresident(
+        &mut self,
+        result: Result<()>,
+        object: ObjectId,
+        message: impl worldcut::Message,
+    ) -> Option<()> {
+        match result {
+            Err(error) if error.code == Error::NOT_RESIDENT => self.send_message(object, message),
+            result => result.ok(),
+        }
     }
 
     /// Sends `message` from the zone's own object.

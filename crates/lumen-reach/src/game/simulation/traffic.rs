@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
-use worldcut::{Asset, Error, Game, Message, ObjectId, Pocket};
+use worldcut::{Asset, Game, Message, ObjectId, Pocket};
 
 use super::{MAX_PICK_COUNT, ZoneTick};
 use crate::game::GOLD;
@@ -66,12 +66,6 @@ impl ZoneTick<'_, '_> {
         let result = self.zone.run_handler(object, |context| {
             writer.patch_payload(context, load.payload_write_bytes as usize, &mut self.generator)
         });
-        match result {
-            // A message waits for the object, so the write is late and not lost.
-            Err(error) if error.code == Error::NOT_RESIDENT => {
-                self.send_message(object, WritePayload(load.payload_write_bytes))
-            }
-            result => result.ok(),
-        }
+        self.send_if_nonresident(result, object, WritePayload(load.payload_write_bytes))
     }
 }

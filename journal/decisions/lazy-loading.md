@@ -1,0 +1,72 @@
+# Running a shard before its cold rows have loaded
+
+## The problem
+
+A failover, a drain and a cold start each read whole shards. In a crash on five servers of 2 GB, the logs gave 540 of the 627 ms until
+play resumed to the load. The rows that the engine itself needs are under 1% of the bytes. [restore.md](restore.md) had rejected
+rows on demand, because a handler reads synchronously and the archive had no index. Paged layers removed the second reason. The first
+stands, so work waits *before* it starts.
+
+## The invariant
+
+Nothing reads or writes the cold rows of a nonresident object. They are therefore equal in every complete snapshot from the one that
+was loaded, and three things follow.
+
+- A miss asks for the newest complete snapshot. No snapshot is pinned, and compaction goes on.
+- Rows are installed without a journal entry, so a rollback keeps them and needs no case of its own.
+- The old owner's table stays valid for exactly the objects that the new owner lacks, however many snapshots complete.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Where is residency recorded? | A flag in each object; a set in the shard | The set. An undo recreates objects, which would have to restore the flag, and the stream needs the ids in order. An empty set costs one comparison. |
+| What does the stream carry? | Raw pages and deltas that the server merges; rows that the store has merged | Merged rows in the order of ids, so each block can be installed when it arrives. A miss is the same query with a list of ids. |
+| Where does a message wait? | A suspended row of its object; the inbox | The inbox, which every cut already saves. A row would cost a tick of latency. |
+| What does a waiting tick handler do? | The queue of deferred tasks; the row of missed ticks | The row, which migrations already use, and which survives a second failure. |
+| Are all handoffs lazy? | All; only evacuations | Only evacuations. A balancing move has time, and then costs no miss. |
+| What is the old owner's copy for? | A rollback returns the shard to it; it supplies rows | It supplies rows. After one more snapshot, a return would lose durable actions. |
+| When is that copy freed? | A field of the directive; a message for each holder | The message. A directive that changes goes to every server at once, and one slow shard would hold all copies. |
+
+A handoff's last cut waits until its source is resident. Otherwise the rows could be spread over three servers.
+
+## Results
+
+`lazy-slice` on a quiet 32-core machine, alternating runs. The old build's runs were ended by the script's timeout of 95 s before their
+reports, so its figures are from the logs. Its resume after a crash had been 453 to 507 ms on the same workload.
+
+| | 7758c1f5 | Lazy |
+|---|---|---|
+| From the rollback until the world runs, ms | 346 / 351 / 350 | 43 / 44 / 38 |
+| Resume after the crash, ms | | 138 / 127 / 108 |
+| A drain, until the server owns nothing, s | 8.0 / over 10 / 8.5 | 0.87 / 0.66 / 0.82 |
+| The same, until the targets are resident, s | | 7.4 / 6.9 / 7.1 |
+| The preload of a silent machine's shards, ms | 1,153 / 963 / 865 | 109 / 112 / 114 |
+| Resume after that loss, ms | | 2,058 / 2,058 / 2,074 |
+| Misses; their p99, ms | | 7,845; 8 / 7,928; 9 / 7,768; 8 |
+
+The two builds also differ by other work, paged layers above all. Of the crash's 120 ms, 40 are the load, and about 20
+follow the clients' `sync`. The rest was not divided further.
+
+More threads for a preload were planned, and not built: a preload now ends 1.5 s before the rollback that needs it.
+
+## What went wrong
+
+- **The stream at a preload's priority.** On a host with a load average of 100, the bulk budget stayed at its minimum of 8 MiB/s, and
+  2 GB took 59 s. After a crash no server has a copy for that long. The stream now has a minimum of 32 MiB/s for each store. On the quiet
+  machine it took 6.1 to 6.6 s, which is about that minimum.
+- **Refused migrations.** The reference game dropped a migration whose object was nonresident. All three runs above were invalid, with
+  38, 43 and 39 of 47 migrations. It now sends a message, which waits. The figures above are from before that change.
+- **Rows that arrive in the middle of a tick.** The tick had passed over an object's first missed tick, and then ran the later ones, so one was
+  skipped. A review found it; the simulator's game does not count ticks. Timers had been given the same guard from the start.
+- **The simulator would have had almost no misses.** Its players are all connected, so they are prefetched. A plan can now
+  delay the stream and turn prefetching off. Each shard also has objects that no action uses, and each receipt is counted in a cold row.
+- **Bases of several blocks** let a simulated fault leave each block of a layer on another store. Repair joins only whole layers, so the
+  fault now does not go that far.
+
+## What it costs
+
+After a crash or a cold start, the stores hold the only copies of cold rows until the stream ends. Two disks that are lost in those seconds
+block the cluster. Before, that window was the load.
+
+Eviction is not built. It needs a minimum epoch for each object, and a full snapshot that reads evicted rows from the stores.
