@@ -41,6 +41,9 @@ struct Arguments {
     /// Lets every seed load lazily, with only misses for this long after each load.
     #[arg(long, global = true)]
     stream_delay_ms: Option<u64>,
+    /// Gives every seed the default interval between snapshots, and cuts on demand.
+    #[arg(long, global = true)]
+    cuts_on_demand: bool,
     /// Gives every seed routers.
     #[arg(long, global = true)]
     routers: bool,
@@ -65,6 +68,9 @@ impl Arguments {
         }
         if self.routers || self.server_count.is_some() {
             plan = plan.with_routers();
+        }
+        if self.cuts_on_demand {
+            (plan.settings.snapshot.interval_ms, plan.settings.snapshot.cut_on_demand) = (15, true);
         }
         plan.has_subscriptions = self.subscriptions;
         plan.uses_features = self.features;

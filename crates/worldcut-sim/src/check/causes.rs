@@ -34,6 +34,8 @@ pub(crate) struct Causes {
     wiped_stores: BTreeMap<usize, BTreeSet<NodeId>>,
     /// The newest cut when every store of a group stopped, until a later snapshot is complete.
     stopped_group_cut: Option<Epoch>,
+    /// The same for a group whose stores all had read faults.
+    unreadable_group_cut: Option<Epoch>,
     unused_restore_count: u32,
     unused_activation_count: u32,
     /// The snapshots that a `RestoreSnapshotOnce` request has named. Each explains one restore.
@@ -50,6 +52,19 @@ pub(crate) struct Causes {
     rewrite_generations: BTreeSet<Generation>,
 }
 
+/// What keeps the leader from announcing a cut.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CutBlocker {
+    /// A handoff is at its last cut.
+    Handoff,
+    OpenSnapshotLimit,
+}
+
+/// Returns whether some group of `placement` has all its stores among `stores`.
+fn covers_group(stores: &[NodeId], placement: &Placement) -> bool {
+    placement.groups.iter().any(|group| group.stores.iter().all(|store| stores.contains(store)))
+}
+
 impl Causes {
     pub(super) fn new(plan: &Plan) -> Self {
         let is_noisy =
@@ -64,6 +79,7 @@ impl Causes {
             proving_epoch: None,
             wiped_stores: BTreeMap::new(),
             stopped_group_cut: None,
+            unreadable_group_cut: None,
             unused_restore_count: 0,
             unused_activation_count: 0,
             restore_once_ids: BTreeSet::new(),
@@ -103,15 +119,31 @@ impl Causes {
         placement: &Placement,
         newest_cut: Epoch,
     ) {
-        let mut groups = placement.groups.iter();
-        if groups.any(|group| group.stores.iter().all(|store| stopped_stores.contains(store))) {
+        if covers_group(stopped_stores, placement) {
             self.stopped_group_cut = Some(newest_cut);
         }
     }
 
-    /// Records that the leader could not announce a cut when it started `generation`.
-    pub(super) fn record_blocked_cut(&mut self, generation: Generation) {
-        if self.unexplained.contains(&generation) && self.stopped_group_cut.take().is_some() {
+    /// Records whether a group of `placement` has all its stores among `unreadable_stores`.
+    pub fn record_unreadable_groups(
+        &mut self,
+        unreadable_stores: &[NodeId],
+        placement: &Placement,
+        newest_cut: Epoch,
+    ) {
+        if covers_group(unreadable_stores, placement) {
+            self.unreadable_group_cut = Some(newest_cut);
+        }
+    }
+
+    /// Records why the leader could not announce a cut when it started `generation`. Read faults
+    /// explain a rollback only at a handoff's last cut.
+    pub(super) fn record_blocked_cut(&mut self, generation: Generation, cause: CutBlocker) {
+        let is_handoff = cause == CutBlocker::Handoff;
+        if self.unexplained.contains(&generation)
+            && (self.stopped_group_cut.take().is_some()
+                | self.unreadable_group_cut.take_if(|_| is_handoff).is_some())
+        {
             self.rewrite_generations.insert(generation);
         }
     }
@@ -150,6 +182,7 @@ impl Causes {
         now: Time,
     ) {
         self.stopped_group_cut.take_if(|cut| directive.complete > *cut);
+        self.unreadable_group_cut.take_if(|cut| directive.complete > *cut);
         if now > self.repair_time + self.timeout
             && directive.cut > 0
             && directive.complete >= *self.proving_epoch.get_or_insert(newest_cut + 1)

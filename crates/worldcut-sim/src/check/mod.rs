@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use adopted_base::AdoptedBase;
 pub(crate) use catalog::Catalog;
+use causes::CutBlocker;
 pub use features::FeatureCounts;
 pub(crate) use history::{Origin, check_descent};
 pub use recount::{Location, Snapshot};
@@ -324,11 +325,11 @@ impl Checker {
                 self.check_snapshot(epoch, cluster)?;
             }
         }
-        let is_cut_blocked = self.is_cut_blocked();
+        let cut_blocker = self.find_cut_blocker();
         if self.catalog.add_placement(placement)? {
             self.causes.record_generation(placement)?;
-            if is_cut_blocked {
-                self.causes.record_blocked_cut(placement.generation);
+            if let Some(cause) = cut_blocker {
+                self.causes.record_blocked_cut(placement.generation, cause);
             }
         }
         pins.iter().try_for_each(|epoch| match is_recovery {
@@ -337,14 +338,14 @@ impl Checker {
         })
     }
 
-    /// Returns whether a handoff is at its last cut, or the limit of open snapshots is reached.
-    fn is_cut_blocked(&self) -> bool {
-        self.catalog.get_placement().is_some_and(|placement| {
-            let cut = self.catalog.get_newest_cut();
-            let complete = self.catalog.get_newest_epoch().max(placement.first_epoch - 1);
-            let last_epoch = placement.handoff.as_ref().and_then(|handoff| handoff.last_epoch);
-            last_epoch.is_some_and(|last| cut >= last) || cut >= complete + MAX_OPEN_SNAPSHOTS
-        })
+    fn find_cut_blocker(&self) -> Option<CutBlocker> {
+        let (placement, cut) = (self.catalog.get_placement()?, self.catalog.get_newest_cut());
+        let complete = self.catalog.get_newest_epoch().max(placement.first_epoch - 1);
+        let last_epoch = placement.handoff.as_ref().and_then(|handoff| handoff.last_epoch);
+        if last_epoch.is_some_and(|last| cut >= last) {
+            return Some(CutBlocker::Handoff);
+        }
+        (cut >= complete + MAX_OPEN_SNAPSHOTS).then_some(CutBlocker::OpenSnapshotLimit)
     }
 
     /// Checks a snapshot that a manager has declared complete, unless that was done before.

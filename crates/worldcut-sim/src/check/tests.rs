@@ -355,28 +355,44 @@ fn a_lost_file_damages_its_store_only_until_the_repair() {
     assert!(!is_damaged(&simulation));
 }
 
+/// Returns whether `inject_fault` explains a series of rollbacks for a rewrite. `open_counts` has the
+/// number of open snapshots at each.
+fn explains_rewrites(inject_fault: fn(&mut Simulation), open_counts: &[u64]) -> bool {
+    let mut simulation = run_payment();
+    inject_fault(&mut simulation);
+    let Simulation { mut checker, cluster, .. } = simulation;
+    let base = checker.catalog.get_newest_epoch();
+    let rollbacks = Vec::from_iter(open_counts.iter().map(|open_count| {
+        let current = Placement::clone(checker.catalog.get_placement().unwrap());
+        let cut = base.max(current.first_epoch - 1) + open_count;
+        checker.catalog.record_cut(cut);
+        let (version, generation) = (current.version + 1, current.generation + 1);
+        let next = Placement { version, generation, base, first_epoch: cut + 100, ..current };
+        checker.check_placement(&Arc::new(next), &cluster).unwrap();
+        let (cause, lost_servers) = (SHARDS_NEED_REWRITE.into(), Vec::new());
+        RollbackInfo { generation, base, unix_time_ms: 0, cause, lost_servers }
+    }));
+    checker.causes.check_rollbacks(&rollbacks).is_ok()
+}
+
 #[test]
 fn a_stopped_group_explains_one_rewrite_and_only_while_no_cut_is_possible() {
-    let is_explained = |open_counts: &[u64]| {
-        let mut simulation = run_payment();
-        simulation.power_off_until_replaced(&STORES);
-        let Simulation { mut checker, cluster, .. } = simulation;
-        let base = checker.catalog.get_newest_epoch();
-        let rollbacks = Vec::from_iter(open_counts.iter().map(|open_count| {
-            let current = Placement::clone(checker.catalog.get_placement().unwrap());
-            let cut = base.max(current.first_epoch - 1) + open_count;
-            checker.catalog.record_cut(cut);
-            let (version, generation) = (current.version + 1, current.generation + 1);
-            let next = Placement { version, generation, base, first_epoch: cut + 100, ..current };
-            checker.check_placement(&Arc::new(next), &cluster).unwrap();
-            let (cause, lost_servers) = (SHARDS_NEED_REWRITE.into(), Vec::new());
-            RollbackInfo { generation, base, unix_time_ms: 0, cause, lost_servers }
-        }));
-        checker.causes.check_rollbacks(&rollbacks).is_ok()
-    };
+    let is_explained =
+        |open_counts| explains_rewrites(|it| it.power_off_until_replaced(&STORES), open_counts);
     assert!(is_explained(&[MAX_OPEN_SNAPSHOTS]));
     assert!(!is_explained(&[MAX_OPEN_SNAPSHOTS - 1]), "a cut was possible");
     assert!(!is_explained(&[MAX_OPEN_SNAPSHOTS; 2]), "one rollback suffices");
+}
+
+#[test]
+fn read_faults_explain_no_rewrite_without_a_handoff() {
+    let inject_misreads = |simulation: &mut Simulation| {
+        for node in STORES {
+            let fault = Fault::MisreadDisk { node, suffix: ".log".into(), offset: 0 };
+            simulation.inject_fault(fault, Duration::from_secs(60));
+        }
+    };
+    assert!(!explains_rewrites(inject_misreads, &[MAX_OPEN_SNAPSHOTS]));
 }
 
 #[test]

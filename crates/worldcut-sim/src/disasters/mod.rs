@@ -190,6 +190,22 @@ impl Simulation {
         check_descent(snapshot, earlier_snapshot.as_ref())
     }
 
+    /// Runs until every server reports that it has all cold rows of its shards.
+    fn wait_until_resident(&mut self) -> Result<(), Violation> {
+        let deadline = self.get_time() + LIVENESS_TIMEOUT;
+        while self.plan.stream_delay.is_some() {
+            // Each server reports its load within this time.
+            self.run_for(Duration::from_secs(1))?;
+            let loads = self.get_status()?.nodes.into_values().filter_map(|node| node.server);
+            let count: u64 = loads.map(|load| load.residency.nonresident_count).sum();
+            if count == 0 {
+                break;
+            }
+            ensure!(self.get_time() < deadline, Liveness, "{count} objects stay nonresident");
+        }
+        Ok(())
+    }
+
     /// The replica groups move to two stores while the others are off, and a recovery is then offered
     /// only those others.
     fn lose_quorum_after_group_changes(&mut self) -> Result<(), Violation> {
@@ -198,6 +214,8 @@ impl Simulation {
             return Ok(());
         }
         self.finish()?;
+        // A group may lose every store, and only a resident shard can then be written again.
+        self.wait_until_resident()?;
         self.start_load();
         let late_stores = [(); 2].map(|()| {
             let store = self.random.choose_one(&early_stores);

@@ -209,7 +209,6 @@ impl Simulation {
         self.record_unreadable_groups();
     }
 
-    /// A group whose stores all have read faults supplies no more than one whose stores have stopped.
     fn record_unreadable_groups(&mut self) {
         let faults = self.storage_repair_times.iter().filter(|((_, kind), end_time)| {
             matches!(kind, FaultKind::ReadErrors | FaultKind::Misreads)
@@ -218,7 +217,7 @@ impl Simulation {
         let stores = Vec::from_iter(faults.map(|((store, _), _)| *store));
         if let Some(placement) = self.checker.catalog.get_placement() {
             let newest_cut = self.checker.catalog.get_newest_cut();
-            self.checker.causes.record_stopped_groups(&stores, placement, newest_cut);
+            self.checker.causes.record_unreadable_groups(&stores, placement, newest_cut);
         }
     }
 

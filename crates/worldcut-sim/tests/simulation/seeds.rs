@@ -51,6 +51,17 @@ fn every_promise_holds_for_the_first_seeds() {
 }
 
 #[test]
+fn every_promise_holds_with_features_subscriptions_lazy_loads_and_cuts_on_demand_together() {
+    run_seeds(2_000..2_030, |seed| {
+        let mut plan = Plan::from_seed(seed);
+        (plan.uses_features, plan.has_subscriptions) = (true, true);
+        plan.stream_delay = Some(milliseconds(1_000));
+        (plan.settings.snapshot.interval_ms, plan.settings.snapshot.cut_on_demand) = (15, true);
+        plan
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() -> Result {
     let run_seed = |seed| run_plan(Plan { hashes_messages: true, ..Plan::from_seed(seed) });
     let mut previous_hash = 0;
