@@ -5,6 +5,8 @@
 Instances were emulated with a view policy on shared coordinates. Every search then found the objects of all of them, and 50 saturated a server. The target was 2,000 instances of
 5 players and 40 monsters on 32 cores, with 100 opened and closed each second, and no cost for a million empty ones.
 
+The first version met it, with 8.7 to 8.9 cores and 48 to 49 ms to `durable` (`docs/spaces.md`), so nothing was tuned.
+
 ## Positions
 
 | Option | Verdict |

@@ -43,6 +43,18 @@ fn every_feature_holds_under_the_faults_of_the_first_seeds() {
 }
 
 #[test]
+fn every_feature_holds_while_shards_run_without_their_cold_rows() {
+    let build_plan = |seed| Plan {
+        uses_features: true,
+        stream_delay: Some(milliseconds(3_000)),
+        player_count: 8,
+        ..Plan::from_seed(seed)
+    };
+    let total = run_seeds(0..40, build_plan);
+    assert!(total.rollback_count >= 10 && total.handoff_count >= 5, "{total:?}");
+}
+
+#[test]
 fn a_restore_resumes_every_feature_that_its_snapshot_interrupted() -> Result {
     for seed in 0..6 {
         let plan = Plan {
