@@ -27,10 +27,14 @@ class Watcher:
         self._lines = lines
         self._cursor: Json = {}
         self._streams: set[str] = set()
+        self._generation = 0
+        # A rollback reruns a `say` that was in flight, so a text is unique only in one generation.
+        self._generations_by_text: dict[str, int] = {}
 
     def list_subscriptions(self, generation: int) -> list[Json]:
         """Returns the frames that follow a `sync`."""
         self.rows.clear()
+        self._generation = generation
         self.echoed_number = 0
         frames = [{"id": index, **fields} for index, fields in enumerate(SUBSCRIPTIONS)]
         frames[CHAT] |= self._cursor
@@ -71,7 +75,9 @@ class Watcher:
         for seq, line in enumerate(lines, frame["seq"]):
             known = self._lines.setdefault((stream, seq), line)
             self._require(known == line, "another client has another line", frame)
-            self._require(line["text"] not in self.texts, "a line has two numbers", frame)
+            is_new = self._generations_by_text.get(line["text"]) != self._generation
+            self._require(is_new, "a line has two numbers", frame)
+            self._generations_by_text[line["text"]] = self._generation
             self.texts.append(line["text"])
         self._cursor = {"stream": stream, "next_seq": frame["seq"] + len(lines)}
 
