@@ -43,7 +43,7 @@ class Players:
         self.sessions: list[Session] = []
         self._cluster = cluster
         self._random = random
-        self._is_paused = False
+        self.is_paused = False
         self._characters = list_object_ids(records, "character")
         self._actors = random.sample(self._characters, PLAYER_COUNT)
         self._idle_characters = [id_ for id_ in self._characters if id_ not in self._actors]
@@ -102,10 +102,10 @@ class Players:
         async def is_settled() -> bool:
             return all(session.is_settled() or session.is_offline for session in self.sessions)
 
-        self._is_paused = True
+        self.is_paused = True
         await wait_until("every action is durable or lost", is_settled)
         yield
-        self._is_paused = False
+        self.is_paused = False
 
     async def settle_actions(self) -> None:
         async with self.pause_actions():
@@ -114,7 +114,7 @@ class Players:
     async def _submit_actions(self, session: Session, random: Random) -> None:
         while True:
             await asyncio.sleep(random.expovariate(1 / MEAN_BURST_PERIOD_S))
-            if self._is_paused or session.count_unsettled_actions() > MAX_UNSETTLED_ACTIONS:
+            if self.is_paused or session.count_unsettled_actions() > MAX_UNSETTLED_ACTIONS:
                 continue
             for _ in range(random.randint(1, 4)):
                 await session.submit_action(self._choose_action(session.actor, random))

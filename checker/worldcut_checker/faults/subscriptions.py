@@ -18,10 +18,12 @@ _line_numbers = itertools.count(1)
 
 
 async def send_messages(nemesis: Nemesis) -> None:
-    for session in itertools.cycle(nemesis.players.sessions):
+    players = nemesis.players
+    for session in itertools.cycle(players.sessions):
         await asyncio.sleep(SEND_PERIOD_S)
         await session.send_input()
-        if session.count_unsettled_actions() < MAX_UNSETTLED_ACTIONS:
+        # The other fault may wait for a moment in which no action is open.
+        if not players.is_paused and session.count_unsettled_actions() < MAX_UNSETTLED_ACTIONS:
             number = next(_line_numbers)
             await session.submit_action({"kind": "say", "text": str(number)})
             quote = {"price": number % 7, "quantity": number % 3}
