@@ -48,6 +48,15 @@ reports, so its figures are from the logs. Its resume after a crash had been 453
 The two builds also differ by other work, paged layers above all. Of the crash's 120 ms, 40 are the load, and about 20
 follow the clients' `sync`. The rest was not divided further.
 
+With characters of 200 components and 100 items, the gain is smaller, since items are hot. This is `component-slice` reduced to three servers of
+50,000 objects, in a development build, with the fixes below, on a busy host:
+
+| | `server.load_lazily=false` | Lazy |
+|---|---|---|
+| Resume after a crash, ms | 924 / 894 / 688 | 375 / 335 / 294 |
+| Until every object is resident, s | | 3.4 / 3.5 / 3.2 |
+| Latency of a miss: median; p99, ms | | 8; 37 / 8; 29 / 6; 92 |
+
 More threads for a preload were planned, and not built: a preload now ends 1.5 s before the rollback that needs it.
 
 ## What went wrong
@@ -56,7 +65,7 @@ More threads for a preload were planned, and not built: a preload now ends 1.5 s
   2 GB took 59 s. After a crash no server has a copy for that long. The stream now has a minimum of 32 MiB/s for each store. On the quiet
   machine it took 6.1 to 6.6 s, which is about that minimum.
 - **Refused migrations.** The reference game dropped a migration whose object was nonresident. All three runs above were invalid, with
-  38, 43 and 39 of 47 migrations. It now sends a message, which waits. The figures above are from before that change.
+  38, 43 and 39 of 47 migrations. It now sends a message, which waits. The first table is from before that change. A smaller run with 600 migrations a minute was valid after it.
 - **Rows that arrive in the middle of a tick.** The tick had passed over an object's first missed tick, and then ran the later ones, so one was
   skipped. A review found it; the simulator's game does not count ticks. Timers had been given the same guard from the start.
 - **The simulator would have had almost no misses.** Its players are all connected, so they are prefetched. A plan can now

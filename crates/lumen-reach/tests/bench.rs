@@ -128,6 +128,15 @@ fn dungeons_open_and_close_through_a_rollback() {
 }
 
 #[test]
+fn characters_with_many_components_load_lazily_after_a_crash() {
+    let root = TempDir::new().unwrap();
+    let event = r#"event=[{at_s=2, kind="kill", target="server:1"}]"#;
+    let arguments = ["--set", "world.components_per_character=200", "--set", event];
+    let report = assert_correct(&run_bench(&root.path().join("cluster"), &arguments));
+    assert!(report["residency"]["resident_ms"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn faults_of_the_other_roles_cause_no_rollback() {
     let rollback_count = run_events(
         r#"{at_s=0, kind="clock_step", target="all", offset_ms=86400000},

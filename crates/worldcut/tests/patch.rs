@@ -176,7 +176,7 @@ fn register_levels(game: &mut Game) {
 
     fn read_level<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u8, D::Error> {
         match u8::deserialize(deserializer)? {
-            STORED_LEVEL if std::env::current_exe().unwrap().ends_with("strict") => {
+            STORED_LEVEL if get_release_name().ends_with("strict") => {
                 Err(serde::de::Error::custom("the level is out of range"))
             }
             level => Ok(level),
@@ -184,6 +184,15 @@ fn register_levels(game: &mut Game) {
     }
 
     game.add_component::<Level>();
+    if get_release_name().starts_with("cold") {
+        game.set_genesis(|zone| {
+            let created = zone.create_object("mule", |context| {
+                context.set((), Level(STORED_LEVEL));
+                Ok(())
+            });
+            created.expect("the object is small");
+        });
+    }
     game.add_operator_action("start", |context, Start| {
         (0..3).try_for_each(|shard| context.send(get_zone(shard), Start, &[]))?;
         context.reply(())
@@ -302,6 +311,15 @@ fn check_unreadable_values(root: &Path) -> Result<()> {
         ensure!(has_level(shard)?, "zone {shard} has lost its level");
         Ok(())
     })
+}
+
+/// The only unreadable values are in cold rows, which a lazy load would not fetch.
+fn check_unreadable_cold_rows(root: &Path) -> Result<()> {
+    let lenient = Release::install(root, "cold-lenient")?;
+    lenient.run_json("up --detach --no-restart --set cluster.shards_per_server=1")?;
+    lenient.run_json("down")?;
+    let strict = Release::install(root, "cold-strict")?;
+    strict.expect_error("up --detach --no-restart", "cannot read the stored world").map(drop)
 }
 
 /// The `up` of the one machine with a working binary fails, and does not stop its nodes.
@@ -641,6 +659,10 @@ fn run_test(check: fn(&Path) -> Result<()>) -> Result<()> {
     Cluster::open(root.path().join("cluster")).and_then(|cluster| cluster.stop_all()).and(result)
 }
 
+fn get_release_name() -> String {
+    std::env::current_exe().unwrap().file_name().unwrap().to_string_lossy().into()
+}
+
 fn main() -> ExitCode {
     match std::env::current_exe().unwrap().file_name().unwrap().to_str() {
         Some("old") => worldcut::run_cli(register_old),
@@ -652,7 +674,9 @@ fn main() -> ExitCode {
         Some("after" | "corrected") => worldcut::run_cli(register_live),
         Some("signed") => worldcut::run_cli(register_signed),
         Some("unsigned") => worldcut::run_cli(register_unsigned),
-        Some("lenient" | "strict") => worldcut::run_cli(register_levels),
+        Some("lenient" | "strict" | "cold-lenient" | "cold-strict") => {
+            worldcut::run_cli(register_levels)
+        }
         Some("first") => worldcut::run_cli(register_code::<1>),
         Some("second") => worldcut::run_cli(register_code::<2>),
         Some("broken") => worldcut::run_cli(register_broken),
@@ -684,6 +708,7 @@ fn main() -> ExitCode {
                     "known_issue_an_outdated_machine_that_starts_first_is_upgraded",
                     check_outdated_first_machine,
                 ),
+                build_trial("another_build_checks_every_cold_row", check_unreadable_cold_rows),
                 build_trial("the_pin_of_an_outdated_store_skips_no_check", check_outdated_pin),
                 build_trial(
                     "an_outdated_pin_in_an_idle_world_skips_no_check",
