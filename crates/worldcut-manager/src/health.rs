@@ -76,6 +76,8 @@ pub(super) struct Health {
     /// The silence after which a node has had the time to answer a direct copy.
     direct_path_timeout: Duration,
     contacts: BTreeMap<NodeId, Contact>,
+    /// The last incarnation of each removed server. A later patch uses its name again.
+    removed_incarnations: BTreeMap<NodeId, Incarnation>,
     /// The silence that counts against some nodes from the start, until they report.
     inherited_silences: BTreeMap<NodeId, Duration>,
     /// When a server last reported to this leader for the first time.
@@ -105,6 +107,7 @@ impl Health {
             timeout: settings.get_timeout(),
             direct_path_timeout: Duration::ZERO,
             contacts: BTreeMap::new(),
+            removed_incarnations: BTreeMap::new(),
             inherited_silences: BTreeMap::new(),
             last_new_server_time: Duration::ZERO,
             aborting_members: BTreeMap::new(),
@@ -174,6 +177,8 @@ impl Health {
         let has_stalled = self.get_silence(server) > max_silence;
         let record = self.servers.entry(server).or_default();
         let known = self.contacts.get(&server).and_then(|contact| contact.incarnation);
+        let is_retired = record.retired.contains(&status.incarnation)
+            || self.removed_incarnations.get(&server) == Some(&status.incarnation);
         match known {
             Some(known)
                 if known == status.incarnation && status.sequence <= record.status.sequence =>
@@ -186,7 +191,7 @@ impl Health {
                 }
             }
             // A retired incarnation that outlives its successor was the newer of the two.
-            Some(_) if record.retired.contains(&status.incarnation) && !is_lost => return false,
+            Some(_) if is_retired && !is_lost => return false,
             Some(known) => {
                 record.retired.push_front(known);
                 record.retired.truncate(MAX_RETIRED_INCARNATIONS);
@@ -257,7 +262,8 @@ impl Health {
 
     pub(super) fn forget_removed_nodes(&mut self, topology: &Topology) {
         self.contacts.retain(|node, _| topology.nodes.contains_key(node));
-        self.servers.retain(|node, _| topology.nodes.contains_key(node));
+        let removed = self.servers.extract_if(.., |node, _| !topology.nodes.contains_key(node));
+        self.removed_incarnations.extend(removed.map(|(node, it)| (node, it.status.incarnation)));
         self.stores.retain(|node, _| topology.nodes.contains_key(node));
         self.gateways.retain(|node, _| topology.nodes.contains_key(node));
     }

@@ -3,7 +3,9 @@
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::control::ServerStatus;
 use worldcut_protocol::settings::FailureSettings;
+use worldcut_protocol::topology::Topology;
 
+use super::cluster::Cluster;
 use super::{SECOND, to_server};
 use crate::health::Health;
 
@@ -62,4 +64,18 @@ fn a_new_leader_waits_for_a_nodes_turn_only_while_many_nodes_are_silent() {
         });
         assert_eq!(loss_time_ms, Some(expected_ms));
     }
+}
+
+#[test]
+fn a_late_status_of_a_removed_server_is_no_restart_of_its_successor() {
+    let mut health = build_health();
+    health.forget_removed_nodes(&Topology {
+        nodes: [].into(),
+        ..Cluster::new(1, 3, 3).topology.as_ref().clone()
+    });
+    let build_status =
+        |incarnation| ServerStatus { incarnation, sequence: 2, ..ServerStatus::default() };
+    assert!(health.record_server(to_server(0), build_status(7)));
+    assert!(!health.record_server(to_server(0), build_status(0)));
+    assert_eq!(health.get_incarnation(to_server(0)), Some(7));
 }

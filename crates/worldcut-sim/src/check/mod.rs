@@ -122,6 +122,8 @@ pub(crate) struct Checker {
     /// The stores whose last status had corrupt blocks, and every one of their groups as whole.
     repaired_stores: BTreeSet<NodeId>,
     flipped_bit_counts: BTreeMap<NodeId, u32>,
+    /// [`StoreStatus::highest_synced_pin`] of each store's last status.
+    highest_synced_pins: BTreeMap<NodeId, Epoch>,
     pub lost_files: lost_files::LostFiles,
     /// The snapshots that have had a quorum, on any branch.
     completed_epochs: BTreeSet<Epoch>,
@@ -144,6 +146,7 @@ impl Checker {
             server_epochs: BTreeMap::new(),
             repaired_stores: BTreeSet::new(),
             flipped_bit_counts: BTreeMap::new(),
+            highest_synced_pins: BTreeMap::new(),
             lost_files: Default::default(),
             completed_epochs: BTreeSet::new(),
             is_data_loss_accepted: false,
@@ -439,6 +442,7 @@ impl Checker {
     }
 
     fn record_store_status(&mut self, store: NodeId, status: &StoreStatus, now: Time) {
+        self.highest_synced_pins.insert(store, status.highest_synced_pin);
         // The leader starts a recovery by itself for a store that alone knows of an earlier one,
         // if the store's numbers keep it from following the current placement.
         let own = status.inventory.as_ref().and_then(|it| it.catalog_copy.get_lineage());
@@ -464,6 +468,10 @@ impl Checker {
             true => self.repaired_stores.insert(store),
             false => self.repaired_stores.remove(&store),
         };
+    }
+
+    pub fn has_synced_pin(&self, store: NodeId, id: Epoch) -> bool {
+        self.highest_synced_pins.get(&store).is_some_and(|pin| *pin >= id)
     }
 
     /// Returns whether `store` has no flipped bit, or has repaired its only one. Its disk alone

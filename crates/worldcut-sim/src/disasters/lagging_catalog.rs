@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState, RecoveryChoice};
 
 use super::DiskImages;
@@ -38,8 +38,12 @@ impl Simulation {
             let is_stale = manager == follower || self.random.draw_bool(0.5);
             self.replace_disks(&[manager], is_stale.then_some(&images));
         }
+        let retained_id = match request.and_then(|it| self.operator.replies.get(&it)) {
+            Some(AdminReply::Snapshot(info)) => Some(info.id),
+            _ => None,
+        };
         if self.random.draw_bool(0.3) {
-            self.revert_redundant_stores(&images);
+            self.revert_redundant_stores(&images, retained_id);
         }
         // A manager whose log is longer than the new leader's starts a catalog reconstruction by itself.
         self.checker.causes.record_recovery();
@@ -103,10 +107,13 @@ impl Simulation {
         Ok(())
     }
 
-    /// Gives all stores but one their disks in `images`, if that one has every kept snapshot.
-    fn revert_redundant_stores(&mut self, images: &DiskImages) {
+    /// Gives all stores but one their disks in `images`, if that one has every kept snapshot, and the
+    /// pin of `retained_id`, of which the reply promises only a quorum.
+    fn revert_redundant_stores(&mut self, images: &DiskImages, retained_id: Option<Epoch>) {
         let current_store = self.choose_store();
-        if self.checker.has_every_kept_snapshot(current_store, &self.cluster) {
+        if self.checker.has_every_kept_snapshot(current_store, &self.cluster)
+            && retained_id.is_none_or(|id| self.checker.has_synced_pin(current_store, id))
+        {
             let mut stores: Vec<NodeId> = self.cluster.topology.list_nodes(Role::Store).collect();
             stores.retain(|store| *store != current_store);
             self.replace_disks(&stores, Some(images));
