@@ -10,6 +10,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Gateway affinity, and packet loss on client sockets](decisions/affinity.md)
 - [The archive](decisions/archive.md)
 - [Balancing shards and replicas](decisions/balancing.md)
+- [Bans, a limit on players, and rate limits of actions](decisions/bans.md)
 - [The baseline: v0.1.0](decisions/baseline.md)
 - [The benchmark and its checker](decisions/benchmark.md)
 - [One budget for bulk work](decisions/bulk-budget.md)
@@ -37,7 +38,11 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Ids that a busy zone cannot use up](decisions/ids.md)
 - [The independent check](decisions/independent-check.md)
 - [Mirrors while a full set is due](decisions/interim-mirror-deltas.md)
+- [Jobs, wall-clock timers and pushed events](decisions/jobs.md)
+- [Keyed objects](decisions/keyed-objects.md)
 - [Operations on large objects](decisions/large-objects.md)
+- [Running a shard before its cold rows have loaded](decisions/lazy-loading.md)
+- [Live patches](decisions/live-patches.md)
 - [Links inside a host](decisions/local-links.md)
 - [A reconnect displaces no later login](decisions/login-order.md)
 - [Only the leader declares a chain lost](decisions/lost-chains.md)
@@ -47,9 +52,11 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Failures in the later step of an exchange or a creation](decisions/multi-step-failures.md)
 - [Off-site copies](decisions/offsite.md)
 - [Earlier timings of operations](decisions/operation-times.md)
+- [Ordered indexes](decisions/ordered-indexes.md)
 - [The outbox](decisions/outbox.md)
 - [Each SDK delivers outcomes through one ordered stream](decisions/outcome-stream.md)
 - [Overload, and the burst after a long rollback](decisions/overload.md)
+- [Paged layers: reading one object, or only the hot rows](decisions/paged-layers.md)
 - [Checking a patch against the stored world](decisions/patches.md)
 - [Knowing which nodes run, and stopping them](decisions/process-supervision.md)
 - [Public ports and DNS](decisions/public-ports.md)
@@ -59,6 +66,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The reference game's world and simulation](decisions/reference-game.md)
 - [Stores report facts, and one module counts replicas](decisions/replica-counting.md)
 - [Many targets for a lost store's repair](decisions/replica-layout.md)
+- [Resources](decisions/resources.md)
 - [Resuming after a lost machine](decisions/restore.md)
 - [The actions that follow a rollback](decisions/resubmission.md)
 - [Flow control for results](decisions/result-flow-control.md)
@@ -74,6 +82,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The simulator](decisions/simulator.md)
 - [Leaving a slow machine](decisions/slow-machines.md)
 - [What grows in a long run](decisions/soak.md)
+- [Spaces](decisions/spaces.md)
 - [The spatial index, walkers and the cost of a transfer](decisions/spatial-index.md)
 - [Speed on one machine](decisions/speed.md)
 - [One damage state, and deletion only with a proof](decisions/store-damage.md)
@@ -416,7 +425,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A handoff, or a rollback's second choice, gave shards to a server that could not write to their stores](bugs/servers-and-transport/shards-move-to-server-without-stores.md)
 - [Two servers that dialed each other at once could deadlock their link](bugs/servers-and-transport/simultaneous-dials-deadlock.md)
 - [Two slow disks of one group got healthy servers banned](bugs/servers-and-transport/slow-disks-ban-servers.md)
-- [A rollback stays with a store whose reads are slow (open)](bugs/servers-and-transport/slow-reads-stall-rollback.md)
+- [A rollback stays with a store whose reads are slow (partly open)](bugs/servers-and-transport/slow-reads-stall-rollback.md)
 - [Actions behind a small queue limit took minutes](bugs/servers-and-transport/small-queue-limit.md)
 - [Snapshots lag while the world changes faster than the disks write (reduced, open)](bugs/servers-and-transport/snapshots-lag-behind-disks.md)
 - [Machines kept using a shared router that stalled](bugs/servers-and-transport/stalling-shared-router.md)
