@@ -9,11 +9,14 @@ use foldhash::fast::{FixedState, FoldHasher};
 use worldcut_client::Outcome;
 use worldcut_protocol::codec;
 use worldcut_protocol::disk::MemoryDisk;
-use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState, ClusterStatus};
+use worldcut_protocol::protocol::session::{
+    ConnectionId, RequestKind, SessionRequest, SessionRequests,
+};
 use worldcut_protocol::settings::Settings;
 
 use crate::check::{Check, Checker, Snapshot, Violation, ensure};
@@ -21,7 +24,7 @@ use crate::clients::{ClientEvent, Clients, Sightings};
 use crate::cluster::{Cluster, NodeEvent, Outputs};
 use crate::faults::{Fault, FaultGenerator, FaultKind};
 use crate::game::{ActionIndex, Operation};
-use crate::operator::{Operator, RequestId};
+use crate::operator::{OPERATOR, Operator, RequestId};
 use crate::plan::Plan;
 use crate::random::{Random, Stream};
 use crate::statistics::Statistics;
@@ -377,6 +380,27 @@ impl Simulation {
             AdminReply::Status(status) => Ok(*status),
             reply => Err(Check::Liveness.fail(format!("GetStatus was answered by {reply:?}"))),
         }
+    }
+
+    /// Sends the operator's command `id` once, to the zone object of shard 0. The reply is dropped.
+    pub fn send_command(&mut self, id: u64, action: &serde_json::Value) {
+        let (placement, shard) = (self.get_placement(), ShardId(0));
+        let earlier_epoch = self.get_newest_snapshot().epoch;
+        let request = SessionRequest {
+            shard,
+            actor: ObjectId::from_zone(shard),
+            connection: ConnectionId { term: 0, counter: id },
+            kind: RequestKind::Command { id, earlier_epoch, json: action.to_string().into() },
+        };
+        let requests = SessionRequests {
+            history: placement.lineage.get_current().id,
+            generation: placement.generation,
+            color: earlier_epoch.max(placement.first_epoch),
+            is_budget_low: false,
+            requests: vec![request],
+        };
+        let server = placement.shards[shard.to_index()].server;
+        self.cluster.send_message(OPERATOR, server, Message::SessionRequests(requests));
     }
 
     /// Holds back every message that `filter` selects, until [`Self::release_messages`].

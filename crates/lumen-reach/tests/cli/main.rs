@@ -17,6 +17,7 @@ mod object_history;
 mod objects;
 mod players;
 mod repair;
+mod repair_plans;
 mod replicas;
 mod restarts;
 mod routing;

@@ -58,6 +58,10 @@ pub use output::{MAX_EVENT_BYTES, MAX_OUTBOX_BYTES};
 pub use positions::MAX_VIEW_RADIUS;
 pub use presence::{ClientConnected, ClientDisconnected};
 pub(crate) use progress::Progress;
+pub use repair::planned::{
+    ApplyRepairs, PlannedChange, PlannedRepair, Recreation, RepairOutcome, RepairOutcomes,
+    RepairRecord,
+};
 pub use repair::{ComponentRepair, REPAIR_REASON, Repair, RepairObject};
 pub(crate) use resources::ResourceRow;
 pub use resources::{MAX_RESOURCE_BYTES, MAX_TOTAL_RESOURCE_BYTES};

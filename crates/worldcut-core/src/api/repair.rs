@@ -1,5 +1,7 @@
 //! The built-in operator action that repairs one object.
 
+pub(super) mod planned;
+
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::rows::{Holding, RowKey, Typed, tag};
 
@@ -95,41 +97,62 @@ struct AcceptAssets {
     currency: Currency,
 }
 
+/// The assets that a move has yet to send. They are in the main pocket, and came from `source`.
+#[derive(Serialize, Deserialize)]
+struct Transfer {
+    source: Pocket,
+    currency: Currency,
+    amount: u64,
+    items: Vec<ItemId>,
+    to: ObjectId,
+}
+
 pub(super) fn register_repairs(game: &mut Game) {
     game.add_operator_action("repair_object", |context, action: RepairObject| {
         context.call(action.object, action, &[])
     });
     game.add_default_handler(apply_repair);
     game.add_default_handler(accept_assets);
+    planned::register_planned_repairs(game);
+}
+
+fn select_assets(currency: Currency, amount: u64, items: &[ItemId]) -> Vec<Asset> {
+    items.iter().copied().map(Asset::Item).chain([Asset::Amount(currency, amount)]).collect()
 }
 
 fn apply_repair(context: &mut Context, request: RepairObject) -> Outcome<RepairObject> {
-    let select_assets = |currency, amount, items: Vec<ItemId>| -> Vec<Asset> {
-        items.into_iter().map(Asset::Item).chain([Asset::Amount(currency, amount)]).collect()
-    };
-    match request.repair {
+    match stage_repair(context, request.repair)? {
+        Some(Transfer { currency, amount, items, to, .. }) => {
+            context.call(to, AcceptAssets { currency }, &select_assets(currency, amount, &items))
+        }
+        None => context.reply(()),
+    }
+}
+
+/// Stages the part of `repair` that changes this object, and returns the rest of a move.
+fn stage_repair(context: &mut Context, repair: Repair) -> Result<Option<Transfer>> {
+    match repair {
         Repair::Mint { currency, amount } => {
             context.mint_currency(currency, amount, REPAIR_REASON)?;
         }
         Repair::Destroy { currency, amount, items } => {
-            let assets = select_assets(currency, amount, items);
+            let assets = select_assets(currency, amount, &items);
             context.destroy_assets(Pocket::Main, &assets, REPAIR_REASON)?;
         }
         Repair::Move { currency, amount, items, to } => {
-            let assets = select_assets(currency, amount, items);
-            return context.call(to, AcceptAssets { currency }, &assets);
+            return Ok(Some(Transfer { source: Pocket::Main, currency, amount, items, to }));
         }
         Repair::SetComponent { tag, rows } => replace_component(context, tag, &rows)?,
         Repair::TakeEscrow { key, currency, amount, items, to } => {
-            let assets = select_assets(currency, amount, items);
-            context.move_assets(Pocket::Escrow(key), Pocket::Main, &assets)?;
+            let (source, assets) = (Pocket::Escrow(key), select_assets(currency, amount, &items));
+            context.move_assets(source, Pocket::Main, &assets)?;
             match to {
-                Some(to) => return context.call(to, AcceptAssets { currency }, &assets),
+                Some(to) => return Ok(Some(Transfer { source, currency, amount, items, to })),
                 None => context.destroy_assets(Pocket::Main, &assets, REPAIR_REASON)?,
             }
         }
     }
-    context.reply(())
+    Ok(None)
 }
 
 fn accept_assets(context: &mut Context, request: AcceptAssets) -> Outcome<AcceptAssets> {

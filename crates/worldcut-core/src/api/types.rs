@@ -44,6 +44,11 @@ impl Game {
         );
     }
 
+    /// Returns whether the game has registered a type with `tag`.
+    pub fn has_type(&self, tag: u32) -> bool {
+        tag <= MAX_TAG && self.types.contains_key(&tag)
+    }
+
     /// Registers a component type, so that objects can store it.
     pub fn add_component<C: Component>(&mut self) {
         const { assert!(C::TAG <= MAX_TAG, "the tag of a component is above MAX_TAG") };

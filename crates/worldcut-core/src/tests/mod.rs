@@ -17,6 +17,7 @@ mod misuse;
 mod presence;
 mod pushed_events;
 mod rate_limits;
+mod repair_plans;
 mod residency;
 mod resources;
 mod sessions;

@@ -100,6 +100,10 @@ pub mod tag {
         ACTION_RATE = FIRST_EXTENDED + 24;
         /// In a zone object. Key: the hash of a patch step's name. Value: the tick in which it ran.
         PATCH_STEP = FIRST_EXTENDED + 32;
+        /// Key: the id of a planned repair. Value: its operator, ticket, time and description.
+        APPLIED_REPAIR = FIRST_EXTENDED + 40;
+        /// In the zone object of shard 0. Key: an item's id. Value: the epoch of its last recreation.
+        RECREATED_ITEM = FIRST_EXTENDED + 41;
     }
 
     /// Returns whether `tag` is that of a component, or of a row that this engine knows.

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use serde::Deserialize;
-use worldcut_core::api::{Blob, Stored};
+use worldcut_core::api::{Blob, RepairRecord, Stored};
 use worldcut_protocol::archive::ShardImage;
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{Currency, Epoch, Generation, ItemId, ObjectId, ShardId};
@@ -127,6 +127,9 @@ struct Recount {
     canvas_count: usize,
     /// The steps whose effects a step in the snapshot has read from a replica.
     seen_stages: Vec<Stage>,
+    /// What the applied repairs have minted and destroyed. A scenario states that as the JSON in
+    /// each repair's description, so its record serves as a receipt.
+    repair_issuance: Vec<Change>,
 }
 
 pub(super) fn recount_snapshot<'a>(
@@ -226,6 +229,11 @@ impl Recount {
             tag::SUSPENDED => {
                 self.snapshot.suspended_count += 1;
                 self.count_message(value)?;
+            }
+            tag::APPLIED_REPAIR => {
+                let description = decode_value::<RepairRecord>(value)?.description;
+                let changes = serde_json::from_str::<Vec<Change>>(&description);
+                self.repair_issuance.extend(changes.map_err(|it| Check::ReplicaContents.fail(it))?);
             }
             RECEIPT_TAG => {
                 let Receipt { run_count, effect, seen_stages } = decode_component(value)?;
@@ -337,12 +345,13 @@ impl Recount {
         let mut item_counts = BTreeMap::<ItemId, i64>::new();
         for (action, trace) in &self.snapshot.actions {
             ensure!(trace.is_causal(), ConsistentCut, "action {action} has a gap: {trace:?}");
-            let issuance = trace.effect.iter().filter(|effect| effect.is_issuance);
-            for change in issuance.flat_map(|effect| &effect.changes) {
-                match *change {
-                    Change::Gold(_, amount) => gold += amount,
-                    Change::Item(_, item, count) => *item_counts.entry(item).or_default() += count,
-                }
+        }
+        let effects = self.snapshot.actions.values().flat_map(|trace| &trace.effect);
+        let issuance = effects.filter(|effect| effect.is_issuance).flat_map(|it| &it.changes);
+        for change in issuance.chain(&self.repair_issuance) {
+            match *change {
+                Change::Gold(_, amount) => gold += amount,
+                Change::Item(_, item, count) => *item_counts.entry(item).or_default() += count,
             }
         }
         let found = self.currencies.get(&Currency::GOLD).copied().unwrap_or(0);

@@ -21,6 +21,7 @@ mod procedures;
 mod quarantines;
 mod reads;
 mod regressions;
+mod repair_plans;
 mod reports;
 mod residency;
 mod rewrites;

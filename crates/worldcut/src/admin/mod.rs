@@ -15,6 +15,7 @@ mod placement;
 mod polls;
 mod reader;
 mod records;
+mod repairs;
 mod reports;
 mod verify;
 
@@ -26,6 +27,7 @@ pub(crate) use listener::build_server;
 pub(crate) use placement::require_placement;
 pub use reader::SnapshotReader;
 pub use records::{Assets, ComponentRow, LedgerRecord, MessageRecord, ObjectRecord, Record};
+pub(crate) use repairs::{RepairPlan, SourceObject, Withdrawal};
 pub use reports::SnapshotReport;
 pub(crate) use verify::Recount;
 pub use verify::Verification;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use base64::Engine;
 use serde::Serialize;
+use worldcut_core::api::RepairRecord;
 use worldcut_protocol::archive::ShardImage;
 use worldcut_protocol::audit::{Flow, Ledger};
 use worldcut_protocol::codec;
@@ -54,6 +55,13 @@ pub struct ObjectRecord {
     /// The part of `assets` that each escrow pocket holds. It is read together with `payload`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub escrow: BTreeMap<u64, Assets>,
+    /// The repairs that plans have applied to it, by id. They are read together with `payload`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub repairs: BTreeMap<u64, RepairRecord>,
+    /// The type tag of each item's data, and that data encoded like a component's row. It is read
+    /// together with `payload`.
+    #[serde(skip)]
+    pub item_data: BTreeMap<ItemId, (u32, Vec<u8>)>,
 }
 
 /// One row of one of the game's components, as stored.
@@ -204,7 +212,8 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
         let (mut kind, mut object_key, mut space) = (None, None, None);
         let mut assets = attached.map(Assets::from).unwrap_or_default();
         let mut payload = Vec::new();
-        let mut escrow = BTreeMap::new();
+        let (mut escrow, mut repairs) = (BTreeMap::new(), BTreeMap::new());
+        let mut item_data = BTreeMap::new();
         for (RowKey { tag, key }, value) in rows {
             if self.has_payload {
                 add_escrow_row(&mut escrow, RowKey { tag, key }, value)?;
@@ -218,7 +227,17 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
                 tag::SPACE if RowKey::new(tag, key) == RowKey::MEMBERSHIP => {
                     space = Some(codec::decode_next(&mut &*value)?);
                 }
-                tag::ITEM => assets.items.push(ItemId(key)),
+                tag::ITEM => {
+                    assets.items.push(ItemId(key));
+                    if self.has_payload {
+                        let data = codec::decode::<ItemRow>(value)?.data;
+                        let row = [&codec::encode(&data.version)[..], data.bytes.0].concat();
+                        item_data.insert(ItemId(key), (data.tag, row));
+                    }
+                }
+                tag::APPLIED_REPAIR if self.has_payload => {
+                    repairs.insert(key, codec::decode(value)?);
+                }
                 tag::PARKED | tag::SUSPENDED => self.decode_message(value)?,
                 tag::FIRST_COMPONENT..=tag::LAST_COMPONENT if self.has_payload => {
                     payload.push(ComponentRow {
@@ -248,6 +267,8 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
             assets,
             payload,
             escrow,
+            repairs,
+            item_data,
         };
         (self.visit)(Record::Object(record));
         Ok(())

@@ -97,7 +97,7 @@ pub(super) enum AdminCommand {
     /// Create, inspect and restore snapshots
     #[command(subcommand)]
     Snapshot(SnapshotCommand),
-    /// Inspect one object
+    /// Inspect one object, or plan its restoration
     #[command(subcommand)]
     Object(ObjectCommand),
     /// Migrate one object, and wait until that is durable

@@ -13,6 +13,7 @@ mod output;
 mod patches;
 mod players;
 mod repair;
+mod repair_plans;
 mod resources;
 mod snapshots;
 mod supervise;

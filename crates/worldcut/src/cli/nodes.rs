@@ -73,7 +73,7 @@ pub(super) async fn run_admin_command(
             super::objects::run_command(admin, options, command, build_game).await
         }
         AdminCommand::Repair(command) => {
-            repair::run_command(cluster, admin, options, command).await
+            repair::run_command(cluster, admin, options, command, build_game).await
         }
         AdminCommand::Migrate { object, to_server } => {
             let snapshot = cluster.migrate_object(admin, object, to_server).await?;

@@ -1,40 +1,87 @@
-//! `object show`: one object as of one snapshot.
+//! `object show` and `object restore`: one object as of one snapshot.
+
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use clap::Subcommand;
-use worldcut_core::api::Game;
+use clap::{Args, Subcommand};
+use worldcut_core::api::{Game, RepairRecord};
 use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
 use worldcut_protocol::protocol::admin::SnapshotInfo;
 
 use super::Options;
 use super::history::take_components;
-use super::output::{format_time, print_json, print_line};
+use super::output::{format_time, print_json, print_line, print_result};
 use crate::admin::{AdminClient, Assets, ObjectRecord, Record, SnapshotReader};
 
 #[derive(Subcommand)]
 pub(super) enum ObjectCommand {
     /// Show one object's assets and components; with --json, its record in `snapshot export`
-    Show {
-        id: ObjectId,
-        /// [default: the newest]
-        #[arg(long, value_name = "ID")]
-        snapshot: Option<Epoch>,
-        /// Read the last retained snapshot up to this time in UTC, such as 2027-01-09T21:30:00Z
-        #[arg(long, value_name = "TIME", conflicts_with = "snapshot")]
-        at: Option<humantime::Timestamp>,
+    Show(ObjectArguments),
+    /// Write a plan for `repair apply` that returns one object to its state in an older snapshot
+    #[command(group = clap::ArgGroup::new("source").args(["snapshot", "at"]).required(true))]
+    Restore {
+        #[command(flatten)]
+        object: ObjectArguments,
+        /// [default: restore-ID-to-SNAPSHOT]
+        #[arg(long)]
+        ticket: Option<String>,
+        /// [default: standard output]
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
     },
+}
+
+#[derive(Args)]
+pub(super) struct ObjectArguments {
+    id: ObjectId,
+    /// Read this snapshot; `show` defaults to the newest
+    #[arg(long, value_name = "ID")]
+    snapshot: Option<Epoch>,
+    /// Read the last retained snapshot up to this time in UTC, such as 2027-01-09T21:30:00Z
+    #[arg(long, value_name = "TIME", conflicts_with = "snapshot")]
+    at: Option<humantime::Timestamp>,
+}
+
+impl ObjectArguments {
+    /// Returns `None` for the newest snapshot.
+    async fn resolve_snapshot(&self, admin: &AdminClient) -> Result<Option<Epoch>> {
+        let Some(time) = &self.at else { return Ok(self.snapshot) };
+        let unix_time_s = time.duration_since(std::time::UNIX_EPOCH)?.as_secs();
+        choose_snapshot(&admin.list_snapshots().await?, unix_time_s)
+    }
 }
 
 pub(super) async fn run_command(
     admin: &AdminClient,
     options: &Options,
-    ObjectCommand::Show { id, mut snapshot, at }: ObjectCommand,
+    command: ObjectCommand,
     build_game: impl FnOnce() -> Result<Game>,
 ) -> Result<()> {
-    if let Some(time) = at {
-        let unix_time_s = time.duration_since(std::time::UNIX_EPOCH)?.as_secs();
-        snapshot = choose_snapshot(&admin.list_snapshots().await?, unix_time_s)?;
+    match command {
+        ObjectCommand::Show(object) => show_object(admin, options, object, build_game).await,
+        ObjectCommand::Restore { object, ticket, output } => {
+            let snapshot = object.resolve_snapshot(admin).await?;
+            let plan = admin.plan_restoration(object.id, snapshot, ticket).await?;
+            let json = serde_json::to_string_pretty(&plan)?;
+            let Some(path) = output else { return print_result(options, &plan, json) };
+            let name = path.display();
+            std::fs::write(&path, json + "\n").with_context(|| format!("cannot write {name}"))?;
+            let mut lines = Vec::from_iter(plan.repairs.iter().map(ToString::to_string));
+            lines.extend(plan.notes.iter().map(|note| format!("note: {note}")));
+            lines
+                .push(format!("Nothing has changed yet; `repair apply {name}` applies this plan."));
+            print_result(options, &plan, lines.join("\n"))
+        }
     }
+}
+
+async fn show_object(
+    admin: &AdminClient,
+    options: &Options,
+    object: ObjectArguments,
+    build_game: impl FnOnce() -> Result<Game>,
+) -> Result<()> {
+    let (id, snapshot) = (object.id, object.resolve_snapshot(admin).await?);
     let reader = admin.open_snapshot(snapshot).await?;
     let snapshot_id = reader.get_snapshot().id;
     let record = reader.find_object(id).await?.with_context(|| {
@@ -80,6 +127,14 @@ async fn format_object(
     ];
     for (key, assets) in &record.escrow {
         lines.push(format!("of those in escrow {key}: {}", format_assets(assets)));
+    }
+    let mut repairs = Vec::from_iter(record.repairs.values());
+    repairs.sort_by_key(|repair| repair.unix_time_ms);
+    for RepairRecord { operator, ticket, unix_time_ms, description, is_pending } in repairs {
+        let (time, state) =
+            (format_time(*unix_time_ms), if *is_pending { " (pending)" } else { "" });
+        lines
+            .push(format!("repair of {time} by {operator}, ticket {ticket}: {description}{state}"));
     }
     for (name, rows) in components {
         lines.extend(rows.into_iter().map(|(key, value)| format!("{name}[{key}]: {value}")));

@@ -1,19 +1,28 @@
 //! The `repair` commands.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use worldcut_core::api::{MAX_MESSAGE_BYTES, Repair, RepairObject};
+use worldcut_core::api::{Game, MAX_MESSAGE_BYTES, Repair, RepairObject};
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
 
 use super::Options;
 use super::output::print_result;
-use crate::admin::AdminClient;
+use super::repair_plans::{ApplyArguments, apply_plan};
+use crate::admin::{AdminClient, SourceObject, Withdrawal};
 use crate::cluster::Cluster;
 
 #[derive(Subcommand)]
 pub(super) enum RepairCommand {
+    /// Apply each repair of a plan once, and record the operator and the ticket
+    Apply(ApplyArguments),
+    #[command(flatten)]
+    Single(SingleRepair),
+}
+
+#[derive(Subcommand)]
+pub(super) enum SingleRepair {
     /// Create currency in an object
     Mint {
         object: ObjectId,
@@ -60,14 +69,10 @@ pub(super) struct AssetArguments {
 impl AssetArguments {
     /// Returns the repair that moves the assets to `to`, or destroys them if that is `None`.
     fn into_repair(self, to: Option<ObjectId>) -> (ObjectId, Repair) {
-        let (currency, amount, items) =
-            (Currency(self.currency), self.amount.unwrap_or(0), self.items);
-        let repair = match (self.escrow, to) {
-            (Some(key), to) => Repair::TakeEscrow { key, currency, amount, items, to },
-            (None, Some(to)) => Repair::Move { currency, amount, items, to },
-            (None, None) => Repair::Destroy { currency, amount, items },
-        };
-        (self.object, repair)
+        let Self { object, amount, currency, items, escrow } = self;
+        let assets =
+            Withdrawal { object, amount: amount.unwrap_or(0), currency, items, escrow, to };
+        (object, assets.into_repair())
     }
 }
 
@@ -76,9 +81,15 @@ pub(super) async fn run_command(
     admin: &AdminClient,
     options: &Options,
     command: RepairCommand,
+    build_game: impl FnOnce() -> Result<Game>,
 ) -> Result<()> {
     cluster.refresh_topology(admin).await?;
-    let (object, repair) = build_repair(admin, command).await?;
+    let (object, repair) = match command {
+        RepairCommand::Apply(arguments) => {
+            return apply_plan(cluster, admin, options, arguments, build_game).await;
+        }
+        RepairCommand::Single(command) => build_repair(admin, command).await?,
+    };
     let request = RepairObject { object, repair };
     let byte_count = codec::encode(&request).len();
     ensure!(
@@ -93,51 +104,25 @@ pub(super) async fn run_command(
     print_result(options, json!({"object": object, "snapshot": snapshot}), text)
 }
 
-async fn build_repair(admin: &AdminClient, command: RepairCommand) -> Result<(ObjectId, Repair)> {
+async fn build_repair(admin: &AdminClient, command: SingleRepair) -> Result<(ObjectId, Repair)> {
     Ok(match command {
-        RepairCommand::Mint { object, amount, currency } => {
+        SingleRepair::Mint { object, amount, currency } => {
             (object, Repair::Mint { currency: Currency(currency), amount })
         }
-        RepairCommand::Destroy(assets) => assets.into_repair(None),
-        RepairCommand::Move { assets, to } => {
+        SingleRepair::Destroy(assets) => assets.into_repair(None),
+        SingleRepair::Move { assets, to } => {
             // The assets of a failed move return to the main pocket, and not to the escrow.
             if assets.escrow.is_some() {
-                // The newest periodic snapshot may be a whole interval old.
-                admin.create_snapshot(false, false, None).await?;
-                let target = admin.open_snapshot(None).await?.find_object(to).await?;
+                let target = admin.open_new_snapshot().await?.find_object(to).await?;
                 ensure!(target.is_some(), "object {to} does not exist");
             }
             assets.into_repair(Some(to))
         }
-        RepairCommand::Component { object, tag, from_snapshot } => {
-            let rows = read_component_rows(admin, object, tag, from_snapshot).await?;
-            (object, Repair::SetComponent { tag, rows })
+        SingleRepair::Component { object, tag, from_snapshot } => {
+            let source = admin.open_snapshot(Some(from_snapshot)).await?;
+            let current = admin.open_new_snapshot().await?;
+            let source = SourceObject::read(&source, &current, object).await?;
+            (object, source.build_component_repair(tag)?)
         }
     })
-}
-
-/// Returns the keys and bytes of a component's rows in snapshot `id`. Fails if the running build
-/// could misread them.
-async fn read_component_rows(
-    admin: &AdminClient,
-    object: ObjectId,
-    tag: u32,
-    id: Epoch,
-) -> Result<Vec<(u64, Vec<u8>)>> {
-    let source = admin.open_snapshot(Some(id)).await?;
-    let record = source.find_object(object).await?;
-    let record = record.with_context(|| format!("snapshot {id} has no object {object}"))?;
-    let stored_types = source.read_type_record(object.get_home()).await?;
-    // A new snapshot has the types of the running build, which may not be this one.
-    admin.create_snapshot(false, false, None).await?;
-    let types = admin.open_snapshot(None).await?.read_type_record(object.get_home()).await?;
-    let rows = record.payload.into_iter().flatten().filter(|row| row.tag == tag);
-    rows.map(|row| {
-        let bytes = row.decode_bytes();
-        if let Some(cause) = types.find_row_conflict(&stored_types, tag, &bytes) {
-            bail!("component {tag} has changed since snapshot {id} without a new version: {cause}");
-        }
-        Ok((row.key.parse()?, bytes))
-    })
-    .collect()
 }

@@ -191,6 +191,8 @@ mod tests {
             assets: create_assets(gold, items),
             payload: None,
             escrow: [].into(),
+            repairs: [].into(),
+            item_data: [].into(),
         })
     }
 

@@ -1,0 +1,205 @@
+//! Turns a plan's entries into the engine's repairs, with the data that they take from snapshots.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use worldcut_core::api::{
+    MAX_MESSAGE_BYTES, PlannedChange, PlannedRepair, Recreation, Repair, RepairOutcome,
+};
+use worldcut_core::compatibility::TypeRecord;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
+
+use super::PlanEntry;
+use crate::admin::{AdminClient, ObjectRecord, Record, SnapshotReader};
+
+pub(super) const MAX_CONCURRENT_LOOKUPS: usize = 32;
+/// Leaves room in a message for the operator and the ticket.
+const MAX_REPAIR_BYTES: usize = MAX_MESSAGE_BYTES - 1024;
+
+/// A repair to send, or the outcome that a snapshot has already decided.
+pub(super) type Preparation = Result<PlannedRepair, RepairOutcome>;
+
+/// An object in an older snapshot, whose values a repair copies.
+pub(crate) struct SourceObject {
+    snapshot: Epoch,
+    record: ObjectRecord,
+    stored_types: TypeRecord,
+    current_types: TypeRecord,
+}
+
+impl SourceObject {
+    /// `current` must be a new snapshot, which has the types of the running build.
+    pub(crate) async fn read(
+        source: &SnapshotReader,
+        current: &SnapshotReader,
+        object: ObjectId,
+    ) -> Result<Self> {
+        let snapshot = source.get_snapshot().id;
+        let record = source.require_object(object).await?;
+        let stored_types = source.read_type_record(record.shard).await?;
+        let current_types = current.read_type_record(object.get_home()).await?;
+        Ok(Self { snapshot, record, stored_types, current_types })
+    }
+
+    /// Returns the repair that sets component `tag` to its rows in this object.
+    pub(crate) fn build_component_repair(&self, tag: u32) -> Result<Repair> {
+        let rows = self.record.payload.iter().flatten().filter(|row| row.tag == tag).map(|row| {
+            let bytes = row.decode_bytes();
+            self.check_layout("component", tag, &bytes)?;
+            Ok((row.key.parse()?, bytes))
+        });
+        Ok(Repair::SetComponent { tag, rows: rows.collect::<Result<_>>()? })
+    }
+
+    fn get_item_data(&self, item: ItemId) -> Result<(u32, Vec<u8>)> {
+        let (tag, row) = self.record.item_data.get(&item).with_context(|| {
+            format!("object {} has no item {item} in snapshot {}", self.record.id, self.snapshot)
+        })?;
+        self.check_layout("item type", *tag, row)?;
+        Ok((*tag, row.clone()))
+    }
+
+    /// Fails if the running build could misread `row`.
+    fn check_layout(&self, subject: &str, tag: u32, row: &[u8]) -> Result<()> {
+        if let Some(cause) = self.current_types.find_row_conflict(&self.stored_types, tag, row) {
+            let id = self.snapshot;
+            bail!("{subject} {tag} has changed since snapshot {id} without a new version: {cause}");
+        }
+        Ok(())
+    }
+}
+
+impl SnapshotReader {
+    pub(super) async fn require_object(&self, id: ObjectId) -> Result<ObjectRecord> {
+        let snapshot = self.get_snapshot().id;
+        self.find_object(id)
+            .await?
+            .with_context(|| format!("snapshot {snapshot} has no object {id}"))
+    }
+
+    /// Like [`Self::find_object`], but an id of no shard is a missing object too.
+    pub(super) async fn find_any_object(&self, id: ObjectId) -> Result<Option<ObjectRecord>> {
+        match id.get_home().to_index() < self.placement.shards.len() {
+            true => self.find_object(id).await,
+            false => Ok(None),
+        }
+    }
+
+    /// Scans every object and message, and describes the holder of each of `items` that exists.
+    pub(super) async fn locate_items(
+        &self,
+        items: &BTreeSet<ItemId>,
+    ) -> Result<BTreeMap<ItemId, String>> {
+        let mut holders = BTreeMap::new();
+        let visit = |record| {
+            let (holder, id, assets) = match record {
+                Record::Object(object) => ("object", object.id, object.assets),
+                Record::Message(message) => ("a message to object", message.to, message.assets),
+                Record::Ledger(_) => return,
+            };
+            let found = assets.items.into_iter().filter(|item| items.contains(item));
+            holders.extend(found.map(|item| (item, format!("{holder} {id}"))));
+        };
+        if !items.is_empty() {
+            self.visit_records(visit).await?;
+        }
+        Ok(holders)
+    }
+}
+
+/// The snapshots that a list of entries needs.
+struct Sources<'a> {
+    current: &'a SnapshotReader,
+    /// An error fails only the entries that name the snapshot and are not yet applied.
+    older: BTreeMap<Epoch, Result<SnapshotReader, String>>,
+    item_holders: BTreeMap<ItemId, String>,
+}
+
+impl AdminClient {
+    /// Opens a snapshot that is cut after this call.
+    pub(crate) async fn open_new_snapshot(&self) -> Result<SnapshotReader> {
+        // The newest periodic snapshot may be a whole interval old.
+        self.create_snapshot(false, false, None).await?;
+        self.open_snapshot(None).await
+    }
+
+    /// Prepares each entry, which comes with its id, against the snapshot `current`.
+    pub(super) async fn prepare_repairs(
+        &self,
+        current: &SnapshotReader,
+        entries: &[(u64, &PlanEntry)],
+    ) -> Result<Vec<Preparation>> {
+        let (mut older, mut items) = (BTreeMap::new(), BTreeSet::new());
+        for (_, entry) in entries {
+            if let Some(id) = entry.get_source_snapshot().filter(|id| !older.contains_key(id)) {
+                let reader = self.open_snapshot(Some(id)).await;
+                older.insert(id, reader.map_err(|error| format!("{error:#}")));
+            }
+            if let PlanEntry::Recreate { item, .. } = entry {
+                items.insert(*item);
+            }
+        }
+        let sources = Sources { current, older, item_holders: current.locate_items(&items).await? };
+        let preparations = Vec::from_iter(entries.iter().map(|(id, it)| sources.prepare(*id, it)));
+        stream::iter(preparations).buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await
+    }
+}
+
+impl Sources<'_> {
+    async fn prepare(&self, id: u64, entry: &PlanEntry) -> Result<Preparation> {
+        let object = entry.get_object();
+        // An applied repair needs no source, which may have expired, and its item does exist.
+        if entry.get_source_snapshot().is_some()
+            && let Some(record) = self.current.find_any_object(object).await?
+            && record.repairs.contains_key(&id)
+        {
+            return Ok(Err(RepairOutcome::AlreadyApplied));
+        }
+        let repair = self.build_change(entry).await.and_then(|change| {
+            let repair = PlannedRepair { id, object, description: entry.to_string(), change };
+            let byte_count = codec::encode(&repair).len();
+            ensure!(
+                byte_count <= MAX_REPAIR_BYTES,
+                "the repair needs {byte_count} bytes, above the limit of {MAX_REPAIR_BYTES}"
+            );
+            Ok(repair)
+        });
+        Ok(repair.map_err(|error| RepairOutcome::Failed(format!("{error:#}"))))
+    }
+
+    async fn build_change(&self, entry: &PlanEntry) -> Result<PlannedChange> {
+        Ok(PlannedChange::Repair(match entry.clone() {
+            PlanEntry::Mint { amount, currency, .. } => {
+                Repair::Mint { currency: Currency(currency), amount }
+            }
+            PlanEntry::Destroy(assets) | PlanEntry::Move(assets) => assets.into_repair(),
+            PlanEntry::Component { object, tag, from_snapshot } => {
+                self.read_source(object, from_snapshot).await?.build_component_repair(tag)?
+            }
+            PlanEntry::Recreate { object, item, from_snapshot } => {
+                if let Some(holder) = self.item_holders.get(&item) {
+                    bail!("item {item} still exists, in {holder}");
+                }
+                let source = self.read_source(object, from_snapshot).await?;
+                let ((tag, row), scanned) =
+                    (source.get_item_data(item)?, self.current.get_snapshot());
+                return Ok(PlannedChange::Recreate(Recreation {
+                    item,
+                    tag,
+                    row,
+                    scanned_snapshot: scanned.id,
+                    scanned_generation: scanned.generation,
+                }));
+            }
+        }))
+    }
+
+    async fn read_source(&self, object: ObjectId, snapshot: Epoch) -> Result<SourceObject> {
+        match &self.older[&snapshot] {
+            Ok(source) => SourceObject::read(source, self.current, object).await,
+            Err(cause) => bail!("cannot read snapshot {snapshot}: {cause}"),
+        }
+    }
+}
