@@ -45,6 +45,7 @@ mod checkpoint;
 mod cold_start;
 mod confirmations;
 mod consensus;
+mod cut_slots;
 mod deletion_proofs;
 mod demand;
 mod drains;

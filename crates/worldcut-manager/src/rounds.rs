@@ -18,6 +18,7 @@ use worldcut_protocol::protocol::control::{
 use worldcut_protocol::settings::{SnapshotSettings, TICK_PERIOD};
 
 use super::catalog::{Catalog, Change};
+use super::cut_slots::CutSlots;
 use super::demand::DemandPolicy;
 use super::open_snapshot::{OpenSnapshot, Ownership};
 use super::pacing::{Pacer, find_median};
@@ -76,6 +77,7 @@ pub(super) struct Rounds {
     pub is_cut_known: bool,
     last_cut_time: Option<Time>,
     pub pacer: Pacer,
+    cut_slots: CutSlots,
     pub demand_policy: DemandPolicy,
     /// While cuts are made on demand, the shortest time between one and the cut before it.
     pub demand_interval: Option<Duration>,
@@ -133,6 +135,7 @@ impl Rounds {
             is_cut_known: !is_inherited,
             last_cut_time: None,
             pacer: Pacer::default(),
+            cut_slots: CutSlots::default(),
             demand_policy: DemandPolicy::default(),
             demand_interval: None,
             has_new_results: false,
@@ -229,6 +232,7 @@ impl Rounds {
             false => self.idle_ticks.remove(&server),
         };
         self.pacer.record_host_interval(server, status.host_interval);
+        self.cut_slots.record_tick_end(now, status.aligned_tick_end);
         if status.placement_version >= self.placement.version {
             self.unnotified.remove(&server);
         }
@@ -330,6 +334,8 @@ impl Rounds {
             snapshot.cut_time,
             find_median(timelines.iter().map(|[(_, cut), ..]| *cut)),
         );
+        let seal_times = timelines.iter().map(|[_, (_, seal), _]| *seal);
+        self.cut_slots.record_seal_time(seal_times.max().unwrap_or_default());
         self.tracer.record_parts(epoch, snapshot.cut_time, timelines);
         let audit = &snapshot.audit;
         if let Err(violation) = audit.check(self.placement.shards.len()) {
@@ -443,7 +449,9 @@ impl Rounds {
             Some(time) => {
                 let oldest_time = self.open.values().next().map_or(time, |oldest| oldest.cut_time);
                 let spacing = time.saturating_sub(oldest_time) / CUTS_PER_ROUND;
-                Some(time.saturating_add(interval.max(spacing).max(self.pacer.get_min_interval())))
+                let interval = interval.max(spacing).max(self.pacer.get_min_interval());
+                let slot = self.cut_slots.find_next_slot(time, interval);
+                Some(slot.unwrap_or(time.saturating_add(interval)))
             }
         }
     }

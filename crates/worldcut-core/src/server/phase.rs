@@ -29,6 +29,8 @@ pub(super) struct TickPhase {
     /// One bit for each recent tick, the newest lowest: whether it had a long system.
     long_ticks: u32,
     leader_clock: Option<LeaderClock>,
+    /// See [`worldcut_protocol::protocol::control::ServerStatus::aligned_tick_end`].
+    pub aligned_tick_end: Option<Duration>,
 }
 
 /// The time at which a directive arrives, less its `send_time`. The minimum has the least delay.
@@ -58,6 +60,15 @@ impl TickPhase {
 
     pub(super) fn record_system(&mut self, cost: Duration) {
         self.long_ticks |= u32::from(cost > LONG_SYSTEM_TIME);
+    }
+
+    /// Updates the moving average of the times at which aligned ticks end.
+    pub(super) fn record_tick_end(&mut self, now: Time, may_align: bool) {
+        let lead_us = self.measure_lead_us(now).filter(|_| may_align);
+        self.aligned_tick_end = lead_us.map(|lead_us| {
+            let end = Duration::from_micros((PERIOD_US - lead_us) as u64);
+            (self.aligned_tick_end.unwrap_or(end) * 7 + end) / 8
+        });
     }
 
     /// Returns when a run's first tick is due. Servers start at one directive, so without a phase

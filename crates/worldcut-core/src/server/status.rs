@@ -201,6 +201,7 @@ impl Server {
                 .unwrap_or_default(),
             needs_repair_cut: self.run.rewrite.needs_repair_cut,
             host_interval: self.reporter.host_interval,
+            aligned_tick_end: self.tick_phase.aligned_tick_end,
             batch_counts: self.run.cuts.counter.list_unanswered(
                 now,
                 term,

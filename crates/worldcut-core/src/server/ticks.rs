@@ -207,6 +207,7 @@ impl Server {
             return ticker.get_tick_slack(step.now);
         }
         ticker.last_end = step.now;
+        self.tick_phase.record_tick_end(step.now, !self.reporter.is_host_crowded);
         if self.are_views_starting() {
             return Some(self.run.ticker.get_gap_slack(step.now));
         }

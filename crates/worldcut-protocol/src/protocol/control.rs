@@ -148,6 +148,9 @@ pub struct ServerStatus {
     pub needs_repair_cut: bool,
     /// See [`crate::router::compute_cut_interval`].
     pub host_interval: Duration,
+    /// If the server's ticks start when the leader's clock is a multiple of the period, how long after
+    /// such a time they usually end.
+    pub aligned_tick_end: Option<Duration>,
     /// The counts for which the leader of `term` has sent no [`BatchTotal`], oldest first.
     pub batch_counts: Vec<BatchCounts>,
     /// Every batch for this server with a color up to this has arrived.
