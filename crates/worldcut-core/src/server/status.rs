@@ -19,7 +19,7 @@ const LOAD_PERIOD: Duration = Duration::from_millis(500);
 /// See [`ServerStatus::has_large_backlog`].
 const LARGE_BACKLOG_BYTES: usize = 8 << 20;
 /// Late parts are a large backlog above `server.max_journal_bytes` divided by this.
-const LATE_BYTES_DIVISOR: usize = 64;
+const LATE_BYTES_DIVISOR: usize = 256;
 
 /// A late heartbeat loses about two thirds of its weight in the mean within this time.
 const DELAY_DECAY_TIME: Duration = Duration::from_secs(1);

@@ -168,6 +168,8 @@ struct PartUpload {
     /// The leader's term and the time of the last status that had `report`.
     last_report: Option<(u64, Time)>,
     start_time: Option<Time>,
+    /// A poll has found it not durable after [`LATE_PART_AGE`].
+    was_late: bool,
 }
 
 /// The parts that are not known to be complete.
@@ -175,12 +177,14 @@ struct PartUpload {
 pub(super) struct Uploader {
     parts: VecDeque<PartUpload>,
     last_write_id: u64,
+    /// A part of the last completion was late, so the next ones are expected to be late too.
+    is_behind: bool,
 }
 
 impl Uploader {
     /// Creates an uploader whose write ids differ from those of a run with another `run_id`.
     pub(super) fn new(run_id: u64) -> Self {
-        Self { parts: VecDeque::new(), last_write_id: run_id.rotate_left(40) }
+        Self { last_write_id: run_id.rotate_left(40), ..Self::default() }
     }
 
     pub(super) fn build_write(
@@ -241,6 +245,7 @@ impl Uploader {
                 placement_group_count: placement.groups.len(),
                 last_report: None,
                 start_time: None,
+                was_late: false,
             });
         }
     }
@@ -264,14 +269,17 @@ impl Uploader {
 
     /// Drops the parts up to `complete`. A store that still lacks one gets it from its peers.
     pub(super) fn forget_parts(&mut self, complete: Epoch) {
+        let completed = self.parts.iter().filter(|part| part.report.epoch <= complete);
+        self.is_behind = completed.map(|part| part.was_late).max().unwrap_or(self.is_behind);
         self.parts.retain(|part| part.report.epoch > complete);
     }
 
-    /// Returns the size of the parts that are not durable if one of them is late, and else 0.
+    /// Returns the size of the parts that are not durable if one of them is late or the last complete
+    /// one was, and else 0. Otherwise each completion would be followed by a second of unlimited cuts.
     pub(super) fn sum_late_bytes(&self, now: Time) -> u64 {
         let parts = self.parts.iter().filter(|part| !part.report.is_durable);
         let start_time = parts.clone().next().and_then(|part| part.start_time);
-        let is_late = start_time.is_some_and(|time| now > time + LATE_PART_AGE);
+        let is_late = self.is_behind || start_time.is_some_and(|time| now > time + LATE_PART_AGE);
         parts.filter(|_| is_late).map(|part| part.report.byte_count).sum()
     }
 
@@ -338,7 +346,8 @@ impl Server {
         // It also waits for the acknowledgement of a large write, which a full queue would drop.
         let mut blocked_replicas = BTreeSet::new();
         for part in &mut self.run.uploader.parts {
-            part.start_time.get_or_insert(now);
+            let start_time = *part.start_time.get_or_insert(now);
+            part.was_late |= !part.report.is_durable && now > start_time + LATE_PART_AGE;
             let mut is_durable = true;
             for (index, GroupUpload { writes, uploads, gap_stores }) in &mut part.groups {
                 let group = &placement.groups[*index as usize];
