@@ -57,13 +57,17 @@ network, shorten it. The other two are removed below.
 |---|---|---|---|
 | Aligned ticks | Indivisible: median; p99 | 76 / 74 / 75; 129 / 128 / 126 | 22 / 21 / 21; 43 / 45 / 47 |
 | | Simulated, indivisible: median round | 150 | 130 |
+| Cuts placed around aligned ticks, on a later build | Indivisible: median; p99. Sliced had 22; 33. | 28.0 / 28.6 / 27.5; 51 / 52 / 51 | 24.5 / 24.1 / 23.7; 46 / 48 / 45 |
 | The round's work before game code | Sliced, at an interval of 10 ms: median; p99 | 20.5 / 18.8 / 18.4; 30.4 / 27.9 / 27.1 | 17.9 / 17.8 / 17.2; 26.8 / 26.8 / 26.0 |
 | | The same: the trace's `seal` | 1.9 / 1.7 / 1.7 | 1.4 / 1.4 / 1.4 |
+| | `local-250` with 300,000 objects: main number; cores | 196 / 194 / 164; 18.4 / 16.9 / 16.8 | 165 / 159 / 157; 17.2 / 16.7 / 16.7 |
 | | Simulated: median round, sliced; indivisible and aligned | 142; 130 | 143; 124 |
 | Cuts on demand | 3 servers, 1,000 payments/s: median; p99 | 12.9 / 12.0 / 11.9; 21 / 20 / 20 | 5.7 / 5.4 / 5.5; 8.6 / 8.7 / 8.4 |
 | | The same: cores | 0.79 / 0.66 / 0.60 | 1.61 / 1.41 / 1.47 |
+| | The same for 50 s, one run: all nodes' MB; resume after a crash | 725; 66 | 995; 107 |
 | No shards on the leader's machine | Simulated: median round without game logic; sliced; indivisible | 117; 143; 124 | 112; 129; 129 |
-| No timed purges, two runs | Whole `customer-slice`: faults a second on ten tick threads; GB | 25 / 40; 23.7 | 0 / 0; 23.9 |
+| No purges at all, two runs | Whole `customer-slice`: faults a second on ten tick threads; GB | 25 / 40; 23.7 | 0 / 0; 23.9 |
+| Rare purges, as built, two runs | The small slice with 2 ms of game logic, from 25 to 50 s: those faults | 8 / 4 | 5 / 2 |
 | A windowed minimum in the pacer | A constant 30 ms more, in its unit test: interval | 90 ms for good | 90 ms for 11 s |
 
 ### Aligned ticks
@@ -75,6 +79,15 @@ synchronized clock. It moves by 2 ms a tick at most.
 Only servers with a long system align, and only with two cores for each: on a crowded host, aligned ticks would queue for the cores.
 Aligning sliced ticks too gave 17.8 / 16.8 / 16.3 ms for 17.9 / 17.8 / 17.2, and p99s of 28.6 / 26.3 / 25.6 for 26.8 / 26.8 / 26.0. That is too little to
 risk bursts of packets on hosts whose network is the limit.
+
+### Cuts around aligned ticks
+
+The slowest actions were of two kinds: those that waited for the tick and then just missed a cut, and those whose cut came too late to be sealed before the
+next tick. The leader now places three cuts in each period, from the servers' reported tick ends and its own shortest seal. Where a seal outlasts the idle
+time, as on many hosts, the cuts stay evenly spaced.
+
+**The target of 1.3 times the sliced latency holds for the median, at 1.09, and is missed for the p99, at 1.4.** An action that arrives as a tick starts
+waits 23 ms, then 7 for its hops and about 8 for its round, so 1.15 is the floor.
 
 ### Cuts on demand
 
@@ -95,7 +108,8 @@ and the next trial waits twice as long.
 
 mimalloc returned free pages every 4 s, and the next journal or buffer faulted a huge page in again. Turning that off for good would keep the memory of
 every shard that has left, on which the leader's placement relies. A thread now purges 2 s after growth or a large free, and doubles that delay each time.
-Reused encoder buffers were not needed: without purges, the allocator reuses them.
+Reused encoder buffers were not needed: without purges, the allocator reuses them. The runs of the schedule as built were too short for its long delays, and
+showed no change of latency on one quiet machine. That purges lengthen the seal on many hosts remains an inference.
 
 ### The leader's machine
 

@@ -24,3 +24,8 @@ The leader then keeps one snapshot open, so a row that changes again meanwhile i
 `known_issue_the_lag_of_snapshots_does_not_grow_with_the_world`, which is expected to fail.
 
 **Cost.** While parts are that late, a requested snapshot or the last cut of a handoff waits for the open ones.
+
+**A second snapshot stayed open.** The test later failed at 10.4 s after an unrelated change of timing, and did so for one of eight seeds. A trace of the
+stores' writes showed why: each server's part was half of that threshold, so the backlog began only with two parts, and one was always queued. The
+compactions of two replicas in a row did the rest. The threshold is now a 256th, and the lag is 6.3 to 8.5 s over 24 seeds. My first guess was that each
+completion ended the backlog for a second. It did, and a server now stays behind until a part is on time, but that alone changed only the larger world, from 16.5 to 15.5 s.
