@@ -26,6 +26,8 @@ pub(crate) struct Catalog {
     /// For pinned snapshots of other branches, the shards of which a scenario has taken away every
     /// disk. A recovery keeps their pins, since those disks could return.
     pub(super) destroyed_pins: BTreeMap<Epoch, BTreeSet<ShardId>>,
+    /// The pins that a forgotten placement had released. Stores may have begun to remove their layers.
+    released_pins: BTreeSet<Epoch>,
     /// The snapshot of another cluster from which this one starts, or 0.
     origin: Epoch,
     recovery_count: u64,
@@ -47,7 +49,10 @@ impl Catalog {
     /// every manager's disk. If no store had saved them either, their versions are used again.
     pub fn forget_placements_after(&mut self, version: u64) {
         let first_version = self.generations.values().next_back().map_or(0, |it| it.version);
-        self.placements.split_off(&(version.max(first_version) + 1));
+        let forgotten = self.placements.split_off(&(version.max(first_version) + 1));
+        let pins = self.get_placement().map(|it| it.pinned.clone()).unwrap_or_default();
+        let is_released = |pin: &Epoch| forgotten.values().any(|it| !it.pinned.contains(pin));
+        self.released_pins.extend(pins.into_iter().filter(is_released));
     }
 
     pub fn get_recovery_count(&self) -> u64 {
@@ -128,6 +133,7 @@ impl Catalog {
     /// Returns the snapshots that stores must keep.
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|it| self.list_pins(it));
+        let pinned = pinned.filter(|pin| !self.released_pins.contains(pin));
         let newest = self.snapshots.keys().next_back().max(self.recovered_cuts.last()).copied();
         let head = newest.map(|newest| match self.find_given_up_epochs() {
             Some(given_up) if given_up.contains(&newest) => given_up.start - 1,

@@ -355,6 +355,19 @@ fn a_lost_file_damages_its_store_only_until_the_repair() {
     assert!(!is_damaged(&simulation));
 }
 
+#[test]
+fn a_pin_that_a_forgotten_placement_had_released_is_not_kept_again() {
+    let mut catalog = run_payment().checker.catalog;
+    let current = Placement::clone(catalog.get_placement().unwrap());
+    let (pin, version) = (*current.pinned.first().unwrap(), current.version);
+    catalog.forget_placements_after(version);
+    assert!(pin < catalog.get_newest_epoch() && catalog.list_kept_epochs().contains(&pin));
+    let next = Placement { version: version + 1, pinned: BTreeSet::new(), ..current };
+    catalog.add_placement(&Arc::new(next)).unwrap();
+    catalog.forget_placements_after(version);
+    assert!(!catalog.list_kept_epochs().contains(&pin));
+}
+
 /// Returns whether `inject_fault` explains a series of rollbacks for a rewrite. `open_counts` has the
 /// number of open snapshots at each.
 fn explains_rewrites(inject_fault: fn(&mut Simulation), open_counts: &[u64]) -> bool {
