@@ -361,3 +361,56 @@ Re-replication of 2 GB to each of three stores took 35 s, at the default rate li
   Directories are validated.
 - **A test that could not fail.** Removing the stale-catalog check left its test green, because
   another rule also protected that scenario. The test now fails without the check.
+
+## The thresholds of compaction
+
+Closed logs are emptied and removed. So are files that are less than half live, once their garbage
+exceeds a sixteenth of the archive. For each shard with data in them, compaction does one of these:
+
+| Condition | Work |
+|---|---|
+| The merged deltas have reached `store.fold_percent` of the base, the pass has budget left, and space is not low or no retained snapshot needs the old base | Writes a new base for the newest snapshot |
+| They have reached twice that | Writes a new base, for a retained snapshot too |
+| The base is [outdated](../../docs/archive-format.md#pages), and space is not low | Writes a new base for the newest snapshot, for about 256 MiB of shards in each pass |
+| A merged delta is followed by 16 times its size | Merges from that delta on |
+| Before a retained snapshot, it is followed by twice its size, and they are at least 4 merged deltas (32 if none of that span is still in a log) | Merges from that delta on |
+| Otherwise | Merges the deltas that are in logs |
+
+The budget of a pass is the size of the deltas that the previous pass merged, divided by `store.fold_percent`. Shards that
+reach the threshold together thus get their bases over several passes. A restore reads at most about twice the base on
+average and three times for one shard, plus one log's worth of deltas, however long the world has run. Retained snapshots share layers up to the next new base. Compaction never removes
+a retained snapshot or one that is being read, and leaves the last `store.merge_delay_ms` unmerged.
+
+Compaction works in steps of about 8 MiB of input, within the [bulk budget](../../docs/archive-format.md#the-bulk-budget). It pauses for 2 s when a server
+starts to load from the store, and after a rollback for 2 s plus a random part of `store.merge_delay_ms`, unless a second
+closed log is waiting. For 2 s after a log sync of 100 ms or more, the log is dropped from the page cache after each sync.
+
+Garbage collection keeps the paths to the retained, newest complete and open snapshots. It and
+compaction stop while the catalog is older than the store's watermark. A store that trails the others works up to
+its own newest snapshot, and a shard with no snapshot of the current generation keeps every layer that it has. Anything more needs [a proof](../../docs/archive-format.md#deletion-proofs).
+
+A store that is [low on space](../../docs/manager.md#retention) empties the files with the most garbage first, and then merges each shard's layers
+between retained snapshots. Only a whole file frees space, so a file is closed at a 72nd of the disk's space, or at 256 MiB, if
+`store.segment_bytes` is more. A new base leaves one and a half times compaction's reserve free, unless the old one's file can then be emptied.
+Each compaction waits for the removal of the files that the last one has emptied, and writes no base across a retained snapshot.
+In a file that is too large to empty, as one from a larger disk is, the store frees the garbage by punching holes, unless the file is damaged.
+
+A world that becomes idle compacts its last log once, within `store.segment_age_ms` plus `store.merge_delay_ms`, and then
+its stores write only their `recovery` checkpoint, once a minute. The managers log its tick once a second.
+
+## The timeouts of a fetch
+
+A request names its own hot tags, so a layer with other tags costs time but gives the same answer. For a query of rows, the store
+first merges the shard's deltas in the log, in memory. It keeps that result for 20 s for a server's further queries.
+A miss precedes all other reads. A page that fails its checksum ends the transfer as a bad block does.
+
+| Event | The client's response |
+|---|---|
+| A store refuses the connection, has no path, or sends a bad block | Asks the next store at once |
+| A store does not answer the first request | Also asks the next store after 100 ms |
+| The first chunk of a rollback's load or of a miss is late | Also asks a further store every 0.3 s, and continues with the first that sends a chunk |
+| A store falls silent during a transfer | After 0.8 s, starts again with the first other store that answers |
+| A store's read takes a failure timeout, or a failed read may hide the path | The same, because the store stops answering. It still counts as a possible source. |
+| A chunk is lost | Requests it again within 100 ms |
+
+A store keeps a transfer's files until it ends, or has had no request for 30 s.

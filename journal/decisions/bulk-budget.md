@@ -54,3 +54,23 @@ each 10 s. A full snapshot started at 20 s. The runs alternated, and the disk fi
 
 The first two windows differ too much for this to show a gain or a loss. The last run took 166 s instead of about 60, which fits a full snapshot that
 stayed at its floor.
+
+## The rates and weights in use
+
+Each machine has one rate for its bulk work, which its store adjusts four times a second. The rate starts at 4 MiB/s and at
+most doubles each second. It falls when a mean delay exceeds its usual value by 2 ms for the tick thread's wait for a core in
+each tick, 5 ms for the start of a tick or a transport queue, 20 ms for a log sync, or 25 ms for a snapshot.
+The kinds of work that are under way share it by weight.
+
+| Work | Weight | At least | At most | Not paced |
+|---|---|---|---|---|
+| Repair, at the source and at the target | 8 | 4 MiB/s | `store.repair_bytes_per_s` | If it restores a quorum. Others only while no snapshot completes, and neither a load nor a quorum waits for the store. |
+| Reading the [cold rows](../../docs/loading.md) of a shard that runs | 8 | 32 MiB/s | | For a miss, for the rewrite of a lost shard, or in an idle world |
+| Reading a shard that is about to move | 4 | 8 MiB/s | | Off a slow or silent machine, when a cut waits for it, or in an idle world |
+| Backups, `export`, `verify`, `diff` | 2 | 8 MiB/s, where 32 bytes that they read count as one | | In an idle world |
+| `snapshot create --full`, at the server and at each store | 2 | Enough to end in 4 minutes, and 0.5 MiB/s for each server | `snapshot.rewrite_mib_per_s` | When snapshots wait for a base |
+| Compaction | 2 | 4 MiB/s, doubled for each `store.segment_age_ms` in which several logs wait | | On a disk that is over 80% full, or with logs that exceed the other files by 8 times `store.segment_bytes` |
+| Scrubbing | 1 | 1 MiB/s | `store.scrub_bytes_per_s` | |
+
+A setting overrides a higher minimum. While compaction is behind, the archive can be twice its usual size, and a restore
+reads more deltas. Machines that share a host each have a budget, and react to the same delays.

@@ -48,3 +48,38 @@ The simulator passed 600 seeds of only storage faults, and 400 with a storage ou
 - A file without `FILE.synced` that reads as zeros looks like a torn first write. It stays and is verified again, but gives no `read_error`.
 - While any group lacks a quorum for a retained snapshot, no store deletes a damaged file.
 - Repair does not join the blocks of one layer.
+
+## The handling of a damaged file
+
+A read that fails twice, or twice returns invalid bytes, marks its file as *damaged*. The startup scan, fetches, compaction and scrubbing
+can all find that. So can a probe, which reads the first directory of one file four times in each failure timeout.
+
+| While a file is damaged | Detail |
+|---|---|
+| A job verifies it | At once, and then at least every 2 s. Blocks that have become readable are used again, and a file that is intact loses its mark. |
+| Only verified blocks count | Until the first verification, none counts toward an acknowledgement or the store's status. Those behind a damaged frame never do, since a restart would lose them. All but the bad blocks are still served. |
+| Its data is replaced | Repair fetches the layers that have a bad block. Compaction moves the other blocks, if they fit outside its reserve or the file is small. |
+| Every write is read back | So is each repaired block, always. A store that cannot read back acknowledges nothing, and reports `disk_error` after a failure timeout. |
+| The store may report `read_error` | It does while the damage may hide its newest snapshot, and then proves nothing to `manager recover`. |
+| The file stays | Only a proof deletes it. |
+
+## The proof that each deletion needs
+
+| Deletion | Needs a proof for | Further condition |
+|---|---|---|
+| The shards of a group that the store has left | That group | |
+| Layers of earlier generations, in a shard that has no snapshot of the current one | That group | The store is low on space. |
+| A torn frame, or a damaged file without live blocks | Every group, and every snapshot that was open at the request | The store is retiring from no group. It has repaired its shards, or is low on space. |
+
+## The response to each disk fault
+
+| Fault | The store's response |
+|---|---|
+| A failed append or `fsync` | Acknowledges nothing in that frame, abandons the file, reports `disk_error`, and tries a new file. Reads and garbage collection continue. The error ends when an equally large frame succeeds, or any frame after 4 s without a failure. On a nearly full disk it lasts until half of compaction's reserve is free again beyond the reserve, or for 60 s. |
+| A hung or very slow disk | Reports `disk_error` once a log frame has taken a failure timeout, until one takes less. Reads, bulk writes and `pins` have four timeouts, and a compaction that writes nothing has 30. |
+| A read fails or returns wrong bytes, or a file is missing while its `FILE.synced` remains | Treats the file as [damaged](../../docs/archive-format.md#damage). After an I/O error it joins no new history in its first 30 s. |
+| A damaged or missing `pins` | Reports `read_error`, and joins only a history that has reached its newest snapshot. |
+| An invalid or unreadable `recovery` | Reads it again at least every 8 s. It acknowledges no write, and proves nothing to `manager recover`, until a read succeeds or a running leader replaces the file: at once after a cold start, otherwise after 30 s. |
+| A read-only file system | Serves its archive, and writes again once it can. |
+| Another directory at its path, as after a late mount | Changes nothing there, and exits within a second, so that its next start reads that directory. A manager does too. |
+| An old or empty disk, missed writes, or a new replica | Fetches from the group's other stores, from the newest snapshot that it has. |
