@@ -66,3 +66,15 @@ So 12.4 cores is missed, and so is 250 ms with views or with twice the players.
 - The first direct writes did not count against an `Output::Flush` of the same poll, so a busy player's results stopped for good. The small clusters were valid,
   and every full run timed out. I first blamed a noisy host. `a_reconnect_delivers_more_results_than_a_socket_may_queue` hung too, but I had started to measure before it ran.
 - Full runs on a host with several cores of steal time were invalid for the old and the new code alike, and say nothing about either.
+
+## When a ring is read
+
+The socket then only shows that the peer has exited, and an `eventfd` wakes the reader:
+
+| The reader | Reads | Is woken by |
+|---|---|---|
+| A busy router | In each step: an eighth of its longer period, and at least 0.5 ms | Nothing |
+| A busy node | Once in each period, at even distances between its ticks | A marker, a message from the leader, or a full ring |
+| An idle router or node, or a node whose period is at most 1 ms | | Any frame |
+
+A ring with invalid positions or lengths closes its connection, which is dialed again.

@@ -117,3 +117,41 @@ the seal 20, the write 10 and the commit 8.
 The slowest 1% are set by the slowest hosts. A system-wide profile at 1 kHz shows why: on the hosts that the trace names, all four virtual
 processors stop together for 8 to 14 ms, at multiples of 100 ms. That is the signature of a CPU quota around the virtual machine, which
 also pays for its network. Each step that waits for all hosts then meets such a stall. Only less CPU time helps, and at peak load 70% of a host's packets are its clients'.
+
+## The grid and its write periods
+
+Routers form a nearly square grid in rack order, with links along rows and columns. Up to 12 form one row. A message goes along the
+sender's row and then down the receiver's column, so it crosses the network at most twice, and every host forwards an equal share. Routers
+measure their links every 100 ms, and take another route when that is twice as fast. A host without shards forwards only what has no other route.
+Routers also add up the servers' batch counts in
+[markers](../../ARCHITECTURE.md#one-snapshot), and send one copy of a directive, or of the difference between two placements, over each link.
+
+One cost model sets how often a router writes: a write costs 120 µs, and each kind of link may use an eighth of the host's cores.
+
+| Host | To another host: the *linger* | To a local server |
+|---|---|---|
+| One of 64, with 4 cores and 4 servers | 3.4 ms | 1.4 ms |
+| One of 250, with 2 cores and 1 server | 14 ms | 1.4 ms |
+| The only one, with 32 cores and 250 servers | | 9.6 ms |
+
+An idle link, a marker, and a message from the leader do not wait. One for the leader waits a quarter of a long linger. The grid and the periods follow the topology as it grows.
+
+## The reaction to each failure
+
+| Event | Reaction |
+|---|---|
+| A connection closes | It is dialed again at once. A refusal tells the node that the peer's process has exited. |
+| A peer is down | It is dialed every 50 ms while there is something to send. Each failure empties the queue. |
+| A manager restarts | Only managers and tools dial it at once. Its connections to the other nodes return in turns, within 10 s. |
+| A packet is lost | TCP retransmits it after a timeout whose minimum is 30 ms on Linux 6.15 and later, and otherwise 200 ms. |
+| Data is unacknowledged for 1.5 s | The connection is reset and dialed again (Linux only). |
+| A path drops only large packets | After such a reset, new connections to that host use segments of 1,024 bytes in both directions, unless dialing fails too. If the path drops even those, the [probes](../../docs/manager.md#probes) fail as well, and it counts as a partition. |
+| A router exits, or misses three 100 ms heartbeats | Its nodes send through other routers, and its neighbors connect to those nodes directly. The nodes return when it has answered for 500 ms. Totals come from the leader meanwhile, and nothing rolls back. |
+| A node and its router do not hear each other, in either direction | A neighbor of the router delivers its messages. If there is none, the node and its peers connect directly after about a second. |
+| A router that several machines share stalls for 200 ms three times in 30 s | It is bypassed as if it had exited, while all its neighbors answer and have had no such stall. |
+| The only router does so | Nodes connect directly, if the cluster has at most 24 servers. A larger one has a single router only with `transport.relay_count = 1`, and waits for it. |
+| A router's steps end late | It reports that delay to its servers, which [limit their work](../../docs/guarantees.md#overload). |
+| Two routers cannot reach each other | They use the other forwarder, or a third router of their row or column. If one reaches no router at all, its nodes connect directly to the others' after about a second. |
+| No forwarder connects two hosts, as when a link between two racks is broken | Messages take a third link of the grid, through a neighbor that reports a route. |
+| A node and the leader do not hear each other through routers for 500 ms or a quarter of the failure timeout, in either direction | They also send directly, so a router's fault is never blamed on a server. If more than 34 nodes for each core need that, they take turns. |
+| Every router refuses connections, or none answers for 10 s | Nodes connect directly until one answers. Start gateways before servers to avoid this. If that would take over 65,536 sockets on a host, as with more than 256 servers on one, they keep trying the routers instead; snapshots wait for one, and nothing rolls back. |
