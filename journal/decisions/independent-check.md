@@ -555,3 +555,20 @@ A scratch build enabled one deliberate defect in each run, under faults that wer
 | Caught: 19 | The 13 that were caught before, `ReportBrokenChain`, `SkipReportQuorum`, `ReuseConnectionTerms`, `CompareRestoresByNumber`, `SealOnlyByMarkers`, `AcknowledgeByOwnSeal` |
 | Missed in one or two runs: 7 | `SkipTermFence`, `SkipColdStartHistory`, `IgnoreFork`, `RecoverWithoutProof`, `RecoverRecordedSnapshot`, `ConfirmRecoveredSnapshot`, `RunUnrecordedGeneration`. No fault of the checker is written to cause a fork. |
 | Not tested: 6 | The two of mirrors. The scratch build passed no defect to routers, which `KeepLostRouter`, `RequireForwarder`, `SkipDirectCopies` and `SealPartialMarker` need. |
+
+## The faults of the checker
+
+| Faults | |
+|---|---|
+| Processes | Kill and pause of each role, a minority or a majority of the voters with the leader, a machine, random pairs, two stores, and every node; pauses of 0.8 s; SIGABRT; clock steps of up to 400 days |
+| Game code | A panic, an abort and a hang in an action, a request and a saved timer; a saved timer that blocks; a system that hangs; a cold start with a quarantined timer |
+| Damaged disks | A wiped, stale or corrupt store or manager, with a server's loss or a cold start; no current replica or voter; a store that cannot catch up; all stores stale; all managers stale; all disks empty; power loss of every node during slow syncs |
+| Failing disks | Slow, hung and full: one store, the leader's machine, all stores, all managers; a rollback with megabytes of unsaved changes; a store whose reads fail or hang during a rollback, an export and a rebuild; a cold start at which no store can read |
+| Five-minute interval | The loss of the leader's machine, a wiped store and a drain, each of which must heal without a periodic snapshot; `down` with unsaved play |
+| Network, by hook | Each role isolated, or able to receive only; eight kinds of broken link; a link that stays broken; two halves; 5% loss; cuts that miss a server; late payments to a migrating character |
+| Network and disks, by kernel (`hosts`) | Packets dropped to, from or between machines; blocked ports; TCP resets; a machine's power loss; file systems that are really full |
+| Operations | Drain, `server add`, `machine replace`, `migrate`, full snapshot, zone split and merge, a kill during a drain, full snapshot, split or merge, `down` and `up`, `manager recover`; `repair` during a kill |
+| Restores | `snapshot restore`; with one `up --machine` for each machine, `--restore` with a late machine, and `backup restore` after the loss of everything |
+| Overlaps | Three random kills, pauses, partitions or failing disks at once, during `snapshot create`, a drain, `backup push`, a restore with its undoing and redoing, and a random tree of restores that some players miss |
+| Recoveries | `manager recover` twice after a restore, on a lagging machine that returns first, with a store that cannot read, and after the replica groups have changed; a staggered cold start with old disks; another world's directories, also at a cold start |
+| Overload | A client that floods and acknowledges nothing; one that stops reading; full queues between servers; all nodes on one core with 3,000,000 transfers a second, alone and with a kill |

@@ -96,3 +96,66 @@ All of seeds 4,000,000 to 4,399,999 pass at `8c37df9`.
 | Faults | Rollbacks | Handoffs | Snapshots checked | Durable actions | Lost actions |
 |---|---|---|---|---|---|
 | 7,095,905 | 977,693 | 417,050 | 13,692,125 | 38,706,325 | 11,198,929 |
+
+## Each deliberate defect and its check
+
+| Defect | What it does | Caught by | In |
+|---|---|---|---|
+| `SkipColorCheck` | Applies a later epoch's message without cutting. | `CommitAudit` | random seeds |
+| `SkipInFlightLog` | Leaves in-flight messages out of the part. | `CommitAudit` | random seeds |
+| `SkipLateMessages` | Leaves out those that arrive after the cut. | `CommitAudit` | `deliver_a_message_after_the_cut` |
+| `LogInOneSnapshot` | Logs a message that is late for two snapshots in only the first. | `CommitAudit` | `deliver_a_message_after_two_cuts` |
+| `KeepMessageCounts` | Keeps message counts across a rollback. | `CommitAudit` | `abandon_a_message` |
+| `CoalesceUndo` | Does not undo the oldest open epoch. | `DurableResult` | `undo_several_open_epochs` |
+| `SkipMirrorColor` | Reads a later epoch's mirrors without cutting. | `ConsistentCut` | `read_a_mirror_of_the_next_epoch` |
+| `KeepMirrors` | Keeps mirrors across a rollback. | `ConsistentCut` | random seeds |
+| `ParkStaleBounce` | Parks a bounce whatever its migration count. | `Liveness` | `bounce_a_message_while_its_object_returns` |
+| `AcceptStaleHello` | Lets an older connection replace a newer one. | `ClientProtocol` | `deliver_a_hello_late` |
+| `SkipActionColor` | Sends actions without the gateway's epoch. | `ClientCausality` | `act_after_seeing_the_next_epoch` |
+| `EarlyDurable` | Reports `durable` one snapshot early. | `DurableResult` | random seeds |
+| `SkipFsync` | Acknowledges a write before `fsync`. | `Replication` | random seeds |
+| `CountBrokenChain` | Counts a replica whose chain has a gap. | `Replication` | `write_to_a_replica_with_a_gap` |
+| `ReportBrokenChain`, `SkipReportQuorum` | Completes a snapshot from store reports with a gap, or without a quorum. | `Replication` | `write_to_a_replica_with_a_gap` |
+| `SkipColdStartHistory` | Begins no history at a cold start. | `Catalog` | `stale-cold-start` |
+| `IgnoreFork` | Goes on although a store has proved a fork. | `Catalog` | `stale-cold-start` |
+| `RecoverWithoutProof` | Recovers without all holders but one. | `Catalog` | `recover_from_a_lagging_store` |
+| `RecoverRecordedSnapshot` | Recovers only what a store has recorded as complete. | `Catalog` | `lost-quorum` |
+| `ConfirmRecoveredSnapshot` | Runs on a recovered epoch before it has a quorum. | `Replication` | `lost-quorum` |
+| `RunUnrecordedGeneration` | Runs before stores have saved the generation. | `LostAction` | `lose_the_catalog_after_an_unrecorded_rollback` |
+| `ReuseConnectionTerms` | Numbers connections by the Raft term. | `ClientProtocol` | `lost-cluster` |
+| `CompareRestoresByNumber` | Ignores which history a client last saw. | `DurableResult` | `restore-tree` |
+| `KeepLostRouter` | Keeps sending to a silent router. | `Liveness` | `lose_a_router` |
+| `RequireForwarder` | Has no route without a forwarder. | `Liveness` | `lose_both_forwarders` |
+| `SkipDirectCopies` | Sends control messages only through routers. | `Liveness` | `pause_every_router` |
+| `SealPartialMarker` | Seals before markers cover every owner. | `CommitAudit` | `delay_one_hosts_marker` |
+| `SealOnlyByMarkers` | Does not replace a lost marker. | `Liveness` | `lose_a_marker` |
+| `AcknowledgeByOwnSeal` | Takes its own seal as an acknowledgement. | `CommitAudit` | `lose_a_batch_of_a_sealed_sender` |
+| `SkipTermFence` | Lets a restarted manager join without the leader's reply or a higher term. | `Liveness`: a committed rollback is lost, and the cluster blocks | `forget_an_acknowledgement_of_a_paused_leader` |
+| `SkipRestartRule` | Lets a restarted manager vote at once. | `Liveness`: the stores show that the catalog is stale, and the cluster blocks | `restart_a_manager_with_an_old_disk` |
+
+## Failures of other systems
+
+Public bug reports of games and snapshot systems fall into the kinds below. Tests without a path are in
+`tests/simulation/reports.rs`.
+
+| Kind of failure | Test |
+|---|---|
+| One side of a transfer is saved; stackable goods escape the audit | `both_sides_of_a_transfer_roll_back_together`, with two currencies |
+| Two stores are restored to different times | `a_cold_restart_keeps_every_durable_action` |
+| An older save or a late reply overwrites a newer one | `late_writes_and_reports_change_nothing` |
+| A server switch loads a stale inventory | `a_migration_from_a_slow_server_carries_the_newest_state` |
+| Messages reach an object's old copy, loop, or strand an escrow | `payments_and_escrow_follow_objects_that_never_stop_migrating` |
+| Routing points at a stopping server | `draining_a_server_under_load_loses_no_action` |
+| In-flight state goes to the wrong owner after rescaling | `in_flight_messages_are_restored_onto_fewer_or_more_servers` |
+| Data after the barrier is in the snapshot, or data in flight is not | `cuts.rs`, `rules.rs` and the defects above |
+| A full save blocks the tick, overlaps another, or is loaded half written | `a_full_snapshot_on_slow_disks_stops_no_tick`, `overlapping_full_snapshots_are_both_whole`, `a_full_snapshot_that_a_crash_interrupts_is_never_loaded` |
+| A scan misses rows that move | `a_scan_yields_each_row_once_as_of_its_start` in `worldcut-core` |
+| A commit looks failed, and cleanup deletes its data | `a_commit_with_an_unknown_outcome_loses_no_data` |
+| A corrupt, leftover or unreadable copy is loaded or skipped | `recovery_skips_a_corrupt_or_stale_replica`, and `outages.rs` |
+| A write is confirmed without its second copy | The `Replication` check |
+| A full disk gives a silent partial save | `full_disks_delay_snapshots_and_show_in_the_status` |
+| An empty archive starts a new world | `with_every_archive_disk_empty_the_cluster_blocks_and_creates_no_world` in `outages.rs` |
+| An oversized object is never saved | `src/tests/misuse.rs` in `worldcut-core` |
+| The save at shutdown fails | `down_saves_an_action_that_no_periodic_snapshot_has` in `lumen-reach` |
+| A client diverges after a reconnect | The `ClientProtocol` check, and the SDKs' conformance suite |
+| A patch destroys items | `patch.rs` in `worldcut`, and `an_exploit_is_found_and_undone` in `lumen-reach` |
