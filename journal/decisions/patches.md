@@ -63,3 +63,16 @@ An empty server with the wrong binary has the fewest shards, so a rollback prefe
 | Skip the servers that have reported a load error | Rejected. A server finds out only when it loads a shard with the type at fault. |
 | Ban each server that fails | Rejected. If all have the same binary, one unreadable shard would pass through all of them, and the rest would gather on ever fewer. |
 | Ban it if at least half of the members have another build | Chosen. A status has the build's hash until its generation runs. It costs a second generation. |
+
+## Which types a world runs on
+
+| Situation | The world runs on the servers with |
+|---|---|
+| A server that owns shards is running | That server's types |
+| A cold start | The types that the catalog has recorded, unless over half of all servers have others, or the managers have restarted and no server has them. Standbys do not count. |
+| `manager recover` | The types of most servers that are up |
+| A new world | One set of types. The cluster is `blocked` until every server has it. |
+
+A server that fails the check on shards that a rollback or a cold start has assigned to it is banned, and the others load them in a
+further generation. That requires at least half of the servers to have another binary; otherwise the cluster blocks, since the rest
+may lack the memory for the world.
