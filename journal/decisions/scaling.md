@@ -111,3 +111,33 @@ processes. That commit cut every 200 ms there, and every 70 ms at 250 servers.
 | A relay and the leader of 250 servers | 0.25 each; 2.2 | 0.3 GB | 30 MB/s in 10,300 packets/s | 4 cores |
 
 With 250 small servers on 32 hosts, each with 8 servers, a relay and 1,250 players, a host used 2.6 of its 4 cores, and the leader's 2.9.
+
+## Large clusters in the simulator
+
+Each machine has one server and one core, except that those of the managers have four cores.
+
+```sh
+target/release/worldcut-sim scale --servers 1000 --servers-per-machine 1 --cores 1 --manager-cores 4 \
+    --messages-per-s 400 --cpu-factor 0.6 --event drain --duration-ms 2500
+```
+
+| `--event` | Median round, ms | Longest wait for `durable`, ms | Leader's cores | Leader's longest step, ms | Median machine's cores |
+|---|---|---|---|---|---|
+| None | 149 | 218 | 0.40 | 8 | 0.28 |
+| `drain` | 150 | 325 | 0.39 | 14 | 0.28 |
+| `kill-leader` | 149 | 361 | | 11 | 0.27 |
+| `lose-leader`, with its machine | 148 | 2,362 | | 15 | 0.23 |
+| `partition-rack`: ten machines, which return | 156 | 2,310 | 0.52 | 39 | 0.25 |
+
+## Costs of one node that grow with the cluster
+
+These costs of one node grow with the cluster:
+
+| Cost | When |
+|---|---|
+| A whole placement | When a node starts, when the topology changes, and once for each leader. Other changes travel as differences. Each change still goes whole into the Raft log, and most into each store's copy. |
+| A placement in memory, and 68 bytes for each peer of a server | Always. Scans visit only peers with unacknowledged batches. |
+| A marker's count and bit for each server | In each router, for each snapshot. |
+| An idle connection from each manager to each node | Always. |
+| A status of every node | For each `status`. The leader answers 16 a second at 3,000 nodes, so start a large cluster with [`up --no-wait`](../../docs/cli.md#up). |
+| The leader's list of every silent pair of servers | Only when it bans a server for a broken link. |
