@@ -46,7 +46,15 @@ in each run, it was 181 / 151 ms against 280 / 183 without affinity, and no acti
 
 I first let a gateway take moves up to 4,096 connections. With players migrating to one server of `hotspot`,
 its gateway's one thread then made the main number worse than without affinity: 65 ms against 40, and still rising.
-A ticket now carries the mean connection count, and a gateway declines moves above 1.5 times that. That limit was not measured.
+A ticket now carries the mean connection count, and a gateway declines moves above a multiple of that. My first guess, 1.5, was too high.
+In `battle-inputs` on a quiet 32-core machine, one run each:
+
+| Affinity | Connections of the fullest gateway | Main number | p99 from an input to its view | Servers' cores |
+|---|---|---|---|---|
+| Up to 1.5 times the mean | 2,250 | 86 ms | 162 ms | 6.1 |
+| Off | 1,550 | 56 ms | 128 ms | 7.1 |
+
+The limit is now 1.2, which lies between those runs and was not measured itself.
 
 ## Packet loss
 

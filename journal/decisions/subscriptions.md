@@ -76,7 +76,11 @@ Latencies run from an action's scheduled time, so they include the action itself
 | Also each player's balances and items | 48 / 88 / 141 | 0 | 2.01, 1.72 |
 | Also 10,000 subscribers of 100 quotes a second, with a p99 of 139 ms | 63 / 107 / 195 | 0 | 2.26, 4.37 |
 
-A line's latency is mostly its 5,000 socket writes on each gateway's one thread, at 10 µs each.
+Each gateway's one thread writes a line to 5,000 sockets, which at [10 µs each](gateway-cost.md) takes 50 ms.
+
+With 240,000 inputs a second, the main number was 86 ms, and the p99 from an input to its view 162 ms; the goal was 150. Without [affinity](affinity.md) it was 128 ms.
+Up to 100 ms of that is the wait for the next view. The crowd's zone takes about 50 s to split into enough cells. A run with a warm-up of 30 s instead of 40, an earlier build and a busier host had a p99 of
+1 s for both, and with 20 views a second it was invalid.
 
 ## The C library
 

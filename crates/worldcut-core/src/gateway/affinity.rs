@@ -88,7 +88,7 @@ impl Affinity {
         hello: &Hello,
         connection_count: u32,
     ) -> Result<(), GatewayError> {
-        let fair_count = MIN_MOVE_LIMIT.max(self.mean_connection_count / 2 * 3);
+        let fair_count = MIN_MOVE_LIMIT.max(self.mean_connection_count / 5 * 6);
         let max_count = fair_count.min(self.settings.max_connections / 2);
         if hello.location.is_some() && connection_count > max_count {
             let message = format!(

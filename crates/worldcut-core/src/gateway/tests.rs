@@ -165,7 +165,7 @@ impl Fixture {
             connection,
             generation: 1,
             epoch,
-            mean_connection_count: 400,
+            mean_connection_count: 500,
             other_player_count: 0,
             ban_version: 0,
         };
