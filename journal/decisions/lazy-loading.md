@@ -48,6 +48,9 @@ reports, so its figures are from the logs. Its resume after a crash had been 453
 The two builds also differ by other work, paged layers above all. Of the crash's 120 ms, 40 are the load, and about 20
 follow the clients' `sync`. The rest was not divided further.
 
+Four times the payload does not lengthen the resume. With three servers of 30,000 objects, in a development build on a busy host, it took
+153 / 144 / 209 ms with 17 KB for each object, and 106 / 89 / 204 ms with 68 KB.
+
 With characters of 200 components and 100 items, the gain is smaller, since items are hot. This is `component-slice` reduced to three servers of
 50,000 objects, in a development build, with the fixes below, on a busy host:
 
