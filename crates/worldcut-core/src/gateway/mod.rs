@@ -28,7 +28,7 @@ mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod tickets;
-mod view_relay;
+pub(crate) mod view_relay;
 mod window;
 
 use std::collections::BTreeSet;

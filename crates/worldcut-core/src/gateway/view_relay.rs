@@ -4,7 +4,7 @@ use bytes::Bytes;
 use worldcut_client::protocol::GatewayFrame;
 use worldcut_client::view::{View, is_keyframe};
 
-pub(super) struct ViewRelay {
+pub(crate) struct ViewRelay {
     /// The `sequence` of the difference that applies to the last forwarded frame.
     expected_sequence: Option<u32>,
     /// The view of a client that reads only JSON. Other clients apply the frames themselves.
@@ -12,17 +12,17 @@ pub(super) struct ViewRelay {
 }
 
 impl ViewRelay {
-    pub(super) fn new(is_binary: bool) -> Self {
+    pub(crate) fn new(is_binary: bool) -> Self {
         Self { expected_sequence: None, json_view: (!is_binary).then(Box::default) }
     }
 
     /// Forwards nothing more until a keyframe arrives.
-    pub(super) fn require_keyframe(&mut self) {
+    pub(crate) fn require_keyframe(&mut self) {
         self.expected_sequence = None;
     }
 
     /// Returns the frame for the client, or `None` if the server must send a keyframe.
-    pub(super) fn relay_frame(&mut self, sequence: u32, frame: Bytes) -> Option<GatewayFrame> {
+    pub(crate) fn relay_frame(&mut self, sequence: u32, frame: Bytes) -> Option<GatewayFrame> {
         if !is_keyframe(&frame) && self.expected_sequence != Some(sequence) {
             return None;
         }

@@ -10,6 +10,7 @@ use worldcut_protocol::protocol::session::{
 
 use super::{Principal, TestWorld};
 use crate::api::{Error, Result};
+use crate::gateway::view_relay::ViewRelay;
 
 /// Identifies an action that a test has submitted.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +39,7 @@ pub(super) struct Client {
     actions: Vec<Option<Action>>,
     next_seq: u64,
     updates: Vec<Json>,
+    view_relay: ViewRelay,
     view: View,
 }
 
@@ -57,6 +59,7 @@ impl TestWorld {
             actions: Vec::new(),
             next_seq: 1,
             updates: Vec::new(),
+            view_relay: ViewRelay::new(true),
             view: View::default(),
         };
         self.clients.entry(actor).or_insert(client).principal = principal;
@@ -139,9 +142,17 @@ impl TestWorld {
     pub(super) fn route_events(&mut self) {
         for (gateway, event) in std::mem::take(&mut self.executor.events) {
             self.executor.unanswered_checks.record_answer(gateway, self.executor.tick);
-            if let Some(client) = self.clients.get_mut(&ObjectId(event.connection.counter)) {
-                client.handle_event(event.kind);
+            let Some(client) = self.clients.get_mut(&ObjectId(event.connection.counter)) else {
+                continue;
+            };
+            // Another zone has sent a keyframe since this stream's last frame. A gateway does the same.
+            if let EventKind::View { actor, sequence, frame } = &event.kind
+                && client.view_relay.relay_frame(*sequence, frame.clone()).is_none()
+            {
+                self.shards[event.shard.to_index()].views.reset_stream(*actor);
+                continue;
             }
+            client.handle_event(event.kind);
         }
     }
 

@@ -259,3 +259,21 @@ fn no_two_components_share_a_name_in_a_view() {
     });
     assert_eq!(take_last_view(&mut world, player)[0]["components"], expected);
 }
+
+#[test]
+fn a_view_follows_a_player_that_returns_to_a_zone_between_two_of_its_rounds() {
+    // Neighboring zones refresh their views in alternate ticks.
+    for first_tick in [10, 11] {
+        let mut world = TestWorld::new(|game| game.enable_views(RADIUS));
+        let player = create_player(&mut world, "player", Position { x: 50.0, y: 50.0 });
+        world.run_ticks(first_tick);
+        for x in [150.0, 50.0] {
+            let position = Position { x, y: 50.0 };
+            world.run_handler(player, |context| context.set_position(position)).unwrap();
+            world.deliver_all_messages();
+            world.run_ticks(1);
+        }
+        world.run_ticks(10);
+        assert_eq!(take_last_view(&mut world, player)[0]["x"], 50.0, "first_tick {first_tick}");
+    }
+}
