@@ -53,6 +53,7 @@ fn an_invalid_replacement_fails_with_its_cause_and_changes_nothing() {
     for (name, value, expected) in [
         ("loot", json!({"rate": 2}), r#"it has ["drops"]"#),
         ("drops", json!({"rate": "high"}), "rate: invalid type"),
+        ("drops", json!({"rate": 2, "pading": "a"}), "unknown field pading"),
         ("drops", json!({"rate": 2, "padding": "a".repeat(MAX_RESOURCE_BYTES)}), "above 262144"),
     ] {
         let error = world.replace_resource(name, Some(value)).unwrap_err();

@@ -77,6 +77,17 @@ fn replace_resource(cx: &mut Context, action: ReplaceResource) -> Outcome<Replac
     cx.call_coordinator(Replace { tag, value })
 }
 
+/// Refuses unknown fields, since a misspelled optional one would take its default in the whole world.
+fn parse_resource<R: Stored>(json: Json) -> Result<R, String> {
+    let mut unknown_path = None;
+    let mut record_path =
+        |path: serde_ignored::Path| _ = unknown_path.get_or_insert_with(|| path.to_string());
+    let deserializer = serde_ignored::Deserializer::new(json, &mut record_path);
+    let value =
+        serde_path_to_error::deserialize(deserializer).map_err(|error| error.to_string())?;
+    unknown_path.map_or(Ok(value), |path| Err(format!("unknown field {path}")))
+}
+
 impl Game {
     /// Registers a resource, which has the value `default` until an operator replaces it with
     /// `resource set NAME`. To refuse invalid values, check them in `R`'s `Deserialize`.
@@ -90,11 +101,9 @@ impl Game {
             default: Arc::new(default),
             cache: Mutex::default(),
             encode_json: |game, json| {
-                let value: R = serde_path_to_error::deserialize(json).map_err(|error| {
-                    Error::new(
-                        Error::INVALID_ACTION,
-                        format!("invalid {}: {error}", type_name::<R>()),
-                    )
+                let value = parse_resource::<R>(json).map_err(|cause| {
+                    let message = format!("invalid {}: {cause}", type_name::<R>());
+                    Error::new(Error::INVALID_ACTION, message)
                 })?;
                 let mut bytes = Vec::new();
                 game.encode_value(&value, &mut bytes);
