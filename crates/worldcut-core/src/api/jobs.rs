@@ -93,7 +93,9 @@ impl Context<'_> {
         let (mut input_buffer, mut continuation_buffer) = (Vec::new(), Vec::new());
         let message = game.encode_value(&input, &mut input_buffer);
         check_size("a job's input", message.bytes.0.len(), MAX_MESSAGE_BYTES)?;
-        let (job_count, job_bytes) = (shard.table.indexes.job_count, shard.table.indexes.job_bytes);
+        let (indexes, staging) = (&shard.table.indexes, &self.executor.staging);
+        let job_count = indexes.job_count + staging.job_count;
+        let job_bytes = indexes.job_bytes + staging.job_bytes;
         if job_count >= MAX_PENDING_JOBS || job_bytes >= MAX_PENDING_JOB_BYTES {
             let message =
                 format!("zone {} has {job_count} unfinished jobs of {job_bytes} bytes", shard.id);
@@ -110,7 +112,10 @@ impl Context<'_> {
             };
             let key = RowKey::new(tag::JOB, context.generate_internal_id());
             let row = Value::encode(&envelope, &mut context.executor.scratch);
-            context.executor.staging.outbox_rows.push((key, row));
+            let staging = &mut context.executor.staging;
+            staging.job_count += 1;
+            staging.job_bytes += row.len();
+            staging.outbox_rows.push((key, row));
             Ok(())
         })
     }

@@ -87,3 +87,13 @@ fn quarantined_jobs_wait_up_to_the_limit_and_a_patch_must_keep_their_function() 
     world.deliver_all_messages();
     assert_eq!(world.get_balance(player, Currency::GOLD), 4 * MAX_PENDING_JOBS as u64);
 }
+
+#[test]
+fn the_limit_counts_the_jobs_that_the_running_handler_has_started() {
+    let (mut world, player) = create_world();
+    let error_codes = world.run_handler(player, |cx| {
+        let results = (0..=MAX_PENDING_JOBS).map(|_| cx.start_job(Square { value: 2 }, MintResult));
+        Ok(Vec::from_iter(results.filter_map(|result| Some(result.err()?.code))))
+    });
+    assert_eq!(error_codes.unwrap(), [Error::OVERLOADED]);
+}

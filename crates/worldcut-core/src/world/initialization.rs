@@ -72,6 +72,7 @@ impl Staging {
         self.destructions.append(&mut inner.destructions);
         self.outbox_rows.append(&mut inner.outbox_rows);
         self.event_bytes = inner.event_bytes;
+        (self.job_count, self.job_bytes) = (inner.job_count, inner.job_bytes);
     }
 }
 

@@ -43,6 +43,9 @@ pub(crate) struct Staging {
     pub outbox_rows: Vec<(RowKey, Value)>,
     /// The size of the events in `outbox_rows`.
     pub event_bytes: usize,
+    /// The number and the size of the jobs in `outbox_rows`.
+    pub job_count: usize,
+    pub job_bytes: usize,
     pub counters: IdCounters,
     /// They are no change of the world.
     pub counter_increments: Vec<(CounterId, u64)>,
@@ -82,6 +85,7 @@ impl Staging {
         self.minted_amounts.clear();
         self.counter_increments.clear();
         self.event_bytes = 0;
+        (self.job_count, self.job_bytes) = (0, 0);
         self.counters = counters;
         self.has_used_attached = false;
         self.step_count = 0;
@@ -93,9 +97,17 @@ impl Staging {
 
     /// Returns an empty buffer for game code that runs inside this handler, and shares its limits.
     pub(super) fn start_nested(&mut self) -> Self {
-        let Self { is_new_work, counters, event_bytes, .. } = *self;
+        let Self { is_new_work, counters, event_bytes, job_count, job_bytes, .. } = *self;
         let minted_amounts = std::mem::take(&mut self.minted_amounts);
-        Self { is_new_work, counters, event_bytes, minted_amounts, ..Self::default() }
+        Self {
+            is_new_work,
+            counters,
+            event_bytes,
+            job_count,
+            job_bytes,
+            minted_amounts,
+            ..Self::default()
+        }
     }
 
     /// Takes back what [`Self::start_nested`] has passed to `inner`, even if that has failed: its
