@@ -307,4 +307,4 @@ fn list_absent_branches<'a>(health: &'a Health, chosen: &Branch) -> Vec<&'a Plac
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

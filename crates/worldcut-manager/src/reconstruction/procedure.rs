@@ -43,6 +43,11 @@ pub enum Refusal {
          command; restart {leader} if that lasts; nothing was changed"
     )]
     HasSilentLeader { manager: NodeId, leader: NodeId },
+    #[error(
+        "nothing was changed: {0} has started meanwhile, and may complete a quorum; repeat the \
+         command if `status` still finds no leader"
+    )]
+    StartedManager(NodeId),
     #[error("{0} is not a manager of this cluster")]
     NotManager(NodeId),
     #[error("no local manager is running; name them with --survivors")]
@@ -103,14 +108,33 @@ pub struct Procedure<'a> {
 impl Procedure<'_> {
     /// Forces a quorum unless a leader already waits for an operator, and then sends `choice`.
     pub async fn run<E: Environment>(&self, environment: &mut E) -> Result<(), E::Error> {
-        if self.needs_forced_quorum(environment).await? {
+        let mut waiting_leader = self.find_waiting_leader(environment).await?;
+        if waiting_leader.is_none() {
             let (local_survivors, survivors) = self.list_survivors(environment)?;
+            let stopped_managers = self.list_stopped_managers(environment)?;
             // The machines of late stores may have brought their managers back too.
-            let has_waited = self.wait_for_stores(environment).await?;
-            if !has_waited || self.needs_forced_quorum(environment).await? {
-                environment.force_quorum(&local_survivors, &survivors).await?;
+            if self.wait_for_stores(environment).await? {
+                waiting_leader = self.find_waiting_leader(environment).await?;
             }
-        } else {
+            match waiting_leader {
+                None => {
+                    // Its startup and an election can outlast `QUORUM_PROBE_TIMEOUT`.
+                    let still_stopped = self.list_stopped_managers(environment)?;
+                    let is_started =
+                        |it: &_| !still_stopped.contains(it) && !survivors.contains(it);
+                    if let Some(manager) = stopped_managers.into_iter().find(is_started) {
+                        return Err(Refusal::StartedManager(manager).into());
+                    }
+                    environment.force_quorum(&local_survivors, &survivors).await?;
+                }
+                // Every cold start waits for stores at first, and then continues without a choice.
+                Some(leader) if self.choice.is_none() => {
+                    return Err(Refusal::HasQuorum(leader).into());
+                }
+                Some(_) => {}
+            }
+        }
+        if waiting_leader.is_some() {
             self.wait_until_leader_hears_stores(environment).await?;
         }
         match self.choice {
@@ -119,20 +143,21 @@ impl Procedure<'_> {
         }
     }
 
-    /// Returns false if a leader waits for stores or a choice, and fails if an intact quorum exists.
+    /// Returns the leader if it waits for stores or a choice, or `None` if a quorum must be forced.
+    /// Fails if any other intact quorum exists.
     ///
     /// A timeout proves nothing about the leader, which only this command may be unable to reach.
-    async fn needs_forced_quorum<E: Environment>(
+    async fn find_waiting_leader<E: Environment>(
         &self,
         environment: &mut E,
-    ) -> Result<bool, E::Error> {
+    ) -> Result<Option<NodeId>, E::Error> {
         let managers = Vec::from_iter(self.topology.list_nodes(Role::Manager));
         // A leader that was elected during the first attempt answers the second.
         let mut is_last_attempt = false;
         loop {
             match environment.get_status(QUORUM_PROBE_TIMEOUT).await? {
-                Some(status) if status.is_recovery_pending => return Ok(false),
-                Some(status) if status.is_catalog_stale => return Ok(true),
+                Some(status) if status.is_recovery_pending => return Ok(Some(status.leader)),
+                Some(status) if status.is_catalog_stale => return Ok(None),
                 Some(status) => return Err(Refusal::HasQuorum(status.leader).into()),
                 None => {}
             }
@@ -141,11 +166,23 @@ impl Procedure<'_> {
                 AdminReply::NotLeader { leader, .. } => Some((manager, leader?)),
                 _ => Some((manager, manager)),
             });
-            let Some((manager, leader)) = report else { return Ok(true) };
+            let Some((manager, leader)) = report else { return Ok(None) };
             if std::mem::replace(&mut is_last_attempt, true) {
                 return Err(Refusal::HasSilentLeader { manager, leader }.into());
             }
         }
+    }
+
+    fn list_stopped_managers<E: Environment>(
+        &self,
+        environment: &E,
+    ) -> Result<Vec<NodeId>, E::Error> {
+        let mut stopped_managers = Vec::new();
+        for manager in self.topology.list_nodes(Role::Manager) {
+            let is_stopped = environment.get_node_state(manager)? == NodeState::Stopped;
+            stopped_managers.extend(is_stopped.then_some(manager));
+        }
+        Ok(stopped_managers)
     }
 
     /// Returns the local survivors, and all of them.

@@ -12,13 +12,13 @@ use crate::branches::check_restore_record;
 use crate::catalog::KeptSnapshot;
 use crate::histories::LeaderId;
 
-fn build_topology() -> Arc<Topology> {
+pub(crate) fn build_topology() -> Arc<Topology> {
     let machines = (0..3).map(|rack| Machine { host: format!("host-{rack}"), rack });
     Arc::new(Topology::new(machines.collect(), WorldMap::new(3, 1), |_| 0))
 }
 
 /// Returns the status of a store that has all of snapshot `epoch`, and knows that it is complete.
-fn build_status(epoch: Epoch, has_placement: bool) -> StoreStatus {
+pub(crate) fn build_status(epoch: Epoch, has_placement: bool) -> StoreStatus {
     let topology = build_topology();
     let mut placement = build_initial_placement(&topology, &Settings::default());
     placement.lineage = Lineage::new(HistoryId(7));

@@ -18,6 +18,7 @@ mod placement;
 mod probation;
 mod quarantine;
 mod reads;
+mod recover_command;
 mod recovery;
 mod rounds;
 mod save_stalls;
