@@ -194,7 +194,7 @@ impl Leader {
                 }
                 version
             }
-            (Role::Store, Message::Superseded { term }) if is_known && term > self.term => {
+            (Role::Store, Message::Superseded { term }) if is_known && term >= self.term => {
                 return self.record_superseded(from);
             }
             (Role::Store, Message::StoreReport(report)) => {

@@ -62,8 +62,9 @@ pub(super) enum Staleness {
     #[error("{0}")]
     LostEntries(String),
     #[error(
-        "most stores follow the leader that a `manager recover` has forced; if that has stopped, run \
-         `manager recover` again, or restart the stores, servers and gateways"
+        "most stores follow the leader that a `manager recover` has forced, or one with a newer \
+         catalog; if that has stopped, run `manager recover` again, or restart the stores, servers \
+         and gateways"
     )]
     Superseded,
 }

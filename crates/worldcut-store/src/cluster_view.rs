@@ -3,6 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::{Generation, NodeId};
@@ -21,6 +22,10 @@ use super::recovery_file::RecoveryFile;
 use super::repair::Repairer;
 use super::requirements::{Requirements, has_same_replicas};
 
+/// A deposed leader steps down long before this. One whose directives stay outdated for this long,
+/// while no other leader's arrive, has a quorum of managers that were reverted to older disks.
+const REVERTED_LEADER_DELAY: Duration = Duration::from_secs(10);
+
 fn get_watermark(directive: &Directive) -> Watermark {
     let Directive { generation, complete, placement_version, .. } = *directive;
     Watermark { generation, complete, placement_version }
@@ -30,6 +35,8 @@ pub(super) struct ClusterView {
     store_id: NodeId,
     /// The sender and contents of the newest directive.
     pub leader: Option<(NodeId, Directive)>,
+    /// When the store first ignored a directive as outdated, since it last followed one.
+    first_outdated_time: Option<Time>,
     /// The leader should get a new status.
     pub is_status_due: bool,
     pub placement: Option<Arc<Placement>>,
@@ -56,6 +63,7 @@ impl ClusterView {
         Ok(Self {
             store_id,
             leader: None,
+            first_outdated_time: None,
             is_status_due: false,
             placement: None,
             requirements: None,
@@ -77,6 +85,7 @@ impl ClusterView {
     /// Returns whether the store has adopted `directive`. [`Self::update_requirements`] must then follow.
     pub(super) fn follow_directive(
         &mut self,
+        now: Time,
         from: NodeId,
         directive: Directive,
         effects: &mut Effects<StoreEvent>,
@@ -89,13 +98,16 @@ impl ClusterView {
             _ => get_order(&directive) < get_order(&previous),
         };
         if let Some(Directive { term, .. }) = previous.filter(|it| is_outdated(*it)) {
-            if term >= directive.term + FORCED_TERM_STEP {
+            // Statuses go to `self.leader`, so `from` has no other evidence that it is outdated.
+            let is_reverted =
+                now > *self.first_outdated_time.get_or_insert(now) + REVERTED_LEADER_DELAY;
+            if term >= directive.term + FORCED_TERM_STEP || is_reverted {
                 effects.send(from, Message::Superseded { term });
             }
             return false;
         }
         self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);
-        self.leader = Some((from, directive));
+        (self.leader, self.first_outdated_time) = (Some((from, directive)), None);
         // A catalog reconstruction may choose any epoch of the inventory, so none is merged or dropped.
         self.requirements.take_if(|_| directive.generation == 0);
         if let Some(history) = self.catalog.get_history() {

@@ -173,7 +173,7 @@ impl Store {
         directive: Directive,
         effects: &mut Effects<StoreEvent>,
     ) {
-        if self.view.follow_directive(from, directive, effects) {
+        if self.view.follow_directive(now, from, directive, effects) {
             self.view.update_requirements(now, &mut self.archive.index, &mut self.repairer);
         }
     }

@@ -131,7 +131,7 @@ impl Leader {
             && !is_catalog_unverified(&self.observed, now - self.start_time)
     }
 
-    /// Records that `store` follows a forced leader.
+    /// Records that `store` follows a forced leader, or one from before the managers were reverted.
     pub(super) fn record_superseded(&mut self, store: NodeId) {
         self.superseded_stores.insert(store, self.observed.health.clock);
         self.check_superseded_stores();

@@ -62,6 +62,16 @@ fn revert_managers(cluster: &TestCluster, images: &Path) {
 
 #[test]
 fn an_outdated_catalog_erases_no_quarantine_and_lists_no_snapshots() {
+    check_outdated_catalog(0);
+}
+
+#[test]
+fn a_catalog_is_reported_as_outdated_if_its_term_is_below_that_of_the_running_nodes() {
+    check_outdated_catalog(5);
+}
+
+/// Reverts the managers to images from before a quarantine and `election_count` elections.
+fn check_outdated_catalog(election_count: usize) {
     let cluster =
         TestCluster::start(&format!("{IDLE_OPTIONS} --no-restart --set cluster.machines=3"));
     let (backup, images) = (TestBackup::new(), tempfile::tempdir().unwrap());
@@ -77,8 +87,14 @@ fn an_outdated_catalog_erases_no_quarantine_and_lists_no_snapshots() {
     let id = backup.verify_all_copies().pop().unwrap()["id"].take();
     let expected = get_leader_status(&cluster).placement.unwrap().quarantined.clone();
 
+    (0..election_count).for_each(|_| replace_leader(&cluster));
     revert_managers(&cluster, images.path());
     wait_until(|| get_leader_status(&cluster).is_catalog_stale);
+    if election_count > 0 {
+        // The stores send their statuses to their last leader, so one of the two leaders gets none.
+        replace_leader(&cluster);
+        wait_until(|| get_leader_status(&cluster).is_catalog_stale);
+    }
     cluster.expect_error(&format!("backup push {backup}"), "catalog");
     let restored = backup.restore_cluster(&id);
     assert_eq!(get_leader_status(&restored).placement.unwrap().quarantined, expected);
