@@ -1,6 +1,7 @@
 //! Bad input and bad clients, against the gateway of a real cluster.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -10,7 +11,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::error::ProtocolError;
+use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 use worldcut::cluster::{Cluster, Config};
 use worldcut::token::TokenKey;
@@ -73,6 +75,21 @@ impl World {
     async fn open_socket(&self) -> Socket {
         let url = &self.cluster.list_gateway_urls()[0];
         Socket { stream: tokio_tungstenite::connect_async(url).await.unwrap().0, next_seq: 1 }
+    }
+
+    /// Like [`Self::open_socket`], but repeats a handshake that a gateway at its connection limit
+    /// has refused with 503, or has evicted because this process was late with the request.
+    async fn open_socket_with_retries(&self) -> Socket {
+        let url = &self.cluster.list_gateway_urls()[0];
+        loop {
+            match tokio_tungstenite::connect_async(url).await {
+                Ok((stream, _)) => return Socket { stream, next_seq: 1 },
+                Err(Error::Http(response)) if response.status() == 503 => {}
+                Err(Error::Protocol(ProtocolError::HandshakeIncomplete)) => {}
+                Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionReset => {}
+                Err(error) => panic!("the handshake failed: {error}"),
+            }
+        }
     }
 
     /// Connects to the public port of the first node with `role`.
@@ -401,8 +418,9 @@ async fn idle_connections_use_up_no_descriptors_and_keep_nobody_out() {
         }
         assert_eq!(world.get_status_code(role, "GET /healthz HTTP/1.1").await, "200");
     }
-    let without_hello = (0..DESCRIPTOR_LIMIT).map(|_| world.open_socket());
-    let _without_hello = futures_util::future::join_all(without_hello).await;
+    let without_hello = (0..DESCRIPTOR_LIMIT).map(|_| world.open_socket_with_retries());
+    let without_hello = futures_util::future::join_all(without_hello);
+    let _without_hello = tokio::time::timeout(TIMEOUT, without_hello).await.unwrap();
     assert!(world.log_in(get_character(2)).await.inspect_gold().await >= 1_000);
     assert!(player.inspect_gold().await >= 1_000);
     for role in [Role::Manager, Role::Gateway] {

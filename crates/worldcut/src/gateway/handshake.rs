@@ -123,6 +123,7 @@ impl Handshake<'_> {
 
     /// Returns `upgrade` once the leader has ordered this connection among all others.
     async fn wait_for_ticket(&self, upgrade: Response<String>) -> Response<String> {
+        let _busy_guard = self.permit.mark_busy();
         if !self.permit.request_admission().await {
             return build_capacity_response();
         }

@@ -1,6 +1,7 @@
 //! Bounds the connections on a port that anyone can reach, so that they never take the descriptors
 //! that the node needs for its links and files, and idle ones never keep a new client out.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -72,6 +73,17 @@ pub(crate) struct ConnectionPermit {
     current: Mutex<(Arc<Pool>, OwnedSemaphorePermit)>,
     /// [`PublicListener::pool`].
     main_pool: Arc<Pool>,
+    /// Set while a [`BusyGuard`] exists.
+    is_busy: AtomicBool,
+}
+
+/// Exempts a connection from eviction until it is dropped.
+pub(crate) struct BusyGuard<'a>(&'a AtomicBool);
+
+impl Drop for BusyGuard<'_> {
+    fn drop(&mut self) {
+        self.0.store(false, Ordering::Relaxed);
+    }
 }
 
 impl PublicListener {
@@ -115,6 +127,7 @@ impl PublicListener {
         ConnectionPermit {
             current: Mutex::new(pool.acquire_permit().await),
             main_pool: Arc::clone(&self.pool),
+            is_busy: AtomicBool::new(false),
         }
     }
 
@@ -156,8 +169,15 @@ impl ConnectionPermit {
         self.is_admitted()
     }
 
-    /// Runs `future`, during which the connection counts as idle. Returns `None` if the connection
-    /// must close: after `idle_timeout`, or because a new one needs its permit.
+    /// Marks a bounded wait within [`Self::run_while_idle`] in which the client waits for the node.
+    pub(crate) fn mark_busy(&self) -> BusyGuard<'_> {
+        self.is_busy.store(true, Ordering::Relaxed);
+        BusyGuard(&self.is_busy)
+    }
+
+    /// Runs `future`, during which the connection counts as idle unless it is
+    /// [busy](Self::mark_busy). Returns `None` if the connection must close: after `idle_timeout`,
+    /// or because a new one needs its permit.
     pub(crate) async fn run_while_idle<T>(
         &self,
         idle_timeout: Duration,
@@ -169,7 +189,8 @@ impl ConnectionPermit {
                 sleep(EVICTION_DELAY).await;
                 let eviction = evictions.acquire().await.expect("the semaphore is never closed");
                 // After an admission, closing would free no permit of the earlier pool.
-                if Arc::ptr_eq(&evictions, &self.get_pool().evictions) {
+                let is_same_pool = Arc::ptr_eq(&evictions, &self.get_pool().evictions);
+                if is_same_pool && !self.is_busy.load(Ordering::Relaxed) {
                     return eviction.forget();
                 }
             }
@@ -212,6 +233,33 @@ mod tests {
         let _third_busy = open_connection().await;
         assert_eq!(count_evicted(), 2);
         assert!(timeout(EVICTION_DELAY * 2, open_connection()).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_waits_for_the_node_is_not_displaced() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let listener = PublicListener::new(listener, 2);
+        let open_connection = async || {
+            let _client = TcpStream::connect(address).await.unwrap();
+            listener.accept_connection().await.1
+        };
+        let [busy_task, idle_task] =
+            [(open_connection().await, true), (open_connection().await, false)].map(
+                |(permit, is_busy)| {
+                    tokio::spawn(async move {
+                        let wait = async {
+                            let _guard = is_busy.then(|| permit.mark_busy());
+                            pending::<()>().await;
+                        };
+                        permit.run_while_idle(Duration::MAX, wait).await
+                    })
+                },
+            );
+        let _new_permit = open_connection().await;
+        assert!(idle_task.is_finished());
+        assert!(timeout(EVICTION_DELAY * 2, open_connection()).await.is_err());
+        assert!(!busy_task.is_finished());
     }
 
     #[tokio::test]
