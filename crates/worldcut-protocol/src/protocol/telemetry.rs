@@ -16,7 +16,8 @@ pub struct Telemetry {
     pub certificate: CertificateInfo,
     /// The node's `transport.mode` and `transport.relay_count`.
     pub routing: Option<(TransportMode, u32)>,
-    /// Identifies a store's data directory. It outlasts a restart and a rename, but a copy has another.
+    /// Identifies the data directory of a store or a manager. It outlasts a restart and a rename, but
+    /// a copy has another.
     pub disk_id: Option<u64>,
     /// When the certificate of the node's public port expires.
     pub public_expiry_unix_time_s: Option<u64>,

@@ -46,7 +46,7 @@ pub(crate) struct Manifest {
     /// The banned players, as of that push too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) banned_actors: BTreeSet<worldcut_protocol::ids::ObjectId>,
-    /// The stores' [ids](worldcut_protocol::protocol::telemetry::Telemetry::disk_id), as of that push too.
+    /// The nodes' [ids](worldcut_protocol::protocol::telemetry::Telemetry::disk_id), as of that push too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) disk_ids: BTreeSet<u64>,
     /// The id and the [fingerprint](compute_fingerprint) of each snapshot at which a layer of the

@@ -17,7 +17,7 @@ use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 
 use super::check::describe_damage;
-use super::clones::{collect_disk_ids, is_clone};
+use super::clones::{collect_disk_ids, has_store_disk_id, is_clone};
 use super::manifest::{Chain, FORMAT_VERSION, compute_fingerprint};
 use super::objects::catch_unreadable;
 use super::{Backup, Manifest, SNAPSHOTS_PREFIX, get_json_path};
@@ -72,8 +72,10 @@ struct Push<'a> {
     end_id: Epoch,
     /// See [`ClusterStatus::unchanged_since`]. No later snapshot of an idle world would be retained.
     unchanged_since: Option<Epoch>,
-    /// Those that the stores have reported since the push started.
+    /// Those that the stores and the managers have reported since the push started.
     disk_ids: BTreeSet<u64>,
+    /// Whether `disk_ids` includes that of a store.
+    has_store_disk_id: bool,
     /// The ids of the manifests that the current pass has listed or written, in ascending order.
     known_ids: Vec<Epoch>,
     report: PushReport,
@@ -105,6 +107,7 @@ impl Backup {
             end_id: retained.map(|it| it.id).fold(status.newest_complete_snapshot, Epoch::max),
             unchanged_since: status.unchanged_since,
             disk_ids: collect_disk_ids(&status),
+            has_store_disk_id: has_store_disk_id(&status),
             known_ids: Vec::new(),
             report: PushReport::default(),
         };
@@ -138,6 +141,7 @@ impl Push<'_> {
         };
         let status = self.admin.get_status().await?;
         self.disk_ids.extend(collect_disk_ids(&status));
+        self.has_store_disk_id |= has_store_disk_id(&status);
         let unavailable_ids =
             status.get_replicas().map(|it| it.list_unavailable_snapshots()).unwrap_or_default();
         let is_copyable = |it: &SnapshotInfo| it.is_retained && !unavailable_ids.contains(&it.id);
@@ -295,7 +299,7 @@ impl Push<'_> {
             );
         }
         if !self.options.may_take_over && is_clone(newest, lineage, &self.disk_ids) {
-            ensure!(!self.disk_ids.is_empty(), "no store has reported to the leader; try again");
+            ensure!(self.has_store_disk_id, "no store has reported to the leader; try again");
             bail!(
                 "this cluster runs on a copy of the data from which snapshot {id} was pushed; if it \
                  replaces that cluster, push once with --take-over, after which the other is refused; \

@@ -1,5 +1,6 @@
 //! The main function of a node's process.
 
+mod disk_id;
 mod quarantine;
 mod signals;
 mod store;
@@ -25,7 +26,8 @@ use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory, is_present};
 use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
 use crate::runtime::{
-    FaultHooks, FileDisk, bind_public_listener, run_node, run_server, set_exit_hook, set_stop_hook,
+    Driver, FaultHooks, FileDisk, bind_public_listener, block_on, run_node, run_server,
+    set_exit_hook, set_stop_hook,
 };
 
 const CREATION_POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -185,7 +187,11 @@ impl NodeProcess {
             Role::Manager => {
                 let manager = self.open_manager(options)?;
                 self.spawn_admin_thread()?;
-                run_node(manager, config, credentials, hooks)?;
+                block_on(async {
+                    let mut driver = Driver::bind(manager, config, credentials, hooks).await?;
+                    driver.set_disk_id(self.compute_disk_id()?);
+                    anyhow::Ok(tokio::task::spawn_local(driver.run(|_| {})).await?)
+                })?;
             }
             Role::Gateway => {
                 self.spawn_topology_poller()?;

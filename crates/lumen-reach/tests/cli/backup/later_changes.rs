@@ -9,11 +9,29 @@ use crate::support::{TestCluster, wait_until};
 
 #[test]
 fn a_copy_gets_the_name_that_a_restore_gives_its_snapshot() {
+    check_push_after_restore_from_last_store(|_| {});
+}
+
+#[test]
+fn a_cluster_is_no_clone_if_its_last_store_was_unknown_to_the_leader_at_the_previous_push() {
+    check_push_after_restore_from_last_store(|cluster| {
+        for verb in ["stop", "start"] {
+            (0..3).for_each(|index| {
+                drop(cluster.run_command(&format!("node {verb} manager-{index}")))
+            });
+        }
+    });
+}
+
+/// Stops store-2, calls `before_push`, and pushes. Then restores an older snapshot from store-2,
+/// after the other stores have lost their disks, and pushes again.
+fn check_push_after_restore_from_last_store(before_push: impl FnOnce(&TestCluster)) {
     let options = "--set cluster.machines=3 --set snapshot.interval_ms=300000";
     let (cluster, backup) = (TestCluster::start(options), TestBackup::new());
     let old_id = cluster.run_json("snapshot create")["id"].take();
     cluster.run_command(&format!("snapshot verify {old_id}"));
     cluster.run_command("node stop store-2");
+    before_push(&cluster);
     // With one store no further snapshot completes, so the copied one stays the newest.
     let replaced_id = loop {
         let id = cluster.run_json("snapshot create")["id"].take();

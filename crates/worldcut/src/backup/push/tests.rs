@@ -24,6 +24,7 @@ async fn check_push(check: impl AsyncFnOnce(Push, Manifest) -> Result<()>) -> Re
         end_id: 0,
         unchanged_since: None,
         disk_ids: BTreeSet::new(),
+        has_store_disk_id: false,
         known_ids: vec![1],
         report: PushReport::default(),
     };
