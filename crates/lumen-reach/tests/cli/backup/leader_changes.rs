@@ -70,6 +70,15 @@ fn a_catalog_is_reported_as_outdated_if_its_term_is_below_that_of_the_running_no
     check_outdated_catalog(5);
 }
 
+/// Unlike [`replace_leader`], this needs no leader while that manager is stopped. A manager that has
+/// just restarted rejoins only once both others answer.
+fn restart_leader(cluster: &TestCluster) {
+    let leader = get_leader_status(cluster).leader;
+    for verb in ["stop", "start"] {
+        cluster.run_command(&format!("node {verb} {leader}"));
+    }
+}
+
 /// Reverts the managers to images from before a quarantine and `election_count` elections.
 fn check_outdated_catalog(election_count: usize) {
     let cluster =
@@ -87,12 +96,12 @@ fn check_outdated_catalog(election_count: usize) {
     let id = backup.verify_all_copies().pop().unwrap()["id"].take();
     let expected = get_leader_status(&cluster).placement.unwrap().quarantined.clone();
 
-    (0..election_count).for_each(|_| replace_leader(&cluster));
+    (0..election_count).for_each(|_| restart_leader(&cluster));
     revert_managers(&cluster, images.path());
     wait_until(|| get_leader_status(&cluster).is_catalog_stale);
     if election_count > 0 {
         // The stores send their statuses to their last leader, so one of the two leaders gets none.
-        replace_leader(&cluster);
+        restart_leader(&cluster);
         wait_until(|| get_leader_status(&cluster).is_catalog_stale);
     }
     cluster.expect_error(&format!("backup push {backup}"), "catalog");
