@@ -10,6 +10,7 @@ use serde_json::Value;
 
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
 
+const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-5");
 const FORMAT_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-4");
 const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-1");
 const SNAPSHOTS: [(&str, u64); 3] = [("restored", 6), ("revoked", 9), ("final", 30)];
@@ -100,9 +101,9 @@ fn data_of_format_1_takes_no_part_in_another_world_and_is_not_changed() {
 }
 
 /// Checks what `scripts/write-golden-cluster` has left in the world and in the catalog.
-fn check_format_4(cluster: &TestCluster) {
-    assert_export_equals(FORMAT_4, cluster, &cluster.run_json("snapshot create")["id"], "final");
-    let expected = fs::read_to_string(format!("{FORMAT_4}/snapshots.json")).unwrap();
+fn check_golden_cluster(fixture: &str, cluster: &TestCluster) {
+    assert_export_equals(fixture, cluster, &cluster.run_json("snapshot create")["id"], "final");
+    let expected = fs::read_to_string(format!("{fixture}/snapshots.json")).unwrap();
     let snapshots = cluster.run_json("snapshot list");
     for expected in expected.parse::<Value>().unwrap().as_array().unwrap() {
         let Some(name) = expected["name"].as_str() else { continue };
@@ -111,7 +112,7 @@ fn check_format_4(cluster: &TestCluster) {
             assert_eq!(snapshot.unwrap()[key], *value, "{key} of {name}");
         }
         let export_name = if name.starts_with("before-restore") { "revoked" } else { name };
-        assert_export_equals(FORMAT_4, cluster, &expected["id"], export_name);
+        assert_export_equals(fixture, cluster, &expected["id"], export_name);
     }
     assert_eq!(cluster.get_node("server-2")["drained"], true);
     let handlers = cluster.run_json("status")["quarantined_handlers"].take();
@@ -122,20 +123,41 @@ fn check_format_4(cluster: &TestCluster) {
     cluster.connect_player(&payer).pay_durably(&payee, 7);
 }
 
-#[test]
-fn a_cluster_directory_of_format_4_opens_whole_and_takes_actions() {
-    let (_lock, cluster) = copy_fixture(FORMAT_4);
-    cluster.run_command("up --detach --no-restart --restore 4");
-    check_format_4(&cluster);
+fn check_cold_start(fixture: &str) {
+    let (_lock, cluster) = copy_fixture(fixture);
+    let snapshots = fs::read_to_string(format!("{fixture}/snapshots.json")).unwrap();
+    let snapshots: Vec<Value> = serde_json::from_str(&snapshots).unwrap();
+    let restored_id = &snapshots.iter().find(|it| it["name"] == "restored").unwrap()["id"];
+    cluster.run_command(&format!("up --detach --no-restart --restore {restored_id}"));
+    check_golden_cluster(fixture, &cluster);
 }
 
-#[test]
-fn the_stores_of_format_4_suffice_to_reconstruct_the_catalog() {
-    let (_lock, cluster) = copy_fixture(FORMAT_4);
+fn check_catalog_reconstruction(fixture: &str) {
+    let (_lock, cluster) = copy_fixture(fixture);
     for index in 0..3 {
         fs::remove_dir_all(cluster.get_directory().join(format!("data/manager-{index}"))).unwrap();
     }
     cluster.run_command("up --detach --no-restart --no-wait");
     cluster.run_command("manager recover");
-    check_format_4(&cluster);
+    check_golden_cluster(fixture, &cluster);
+}
+
+#[test]
+fn a_cluster_directory_of_format_4_opens_whole_and_takes_actions() {
+    check_cold_start(FORMAT_4);
+}
+
+#[test]
+fn the_stores_of_format_4_suffice_to_reconstruct_the_catalog() {
+    check_catalog_reconstruction(FORMAT_4);
+}
+
+#[test]
+fn a_cluster_directory_of_format_5_opens_whole_and_takes_actions() {
+    check_cold_start(FORMAT_5);
+}
+
+#[test]
+fn the_stores_of_format_5_suffice_to_reconstruct_the_catalog() {
+    check_catalog_reconstruction(FORMAT_5);
 }
