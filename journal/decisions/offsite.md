@@ -123,3 +123,32 @@ five minutes.
 | `backup push --take-over` | Chosen. It stores nothing, and the refusal names it. A recovery script from `0d98a56` now fails at its first push, with that error. |
 
 A clone of the directory and its disks is still indistinguishable from a cold start.
+
+## Pushes and prunes under damage and concurrency
+
+| Condition | `push` | `prune` |
+|---|---|---|
+| A layer of the newest copy is missing, corrupt or unreadable | Warns, and copies that shard whole. Older copies that need the layer stay damaged. | Fails, and deletes no snapshot. |
+| A manifest is damaged | If it is the newest, replaces it or copies a later snapshot. | Warns, as `list` does, and keeps it and its layers until you delete the file. |
+| A segment is damaged | Ignores the segments. `verify` and `restore` fail, and say how to choose an earlier snapshot. | |
+| A manifest cannot be read, or a directory cannot be listed | Fails, unless an intact manifest is newer. | Warns and keeps that copy, or fails. |
+| No running store has all of a retained snapshot | Copies the later ones, and then exits with 1 and names it, also in `omitted_snapshots`. No later push copies it. | |
+| `snapshot restore` or `manager recover` left the newest copy's branch | Copies every shard whole. | |
+| A `snapshot restore` is in progress | Waits for it, and fails if the cluster is blocked. | |
+| The cluster is another world, a stale disk image, or a clone that diverged before the newest copy or segment | Fails, and writes at most a [marker](../../docs/backup.md#clones-of-volumes). Push to another location. | Expires no copy before a marker in favor of a later one. |
+| The cluster was restored from this backup, and has not pushed yet | Fails without [`--take-over`](../../docs/backup.md#continuing-the-backup). | |
+| The cluster has started from a copy of its files | Fails without [`--take-over`](../../docs/backup.md#continuing-the-backup). | |
+| Another push commits first | Continues from that push's copy. | Keeps the layers of a push in progress. |
+| Another cluster takes over while a push is paused | The paused push fails, and its copy does not become the newest. | |
+| Another cluster takes over during a prune | | Keeps that cluster's layers. Those of a cluster without a listed copy stay for at least 7 days. |
+| Another prune deletes the copy that is being checked | | Checks the newest one instead. |
+| The managers' catalog lacks the newest copy's history | Fails until `manager recover` has finished. | |
+| A push names a copy during a prune | | Keeps it. |
+| An S3 response is truncated or lost, or a server error | Repeats the request. | The same. |
+| The S3 server is silent | Fails after about a minute. | The same. |
+
+The check lists every layer of the newest copy, and downloads each chain whose ETags have changed (in a directory: inode,
+size or modification time). Corruption that changes no metadata shows only in a download, so the check also scrubs: it reads
+the whole copy, so each push, and each prune that deletes a snapshot, downloads as much as a restore does.
+`--scrub-seconds N` limits the scrub to `N` seconds from a random shard on, and then the command can miss such corruption
+until the daily `backup verify`. Use it, or 0, where downloads are slow or expensive and the storage has checksums of its own.
