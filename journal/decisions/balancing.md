@@ -69,3 +69,31 @@ directly, since it contributes nothing.
 
 A test expected equal loads after a store returned to five machines in racks of two, two and one. That cannot
 hold: rack diversity comes first, and the lone rack's store is then in more groups.
+
+## The rules for moving shards
+
+Whole shards move through the archive, without a rollback. The target preloads a snapshot while the source
+runs the shard, and catches up on newer ones until it is at most 16 epochs behind, or a pass no longer halves that.
+The shard then stops from one cut until that snapshot is complete and the target has the rest. In a drain, a removal or a
+probation the target loads [only hot rows](../../docs/loading.md) before it takes over, and the source must have every row.
+
+A drain, a removal or a probation starts at once, beside up to 15 others, and cancels the moves that only balance. Those bring a server
+up to 512 MiB of shards at a time, or one larger shard, and any further ones 5 s later.
+
+No move or failover gives a machine a shard for which it lacks the memory: 1.25 times the live bytes, and 1 KiB for each object. The limit is
+the available memory of the host or of its gateway's control group, less the moves under way. A drain then waits, and `status` warns
+`the other servers lack memory`. A leader knows only the sizes that servers have reported to it, so a cold start is not checked.
+
+| Reason | Rule |
+|---|---|
+| Drain, removal | Every shard goes to the server with the fewest. |
+| [Probation](../../docs/manager.md#probation) | The shards go to as many servers as possible. |
+| Refill | A server with no shards, or with under 70% of the usual count and load, is filled to the mean count. It gets its initial shards first. |
+| Tick time | A server that is over 20% busy and above 1.5 times the median, in five samples a second apart, is relieved down to 1.15 times. |
+| Memory | A server that holds over 1.5 times the median of live bytes, and 256 MiB more than it, is relieved in the same way, but only onto servers that are not busy. |
+
+A server whose loss has caused a rollback within ten minutes gets no shards for `T` / 2 after a heartbeat that is 150 ms late, nor while two were in the last 20 s.
+That does not apply if half of the servers are as late.
+
+`manager.balance=false` turns off the rules for tick time and memory. If a shard is too hot by itself and its zone cannot be split,
+the others move away from it.

@@ -151,3 +151,21 @@ The first attempt at the last two failed: after `up --no-restart` no supervisor 
 
 Of seeds 0 to 1,499 with `--machine-losses`, 1068 and 1366 fail `Liveness`. In both the cluster is running, `server.max_queue_bytes`
 is 1,000, and a player's backlog drains at about four actions a second, which outlasts the 60 s timeout. That rate was not traced.
+
+## When a vote moves
+
+| Event | Response |
+|---|---|
+| A voter is silent for `T` | It becomes a standby, and another standby takes its vote. Without one it is demoted all the same: the third of three after 3 `T`, and the fourth after 15 `T` if another manager fell silent with it. Two always remain. |
+| There are too few voters | A standby that has caught up is promoted: the one that shares its machine, and then its rack, with the fewest voters. By default a machine gets a second vote only if fewer than three would vote otherwise. |
+| A standby would share less than a voter does, or a voter's machine is stopping or drained | The standby is promoted, and then that voter is demoted. Without a standby, a stopping voter is demoted if two others remain, and drained ones until they are a minority or three vote. |
+| A manager's machine is down for 5 `T`, too few machines have one, or another would spread the voters over more racks | A manager is added on a healthy machine that has none, in a rack with the fewest. It gets that host's next two ports, and starts by itself. |
+
+Followers replace a silent leader after about 0.45 s. From the third election in quick succession on, each one
+doubles that wait, up to 3.6 s, and each 10 s without one halves it. An overloaded cluster then keeps its leader.
+
+A manager cannot tell that its disk is old. So after every start it stays out of Raft until it has copied the most
+complete log of a *restart quorum*: 2 of 2, 3 of 3, 3 of 4, or 4 of 5 voters, itself included. That tolerates one stale disk among them.
+If a voter is missing and no leader replies, they first write a higher term, so that a partitioned leader can commit nothing more.
+`status` says whom a manager waits for. An empty, stale, torn or corrupt log needs no operator, and neither does one whose reads fail for 5 s. A manager
+whose write fails, or takes 10 s, leaves the quorum and joins again in the same way once its disk works.

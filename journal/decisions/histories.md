@@ -48,3 +48,15 @@ an event has the same predecessors in every history that has it, so a cursor rem
 
 Every store now has a `pins` file. `a_mutated_file_yields_the_right_snapshot_or_none` parsed it as frames, and
 `a_new_replica_converges_under_load_and_the_retired_one_is_emptied` counted its bytes. Both now leave that file out.
+
+## The lineage, and recoveries
+
+Its epochs start at least 2³⁰ above the last ones, at random, so snapshot ids and object ids differ from those of any
+other continuation of the same snapshot. The tree of histories is the *lineage*. The catalog, every store and every backup
+have it, and a client's `resume` names its history. It grows by under 100 bytes for each history and is never pruned, since a client,
+a store or an `up --restore` from any earlier one may return.
+
+A generation runs only once two stores of a shard have saved its placement. So `manager recover`
+finds it. After a recovery, clients connect once the first new snapshot is complete. A store that has reported to a recovery
+acknowledges no write for an earlier leader. If a late store alone knows of a recovery that saved nothing, the leader recovers again by itself.
+While two other stores are down, that would block the world, so the late store counts as down instead.

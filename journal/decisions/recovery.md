@@ -125,3 +125,57 @@ One seed in a million rolled back at a timeout of 500 ms, after outages of 119 m
 from half the timeout on, and I first suspected it of being too strict. But with heartbeats 100 to 150 ms apart, the silence can exceed an outage by 300 ms,
 so the margin was missing even for a single outage. The same arithmetic showed that a store, which reports every 200 ms, could not meet the
 shortest timeout that the configuration accepts. Their periods are now a tenth and a fifth of the timeout at most. Nothing changes from 1 s up.
+
+## The rules that detect a failure
+
+| Cause | Detected after |
+|---|---|
+| A server that owns shards exits or restarts | A refused connection or its new status, and 15 ms to collect the rest of its machine. After an exit, each other server of that machine must also answer a probe or exit, for up to 500 ms. |
+| It is silent | `T`. If another server fell silent up to `T` / 2 later, the rollback waits to cover both. While over 370 nodes are silent, a server's turn for a [direct copy](../../docs/transport.md) comes late, and the time is up to 3.9 s. |
+| Two servers cannot exchange messages, and [probes](../../docs/manager.md#probes) between them fail | About 1.7 `T`. The server with the most broken links is banned. |
+| The same, although the probes return | 16 `T`, unless most servers' routers are congested or down |
+| A server cannot hear the leader, or cannot use stores that work for the others | About 6 `T`. It is banned, in one rollback with every other server that has such a stall by then. |
+| A server's binary [cannot read](../../docs/patches.md#the-check-at-start) its shards, and at least half of the servers have another | At once. It is banned. |
+| The stores have lost shards, and their [rewrite](../../docs/manager.md#replica-groups) cannot start: a handoff is at its last cut, or 16 snapshots are open | 2 `T`. Every server keeps its shards, and a moving shard returns to its source. It is repeated for the same snapshot only after a store has started, stopped, filled or gained space. |
+| The stores have lost a shard that the last rollback took from a server which still runs | 2 `T` after that server has rejoined. It keeps such shards until the next snapshot, and gets them back. |
+| An audit fails, or a server reports an inconsistency | At once |
+| A snapshot's messages do not all arrive, though every server is reachable | 30 `T`, with the same exception. It counts as an inconsistency. |
+
+When a server has been silent for `T` / 5, and for 300 ms at least, the leader logs `preloading the shards of`, and the
+servers that would take them over start to load. If the server answers again they free that memory, and nothing is
+preloaded for 5 `T`.
+
+While most servers are late with their own heartbeats, as on a saturated host, `T` grows to 128 times the median
+server's delay, and to ten times the setting at most. At the default that starts at a delay of 16 ms, and ends within
+a few seconds of the overload. A process that exits is still detected at once.
+
+Servers send a heartbeat every 100 ms, or every `T` / 10 if that is shorter.
+
+A new leader blames no server that it has not heard yet until 0.6 `T` have passed without another's first report.
+
+A ban lasts 5 `T`, and doubles with each repeat up to 300 `T`. After it the server must pass the probes below,
+so a partition that never heals costs one rollback. A new leader forgets bans, but not what to probe, because a removed
+server keeps reporting the stores that it could not use. Only if that server also restarts does the fault cost another rollback.
+
+A gateway that is silent for `T` gets no directives, so it answers no pings and its clients leave.
+Losing a store, gateway, manager or empty server causes no rollback, and neither does a slow or hung disk.
+A leader counts no silence while it is paused, has no quorum, or hears no node at all. If most nodes fall
+silent, it hands over to another manager before anyone is blamed.
+
+Survivors keep their shards. Lost shards are spread evenly over them, on as many machines as possible. One whose probes to a shard's stores take over 100 ms comes last, and the next choice is probed, for up to 1 s in all. A cold start
+keeps the previous owners. It waits `T` for a missing one, or 10 `T` while most are missing.
+
+## Probes
+
+A probe goes from the leader to a server, to one of its peers, back to the server, and back to the leader.
+
+| Purpose | Rule |
+|---|---|
+| Telling a partition from overload | When a server reports a silent peer, probes test that link on direct connections, which bypass the routers and the world's queues. The link is broken only if none returns while eight reference probes, sent one after the other through both servers by way of the leader, do. |
+| Admission | A server that starts or returns joins once a probe to each member has returned on the world's path, and one to each store that it last failed to use. Until then `status` warns `cannot join until it reaches`, and names the peers. |
+| Handoff | Before its preload and its last cut, each target must reach a quorum of the shards' stores. One that fails for `T` gets no shard of that group until its probes return. |
+| Retiring a working store | The group's servers must reach a quorum of the other stores. The shards of one that fails move first. |
+
+While a shard waits for a target that reaches its stores, `status` warns `cannot take shards: it reaches too few of`.
+
+Servers must be able to connect to each other directly, even in a cluster that uses routers.

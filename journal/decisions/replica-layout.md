@@ -90,3 +90,35 @@ neighbors, which had more groups but no more data. A move must now also even out
 With 250 simulated servers on 63 machines, half-full disks and three zones (`zones/large_cluster.rs`), each loss of a machine or a zone cost one rollback and 1.9 to 2.2 s
 without a snapshot, and their return cost none. A shard has 100 kB there, so those times say nothing about loading. The run with a ring found that a group could stay in
 two zones for good: the emptiest store of the third had many small groups, the limit on groups rejected it, and no other store was tried.
+
+## The layout of groups
+
+With 9 to 128 machines,
+a new world divides each machine's shards among up to `store.groups_per_machine` groups of their own, which all contain that machine's store.
+A store is then in up to twelve groups, and as many other stores share its repair. Other clusters, and worlds from earlier releases, have one group for each machine,
+which neighbors share. Just before a store of such a group is replaced, the leader splits the group into up to `store.groups_per_machine`, which each get another successor.
+It does not split if the group is smaller than `store.repair_bytes_per_s`, if every store has a copy to make anyway, or beyond 1,024 groups.
+
+The leader projects each store's use from its size and its unfinished copies. It starts a copy only if that fits, and prefers another rack,
+then the store with the fewest copies, then the emptiest. The store enforces the same limits. Its capacity is its archive plus the free space.
+
+## When a replica moves
+
+| Event | Response |
+|---|---|
+| A store is down, or its disk is failing, for 5 `T` | Another store replaces it, if a machine outside the group has one. |
+| The same for `T`, and the group has lost its quorum | The same, provided that the world runs or a store with the data is up. |
+| A disk is slow (over 500 ms for a write) or has errors, for 15 `T` in all | Its [score](disk-scores.md) marks it as degraded for five to ten minutes. Its replicas move if another member and a successor have under half of that score, and no rack is lost. |
+| Two members lack the newest snapshot, and a running holder has it | They copy it. Servers write new bases only if no byte is copied for 5 `T`. |
+| No running holder has the newest snapshot for `T` | Servers write those shards again as bases, and are not banned for a link or a stall. They stop if a holder returns and supplies it. |
+| Machines are drained | Every group keeps two members on the other machines. |
+| A store's disk is full | It drops its unfinished copies. Other stores take over only as many groups as bring it down to two thirds, and those that lack a quorum. |
+| A store with more than its share of groups passes 83% | It gives up replicas of groups that have two others. |
+| A replaced store returns before its successor has finished | It takes its groups back, and fetches what it has missed. |
+| A store is added, or returns later | It takes replicas from the stores with the most groups, one at a time, unless its disk has filled within ten minutes. |
+| Two stores of a group share a rack | A store of another rack replaces one after it has copied the data, unless it has a third more groups than the mean. |
+| Two stores of a group are on machines that are on [probation](../../docs/manager.md#probation) for slowness | A fourth joins, and one of the two leaves once it has copied the data. |
+| A machine is removed | Each successor joins as a fourth member and copies the data before the old store leaves. A dead or failing one leaves once a quorum has the data, even if the third store is dead or failing too. A working one waits for a failed store if fewer than three others work; the command and `status` name it. |
+
+A replaced store keeps its data, and serves reads, until all the group's stores hold everything that it may have. While a retained snapshot is lost it
+stays, even on an empty disk, because its own may return.

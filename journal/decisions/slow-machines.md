@@ -129,3 +129,37 @@ message loss. The busy host may have extended the timeout there.
 So 1,250 ms keeps the promises in these models. Neither has TCP's backoff, under which three losses of one segment are a silence of 1.4 s,
 and a starved server can be emptied only if its stalls stay below the timeout. Covering those leaves 1,750 ms with no slack, for a gain
 of 250 ms. The default is unchanged.
+
+## The rules of a probation
+
+| A server is late while | Finds |
+|---|---|
+| Its round trip to the leader, or the delay of its heartbeat, is 50 ms above twice the median | Delay in either direction, and stalls |
+| One of its statuses has just been lost | Full queues and broken connections |
+| Its machine's gateway resends 3% more of its TCP segments to other nodes than twice the median gateway's share | Loss of outgoing packets |
+
+Each lateness counts for 150 ms more than it lasts, and one silence for 0.7 s at most. A machine's *late share* is the part of the last 20 s
+in which one of its servers was late. It is slow when that share is 6% above twice the median machine's, and over a third of the share in which
+any server with shards was late. So a constant delay takes 1.2 s in a quiet cluster and up to 8 s in a noisy one, and neither a single pause nor
+noise on many machines moves anything. If only a minority of a machine's servers is late, the others keep their shards.
+
+To a late leader every server seems late. It hands over as soon as probes show that the other machines reach each other much faster than
+they reach it, unless elections have been frequent. Its successor then judges its machine like any other.
+A new leader starts these probes only when every node has had its turn to connect, after 2.9 s at 1,000 nodes or more.
+
+| Cause | Ends when the server has been up and not slow for |
+|---|---|
+| Slowness | 20 s |
+| Its loss has caused two rollbacks within ten minutes | 10 s |
+
+A repeat within ten minutes of the end lasts four times as long, up to an hour. A new leader starts the time again.
+`server undrain` ends a probation at once. A slow server keeps its shards, and `status` says why, if:
+
+- An eighth of the machines, rounded up, are on probation for slowness already.
+- At most half of the servers would remain, they would be over 80% busy, or most servers lack CPU time. Any probation
+  ends early at 95%, or when under half of the undrained servers remain; one for slowness already at half.
+- The other machines lack the [memory](../../docs/manager.md#moving-shards) for its shards.
+- It became late after it received shards from a slow server that recovered without them. Load is the balancer's case.
+- `manager.balance` is `false`.
+
+Where several machines share a [router](../../docs/transport.md#routers), as on one host, they keep using it while its machine is slow, unless it [stalls repeatedly](../../docs/transport.md#failures).

@@ -106,3 +106,18 @@ An earlier run had 3,000 players, the [slower frames](views.md#finding-the-neare
 the host instead. It went from 0.74 to six cells at 0.09 to 0.22, with the same checks clean, but had a tick gap of 108 ms in
 its first seconds, before the zone was divided. It also merged only one cell every 8 s, so a zone whose cells are all idle now
 merges at once.
+
+## The thresholds in use
+
+A split gives rectangular [cells](../../docs/game-api.md#crowded-zones) of a zone to existing shards on other servers, its
+*host shards*. It is saved with the world, so it returns with the objects in a rollback, a restart, a restore or a backup.
+A shard's *excess* is its busy fraction above the lower quartile of all shards.
+
+| Change | Rule, in five samples a second apart |
+|---|---|
+| Divide a cell | Its shard's excess is over 20%, it has at least 32 objects with a position, and half of that excess would leave the least busy server 15% less busy than the cell's server is now. The cut goes through the objects' median. |
+| Merge a hosted cell into its neighbors | It has under 4 objects, or its host shard's excess and that of the zone's busiest other cell add up to under 10%. If all its cells do, the zone becomes whole at once. An operator's split is not merged. |
+
+For one second after a change no object moves, while the new cells get their mirrors. Each shard then migrates at most
+32 objects or about 256 KiB in a tick. The next change can start when all have moved, and two seconds after the last at the
+earliest. An object that is [too large to migrate](../../docs/game-api.md#limits) holds up its zone's changes until it shrinks.
