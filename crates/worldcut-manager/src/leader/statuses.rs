@@ -65,9 +65,12 @@ impl Leader {
             self.request_recovery(store, catalog);
         } else if relation != Some(Relation::Diverged) {
             self.check_staleness(store, status.placement_version, status.newest_known, catalog);
-            // The watermark reaches the disk later than the placement and the checkpoint do.
+            // The watermark reaches the disk later than the placement and the checkpoint do. The
+            // saved numbers are comparable in the catalog's history, and in one that continues it.
             let history = catalog.placement.as_ref().map(|placement| placement.get_id().0);
-            let saved = status.head.placement.filter(|(saved, ..)| Some(*saved) == history);
+            let is_newer = relation == Some(Relation::Newer);
+            let saved =
+                status.head.placement.filter(|(saved, ..)| is_newer || Some(*saved) == history);
             let (_, generation, version) = saved.unwrap_or_default();
             self.check_staleness(
                 store,

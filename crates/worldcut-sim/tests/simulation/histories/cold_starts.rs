@@ -62,6 +62,35 @@ fn one_current_store_among_old_ones_supplies_the_last_snapshot() -> Result {
     simulation.finish().map(drop)
 }
 
+/// Store 0 has saved the placement of the second generation, but no watermark of it.
+#[test]
+fn one_current_store_blocks_a_cold_start_whose_catalog_lacks_the_last_generation() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    pay_durably(&mut simulation, 0)?;
+    simulation.run_for(milliseconds(1_000))?;
+    simulation.power_off(&simulation.list_nodes());
+    let images = simulation.copy_disks();
+    start_without(&mut simulation, &[]);
+    simulation.hold_messages(|_, to, message| match message {
+        Message::Directive(directive) => directive.generation > 1 && to == STORES[0],
+        message => matches!(message, Message::Write(_)) && to == STORES[2],
+    });
+    simulation.request_snapshot();
+    simulation.run_until("generation 2 saves", |it| it.get_newest_snapshot().generation > 1)?;
+    let expected = simulation.get_newest_snapshot().epoch;
+    simulation.power_off(&simulation.list_nodes());
+    simulation.discard_messages();
+    simulation.replace_disks(&[&MANAGERS[..], &STORES[1..]].concat(), Some(&images));
+    start_without(&mut simulation, &[]);
+    simulation.run_for(milliseconds(5_000))?;
+    assert!(get_blocked_reason(&mut simulation)?.contains("manager recover"));
+    assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+    simulation.finish()?;
+    // Store 0 may also have the next epoch of that generation.
+    assert!((expected..=expected + 1).contains(&simulation.get_placement().base));
+    Ok(())
+}
+
 #[test]
 fn a_cold_start_waits_for_stores_that_cannot_read_the_last_snapshot() -> Result {
     let faults: [fn(NodeId) -> Fault; 2] = [
