@@ -64,6 +64,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Real machines](decisions/real-machines.md)
 - [Deciding to roll back](decisions/recovery.md)
 - [The reference game's world and simulation](decisions/reference-game.md)
+- [Repair plans](decisions/repair-plans.md)
 - [Stores report facts, and one module counts replicas](decisions/replica-counting.md)
 - [Many targets for a lost store's repair](decisions/replica-layout.md)
 - [Resources](decisions/resources.md)
@@ -115,6 +116,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Drills used up a backup's generations](bugs/backup/drills-use-up-generations.md)
 - [A fence stopped the backups of the cluster to which a location was returned](bugs/backup/fence-blocks-returned-location.md)
 - [A follower stopped at a lost snapshot, and segments outlived their copies](bugs/backup/follower-stops-at-lost-snapshot.md)
+- [A push of the original cluster was refused as a clone's](bugs/backup/original-refused-as-clone.md)
 - [One of two concurrent prunes reported damage in an intact backup](bugs/backup/overlapping-prunes-report-damage.md)
 - [A paused `backup push` undid another cluster's take-over](bugs/backup/paused-push-undoes-take-over.md)
 - [A prune that overlapped a take-over deleted the new cluster's layers](bugs/backup/prune-beside-take-over.md)
@@ -169,6 +171,8 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Directories that were issued again created a new world](bugs/catalog-reconstruction/reissued-directory-creates-world.md)
 - [A restored cluster told clients of an unknown history that their lost actions had survived](bugs/catalog-reconstruction/restore-misplaces-unknown-history.md)
 - [The survivor of an interrupted `manager recover` deposed a working leader](bugs/catalog-reconstruction/returned-forced-leader.md)
+- [A leader with a reverted catalog heard from no store](bugs/catalog-reconstruction/reverted-leader-hears-no-store.md)
+- [A cold start ignored a later generation that a store had saved](bugs/catalog-reconstruction/saved-generation-without-watermark.md)
 - [A store could serve a sibling history's snapshot of the same number](bugs/catalog-reconstruction/store-serves-sibling-history.md)
 - [The supervisor could start an ordinary manager in place of the forced one](bugs/catalog-reconstruction/supervisor-preempts-recovery.md)
 - [An interrupted recovery could not be repeated if its survivor led the old quorum](bugs/catalog-reconstruction/survivor-leads-old-quorum.md)

@@ -59,7 +59,13 @@ fn partial_reads_agree_with_a_full_export() {
     }
 
     let text = cluster.run_command(&format!("object show {payer_id} --at 2999-01-01T00:00:00Z"));
-    assert!(text.contains(&format!("on {target}")) && text.contains(" gold"), "{text}");
+    // The workload's own migrations may have moved the payer since `after`.
+    let (newest_id, _) = text.split_once("in snapshot ").unwrap().1.split_once(' ').unwrap();
+    assert!(newest_id.parse().ok() >= after["id"].as_u64(), "{text}");
+    let record = cluster.run_json(&format!("object show {payer_id} --snapshot {newest_id}"));
+    let (server, gold) = (record["server"].as_str().unwrap(), &record["gold"]);
+    assert!(text.contains(&format!("on {server}")), "{text}");
+    assert!(text.contains(&format!("{gold} gold")), "{text}");
     cluster.expect_error(&format!("object show {payer_id} --at 2001-01-01T00:00:00Z"), "as old as");
     cluster.expect_error("object show 1638400000000", "is not in snapshot");
 }
