@@ -36,3 +36,12 @@ On real processes, nine stores that were 62% full kept saving without a rack, an
 
 Half-full disks pass two thirds during a zone's outage, so the oldest periodic snapshots are removed. A store above 80% repairs no retained snapshot unless a quorum lacks the newest one.
 A full snapshot that does not fit waits instead of filling the disks.
+
+## Measured on zones-slice
+
+Alternating runs on a quiet 32-core machine, in the `quick` profile and with ample disk space, all valid. The benchmark did not yet give survivors more game logic.
+
+| | 7758c1f5 | d5b45b11 |
+|---|---|---|
+| Main number, ms | 47 / 41 / 350 | 38 / 42 / 46 |
+| `durable` again after the zone's loss, s | 2.2 / 4.2 / 4.1 | 2.1 / 2.1 / 3.0 |
