@@ -28,6 +28,8 @@ pub(crate) struct Catalog {
     pub(super) destroyed_pins: BTreeMap<Epoch, BTreeSet<ShardId>>,
     /// The pins that a forgotten placement had released. Stores may have begun to remove their layers.
     released_pins: BTreeSet<Epoch>,
+    /// The epochs that the generations of other branches had skipped, and that never completed there.
+    abandoned_epochs: Vec<Range<Epoch>>,
     /// The snapshot of another cluster from which this one starts, or 0.
     origin: Epoch,
     recovery_count: u64,
@@ -41,6 +43,13 @@ impl Catalog {
     /// Continues from `branch`, as if nothing had happened since.
     pub(super) fn switch_branch(&mut self, branch: Self) {
         let old = std::mem::replace(self, branch);
+        self.abandoned_epochs = old.abandoned_epochs;
+        for (&first_epoch, placement) in &old.generations {
+            if !self.generations.contains_key(&first_epoch) {
+                let newest = old.snapshots.range(..first_epoch).next_back().map_or(0, |it| *it.0);
+                self.abandoned_epochs.push(newest.max(placement.base) + 1..first_epoch);
+            }
+        }
         (self.other_snapshots, self.destroyed_pins) = (old.other_snapshots, old.destroyed_pins);
         self.other_snapshots.extend(old.snapshots);
     }
@@ -86,6 +95,12 @@ impl Catalog {
 
     pub(super) fn is_recovered_cut(&self, epoch: Epoch) -> bool {
         self.recovered_cuts.contains(&epoch)
+    }
+
+    /// Returns whether another branch had abandoned `epoch`. A cold start from disks that predate
+    /// that rollback may still complete it.
+    pub(super) fn is_abandoned_on_other_branch(&self, epoch: Epoch) -> bool {
+        self.abandoned_epochs.iter().any(|epochs| epochs.contains(&epoch))
     }
 
     /// Returns the newest snapshot of `generation`, or its base.

@@ -138,11 +138,12 @@ impl History {
                 continue;
             }
             // It was under way in the restored snapshot, so it loses its result and finishes again.
+            // If the client's branch had abandoned that epoch, it may have finished there already.
+            let is_finished =
+                catalog.get_snapshot(snapshot).is_some_and(|it| it.get_effect(action).is_some());
             ensure!(
                 world.has_started(action)
-                    && catalog
-                        .get_snapshot(snapshot)
-                        .is_none_or(|it| it.get_effect(action).is_none()),
+                    && (!is_finished || catalog.is_abandoned_on_other_branch(snapshot)),
                 LostAction,
                 "action {action} started before restored {snapshot}, but was not under way there"
             );

@@ -1,5 +1,6 @@
 //! Recoveries, forks, restores and backups.
 
+mod abandoned_epochs;
 mod checkpoints;
 pub mod cold_starts;
 mod data_loss;
