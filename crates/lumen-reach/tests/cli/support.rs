@@ -33,6 +33,11 @@ impl TestCluster {
         cluster
     }
 
+    /// Stops the nodes, but keeps the directory, which reserves the ports that a copy of it uses too.
+    pub fn stop_nodes(&self) {
+        Cluster::open(self.get_directory()).unwrap().stop_all().unwrap();
+    }
+
     pub fn get_directory(&self) -> PathBuf {
         self.0.path().join("cluster")
     }

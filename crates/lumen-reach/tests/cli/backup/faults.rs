@@ -111,7 +111,7 @@ fn a_cluster_that_returns_to_a_disk_image_is_refused() {
     pay_gold(&cluster, 3);
     let expected = export_contents(&cluster);
     backup.push_from(&cluster);
-    drop(cluster);
+    cluster.stop_nodes();
 
     image.run_command("up --detach");
     image.run_command("snapshot create");
@@ -156,7 +156,7 @@ fn a_second_world_with_the_same_credentials_is_refused() {
     copy_directory(&cluster.get_directory(), &clone.get_directory());
     cluster.run_command("up --detach");
     backup.push_from(&cluster);
-    drop(cluster);
+    cluster.stop_nodes();
     clone.run_command("up --detach");
     clone.expect_error(&format!("backup push {backup}"), "another cluster's");
 }
