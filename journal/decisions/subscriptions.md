@@ -78,7 +78,7 @@ Latencies run from an action's scheduled time, so they include the action itself
 
 Each gateway's one thread writes a line to 5,000 sockets, which at [10 µs each](gateway-cost.md) takes 50 ms.
 
-With 240,000 inputs a second, the main number was 86 ms, and the p99 from an input to its view 162 ms; the goal was 150. Without [affinity](affinity.md) it was 128 ms.
+With 240,000 inputs a second, the main number was 86 ms, and the p99 from an input to its view 162 ms; the goal was 150. Without [affinity](affinity.md) it was 128 ms, and with its present limit 141 to 143 ms.
 Up to 100 ms of that is the wait for the next view. The crowd's zone takes about 50 s to split into enough cells. A run with a warm-up of 30 s instead of 40, an earlier build and a busier host had a p99 of
 1 s for both, and with 20 views a second it was invalid.
 
