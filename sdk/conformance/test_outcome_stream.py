@@ -38,7 +38,7 @@ def test_a_restore_names_each_action_that_it_affects(language: str, cleanup: Exi
     assert driver.read_stream(3) == [(2, "unknown", 15), (4, "unknown", 15), (5, "revoked", 15)]
 
 
-def test_a_lost_action_is_never_revised(language: str, cleanup: ExitStack) -> None:
+def test_a_restore_does_not_revise_a_lost_action(language: str, cleanup: ExitStack) -> None:
     def run_script(socket: ServerConnection) -> None:
         receive_actions(socket, 3)
         send_sync(socket, 2)
@@ -50,6 +50,32 @@ def test_a_lost_action_is_never_revised(language: str, cleanup: ExitStack) -> No
     assert driver.read_stream(3) == [(action_id, "lost", None) for action_id in action_ids]
     submit_actions(driver, 1)
     assert driver.read_stream(1) == [(3, "unknown", 8)]
+
+
+def test_a_lost_history_makes_a_lost_action_unknown(language: str, cleanup: ExitStack) -> None:
+    def run_script(socket: ServerConnection) -> None:
+        receive_actions(socket, 1)
+        send_sync(socket, 2)
+        send_sync(socket, 3, restored=8)
+        send_frame(socket, "error", code="session_expired", message="", history_lost=True)
+
+    driver = start_driver(language, cleanup, run_script)
+    submit_actions(driver, 1)
+    assert driver.read_stream(2) == [(0, "lost", None), (0, "unknown", None)]
+
+
+def test_a_lost_history_ends_the_resubmission_of_an_action(
+    language: str, cleanup: ExitStack
+) -> None:
+    def run_script(socket: ServerConnection) -> None:
+        receive_actions(socket, 1)
+        # The error may reach the SDK before it has sent the action again.
+        send_sync(socket, 2)
+        send_frame(socket, "error", code="session_expired", message="", history_lost=True)
+
+    driver = start_driver(language, cleanup, run_script, driver_options={"resubmit_lost": True})
+    submit_actions(driver, 1)
+    assert driver.read_stream(1) == [(0, "unknown", None)]
 
 
 @pytest.mark.parametrize(

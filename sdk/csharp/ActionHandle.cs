@@ -29,6 +29,7 @@ namespace Worldcut
         internal string Json { get; }
         /// <summary>The action cannot have started in an earlier epoch.</summary>
         internal long EarliestEpoch { get; set; }
+        internal bool WasSent { get; set; }
         internal bool IsFinished => outcomeSource.Task.IsCompleted;
 
         internal ActionHandle(long id, string json, OutcomeLog outcomes) =>

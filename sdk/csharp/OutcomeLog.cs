@@ -14,7 +14,7 @@ namespace Worldcut
         /// <summary>The snapshot of each restore, or null for a lost history. Also the lock for itself.</summary>
         private readonly List<long?> notices = new();
         /// <summary>In the order of the first outcomes. It stays empty without queueEvent.</summary>
-        private List<(long ActionId, (long Start, long End)? Epochs)> revisable = new();
+        private List<(long ActionId, Status Status, (long Start, long End) Epochs)> revisable = new();
 
         public OutcomeLog(Action<OutcomeEvent>? queueEvent) => this.queueEvent = queueEvent;
 
@@ -26,7 +26,7 @@ namespace Worldcut
         public void AddEvent(long actionId, Outcome outcome, long? restored)
         {
             if (queueEvent == null) return;
-            if (IsRevisable(outcome)) revisable.Add((actionId, GetEpochs(outcome)));
+            if (IsRevisable(outcome)) revisable.Add((actionId, outcome.Status, GetEpochs(outcome)));
             queueEvent(new OutcomeEvent(actionId, outcome, restored));
         }
 
@@ -36,10 +36,10 @@ namespace Worldcut
             lock (notices) notices.Add(restored);
             var previous = revisable;
             revisable = new();
-            foreach (var (actionId, epochs) in previous)
+            foreach (var (actionId, status, epochs) in previous)
             {
-                if (ApplyNotice(epochs, restored) is { } outcome) AddEvent(actionId, outcome, restored);
-                else revisable.Add((actionId, epochs));
+                if (ApplyNotice(status, epochs, restored) is { } outcome) AddEvent(actionId, outcome, restored);
+                else revisable.Add((actionId, status, epochs));
             }
         }
 
@@ -50,7 +50,7 @@ namespace Worldcut
             {
                 for (var index = noticeCount; index < notices.Count && IsRevisable(outcome); index++)
                 {
-                    outcome = ApplyNotice(GetEpochs(outcome), notices[index]) ?? outcome;
+                    outcome = ApplyNotice(outcome.Status, GetEpochs(outcome), notices[index]) ?? outcome;
                 }
             }
             return outcome;
@@ -58,18 +58,19 @@ namespace Worldcut
 
         public void ForgetOutcomesBefore(long actionId) => revisable.RemoveAll(entry => entry.ActionId < actionId);
 
-        private static bool IsRevisable(Outcome outcome) => outcome.Status is Status.Durable or Status.Revoked;
+        private static bool IsRevisable(Outcome outcome) => outcome.Status != Status.Unknown;
 
-        private static (long Start, long End)? GetEpochs(Outcome outcome) =>
-            outcome.Result is { } result ? (result.StartEpoch, result.Epoch) : null;
+        /// <summary>Only a durable outcome has epochs.</summary>
+        private static (long Start, long End) GetEpochs(Outcome outcome) =>
+            outcome.Result is { } result ? (result.StartEpoch, result.Epoch) : default;
 
         /// <summary>Returns the revision of a revisable outcome, or null if it is unchanged.</summary>
-        private static Outcome? ApplyNotice((long Start, long End)? epochs, long? restored)
+        private static Outcome? ApplyNotice(Status status, (long Start, long End) epochs, long? restored)
         {
-            // A revoked action has no epochs. It becomes unknown, since a restore may undo an earlier one.
-            if (epochs == null || restored == null) return new Outcome(Status.Unknown);
-            if (epochs.Value.End <= restored) return null;
-            return new Outcome(epochs.Value.Start > restored ? Status.Revoked : Status.Unknown);
+            // A revoked action becomes unknown, since a restore may undo an earlier one.
+            if (status == Status.Revoked || restored == null) return new Outcome(Status.Unknown);
+            if (status == Status.Lost || epochs.End <= restored) return null;
+            return new Outcome(epochs.Start > restored ? Status.Revoked : Status.Unknown);
         }
     }
 }

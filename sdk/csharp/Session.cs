@@ -111,7 +111,7 @@ namespace Worldcut
             var (action, seq) = (unsent.First!.Value, ackSeq + sent.Count + 1);
             unsent.RemoveFirst();
             sent.Add(seq, action);
-            action.EarliestEpoch = earliestEpoch;
+            (action.EarliestEpoch, action.WasSent) = (earliestEpoch, true);
             return $"{{\"type\":\"action\",\"generation\":{generation},\"seq\":{seq},"
                 + $"\"ack_seq\":{ackSeq},\"action\":{action.Json}}}";
         }
@@ -218,6 +218,12 @@ namespace Worldcut
             isHistoryLost |= restored == null;
             (durableEpoch, resume, expiredResume) = (0, null, null);
             outcomes.AddNotice(restored);
+            // The world may have the first attempt of an action that waits for its resubmission.
+            while (restored == null && unsent.First?.Value is { WasSent: true } action)
+            {
+                unsent.RemoveFirst();
+                action.Finish(Status.Unknown);
+            }
         }
 
         private void FinishSent(long? restored, Func<long, ActionHandle, bool> isRevoked)

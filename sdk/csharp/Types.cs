@@ -42,7 +42,7 @@ namespace Worldcut
         public string Actor { get; internal set; } = "";
         /// <summary>The snapshot to which the world has gone back. OnOutcome has named the actions.</summary>
         public long? Restored { get; internal set; }
-        /// <summary>The world may lack any of the actions that were reported as durable.</summary>
+        /// <summary>The world may lack any durable action, and may have any lost or revoked one.</summary>
         public bool IsHistoryLost { get; internal set; }
 
         internal bool RevokesActions => Restored != null || IsHistoryLost;
@@ -73,7 +73,7 @@ namespace Worldcut
     {
         /// <summary>A complete snapshot holds the result, which may be a failure.</summary>
         Durable,
-        /// <summary>The action has no effect, now or later. It is safe to submit again.</summary>
+        /// <summary>The action has no effect, unless the history is lost later. It is safe to submit again.</summary>
         Lost,
         /// <summary>The world has gone back to a snapshot from before the action started.</summary>
         Revoked,

@@ -9,7 +9,7 @@
 typedef enum WorldcutEventKind {
   // After each connect and each rollback. It has `generation` and `restored`.
   WORLDCUT_EVENT_KIND_SYNC,
-  // The world may lack any of the actions that were reported as durable.
+  // The world may lack any durable action, and may have any lost or revoked one.
   WORLDCUT_EVENT_KIND_HISTORY_LOST,
   // `json` is an `update` frame.
   WORLDCUT_EVENT_KIND_UPDATE,
@@ -29,7 +29,7 @@ typedef enum WorldcutEventKind {
 typedef enum WorldcutStatus {
   // A complete snapshot holds the result, which may be a failure.
   WORLDCUT_STATUS_DURABLE,
-  // The action has no effect, now or later. It is safe to submit it again.
+  // The action has no effect, unless the history is lost later. It is safe to submit it again.
   WORLDCUT_STATUS_LOST,
   // The world has gone back to a snapshot from before the action started.
   WORLDCUT_STATUS_REVOKED,

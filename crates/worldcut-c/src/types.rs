@@ -22,7 +22,7 @@ pub struct Options {
 pub enum EventKind {
     /// After each connect and each rollback. It has `generation` and `restored`.
     Sync,
-    /// The world may lack any of the actions that were reported as durable.
+    /// The world may lack any durable action, and may have any lost or revoked one.
     HistoryLost,
     /// `json` is an `update` frame.
     Update,
@@ -44,7 +44,7 @@ pub enum EventKind {
 pub enum Status {
     /// A complete snapshot holds the result, which may be a failure.
     Durable,
-    /// The action has no effect, now or later. It is safe to submit it again.
+    /// The action has no effect, unless the history is lost later. It is safe to submit it again.
     Lost,
     /// The world has gone back to a snapshot from before the action started.
     Revoked,

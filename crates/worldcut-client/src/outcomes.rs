@@ -7,7 +7,8 @@ use crate::{ActionId, Outcome};
 /// An action's first outcome, or a revision of it. An action's newest event is its current outcome.
 ///
 /// [`Outcome::Durable`] can be followed by [`Outcome::Revoked`] or [`Outcome::Unknown`], and
-/// [`Outcome::Revoked`] by [`Outcome::Unknown`]. The other two are never revised.
+/// [`Outcome::Revoked`] by [`Outcome::Unknown`]. Only a lost history revises [`Outcome::Lost`], to
+/// [`Outcome::Unknown`], which is final.
 #[derive(Clone, Debug, PartialEq)]
 #[non_exhaustive]
 pub struct OutcomeEvent {
@@ -19,7 +20,7 @@ pub struct OutcomeEvent {
     pub restored: Option<u64>,
 }
 
-/// A report that the world may lack durable actions.
+/// A report that earlier outcomes may no longer hold.
 #[derive(Clone, Copy)]
 pub(crate) enum Notice {
     Restored(u64),
@@ -31,6 +32,7 @@ pub(crate) enum Notice {
 pub(crate) enum RevisableOutcome {
     Durable { start_epoch: u64, epoch: u64 },
     Revoked,
+    Lost,
 }
 
 impl RevisableOutcome {
@@ -41,13 +43,15 @@ impl RevisableOutcome {
                 Some(Self::Durable { start_epoch: result.start_epoch, epoch: result.epoch })
             }
             Outcome::Revoked => Some(Self::Revoked),
-            Outcome::Lost | Outcome::Unknown => None,
+            Outcome::Lost => Some(Self::Lost),
+            Outcome::Unknown => None,
         }
     }
 
     /// Returns the outcome after `notice`, or `None` if it is unchanged.
     pub(crate) fn apply_notice(self, notice: Notice) -> Option<Outcome> {
         match (self, notice) {
+            (Self::Lost, Notice::Restored(_)) => None,
             (Self::Durable { epoch, .. }, Notice::Restored(snapshot)) if epoch <= snapshot => None,
             (Self::Durable { start_epoch, .. }, Notice::Restored(snapshot))
                 if start_epoch > snapshot =>

@@ -35,7 +35,7 @@ pub struct SessionOptions {
 pub enum Outcome {
     /// A complete snapshot holds this result, which may be a failure.
     Durable(ActionResult),
-    /// The action has no effect, now or later. It is safe to submit it again.
+    /// The action has no effect, unless the history is lost later. It is safe to submit it again.
     Lost,
     /// The world has gone back to a snapshot from before the action started, so it has no effect.
     Revoked,
@@ -156,6 +156,8 @@ pub struct Session {
     /// The lowest epoch that the cluster can be in, given the frames so far.
     earliest_epoch: u64,
     next_id: ActionId,
+    /// Every action below it has been sent at least once.
+    first_unsent_id: ActionId,
     /// The actions from `ack_seq + 1` on.
     sent: VecDeque<SentAction>,
     unsent: VecDeque<(ActionId, Json)>,
@@ -186,6 +188,7 @@ impl Session {
             durable_epoch: None,
             earliest_epoch: 0,
             next_id: 0,
+            first_unsent_id: 0,
             sent: VecDeque::new(),
             unsent: VecDeque::new(),
             events: VecDeque::new(),
@@ -220,7 +223,7 @@ impl Session {
     }
 
     /// Makes [`Session::poll_outcome`] return each later outcome and its revisions. The session then
-    /// keeps 32 bytes for each durable action; see [`Session::forget_outcomes_before`].
+    /// keeps 32 bytes for each finished action; see [`Session::forget_outcomes_before`].
     pub fn enable_outcome_stream(&mut self) {
         self.outcomes.get_or_insert_default();
     }
@@ -332,6 +335,7 @@ impl Session {
             return None;
         }
         let (id, action) = self.unsent.pop_front()?;
+        self.first_unsent_id = self.first_unsent_id.max(id + 1);
         let frame = Action {
             generation,
             seq: self.get_next_seq(),
@@ -373,6 +377,12 @@ impl Session {
         (self.durable_epoch, self.resume, self.expired_resume) = (None, None, None);
         if let Some(outcomes) = &mut self.outcomes {
             outcomes.add_notice(notice);
+        }
+        // The world may have the first attempt of an action that waits for its resubmission.
+        while let Notice::HistoryLost = notice
+            && let Some((id, _)) = self.unsent.pop_front_if(|(id, _)| *id < self.first_unsent_id)
+        {
+            self.finish_action(id, Outcome::Unknown, None);
         }
     }
 

@@ -117,6 +117,24 @@ fn an_expired_session_is_never_resubmitted_and_continues_under_a_new_id() {
 }
 
 #[test]
+fn a_lost_history_makes_lost_actions_unknown_and_ends_their_resubmission() {
+    for (resubmit_lost, expected) in
+        [(false, vec![Outcome::Lost, Outcome::Unknown]), (true, vec![Outcome::Unknown])]
+    {
+        let mut session = start_session(resubmit_lost, 1);
+        session.enable_outcome_stream();
+        receive_frame(&mut session, build_sync(2, 1)).unwrap();
+        session.submit_action(json!(1).into());
+        let error = json!({"type": "error", "code": "session_expired", "message": "", "history_lost": true});
+        receive_frame(&mut session, error).unwrap();
+        let outcomes = std::iter::from_fn(|| session.poll_outcome()).map(|event| event.outcome);
+        assert_eq!(Vec::from_iter(outcomes), expected);
+        receive_frame(&mut session, build_sync(2, 1)).unwrap();
+        assert_eq!(take_sent_actions(&mut session), [(2, 1, 0, 1)]);
+    }
+}
+
+#[test]
 fn a_restore_revokes_only_actions_that_are_known_to_follow_its_snapshot() {
     let mut session = start_session(true, 2);
     receive_durable_result(&mut session, 1, 9);

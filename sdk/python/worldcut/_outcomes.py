@@ -32,7 +32,7 @@ class Status(enum.StrEnum):
     DURABLE = "durable"
     """A complete snapshot holds the result, which may be a failure."""
     LOST = "lost"
-    """The action has no effect, now or later. It is safe to submit it again."""
+    """The action has no effect, unless the history is lost later. It is safe to submit it again."""
     REVOKED = "revoked"
     """The world went back to a snapshot from before the action started. It has no effect."""
     UNKNOWN = "unknown"
@@ -64,22 +64,22 @@ class _Epochs(NamedTuple):
     epoch: int
 
 
-def _get_epochs(outcome: Outcome) -> _Epochs | None:
-    return _Epochs(outcome.result.start_epoch, outcome.result.epoch) if outcome.result else None
+def _summarize_outcome(outcome: Outcome) -> _Epochs | Status:
+    """Returns what decides how a notice revises `outcome`."""
+    result = outcome.result
+    return _Epochs(result.start_epoch, result.epoch) if result else outcome.status
 
 
-def _is_revisable(outcome: Outcome) -> bool:
-    return outcome.status in (Status.DURABLE, Status.REVOKED)
-
-
-def _apply_notice(epochs: _Epochs | None, restored: int | None) -> Outcome | None:
-    """Returns the revision of a revisable outcome, or None if it is unchanged."""
-    # A revoked action has no `epochs`. It becomes unknown, since a restore may undo an earlier one.
-    if epochs is None or restored is None:
-        return Outcome(Status.UNKNOWN)
-    if epochs.epoch <= restored:
+def _apply_notice(summary: _Epochs | Status, restored: int | None) -> Outcome | None:
+    """Returns the revision of an outcome, or None if it is unchanged."""
+    if summary is Status.UNKNOWN:
         return None
-    return Outcome(Status.REVOKED if epochs.start_epoch > restored else Status.UNKNOWN)
+    # A revoked action becomes unknown, since a restore may undo an earlier one.
+    if summary is Status.REVOKED or restored is None:
+        return Outcome(Status.UNKNOWN)
+    if not isinstance(summary, _Epochs) or summary.epoch <= restored:
+        return None
+    return Outcome(Status.REVOKED if summary.start_epoch > restored else Status.UNKNOWN)
 
 
 class OutcomeLog:
@@ -90,7 +90,7 @@ class OutcomeLog:
         # The snapshot of each restore, or None for a lost history.
         self._notices: list[int | None] = []
         # By action id, in the order of the first outcomes. It stays empty without `on_outcome`.
-        self._revisable: dict[int, _Epochs | None] = {}
+        self._revisable: dict[int, _Epochs | Status] = {}
 
     def count_notices(self) -> int:
         return len(self._notices)
@@ -98,8 +98,8 @@ class OutcomeLog:
     def add_event(self, action_id: int, outcome: Outcome, restored: int | None) -> None:
         if self._on_outcome is None:
             return
-        if _is_revisable(outcome):
-            self._revisable[action_id] = _get_epochs(outcome)
+        if outcome.status is not Status.UNKNOWN:
+            self._revisable[action_id] = _summarize_outcome(outcome)
         else:
             self._revisable.pop(action_id, None)
         event = OutcomeEvent(action_id, outcome, restored)
@@ -108,15 +108,14 @@ class OutcomeLog:
     def add_notice(self, restored: int | None) -> None:
         """Applies the restore of snapshot `restored`, or a lost history if that is None."""
         self._notices.append(restored)
-        for action_id, epochs in list(self._revisable.items()):
-            if outcome := _apply_notice(epochs, restored):
+        for action_id, summary in list(self._revisable.items()):
+            if outcome := _apply_notice(summary, restored):
                 self.add_event(action_id, outcome, restored)
 
     def revise_outcome(self, outcome: Outcome, notice_count: int) -> Outcome:
         """Returns the current state of an `outcome` that followed `notice_count` notices."""
         for restored in self._notices[notice_count:]:
-            if _is_revisable(outcome):
-                outcome = _apply_notice(_get_epochs(outcome), restored) or outcome
+            outcome = _apply_notice(_summarize_outcome(outcome), restored) or outcome
         return outcome
 
     def forget_outcomes_before(self, action_id: int) -> None:

@@ -28,7 +28,7 @@ class Sync:
     restored: int | None
     """The snapshot to which the world has gone back. `on_outcome` has named the actions."""
     history_lost: bool
-    """The world may lack any of the actions that were reported as durable."""
+    """The world may lack any durable action, and may have any lost or revoked one."""
 
 
 class _Action:
@@ -42,6 +42,7 @@ class _Action:
         self._submission_notice_count = outcomes.count_notices()
         # The action cannot have started in an earlier epoch.
         self.earliest_epoch = 0
+        self.was_sent = False
         self.provisional: ActionResult | None = None
         self.first_result: asyncio.Future[ActionResult | None] = loop.create_future()
         self.outcome: asyncio.Future[Outcome] = loop.create_future()
@@ -190,7 +191,7 @@ class Session:
             return None
         seq = self._ack_seq + len(self._sent) + 1
         action = self._sent[seq] = self._unsent.popleft()
-        action.earliest_epoch = self._earliest_epoch
+        action.earliest_epoch, action.was_sent = self._earliest_epoch, True
         numbers = f'"generation":{self._generation},"seq":{seq},"ack_seq":{self._ack_seq}'
         return f'{{"type":"action",{numbers},"action":{action.text}}}'
 
@@ -273,6 +274,9 @@ class Session:
         self._history_lost |= restored is None
         self._durable_epoch, self._resume, self._expired_resume = 0, None, None
         self._outcomes.add_notice(restored)
+        # The world may have the first attempt of an action that waits for its resubmission.
+        while restored is None and self._unsent and self._unsent[0].was_sent:
+            self._unsent.popleft().finish(Status.UNKNOWN)
 
     def _finish_sent(
         self, restored: int | None, is_revoked: Callable[[int, _Action], bool]

@@ -23,7 +23,7 @@ export type ActionResult<T = unknown> =
 export type Outcome<T = unknown> =
   /** A complete snapshot holds this result, which may be a failure. */
   | { status: "durable"; result: ActionResult<T> }
-  /** The action has no effect, now or later. It is safe to submit it again. */
+  /** The action has no effect, unless the history is lost later. It is safe to submit it again. */
   | { status: "lost" }
   /** The world has gone back to a snapshot from before the action started, so it has no effect. */
   | { status: "revoked" }
@@ -38,24 +38,21 @@ export interface OutcomeEvent {
   restored: number | undefined;
 }
 
-/** Those of a durable result. */
-type Epochs = Pick<ActionResult, "start_epoch" | "epoch">;
+/** What decides how a notice revises an outcome: the epochs of a durable result, or the status. */
+type Summary = Pick<ActionResult, "start_epoch" | "epoch"> | "lost" | "revoked" | "unknown";
 
-function getEpochs(outcome: Outcome): Epochs | undefined {
-  if (outcome.status !== "durable") return undefined;
+function summarizeOutcome(outcome: Outcome): Summary {
+  if (outcome.status !== "durable") return outcome.status;
   return { start_epoch: outcome.result.start_epoch, epoch: outcome.result.epoch };
 }
 
-function isRevisable({ status }: Outcome): boolean {
-  return status === "durable" || status === "revoked";
-}
-
-/** Returns the revision of a revisable outcome, or `undefined` if it is unchanged. */
-function applyNotice(epochs?: Epochs, restored?: number): Outcome | undefined {
-  // A revoked action has no `epochs`. It becomes unknown, since a restore may undo an earlier one.
-  if (epochs === undefined || restored === undefined) return { status: "unknown" };
-  if (epochs.epoch <= restored) return undefined;
-  return { status: epochs.start_epoch > restored ? "revoked" : "unknown" };
+/** Returns the revision of an outcome, or `undefined` if it is unchanged. */
+function applyNotice(summary: Summary, restored?: number): Outcome | undefined {
+  if (summary === "unknown") return undefined;
+  // A revoked action becomes unknown, since a restore may undo an earlier one.
+  if (summary === "revoked" || restored === undefined) return { status: "unknown" };
+  if (summary === "lost" || summary.epoch <= restored) return undefined;
+  return { status: summary.start_epoch > restored ? "revoked" : "unknown" };
 }
 
 /** Turns a session's first outcomes and notices into calls of `onOutcome`. */
@@ -63,7 +60,7 @@ export class OutcomeLog {
   /** The snapshot of each restore, or `undefined` for a lost history. */
   readonly #notices: (number | undefined)[] = [];
   /** By action id, in the order of the first outcomes. It stays empty without `onOutcome`. */
-  readonly #revisable = new Map<number, Epochs | undefined>();
+  readonly #revisable = new Map<number, Summary>();
   #events: OutcomeEvent[] = [];
   #isDelivering = false;
 
@@ -76,7 +73,7 @@ export class OutcomeLog {
 
   addEvent(action_id: number, outcome: Outcome, restored?: number): void {
     if (this.onOutcome === undefined) return;
-    if (isRevisable(outcome)) this.#revisable.set(action_id, getEpochs(outcome));
+    if (outcome.status !== "unknown") this.#revisable.set(action_id, summarizeOutcome(outcome));
     else this.#revisable.delete(action_id);
     this.#events.push({ action_id, outcome, restored });
   }
@@ -84,8 +81,8 @@ export class OutcomeLog {
   /** Applies the restore of snapshot `restored`, or a lost history if that is `undefined`. */
   addNotice(restored: number | undefined): void {
     this.#notices.push(restored);
-    for (const [actionId, epochs] of this.#revisable) {
-      const outcome = applyNotice(epochs, restored);
+    for (const [actionId, summary] of this.#revisable) {
+      const outcome = applyNotice(summary, restored);
       if (outcome) this.addEvent(actionId, outcome, restored);
     }
   }
@@ -93,7 +90,7 @@ export class OutcomeLog {
   /** Returns the current state of an `outcome` that followed `noticeCount` notices. */
   reviseOutcome(outcome: Outcome, noticeCount: number): Outcome {
     for (const restored of this.#notices.slice(noticeCount)) {
-      if (isRevisable(outcome)) outcome = applyNotice(getEpochs(outcome), restored) ?? outcome;
+      outcome = applyNotice(summarizeOutcome(outcome), restored) ?? outcome;
     }
     return outcome;
   }

@@ -31,7 +31,7 @@ export interface Sync {
   revoked_seq?: number;
   /** The generation has undone nothing of the one before it, as after a patch. */
   lossless?: boolean;
-  /** The world may lack any of the actions that were reported as durable. */
+  /** The world may lack any durable action, and may have any lost or revoked one. */
   history_lost: boolean;
 }
 
@@ -57,6 +57,7 @@ class RevisedPromise<T> extends Promise<T> {
 class Action implements ActionHandle {
   /** The action cannot have started in an earlier epoch. */
   earliestEpoch = 0;
+  wasSent = false;
   provisional: ActionResult | undefined;
   resolveResult!: (result: ActionResult | undefined) => void;
   #resolveOutcome!: (outcome: Outcome) => void;
@@ -189,6 +190,7 @@ export class Session {
   #takeActions(): string[] {
     return this.#unsent.splice(0, MAX_SENT_ACTIONS - this.#sent.length).map((action) => {
       action.earliestEpoch = this.#earliestEpoch;
+      action.wasSent = true;
       const seq = this.#ackSeq + this.#sent.push(action);
       const numbers = `"generation":${this.#generation},"seq":${seq},"ack_seq":${this.#ackSeq}`;
       return `{"type":"action",${numbers},"action":${action.json}}`;
@@ -279,6 +281,10 @@ export class Session {
     this.#isHistoryLost ||= restored === undefined;
     this.#durableEpoch = this.#resume = this.#expiredResume = undefined;
     this.outcomes.addNotice(restored);
+    // The world may have the first attempt of an action that waits for its resubmission.
+    while (restored === undefined && this.#unsent[0]?.wasSent) {
+      this.#unsent.shift()?.finish({ status: "unknown" });
+    }
   }
 
   #finishSent(

@@ -127,6 +127,10 @@ impl ClusterState {
             && ticket.generation >= self.generation
     }
 
+    pub(super) fn get_placement(&self) -> Option<&Placement> {
+        self.placement.as_deref()
+    }
+
     pub(super) fn get_lineage(&self) -> Option<&Lineage> {
         self.placement.as_ref().map(|placement| &placement.lineage)
     }

@@ -8,13 +8,13 @@ use worldcut_protocol::protocol::session::{ConnectionId, Refusal, Resume, Revoca
 
 use super::cluster_state::ClusterState;
 use super::context::Context;
-use super::resume::encode_resume;
+use super::resume::{append_suffix, encode_resume};
 use super::session::{Session, build_refusal_error};
 
 impl Session {
     /// Sends the notice of a restore, if one is due, to a client whose `Attach` has got `refusal`.
     pub(super) fn send_last_notice(
-        &self,
+        &mut self,
         refusal: Refusal,
         connection: ConnectionId,
         context: &mut Context,
@@ -27,9 +27,14 @@ impl Session {
             Refusal::LaterLogin { restored } => {
                 restored.or(self.find_revocation(expired_resume, cluster)?)
             }
-            _ => None,
+            Refusal::SessionExpired | Refusal::Destroyed { .. } => None,
+            Refusal::Replaced | Refusal::HistoryLost | Refusal::Reconnect | Refusal::Overloaded => {
+                return Ok(());
+            }
         };
+        self.check_losses(restored.and_then(|it| it.first_seq), cluster)?;
         let Some(Revocation { snapshot, first_seq }) = restored else { return Ok(()) };
+        self.losses.end_session();
         let (generation, history) = (cluster.get_generation(), cluster.get_history());
         let resume = Resume {
             created: connection,
@@ -42,12 +47,32 @@ impl Session {
             generation,
             next_seq: 1,
             actor: self.identity.actor.to_string(),
-            resume: encode_resume(resume, &cluster.list_ancestors()),
+            resume: append_suffix(
+                &encode_resume(resume, &cluster.list_ancestors()),
+                &self.losses,
+                None,
+            ),
             restored: Some(snapshot),
             revoked_seq: first_seq,
             lossless: false,
         }));
         Ok(())
+    }
+
+    /// Fails if the world may have an action that the client was told is lost. `next_seq` is that of
+    /// the resumed session in the world, if it is known.
+    pub(super) fn check_losses(
+        &self,
+        next_seq: Option<u64>,
+        cluster: &ClusterState,
+    ) -> Result<(), GatewayError> {
+        let resume = self.resume.or(self.expired_resume.as_deref().copied());
+        match resume.zip(cluster.get_lineage()) {
+            Some((resume, lineage)) if self.losses.may_be_revived(resume, next_seq, lineage) => {
+                Err(build_refusal_error(Refusal::HistoryLost, self.identity))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns what the world lacks of the history of `resume`. Fails if it has no record of that.

@@ -1,8 +1,12 @@
 //! The text form of [`Resume`]. It needs no signature: a client that alters it affects only the
 //! sessions of its own actor.
 
+mod losses;
+
 use worldcut_protocol::lineage::{MAX_ANCESTOR_COUNT, SnapshotRef};
 use worldcut_protocol::protocol::session::{ConnectionId, Resume};
+
+pub(super) use self::losses::Losses;
 
 pub(super) fn encode_resume(resume: Resume, ancestors: &[SnapshotRef]) -> String {
     let Resume { created, created_generation, connection, generation, history } = resume;
@@ -43,16 +47,29 @@ fn decode_ancestor(text: &str) -> Option<SnapshotRef> {
     })
 }
 
-/// The `resume` of a move ends with its `moved_from`, which the next move takes over.
-pub(super) fn append_order(text: String, moved_from: Option<ConnectionId>) -> String {
-    text + &moved_from.map(|id| format!("~{}.{}", id.term, id.counter)).unwrap_or_default()
+/// Appends what only gateways read. `moved_from` is that of a move, which the next move takes over.
+pub(super) fn append_suffix(
+    text: &str,
+    losses: &Losses,
+    moved_from: Option<ConnectionId>,
+) -> String {
+    let order = moved_from.map(|id| format!("~{}.{}", id.term, id.counter)).unwrap_or_default();
+    format!("{text}{losses}{order}")
 }
 
-/// Returns the arguments of [`append_order`].
-pub(super) fn split_order(text: &str) -> Option<(&str, Option<ConnectionId>)> {
-    let Some((text, suffix)) = text.split_once('~') else { return Some((text, None)) };
-    let (term, counter) = suffix.split_once('.')?;
-    Some((text, Some(ConnectionId { term: term.parse().ok()?, counter: counter.parse().ok()? })))
+/// Returns the arguments of [`append_suffix`].
+pub(super) fn split_suffix(text: &str) -> Option<(&str, Losses, Option<ConnectionId>)> {
+    let (text, moved_from) = match text.split_once('~') {
+        Some((text, order)) => (text, Some(decode_connection_id(order)?)),
+        None => (text, None),
+    };
+    let (text, losses) = Losses::split_text(text)?;
+    Some((text, losses, moved_from))
+}
+
+fn decode_connection_id(text: &str) -> Option<ConnectionId> {
+    let (term, counter) = text.split_once('.')?;
+    Some(ConnectionId { term: term.parse().ok()?, counter: counter.parse().ok()? })
 }
 
 #[cfg(test)]

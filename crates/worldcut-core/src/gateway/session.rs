@@ -21,7 +21,7 @@ use super::affinity::HintTimer;
 use super::cluster_state::ClusterState;
 use super::context::Context;
 use super::inputs::PendingInput;
-use super::resume::{append_order, decode_resume, encode_resume, split_order};
+use super::resume::{Losses, append_suffix, decode_resume, encode_resume, split_suffix};
 use super::retry::RetryTimer;
 use super::subscriptions::Subscriptions;
 use super::view_relay::ViewRelay;
@@ -68,6 +68,7 @@ pub(super) struct Session {
     pub durable_epoch: DurableEpoch,
     /// Those of the history of `resume` or `expired_resume`.
     pub ancestors: Vec<SnapshotRef>,
+    pub losses: Losses,
     /// See [`RequestKind::Attach`].
     moved_from: Option<ConnectionId>,
     /// The client's acknowledgement at the time when `window` became `None`.
@@ -114,14 +115,18 @@ impl Session {
         let is_expired = hello.resume.is_none();
         let field = if is_expired { "expired_resume" } else { "resume" };
         let resume = hello.resume.or(hello.expired_resume).map(|text| {
-            split_order(&text)
-                .and_then(|(text, order)| Some((decode_resume(text)?, order)))
+            split_suffix(&text)
+                .and_then(|(text, losses, order)| Some((decode_resume(text)?, (losses, order))))
                 .ok_or_else(|| build_malformed_error(format!("`{field}` is not from a `sync`")))
         });
-        let (resume, order) = resume.transpose()?.unzip();
+        let (resume, suffix) = resume.transpose()?.unzip();
+        let (mut losses, order) = suffix.unwrap_or_default();
+        if is_expired {
+            losses.end_session();
+        }
         let (mut resume, ancestors) = resume.unzip();
         let expired_resume = resume.take_if(|_| is_expired).map(Box::new);
-        let order = order.flatten().or(resume.map(|resume| resume.connection));
+        let order = order.or(resume.map(|resume| resume.connection));
         let hinted_shard = hello.location.map(ShardId).filter(|shard| cluster.has_shard(*shard));
         Ok(Self {
             identity,
@@ -133,6 +138,7 @@ impl Session {
                 is_exact: hello.durable_epoch.is_some() || hello.ack_seq == 0,
             },
             ancestors: ancestors.unwrap_or_default(),
+            losses,
             moved_from: hello.location.and(order),
             ack_seq: hello.ack_seq,
             shard: hinted_shard.unwrap_or(shard),
@@ -303,6 +309,8 @@ impl Session {
             EventKind::Attached { resume, .. }
                 if self.resume.is_some_and(|last| is_same_attachment(last, resume)) => {}
             EventKind::Attached { next_seq, ack_seq, resume, restored } => {
+                let old_next_seq = restored.map_or(Some(next_seq), |it| it.first_seq);
+                self.check_losses(old_next_seq, context.cluster)?;
                 let expired_resume = self.expired_resume.take().map(|it| *it);
                 let restored = restored.or(self.find_revocation(expired_resume, context.cluster)?);
                 self.send_sync(next_seq, ack_seq, resume, restored, context);
@@ -344,6 +352,10 @@ impl Session {
     ) {
         if restored.is_some() {
             self.durable_epoch = DurableEpoch { epoch: 0, is_exact: true };
+            self.losses.end_session();
+        } else if let Some((previous, placement)) = self.resume.zip(context.cluster.get_placement())
+        {
+            self.losses.record_sync(previous, resume, next_seq, placement);
         }
         // After a restore, the client's acknowledgement is about a void session.
         let client_ack_seq = if restored.is_some() { 0 } else { self.ack_seq };
@@ -358,7 +370,11 @@ impl Session {
             generation: context.cluster.get_generation(),
             next_seq,
             actor: self.identity.actor.to_string(),
-            resume: append_order(encode_resume(resume, &self.ancestors), self.moved_from),
+            resume: append_suffix(
+                &encode_resume(resume, &self.ancestors),
+                &self.losses,
+                self.moved_from,
+            ),
             restored: restored.map(|it| it.snapshot),
             revoked_seq: restored.and_then(|it| it.first_seq),
             lossless: context.cluster.is_generation_lossless(),
@@ -496,7 +512,9 @@ pub(super) fn build_refusal_error(
         ),
         Refusal::HistoryLost => (
             ErrorCode::SessionExpired,
-            "the world has no record of this session's history; durable actions may be gone".into(),
+            "the world has no record of this session's history; the outcomes of its actions, \
+             durable and lost ones included, are unknown"
+                .into(),
         ),
         Refusal::Reconnect => (ErrorCode::Overloaded, "the session needs a new connection".into()),
         Refusal::Overloaded => (ErrorCode::Overloaded, describe_unacknowledged_limit()),

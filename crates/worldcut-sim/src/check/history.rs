@@ -48,6 +48,8 @@ pub(crate) struct History {
     revoked: Vec<ActionIndex>,
     /// The durable actions that each player expects to be in the world, with their results.
     confirmed: Vec<Vec<(ActionIndex, ActionResult)>>,
+    /// The actions that each player was told are lost, on any branch, since its last lost history.
+    lost: Vec<Vec<ActionIndex>>,
     /// The cluster has left a branch of the world, and so cannot answer for every session.
     has_forked: bool,
     /// An operator has kicked or banned a player.
@@ -69,6 +71,7 @@ impl History {
             observations: Vec::new(),
             revoked: Vec::new(),
             confirmed: vec![Vec::new(); player_count],
+            lost: vec![Vec::new(); player_count],
             has_forked: false,
             has_sanctions: false,
             issued_ids: BTreeMap::new(),
@@ -102,7 +105,8 @@ impl History {
         action.sent = Some((origin, self.generations[action.player], self.order));
     }
 
-    /// What a client was told of an unsaved action holds only on the branch that told it.
+    /// What a client was told of an unsaved action holds only on the branch that told it. The client's
+    /// next `sync` is compared with it.
     pub(super) fn record_fork(&mut self) {
         self.has_forked = true;
         self.observations.clear();
@@ -119,8 +123,15 @@ impl History {
     ) -> Result<(), Violation> {
         let is_expiry = matches!(error, ProtocolError::DurableActionLost { .. });
         ensure!(is_expiry && self.has_forked, ClientProtocol, "player {player}: {error}");
-        self.confirmed[player].clear();
+        self.record_lost_history(player);
         Ok(())
+    }
+
+    fn record_lost_history(&mut self, player: usize) {
+        self.confirmed[player].clear();
+        for action in self.lost[player].drain(..) {
+            self.outcomes.insert(action, Outcome::Unknown);
+        }
     }
 
     /// Compares what a `sync` leaves `player` believing with `world`.
@@ -154,6 +165,13 @@ impl History {
                 !world.has_started(action),
                 LostAction,
                 "restored {restored:?} revokes action {action}, which is in snapshot {epoch}"
+            );
+        }
+        for &action in &self.lost[player] {
+            ensure!(
+                !world.has_started(action),
+                LostAction,
+                "snapshot {epoch} has action {action}, which player {player} still takes for lost"
             );
         }
         for &(action, _) in &self.confirmed[player] {
@@ -195,7 +213,7 @@ impl History {
                 self.outcomes.insert(actions[id as usize], outcome);
             }
             Event::Error(error) if error.history_lost && self.has_forked => {
-                self.confirmed[player].clear();
+                self.record_lost_history(player);
             }
             Event::Error(error) if error.code == ErrorCode::Unauthorized && self.has_sanctions => {}
             // Each player has one session, and this is its newest connection.
@@ -245,7 +263,10 @@ impl History {
                 self.confirmed[self.actions[index].player]
                     .extend(effect.map(|_| (index, result.clone())));
             }
-            Outcome::Lost => self.actions[index].is_void = true,
+            Outcome::Lost => {
+                self.actions[index].is_void = true;
+                self.lost[self.actions[index].player].push(index);
+            }
             Outcome::Revoked => self.revoked.push(index),
             Outcome::Unknown => ensure!(
                 self.has_forked

@@ -12,11 +12,12 @@ mod recoveries;
 use std::time::Duration;
 
 use worldcut_client::Outcome;
-use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminRequest, RecoveryChoice};
 use worldcut_protocol::topology::{Machine, NodeAddress, Topology};
+use worldcut_sim::game::ActionIndex;
 use worldcut_sim::{Disaster, DiskImages, Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;
@@ -141,17 +142,23 @@ fn a_client_that_misses_a_stale_cold_start_and_a_restore_learns_of_its_loss() ->
     simulation.finish().map(drop)
 }
 
+/// Returns a payment that has its result, and the snapshot in which it is under way.
+fn pay_across_cut(simulation: &mut Simulation) -> Result<(ActionIndex, Epoch)> {
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
+    let payment = submit_payment(simulation, 0, 2);
+    wait_for_held_message(simulation)?;
+    simulation.run_for(milliseconds(20))?;
+    let request = cut_servers(simulation, &SERVERS)?;
+    simulation.release_messages();
+    let start_epoch = wait_for_snapshot(simulation, request)?.epoch;
+    wait_for_result(simulation, payment)?;
+    Ok((payment, start_epoch))
+}
+
 #[test]
 fn a_client_learns_that_a_stale_cold_start_has_lost_the_second_half_of_its_action() -> Result {
     let mut simulation = start_cluster(build_manual_plan())?;
-    simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
-    let payment = submit_payment(&mut simulation, 0, 2);
-    wait_for_held_message(&mut simulation)?;
-    simulation.run_for(milliseconds(20))?;
-    let request = cut_servers(&mut simulation, &SERVERS)?;
-    simulation.release_messages();
-    wait_for_snapshot(&mut simulation, request)?;
-    wait_for_result(&mut simulation, payment)?;
+    let (payment, _) = pay_across_cut(&mut simulation)?;
     let images = simulation.copy_disks();
     take_snapshot(&mut simulation)?;
     assert!(matches!(wait_for_outcome(&mut simulation, payment)?, Outcome::Durable(_)));
@@ -171,13 +178,18 @@ fn prove_fork(simulation: &mut Simulation, images: &DiskImages) -> Result<[Histo
     simulation.run_for(milliseconds(1_000))?;
     let first = simulation.get_history();
     simulation.start_from_stale_disks(images, &STORES[..1])?;
+    Ok([first, start_late_store(simulation)?])
+}
+
+/// Starts the store that a stale cold start lacked, and returns the history that it blocks.
+fn start_late_store(simulation: &mut Simulation) -> Result<HistoryId> {
     take_snapshot(simulation)?;
     simulation.power_on(&STORES[..1], milliseconds(1_000));
     simulation.run_for(milliseconds(1_500))?;
     simulation.request_snapshot();
     assert!(!has_progress(simulation, milliseconds(3_000))?);
     assert!(get_blocked_reason(simulation)?.contains("has forked"));
-    Ok([first, simulation.get_history()])
+    Ok(simulation.get_history())
 }
 
 fn choose_and_finish(mut simulation: Simulation, history: HistoryId) -> Result {

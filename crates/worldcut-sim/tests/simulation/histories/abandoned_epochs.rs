@@ -1,22 +1,28 @@
-//! Cold starts from disks that predate a rollback, and so complete an epoch which it had abandoned.
+//! Worlds that continue an epoch which a client's branch had abandoned, as from disks that predate a rollback.
 
 use worldcut_client::Outcome;
 use worldcut_protocol::ids::Role;
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::RecoveryChoice;
 use worldcut_sim::{DiskImages, Simulation};
 
-use super::pay_durably;
+use super::{pay_across_cut, pay_durably, start_late_store};
 use crate::support::*;
 
-/// Abandons an epoch of which every layer is stored, and returns the disks from before that rollback.
-fn abandon_stored_epoch(simulation: &mut Simulation) -> Result<DiskImages> {
+/// Stores every layer of an epoch without completing it, and returns the disks.
+fn store_open_epoch(simulation: &mut Simulation) -> Result<DiskImages> {
     simulation.hold_messages(|from, _, message| {
         from.role == Role::Store
             && !matches!(message, Message::StoreStatus(_) | Message::Fetched(_))
     });
     cut_servers(simulation, &SERVERS)?;
     simulation.run_for(milliseconds(100))?;
-    let images = simulation.copy_disks();
+    Ok(simulation.copy_disks())
+}
+
+/// Abandons an epoch of which every layer is stored, and returns the disks from before that rollback.
+fn abandon_stored_epoch(simulation: &mut Simulation) -> Result<DiskImages> {
+    let images = store_open_epoch(simulation)?;
     force_rollback(simulation, SERVERS[2])?;
     simulation.discard_messages();
     Ok(images)
@@ -25,14 +31,7 @@ fn abandon_stored_epoch(simulation: &mut Simulation) -> Result<DiskImages> {
 #[test]
 fn an_action_that_finished_in_an_abandoned_epoch_takes_effect_once() -> Result {
     let mut simulation = start_cluster(build_manual_plan())?;
-    simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
-    let payment = submit_payment(&mut simulation, 0, 2);
-    wait_for_held_message(&mut simulation)?;
-    simulation.run_for(milliseconds(20))?;
-    let request = cut_servers(&mut simulation, &SERVERS)?;
-    simulation.release_messages();
-    let start_epoch = wait_for_snapshot(&mut simulation, request)?.epoch;
-    wait_for_result(&mut simulation, payment)?;
+    let (payment, start_epoch) = pay_across_cut(&mut simulation)?;
     let images = abandon_stored_epoch(&mut simulation)?;
     assert_eq!(simulation.get_placement().base, start_epoch);
     wait_for_completion(&mut simulation)?;
@@ -47,19 +46,77 @@ fn an_action_that_finished_in_an_abandoned_epoch_takes_effect_once() -> Result {
     simulation.finish().map(drop)
 }
 
-/// This is outside the promises: no disk has a record of the rollback that reported the loss.
+/// Each further rollback adds a record to the client's `resume`, and nine displace the first.
 #[test]
-fn an_action_that_was_lost_with_an_abandoned_epoch_takes_effect_if_every_disk_goes_back() -> Result
-{
+fn a_lost_action_becomes_unknown_if_old_disks_complete_its_abandoned_epoch() -> Result {
+    for (is_session_saved, later_rollback_count) in [(false, 0), (true, 0), (true, 1), (true, 9)] {
+        let mut simulation = start_cluster(build_manual_plan())?;
+        if is_session_saved {
+            pay_durably(&mut simulation, 0)?;
+        }
+        let payment = submit_payment(&mut simulation, 0, 2);
+        wait_for_result(&mut simulation, payment)?;
+        let images = abandon_stored_epoch(&mut simulation)?;
+        assert_eq!(wait_for_outcome(&mut simulation, payment)?, Outcome::Lost);
+        for _ in 0..later_rollback_count {
+            pay_durably(&mut simulation, 0)?;
+            let owner = simulation.get_placement().shards[0].server;
+            force_rollback(&mut simulation, owner)?;
+            simulation.run_for(milliseconds(500))?;
+        }
+        pay_durably(&mut simulation, 0)?;
+
+        simulation.start_from_stale_disks(&images, &[])?;
+        simulation.connect_player(0, GATEWAYS[1])?;
+        assert!(simulation.get_newest_snapshot().get_effect(payment).is_some());
+        assert_eq!(wait_for_outcome(&mut simulation, payment)?, Outcome::Unknown);
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_action_that_the_abandoned_epoch_lacks_stays_lost() -> Result {
     let mut simulation = start_cluster(build_manual_plan())?;
+    pay_durably(&mut simulation, 0)?;
+    let images = store_open_epoch(&mut simulation)?;
     let payment = submit_payment(&mut simulation, 0, 2);
     wait_for_result(&mut simulation, payment)?;
-    let images = abandon_stored_epoch(&mut simulation)?;
+    force_rollback(&mut simulation, SERVERS[2])?;
+    simulation.discard_messages();
     assert_eq!(wait_for_outcome(&mut simulation, payment)?, Outcome::Lost);
-    pay_durably(&mut simulation, 0)?;
+    let base = simulation.get_placement().base;
 
     simulation.start_from_stale_disks(&images, &[])?;
     simulation.connect_player(0, GATEWAYS[1])?;
-    assert!(simulation.get_newest_snapshot().get_effect(payment).is_some());
+    assert_eq!(simulation.get_placement().base, base + 1);
+    assert_eq!(wait_for_outcome(&mut simulation, payment)?, Outcome::Lost);
     simulation.finish().map(drop)
+}
+
+#[test]
+fn a_lost_action_becomes_unknown_if_the_chosen_branch_of_a_fork_has_it() -> Result {
+    for (choice_index, expected) in [Outcome::Unknown, Outcome::Lost].into_iter().enumerate() {
+        let mut simulation = start_cluster(build_manual_plan())?;
+        pay_durably(&mut simulation, 0)?;
+        let images = simulation.copy_disks();
+        // The client misses the notice that the first branch has saved its payment.
+        let payment = submit_payment(&mut simulation, 0, 2);
+        wait_for_result(&mut simulation, payment)?;
+        simulation.set_player_online(0, false);
+        take_snapshot(&mut simulation)?;
+        simulation.run_for(milliseconds(1_000))?;
+        let first = simulation.get_history();
+        simulation.start_from_stale_disks(&images, &STORES[..1])?;
+        simulation.set_player_online(0, true);
+        assert_eq!(wait_for_outcome(&mut simulation, payment)?, Outcome::Lost);
+
+        let histories = [first, start_late_store(&mut simulation)?];
+        let choice = RecoveryChoice::from_history(histories[choice_index]);
+        assert_eq!(simulation.finish_recovery(choice)?, Ok(()));
+        simulation.connect_player(0, GATEWAYS[1])?;
+        assert_eq!(wait_for_outcome(&mut simulation, payment)?, expected);
+        simulation.finish()?;
+    }
+    Ok(())
 }

@@ -1,20 +1,19 @@
 /** Outcomes, their ordered stream, and the rule by which a notice revises them. */
-function getEpochs(outcome) {
+function summarizeOutcome(outcome) {
     if (outcome.status !== "durable")
-        return undefined;
+        return outcome.status;
     return { start_epoch: outcome.result.start_epoch, epoch: outcome.result.epoch };
 }
-function isRevisable({ status }) {
-    return status === "durable" || status === "revoked";
-}
-/** Returns the revision of a revisable outcome, or `undefined` if it is unchanged. */
-function applyNotice(epochs, restored) {
-    // A revoked action has no `epochs`. It becomes unknown, since a restore may undo an earlier one.
-    if (epochs === undefined || restored === undefined)
-        return { status: "unknown" };
-    if (epochs.epoch <= restored)
+/** Returns the revision of an outcome, or `undefined` if it is unchanged. */
+function applyNotice(summary, restored) {
+    if (summary === "unknown")
         return undefined;
-    return { status: epochs.start_epoch > restored ? "revoked" : "unknown" };
+    // A revoked action becomes unknown, since a restore may undo an earlier one.
+    if (summary === "revoked" || restored === undefined)
+        return { status: "unknown" };
+    if (summary === "lost" || summary.epoch <= restored)
+        return undefined;
+    return { status: summary.start_epoch > restored ? "revoked" : "unknown" };
 }
 /** Turns a session's first outcomes and notices into calls of `onOutcome`. */
 export class OutcomeLog {
@@ -35,8 +34,8 @@ export class OutcomeLog {
     addEvent(action_id, outcome, restored) {
         if (this.onOutcome === undefined)
             return;
-        if (isRevisable(outcome))
-            this.#revisable.set(action_id, getEpochs(outcome));
+        if (outcome.status !== "unknown")
+            this.#revisable.set(action_id, summarizeOutcome(outcome));
         else
             this.#revisable.delete(action_id);
         this.#events.push({ action_id, outcome, restored });
@@ -44,8 +43,8 @@ export class OutcomeLog {
     /** Applies the restore of snapshot `restored`, or a lost history if that is `undefined`. */
     addNotice(restored) {
         this.#notices.push(restored);
-        for (const [actionId, epochs] of this.#revisable) {
-            const outcome = applyNotice(epochs, restored);
+        for (const [actionId, summary] of this.#revisable) {
+            const outcome = applyNotice(summary, restored);
             if (outcome)
                 this.addEvent(actionId, outcome, restored);
         }
@@ -53,8 +52,7 @@ export class OutcomeLog {
     /** Returns the current state of an `outcome` that followed `noticeCount` notices. */
     reviseOutcome(outcome, noticeCount) {
         for (const restored of this.#notices.slice(noticeCount)) {
-            if (isRevisable(outcome))
-                outcome = applyNotice(getEpochs(outcome), restored) ?? outcome;
+            outcome = applyNotice(summarizeOutcome(outcome), restored) ?? outcome;
         }
         return outcome;
     }

@@ -21,6 +21,7 @@ class Action {
     outcomes;
     /** The action cannot have started in an earlier epoch. */
     earliestEpoch = 0;
+    wasSent = false;
     provisional;
     resolveResult;
     #resolveOutcome;
@@ -147,6 +148,7 @@ export class Session {
     #takeActions() {
         return this.#unsent.splice(0, MAX_SENT_ACTIONS - this.#sent.length).map((action) => {
             action.earliestEpoch = this.#earliestEpoch;
+            action.wasSent = true;
             const seq = this.#ackSeq + this.#sent.push(action);
             const numbers = `"generation":${this.#generation},"seq":${seq},"ack_seq":${this.#ackSeq}`;
             return `{"type":"action",${numbers},"action":${action.json}}`;
@@ -235,6 +237,10 @@ export class Session {
         this.#isHistoryLost ||= restored === undefined;
         this.#durableEpoch = this.#resume = this.#expiredResume = undefined;
         this.outcomes.addNotice(restored);
+        // The world may have the first attempt of an action that waits for its resubmission.
+        while (restored === undefined && this.#unsent[0]?.wasSent) {
+            this.#unsent.shift()?.finish({ status: "unknown" });
+        }
     }
     #finishSent(restored, isRevoked) {
         for (const [index, action] of this.#sent.splice(0).entries()) {
