@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use slab::Slab;
-use worldcut_core::gateway::{self, Gateway, SocketId};
+use worldcut_core::gateway::{self, Gateway, HeldResults, SocketId};
 use worldcut_protocol::disk::MemoryDisk;
 use worldcut_protocol::ids::{Epoch, Incarnation, NodeId, Role};
 use worldcut_protocol::node::{JobClass, Time};
@@ -86,6 +86,8 @@ struct Process {
     busy_until: Time,
     /// The last poll asked to be repeated at once.
     is_busy: bool,
+    /// Only a gateway has any.
+    held_results: HeldResults,
     transport: Transport,
     /// The [`CpuCosts`] that the threads of the node and of its router have paid.
     transport_time: Duration,
@@ -114,6 +116,8 @@ struct NodeSlot {
 pub(crate) struct Outputs {
     pub sends: Vec<(NodeId, Message)>,
     pub sockets: Vec<(SocketId, gateway::Output)>,
+    /// How many more results a gateway holds than before the poll.
+    pub held_result_count: usize,
     pub has_ticked: bool,
     /// The caller must pass `sends` to [`Cluster::send_messages`], even if there are none.
     pub was_polled: bool,
@@ -378,7 +382,12 @@ impl Cluster {
         outputs.has_ticked |= process.system_run_count.swap(0, Ordering::Relaxed) > 0;
         if node.role == Role::Gateway {
             let gateway = process.program.get_node().downcast_mut::<Gateway>();
-            outputs.sockets.extend(gateway.expect("the role matches the type").drain_outputs());
+            let gateway = gateway.expect("the role matches the type");
+            let (held, mut frames) = (&mut process.held_results, gateway.drain_outputs().collect());
+            let old_count = held.get_held_count();
+            held.exchange_outputs(clock, gateway.get_connection_count(), &mut frames);
+            outputs.held_result_count += held.get_held_count().saturating_sub(old_count);
+            outputs.sockets.append(&mut frames);
         }
         for (class, job) in jobs {
             let mut delay = match class {

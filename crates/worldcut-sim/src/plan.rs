@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{ObjectId, ShardId};
-use worldcut_protocol::settings::{Settings, TransportMode};
+use worldcut_protocol::settings::{Settings, SnapshotSettings, TransportMode};
 use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
 use crate::cluster::CpuCosts;
@@ -48,6 +48,8 @@ pub struct Plan {
     /// Whether `core_count` and the size of the cluster also bound the rate of cuts.
     pub limits_cut_rate: bool,
     pub costs: CpuCosts,
+    /// How many players each one counts as when a gateway decides whether to hold results.
+    pub gateway_load_factor: u32,
     /// How long actions and faults go on after the first snapshot.
     pub load_duration: Duration,
     pub mean_action_gap: Duration,
@@ -101,6 +103,7 @@ impl Plan {
             core_count: 4,
             limits_cut_rate: false,
             costs: CpuCosts::default(),
+            gateway_load_factor: 1,
             load_duration: milliseconds(1_000),
             mean_action_gap: milliseconds(10),
             operation_weights: OperationKind::ALL.map(|kind| (kind, 1)).into(),
@@ -120,6 +123,20 @@ impl Plan {
     /// Returns the plan that `seed` stands for. Most runs are small and short: they cost less,
     /// and their few nodes and objects collide more often.
     pub fn from_seed(seed: u64) -> Self {
+        let mut plan = Self::from_seed_with_periodic_cuts(seed);
+        let random = &mut Random::new(!seed, Stream::StoragePlan);
+        if random.draw_bool(0.2) {
+            plan.settings.snapshot = SnapshotSettings::default();
+        }
+        if random.draw_bool(0.3) {
+            plan.gateway_load_factor = 10_000;
+            plan.settings.gateway.max_linger_us = random.choose_one(&[5_000, 10_000, 50_000]);
+        }
+        plan
+    }
+
+    /// Like [`Self::from_seed`], without cuts on demand and held results.
+    pub fn from_seed_with_periodic_cuts(seed: u64) -> Self {
         let random = &mut Random::new(seed, Stream::Plan);
         let load_limit_ms = random.choose_weighted(&[(500, 70), (1_500, 26), (6_000, 4)]);
         let load_limit = milliseconds(load_limit_ms.expect("the weights are positive"));
@@ -148,6 +165,7 @@ impl Plan {
             core_count: 4,
             limits_cut_rate: false,
             costs: CpuCosts::default(),
+            gateway_load_factor: 1,
             load_duration,
             mean_action_gap: load_duration / random.choose_one(&[10, 20, 40, 100]),
             operation_weights: draw_weights(&OperationKind::ALL, 0.7, random),
@@ -286,7 +304,8 @@ fn draw_network(random: &mut Random) -> NetworkProfile {
 fn build_direct_settings() -> Settings {
     let mut settings = Settings::default();
     settings.transport.mode = TransportMode::Direct;
-    // Simulated handlers take no time, so every run would have several times as many rounds.
+    // Simulated handlers take no time, so each run would have several times as many rounds.
+    // `Plan::from_seed` restores the default for a fifth of the seeds.
     settings.snapshot.cut_on_demand = false;
     settings
 }

@@ -502,6 +502,8 @@ impl Simulation {
         for (socket, output) in self.outputs.sockets.drain(..) {
             self.clients.send_output(socket, output, &mut self.cluster);
         }
+        self.statistics.held_result_count +=
+            std::mem::take(&mut self.outputs.held_result_count) as u64;
         for placement in self.outputs.placements.drain(..) {
             self.checker.ticks.record_placement(node, &placement);
         }

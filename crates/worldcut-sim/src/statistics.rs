@@ -22,6 +22,8 @@ pub struct Statistics {
     pub offloaded_count: u64,
     pub durable_action_count: u64,
     pub lost_action_count: u64,
+    /// The results that a gateway delayed for their `durable` notice, at least.
+    pub held_result_count: u64,
     /// Covers the time, sender and receiver of every message; see
     /// [`Plan::hashes_messages`](crate::Plan::hashes_messages).
     pub trace_hash: u64,
@@ -44,6 +46,7 @@ impl Statistics {
         self.offloaded_count += other.offloaded_count;
         self.durable_action_count += other.durable_action_count;
         self.lost_action_count += other.lost_action_count;
+        self.held_result_count += other.held_result_count;
         self.trace_hash ^= other.trace_hash;
     }
 }

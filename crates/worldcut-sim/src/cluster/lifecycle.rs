@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slab::Slab;
-use worldcut_core::gateway::Gateway;
+use worldcut_core::gateway::{Gateway, HeldResults};
 use worldcut_core::server::Server;
 use worldcut_manager::{Manager, ManagerOptions, SequentialAllocator};
 use worldcut_protocol::disk::MemoryDisk;
@@ -119,11 +119,14 @@ impl Cluster {
             Role::Gateway => build_program(Gateway::new(config)),
             Role::Tool => unreachable!("a topology has no tools"),
         };
+        let clock_origin = self.random.choose_one(&[Time::ZERO, Time::from_secs(86_400)]);
+        let mut held_results = HeldResults::new(clock_origin, &self.plan.settings.gateway);
+        held_results.load_factor = self.plan.gateway_load_factor;
         Ok(Process {
             program,
             incarnation,
             start_time: now,
-            clock_origin: self.random.choose_one(&[Time::ZERO, Time::from_secs(86_400)]),
+            clock_origin,
             disk,
             jobs: Slab::new(),
             next_poll: Time::MAX,
@@ -133,6 +136,7 @@ impl Cluster {
             work_clock,
             busy_until: Time::ZERO,
             is_busy: false,
+            held_results,
             transport: Transport::new(node, incarnation, Arc::clone(&self.topology), &self.plan),
             transport_time: Duration::ZERO,
             router_time: Duration::ZERO,

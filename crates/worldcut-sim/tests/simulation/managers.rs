@@ -110,7 +110,7 @@ fn the_managers_never_block_if_no_fault_precedes_a_machine_loss() {
 
 #[test]
 fn a_recovery_after_machine_losses_keeps_the_newest_snapshot() {
-    run_seeds(989..990, |seed| Plan::from_seed(seed).with_machine_losses());
+    run_seeds(989..990, |seed| Plan::from_seed_with_periodic_cuts(seed).with_machine_losses());
 }
 
 fn cut_links(simulation: &mut Simulation, sides: [&[NodeId]; 2], duration: Duration) {

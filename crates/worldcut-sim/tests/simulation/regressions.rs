@@ -139,7 +139,7 @@ fn two_short_outages_in_a_row_cause_no_rollback_at_a_short_timeout() -> Result {
 /// A group lost a store just before a snapshot completed on that store and one other.
 #[test]
 fn a_retiring_store_keeps_the_newest_snapshot_until_the_others_hold_it() -> Result {
-    worldcut_sim::run_plan(Plan::from_seed(715_876)).map(drop)
+    worldcut_sim::run_plan(Plan::from_seed_with_periodic_cuts(715_876)).map(drop)
 }
 
 /// From seed 193000556. Both stores have repaired their files, but report a `read_error` until a sweep.

@@ -45,6 +45,7 @@ fn every_promise_holds_for_the_first_seeds() {
         ("parked messages", total.parked_message_count),
         ("durable actions", total.durable_action_count),
         ("lost actions", total.lost_action_count),
+        ("held results", total.held_result_count),
     ] {
         assert!(count >= 20, "the seeds had only {count} {name}");
     }

@@ -1,11 +1,9 @@
 //! Runs a gateway: its state machine, and one task for each client socket, all on one thread.
 
 mod handshake;
-mod held_results;
 mod linger;
 mod mailbox;
 mod pacer;
-mod rate_meter;
 mod socket;
 mod stream;
 
@@ -18,11 +16,10 @@ use anyhow::Result;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio_rustls::TlsAcceptor;
-use worldcut_core::gateway::{Gateway, Input, SocketId};
+use worldcut_core::gateway::{Gateway, HeldResults, Input, SocketId};
 use worldcut_protocol::node::NodeConfig;
 use worldcut_protocol::settings::GatewaySettings;
 
-use self::held_results::HeldResults;
 use self::linger::LingerBudget;
 use self::mailbox::Mailboxes;
 use self::pacer::Pacer;
@@ -32,9 +29,6 @@ use crate::runtime::{
     bind_public_listener, block_on_with_idle_hook,
 };
 use crate::token::TokenKey;
-
-/// A result waits for its notice for at most this many times `gateway.max_linger_us`.
-const MAX_HELD_PASS_COUNT: u32 = 10;
 
 /// What the socket tasks share.
 struct Shared {
@@ -80,8 +74,8 @@ pub(crate) fn run_gateway(
         spawn_local(accept_sockets(listener, Rc::clone(&shared)));
         let mut retransmissions = RetransmissionMeter::default();
         let mut memory = MemoryMeter::default();
-        let max_linger = Duration::from_micros(shared.settings.max_linger_us);
-        let mut held_results = HeldResults::new(Instant::now(), max_linger * MAX_HELD_PASS_COUNT);
+        let start = Instant::now();
+        let mut held_results = HeldResults::new(Duration::ZERO, &shared.settings);
         let mut outputs = Vec::new();
         let deliver_outputs = move |gateway: &mut Gateway| {
             gateway.retransmission_percent = retransmissions.measure_percent();
@@ -89,7 +83,7 @@ pub(crate) fn run_gateway(
             shared.is_ready.set(gateway.is_ready());
             shared.mailboxes.set_ready(gateway.is_ready());
             outputs.extend(gateway.drain_outputs());
-            let (now, connection_count) = (Instant::now(), gateway.get_connection_count());
+            let (now, connection_count) = (start.elapsed(), gateway.get_connection_count());
             pacer.update_period(now, connection_count, outputs.len());
             held_results.exchange_outputs(now, connection_count, &mut outputs);
             shared.mailboxes.deliver_outputs(&mut outputs, |socket| {

@@ -8,10 +8,10 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use worldcut_protocol::node::NodeConfig;
+use worldcut_core::gateway::RateMeter;
+use worldcut_protocol::node::{NodeConfig, Time};
 use worldcut_protocol::router::{Grid, Periods};
 
-use super::rate_meter::RateMeter;
 use crate::runtime::count_cores;
 
 /// At a lower rate of outputs a pass would have about one, so pacing would only add latency.
@@ -42,7 +42,8 @@ impl Pacer {
                 .get_local_period(id.role)
         });
         let (now, period) = (Instant::now(), Duration::ZERO);
-        let state = Mutex::new(State { period, pass_start: now, output_rate: RateMeter::new(now) });
+        let state =
+            Mutex::new(State { period, pass_start: now, output_rate: RateMeter::new(Time::ZERO) });
         Self {
             min_period,
             max_period: Duration::from_micros(settings.gateway.max_linger_us),
@@ -51,7 +52,7 @@ impl Pacer {
     }
 
     /// Records the `output_count` outputs of a poll.
-    pub(super) fn update_period(&self, now: Instant, connection_count: u32, output_count: usize) {
+    pub(super) fn update_period(&self, now: Time, connection_count: u32, output_count: usize) {
         let mut state = self.state.lock().unwrap();
         let rate = state.output_rate.measure_rate(now, output_count);
         let period = compute_period(rate, connection_count);

@@ -337,5 +337,6 @@ fn the_loss_of_both_disks_of_a_durable_action_and_of_its_server_blocks_the_clust
 #[test]
 fn full_stores_keep_the_last_copy_of_the_base_through_long_misreads() {
     let disasters = vec![worldcut_sim::Disaster::LaggingCatalog];
-    worldcut_sim::run_plan(Plan { disasters, ..Plan::from_seed(720_370) }).unwrap();
+    worldcut_sim::run_plan(Plan { disasters, ..Plan::from_seed_with_periodic_cuts(720_370) })
+        .unwrap();
 }

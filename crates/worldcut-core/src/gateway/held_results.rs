@@ -4,13 +4,15 @@
 //! with thousands of results a second holds each small one until its socket has another frame, if
 //! notices have been following soon enough. `journal/decisions/gateway-cost.md` has the measurements.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use worldcut_client::protocol::GatewayFrame;
-use worldcut_core::gateway::{Output, SocketId};
 use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::node::Time;
+use worldcut_protocol::settings::GatewaySettings;
 
 use super::rate_meter::RateMeter;
+use super::{Output, SocketId};
 
 /// Results may wait this long for each one that the gateway sends in a second: 20 ms when their
 /// packets take a tenth of its thread.
@@ -18,27 +20,33 @@ const DELAY_PER_RESULT_RATE: Duration = Duration::from_micros(2);
 /// A few clients that each wait for a result before their next action have a high rate only
 /// because nothing delays them.
 const DELAY_PER_CONNECTION: Duration = Duration::from_micros(20);
+/// A result waits for its notice for at most this many times `gateway.max_linger_us`.
+const MAX_HELD_PASS_COUNT: u32 = 10;
 /// A larger value would leave little space in a packet, and must count among the unsent bytes.
 const MAX_VALUE_BYTES: usize = 512;
 /// The weight of a new sample in the mean time from a result to its notice is one in this many.
 const SMOOTHING_DIVISOR: u32 = 4;
 
-pub(super) struct HeldResults {
+pub struct HeldResults {
     max_delay: Duration,
+    /// How many results and connections each one counts as. Only the simulator sets more than 1.
+    pub load_factor: u32,
     result_rate: RateMeter,
     /// The epoch and the time of one result that is not durable yet.
-    sampled_result: Option<(Epoch, Instant)>,
+    sampled_result: Option<(Epoch, Time)>,
     mean_notice_delay: Duration,
     /// Each with the time at which it was first held, oldest first.
-    results: Vec<(Instant, SocketId, Output)>,
+    results: Vec<(Time, SocketId, Output)>,
     /// Reused: the sockets that are written to in any case, in ascending order.
     written_sockets: Vec<SocketId>,
 }
 
 impl HeldResults {
-    pub(super) fn new(now: Instant, max_delay: Duration) -> Self {
+    pub fn new(now: Time, settings: &GatewaySettings) -> Self {
+        let max_delay = Duration::from_micros(settings.max_linger_us) * MAX_HELD_PASS_COUNT;
         Self {
             max_delay,
+            load_factor: 1,
             result_rate: RateMeter::new(now),
             sampled_result: None,
             mean_notice_delay: max_delay,
@@ -47,11 +55,15 @@ impl HeldResults {
         }
     }
 
+    pub fn get_held_count(&self) -> usize {
+        self.results.len()
+    }
+
     /// Removes the results that can wait from `outputs`, and prepends those that are due. Each
     /// socket's outputs keep their order.
-    pub(super) fn exchange_outputs(
+    pub fn exchange_outputs(
         &mut self,
-        now: Instant,
+        now: Time,
         connection_count: u32,
         outputs: &mut Vec<(SocketId, Output)>,
     ) {
@@ -59,7 +71,7 @@ impl HeldResults {
         if delay.is_zero() && self.results.is_empty() {
             return;
         }
-        let is_due = |start: Instant| now >= start + delay;
+        let is_due = |start: Time| now >= start + delay;
         let new = outputs.iter().filter(|(_, output)| is_due(now) || !is_small_result(output));
         let old = self.results.iter().take_while(|(start, ..)| is_due(*start));
         self.written_sockets.clear();
@@ -77,7 +89,7 @@ impl HeldResults {
     /// Returns how long a result may wait, which is zero unless its notice is likely to come first.
     fn choose_delay(
         &mut self,
-        now: Instant,
+        now: Time,
         connection_count: u32,
         outputs: &[(SocketId, Output)],
     ) -> Duration {
@@ -101,6 +113,7 @@ impl HeldResults {
         }
         let delay = (DELAY_PER_RESULT_RATE * self.result_rate.measure_rate(now, result_count))
             .min(DELAY_PER_CONNECTION * connection_count)
+            .saturating_mul(self.load_factor)
             .min(self.max_delay);
         let is_stalled = self.sampled_result.is_some_and(|(_, time)| now - time > 2 * delay);
         if is_stalled || self.mean_notice_delay >= delay { Duration::ZERO } else { delay }
@@ -132,8 +145,9 @@ mod tests {
         connection_count: u32,
         notice_delays_ms: [u64; 2],
     ) -> (f64, u64) {
-        let (start, mut rng) = (Instant::now(), Pcg64::seed_from_u64(1));
-        let mut held = HeldResults::new(start, Duration::from_millis(MAX_DELAY_MS));
+        let (start, mut rng) = (Time::ZERO, Pcg64::seed_from_u64(1));
+        let settings = GatewaySettings { max_linger_us: 100 * MAX_DELAY_MS, ..Default::default() };
+        let mut held = HeldResults::new(start, &settings);
         let mut expected = BTreeMap::<SocketId, VecDeque<(u64, Output)>>::new();
         let mut notices = BTreeMap::<u64, Vec<_>>::new();
         let (mut write_count, mut max_delay_ms) = (0, 0);

@@ -1,23 +1,25 @@
 //! Measures how often something happens.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use worldcut_protocol::node::Time;
 
 /// Several ticks, since a server sends its views in bursts.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
 
-pub(super) struct RateMeter {
-    sample_start: Instant,
+pub struct RateMeter {
+    sample_start: Time,
     count: usize,
     rate_per_s: u32,
 }
 
 impl RateMeter {
-    pub(super) fn new(now: Instant) -> Self {
+    pub fn new(now: Time) -> Self {
         Self { sample_start: now, count: 0, rate_per_s: 0 }
     }
 
     /// Adds `count` events, and returns the rate of the last finished sample.
-    pub(super) fn measure_rate(&mut self, now: Instant, count: usize) -> u32 {
+    pub fn measure_rate(&mut self, now: Time, count: usize) -> u32 {
         self.count += count;
         let elapsed = now - self.sample_start;
         if elapsed >= SAMPLE_PERIOD {
