@@ -137,6 +137,18 @@ fn characters_with_many_components_load_lazily_after_a_crash() {
 }
 
 #[test]
+fn a_world_above_the_resident_limit_is_created_played_rewritten_and_failed_over() {
+    let root = TempDir::new().unwrap();
+    let events =
+        r#"event=[{at_s=1, kind="full_snapshot"}, {at_s=3, kind="kill", target="server:1"}]"#;
+    let arguments = ["--set", "server.max_resident_bytes=100000", "--set", events];
+    let report = assert_correct(&run_bench(&root.path().join("cluster"), &arguments));
+    for key in ["evictions", "misses"] {
+        assert!(report["residency"][key].as_u64() > Some(0), "{report}");
+    }
+}
+
+#[test]
 fn faults_of_the_other_roles_cause_no_rollback() {
     let rollback_count = run_events(
         r#"{at_s=0, kind="clock_step", target="all", offset_ms=86400000},

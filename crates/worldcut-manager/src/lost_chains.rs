@@ -96,6 +96,9 @@ impl LostChains {
 
     /// Returns the cause of a rollback, if only that lets the servers write their bases.
     pub(super) fn reconcile(&mut self, context: LeaderContext) -> Option<String> {
+        if let cause @ Some(_) = super::residency::find_lost_new_rows(context) {
+            return cause;
+        }
         let LeaderContext { placement, health, rounds, catalog, .. } = context;
         let (servers, epochs) = (list_stalled_servers(context), (rounds.cut, catalog.newest.id));
         let last = self.stall.filter(|(last_epochs, _)| *last_epochs == epochs);

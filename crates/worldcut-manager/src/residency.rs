@@ -4,6 +4,7 @@
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::node::Effects;
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::SHARDS_NEED_REWRITE;
 use worldcut_protocol::protocol::control::ServerStatus;
 
 use super::Event;
@@ -28,6 +29,18 @@ pub(super) fn has_partial_shards(LeaderContext { placement, health, .. }: Leader
     let mut statuses =
         placement.members.keys().filter_map(|server| health.get_member_status(placement, *server));
     statuses.any(|status| !status.residency.partial_shards.is_empty())
+}
+
+/// Returns the cause of a rollback, if the stores have lost rows of a new world that a member has evicted.
+pub(super) fn find_lost_new_rows(context: LeaderContext) -> Option<String> {
+    let LeaderContext { placement, health, catalog, .. } = context;
+    let mut members = placement.members.keys().take_while(|_| catalog.newest.id == 0);
+    let server = members.find(|server| {
+        health
+            .get_member_status(placement, **server)
+            .is_some_and(|it| it.residency.has_lost_new_rows)
+    })?;
+    Some(format!("{SHARDS_NEED_REWRITE}, and {server} has evicted rows of the new world"))
 }
 
 /// Returns whether `server` runs, and retains a shard whose owner may still need it.

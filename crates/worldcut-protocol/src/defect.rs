@@ -33,6 +33,10 @@ pub enum Defect {
     ReadBelowMinEpoch,
     /// A server frees a shard that has left before its new owner has every row.
     FreeOldCopy,
+    /// A server evicts cold rows whose last change is in no complete snapshot.
+    EvictUnsavedRows,
+    /// An evicted object keeps the minimum epoch of its shard's load.
+    KeepMinEpoch,
     /// A directory home parks a bounced message whatever its migration count.
     ParkStaleBounce,
     /// A player's object accepts a connection that is older than its current one.
@@ -86,7 +90,7 @@ pub enum Defect {
 }
 
 impl Defect {
-    pub const ALL: [Self; 39] = [
+    pub const ALL: [Self; 41] = [
         Self::SkipColorCheck,
         Self::SkipInFlightLog,
         Self::SkipLateMessages,
@@ -101,6 +105,8 @@ impl Defect {
         Self::InstallLateRows,
         Self::ReadBelowMinEpoch,
         Self::FreeOldCopy,
+        Self::EvictUnsavedRows,
+        Self::KeepMinEpoch,
         Self::ParkStaleBounce,
         Self::AcceptStaleHello,
         Self::SkipActionColor,

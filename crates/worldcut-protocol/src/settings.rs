@@ -96,6 +96,11 @@ define_section!(ServerSettings {
     boost_late_ticks: bool = true,
     /// Whether a shard may run before its cold rows have loaded, if the game allows that.
     load_lazily: bool = true,
+    /// The size of a server's rows above which it evicts the cold rows of idle objects, so that a world
+    /// can exceed the memory. 0 means no limit. That is the default, because only the stores have evicted
+    /// rows: memory can no longer replace lost disks. Set it only if the world does not fit
+    /// (`journal/decisions/row-eviction.md`).
+    max_resident_bytes: usize = 0,
     /// The bytes of queued messages above which new actions and requests fail with `overloaded`.
     max_queue_bytes: usize = 32 << 20,
     /// The bytes of unsaved changes above which new actions and requests fail with `overloaded`.

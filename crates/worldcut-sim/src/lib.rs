@@ -21,6 +21,7 @@ mod plan;
 mod process;
 mod queue;
 mod random;
+mod row_eviction;
 mod scale;
 mod simulation;
 mod statistics;

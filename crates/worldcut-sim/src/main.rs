@@ -41,6 +41,9 @@ struct Arguments {
     /// Lets every seed load lazily, with only misses for this long after each load.
     #[arg(long, global = true)]
     stream_delay_ms: Option<u64>,
+    /// Lets the servers of every seed evict cold rows.
+    #[arg(long, global = true)]
+    evictions: bool,
     /// Gives every seed the default interval between snapshots, and cuts on demand.
     #[arg(long, global = true)]
     cuts_on_demand: bool,
@@ -63,6 +66,9 @@ impl Arguments {
         };
         plan.disasters = self.disasters.clone().unwrap_or(plan.disasters);
         plan.stream_delay = self.stream_delay_ms.map(Duration::from_millis).or(plan.stream_delay);
+        if self.evictions {
+            plan = plan.with_random_resident_limit();
+        }
         if let Some(count) = self.server_count {
             (plan.server_count, plan.machine_count) = (count, count.div_ceil(4).max(3));
         }

@@ -144,7 +144,7 @@ impl Workload {
     }
 
     fn draw_player(&mut self) -> ObjectId {
-        self.plan.get_player(self.random.draw_index(self.plan.player_count))
+        self.plan.get_player(self.random.draw_index(self.plan.count_player_objects()))
     }
 
     fn draw_shard(&mut self) -> ShardId {

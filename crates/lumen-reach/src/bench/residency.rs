@@ -12,6 +12,8 @@ use super::latency::Latencies;
 pub struct ResidencyLog {
     miss_latencies: Latencies,
     refusal_count: u64,
+    #[serde(default)]
+    eviction_count: u64,
     max_partial_ms: u32,
 }
 
@@ -24,6 +26,7 @@ pub struct ResidencyReport {
     miss_p99_ms: Option<f64>,
     miss_max_ms: Option<f64>,
     refusals: u64,
+    evictions: u64,
 }
 
 impl ResidencyLog {
@@ -37,6 +40,7 @@ impl ResidencyLog {
             }
         }
         self.refusal_count += later.refusal_count.saturating_sub(earlier.refusal_count);
+        self.eviction_count += later.eviction_count.saturating_sub(earlier.eviction_count);
         if later.partial_ms != earlier.partial_ms {
             self.max_partial_ms = self.max_partial_ms.max(later.partial_ms);
         }
@@ -45,23 +49,30 @@ impl ResidencyLog {
     /// Returns `None` if no shard has run with a nonresident object.
     pub fn build_report(&self) -> Option<ResidencyReport> {
         let get_quantile_ms = |it| self.miss_latencies.get_quantile_ms(it).map(f64::floor);
-        (self.max_partial_ms > 0).then(|| ResidencyReport {
-            resident_ms: self.max_partial_ms,
-            misses: self.miss_latencies.get_count(),
-            miss_p50_ms: get_quantile_ms(0.5),
-            miss_p99_ms: get_quantile_ms(0.99),
-            miss_max_ms: get_quantile_ms(1.0),
-            refusals: self.refusal_count,
-        })
+        (self.max_partial_ms > 0 || self.miss_latencies.get_count() + self.eviction_count > 0).then(
+            || ResidencyReport {
+                resident_ms: self.max_partial_ms,
+                misses: self.miss_latencies.get_count(),
+                miss_p50_ms: get_quantile_ms(0.5),
+                miss_p99_ms: get_quantile_ms(0.99),
+                miss_max_ms: get_quantile_ms(1.0),
+                refusals: self.refusal_count,
+                evictions: self.eviction_count,
+            },
+        )
     }
 }
 
 impl fmt::Display for ResidencyReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { resident_ms, misses, refusals, .. } = self;
+        let Self { resident_ms, misses, refusals, evictions, .. } = self;
         let [p50, p99, max] =
             [self.miss_p50_ms, self.miss_p99_ms, self.miss_max_ms].map(super::report::format_ms);
-        write!(formatter, "all objects after {resident_ms} ms; {refusals} refused handlers; ")?;
+        match evictions {
+            0 => write!(formatter, "all objects after {resident_ms} ms; ")?,
+            _ => write!(formatter, "{evictions} evictions; ")?,
+        }
+        write!(formatter, "{refusals} refused handlers; ")?;
         write!(formatter, "{misses} misses with p50 {p50}, p99 {p99}, max {max}")
     }
 }

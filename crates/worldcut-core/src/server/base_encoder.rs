@@ -35,6 +35,8 @@ pub(super) struct EncodedStep {
     pub blocks: Vec<Block>,
     /// The size of the encoded rows.
     pub byte_count: usize,
+    /// The encoder has no row left that the step was allowed to encode.
+    pub is_drained: bool,
 }
 
 impl BaseEncoder {
@@ -51,11 +53,17 @@ impl BaseEncoder {
         }
     }
 
-    /// Encodes the lowest remaining rows, and `tail` after the last one.
-    pub(super) fn encode_step(mut self: Box<Self>, tail: &Tail) -> EncodedStep {
+    /// Encodes the lowest remaining rows, but none from `incomplete_object` on, whose rows have not all
+    /// been added. After the last row it encodes `tail`, if that is known.
+    pub(super) fn encode_step(
+        mut self: Box<Self>,
+        incomplete_object: Option<ObjectId>,
+        tail: Option<&Tail>,
+    ) -> EncodedStep {
         let mut step = EncodedStep::default();
+        let is_complete = |object: ObjectId| incomplete_object.is_none_or(|it| object < it);
         while step.byte_count < STEP_BYTES
-            && let Some(mut head) = self.heads.peek_mut()
+            && let Some(mut head) = self.heads.peek_mut().filter(|head| is_complete(head.0.0))
         {
             let run_index = head.0.2;
             let run = &mut self.runs[run_index];
@@ -71,9 +79,10 @@ impl BaseEncoder {
                 }
             }
         }
-        if !self.heads.is_empty() {
+        step.is_drained = self.heads.peek().is_none_or(|head| !is_complete(head.0.0));
+        let Some(tail) = tail.filter(|_| step.is_drained && incomplete_object.is_none()) else {
             return EncodedStep { encoder: Some(self), ..step };
-        }
+        };
         self.writer.finish(tail, &mut step.blocks);
         step
     }

@@ -2,9 +2,11 @@
 //!
 //! Each such shard has a *stream* of all its nonresident objects, within the stores' bulk budget.
 //! Urgent reads of single objects go ahead of it: those that work waits for, and those that it soon
-//! will. `journal/decisions/lazy-loading.md` has the design.
+//! will. A server that has reached `server.max_resident_bytes` has no streams.
+//! `journal/decisions/lazy-loading.md` has the design.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use worldcut_protocol::archive::{Fetch, ObjectSet, RowFilter, RowQuery, Selection};
@@ -66,8 +68,8 @@ struct Request {
 
 #[derive(Default)]
 pub(super) struct ColdLoader {
-    /// The [`crate::world::Residency::min_epoch`] of the table that it fills.
-    min_epoch: Epoch,
+    /// The [`crate::world::Residency::load_epoch`] of the table that it fills.
+    load_epoch: Epoch,
     /// When the stream may start, once the shard's state allows one.
     stream_time: Option<Time>,
     /// Indexed like [`READ_KINDS`].
@@ -95,15 +97,26 @@ pub(super) struct ColdLoaders {
 pub(super) struct ResidencyMeter {
     miss_latencies_ms: BTreeMap<u32, u64>,
     refusal_count: u64,
+    pub eviction_count: u64,
     partial_time: Duration,
 }
 
 impl ColdLoader {
     fn new(shard: &Shard, prefetches: bool) -> Self {
-        let requests = shard.list_prefetched_objects().filter(|_| prefetches);
-        let requests = requests.map(|(id, priority)| (id, Request { priority, miss_time: None }));
-        let (min_epoch, requests) = (shard.residency.min_epoch, requests.collect());
-        Self { min_epoch, requests, has_unread_requests: true, ..Self::default() }
+        let mut loader = Self { load_epoch: shard.residency.load_epoch, ..Self::default() };
+        loader.add_prefetches(shard.list_prefetched_objects(true).filter(|_| prefetches));
+        loader
+    }
+
+    fn add_prefetches(&mut self, objects: impl Iterator<Item = (ObjectId, LoadPriority)>) {
+        objects.for_each(|(object, priority)| _ = self.add_request(object, priority));
+    }
+
+    fn add_request(&mut self, object: ObjectId, priority: LoadPriority) -> &mut Request {
+        let request = self.requests.entry(object).or_insert(Request { priority, miss_time: None });
+        self.has_unread_requests |= request.miss_time.is_none() || priority < request.priority;
+        request.priority = request.priority.min(priority);
+        request
     }
 
     fn list_reads(&mut self) -> impl Iterator<Item = &mut ColdRead> {
@@ -113,11 +126,7 @@ impl ColdLoader {
     fn take_misses(&mut self, now: Time, shard: &mut Shard, meter: &mut ResidencyMeter) {
         meter.refusal_count += shard.residency.take_refusal_count();
         for (object, priority) in shard.residency.take_misses() {
-            let request =
-                self.requests.entry(object).or_insert(Request { priority, miss_time: None });
-            self.has_unread_requests |= request.miss_time.is_none() || priority < request.priority;
-            request.priority = request.priority.min(priority);
-            request.miss_time.get_or_insert(now);
+            self.add_request(object, priority).miss_time.get_or_insert(now);
         }
     }
 
@@ -125,6 +134,7 @@ impl ColdLoader {
     fn finish_requests(&mut self, now: Time, shard: &mut Shard, meter: &mut ResidencyMeter) {
         for object in shard.residency.take_installed_objects() {
             if let Some(miss_time) = self.requests.remove(&object).and_then(|it| it.miss_time) {
+                shard.protect_awaited_object(object);
                 let latency_ms = (now - miss_time).as_micros().div_ceil(1_000);
                 let latency_ms = latency_ms.min(MAX_LATENCY_MS.into()) as u32;
                 *meter.miss_latencies_ms.entry(latency_ms).or_default() += 1;
@@ -149,9 +159,12 @@ impl ColdLoader {
 
     /// Lists the objects to ask of a retained copy: the requested ones first.
     pub(super) fn list_needed_objects(&self, shard: &Shard) -> Vec<ObjectId> {
-        let others = shard.residency.list_nonresident(ObjectId(0));
+        let residency = &shard.residency;
+        let others = residency.list_nonresident(ObjectId(0));
         let others = others.filter(|id| !self.requests.contains_key(id));
-        self.requests.keys().copied().chain(others).take(MAX_READ_OBJECT_COUNT).collect()
+        let objects = self.requests.keys().copied().chain(others);
+        let unchanged = objects.filter(|id| residency.needs_rows_from(*id, residency.load_epoch));
+        unchanged.take(MAX_READ_OBJECT_COUNT).collect()
     }
 
     /// Returns since when no store has served one of the reads.
@@ -255,6 +268,16 @@ impl Server {
         }
     }
 
+    /// Requests the evicted objects that have since got a connection, or a timer that is nearly due.
+    pub(super) fn prefetch_evicted_objects(&mut self) {
+        for (shard, owned) in &self.shards {
+            let loader = self.run.cold.loaders.get_mut(shard);
+            if let Some(loader) = loader.filter(|_| self.stream_delay.is_zero()) {
+                loader.add_prefetches(owned.shard.list_prefetched_objects(false));
+            }
+        }
+    }
+
     /// Returns the table of `shard` if it has nonresident objects and no job has it, and the newest
     /// complete snapshot that it has been at. A later one may have another owner's changes.
     pub(super) fn find_partial_table(&mut self, shard: ShardId) -> Option<(&mut Shard, Epoch)> {
@@ -263,7 +286,7 @@ impl Server {
             Some(owned) => owned.get_tail(complete).map(|_| (&mut owned.shard, complete))?,
             None => self.loaders.get_mut(&shard)?.get_idle_table()?,
         };
-        (!table.residency.is_complete()).then_some((table, newest))
+        (!table.residency.is_complete() && newest != 0).then_some((table, newest))
     }
 
     pub(super) fn poll_cold_loaders(
@@ -281,7 +304,7 @@ impl Server {
         for (index, kind) in READ_KINDS.into_iter().enumerate() {
             for (&shard, loader) in &mut loaders {
                 let Some((table, newest)) = self.find_partial_table(shard) else { continue };
-                if table.residency.min_epoch != loader.min_epoch {
+                if table.residency.load_epoch != loader.load_epoch {
                     std::mem::replace(loader, ColdLoader::new(table, true)).cancel_reads(effects);
                 }
                 loader.take_misses(now, table, &mut meter);
@@ -298,7 +321,9 @@ impl Server {
             }
         }
         self.run.cold.has_installed |= row_budget < STEP_ROW_COUNT;
-        if self.run.is_running && loaders.keys().any(|shard| self.runs_shard(*shard)) {
+        if self.run.evictor.is_full {
+            self.run.cold.partial_since = None;
+        } else if self.run.is_running && loaders.keys().any(|shard| self.runs_shard(*shard)) {
             meter.partial_time = now - *self.run.cold.partial_since.get_or_insert(now);
         }
         for (shard, mut loader) in loaders {
@@ -332,6 +357,11 @@ impl Server {
         (index, kind): (usize, ReadKind),
         effects: &mut Effects,
     ) -> Time {
+        if kind == ReadKind::Stream && self.run.evictor.is_full {
+            let slot = std::mem::take(&mut loader.slots[index]);
+            slot.read.into_iter().for_each(|read| read.fetch.cancel(&mut effects.sends));
+            return Time::MAX;
+        }
         let is_rewrite_waiting = self.run.rewrite.is_waiting(shard);
         if loader.slots[index].read.is_none() {
             let mut start_time = loader.slots[index].retry_time;
@@ -371,7 +401,7 @@ impl Server {
         loader: &ColdLoader,
         (index, kind): (usize, ReadKind),
     ) -> Option<ColdRead> {
-        let (table, mut snapshot) = self.find_partial_table(shard)?;
+        let (table, snapshot) = self.find_partial_table(shard)?;
         let objects = match kind {
             ReadKind::Stream => {
                 ObjectSet::From(table.residency.list_nonresident(ObjectId(0)).next()?)
@@ -385,24 +415,32 @@ impl Server {
                 Some(loader.choose_objects(priority)).filter(|it| !it.is_empty())?,
             ),
         };
-        let (placement, mut min_epoch) = (self.placement.clone()?, loader.min_epoch);
+        let epochs = table.residency.get_min_epoch(&objects)..=snapshot;
+        let store_choice = (loader.slots[index].error_count, loader.preferred_store);
+        Some(self.create_read(now, shard, objects, epochs, store_choice))
+    }
+
+    /// Returns a read of the cold rows of `objects`, which are equal in all complete snapshots of `epochs`.
+    pub(super) fn create_read(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        objects: ObjectSet,
+        epochs: RangeInclusive<Epoch>,
+        (error_count, preferred_store): (usize, Option<NodeId>),
+    ) -> ColdRead {
+        let placement = self.placement.clone().expect("a server with a shard has a placement");
+        let (mut min_epoch, mut snapshot) = epochs.clone().into_inner();
         if self.config.defects.contains(Defect::ReadBelowMinEpoch) {
             snapshot = placement.pinned.first().map_or(snapshot, |oldest| snapshot.min(*oldest));
             min_epoch = snapshot;
         }
-        let error_count = loader.slots[index].error_count;
         let mut stores = rank_stores(self.config.id, shard, error_count, &placement);
-        stores.sort_by_key(|store| error_count == 0 && Some(*store) != loader.preferred_store);
+        stores.sort_by_key(|store| error_count == 0 && Some(*store) != preferred_store);
         let (id, filter) = (self.generate_id(), RowFilter::Cold(self.game.get_hot_tags()));
         let query = RowQuery { objects: objects.clone(), filter, min_epoch };
         let fetch = Fetch::new(id, shard, 0, placement.lineage.locate(snapshot), stores);
-        Some(ColdRead::new(
-            id,
-            fetch.with_selection(Selection::Rows(query)),
-            snapshot,
-            objects,
-            now,
-        ))
+        ColdRead::new(id, fetch.with_selection(Selection::Rows(query)), epochs, objects, now)
     }
 
     /// Lists the shards that this server runs, and whose cold rows nobody has supplied for a while.
@@ -412,17 +450,23 @@ impl Server {
             let since = loader.get_failure_time().map(|it| it.max(loader.copy_search.reply_time));
             self.executor.owns_shard(**shard) && since.is_some_and(|since| now > since + delay)
         });
-        loaders.map(|(shard, _)| *shard)
+        let base =
+            self.run.rewrite.find_unsupplied_base().filter(|(_, since)| now > *since + delay);
+        let shards = loaders.map(|(shard, _)| *shard).chain(base.map(|(shard, _)| shard));
+        BTreeSet::from_iter(shards).into_iter()
     }
 
-    /// Lists the shards in memory that have nonresident objects.
+    /// Lists the shards in memory whose cold rows have yet to be streamed.
     pub(super) fn list_partial_shards(&self) -> Vec<ShardId> {
+        if self.run.evictor.is_full {
+            return Vec::new();
+        }
         let owned = self.shards.iter().filter(|(_, owned)| !owned.shard.residency.is_complete());
         let preloaded = self.loaders.iter().filter(|(_, loader)| loader.is_partial());
         owned.map(|(shard, _)| *shard).chain(preloaded.map(|(shard, _)| *shard)).collect()
     }
 
-    pub(super) fn measure_residency(&self) -> ResidencyLoad {
+    pub(super) fn measure_residency(&self, now: Time) -> ResidencyLoad {
         let meter = &self.residency_meter;
         let counts = self.shards.values().map(|it| it.shard.residency.count_nonresident() as u64);
         ResidencyLoad {
@@ -430,6 +474,9 @@ impl Server {
             miss_latencies_ms: meter.miss_latencies_ms.clone().into_iter().collect(),
             refusal_count: meter.refusal_count,
             partial_ms: meter.partial_time.as_micros().div_ceil(1_000) as u32,
+            max_resident_bytes: self.get_resident_limit().unwrap_or(0) as u64,
+            eviction_count: meter.eviction_count,
+            exceeds_limit: self.run.is_running && self.run.evictor.exceeds_limit(now),
         }
     }
 

@@ -1,5 +1,7 @@
 //! One fetch of cold rows, from its request to the installation of each object.
 
+use std::ops::RangeInclusive;
+
 use worldcut_protocol::archive::{BlockError, Fetch, ObjectSet};
 use worldcut_protocol::ids::{Epoch, ObjectId};
 use worldcut_protocol::node::{JobClass, Time};
@@ -14,7 +16,8 @@ const DECODED_BATCH_COUNT: usize = 2;
 pub(super) struct ColdRead {
     pub id: u64,
     pub fetch: Fetch,
-    /// The newest snapshot from which the rows may come.
+    /// The oldest and the newest snapshot from which the rows may come.
+    pub min_epoch: Epoch,
     pub snapshot: Epoch,
     pub queue: DecodeQueue,
     /// When the read started, or last received rows.
@@ -39,14 +42,15 @@ impl ColdRead {
     pub(super) fn new(
         id: u64,
         fetch: Fetch,
-        snapshot: Epoch,
+        epochs: RangeInclusive<Epoch>,
         objects: ObjectSet,
         now: Time,
     ) -> Self {
         Self {
             id,
             fetch,
-            snapshot,
+            min_epoch: *epochs.start(),
+            snapshot: *epochs.end(),
             queue: DecodeQueue::new(0, None),
             progress_time: now,
             objects,
@@ -103,7 +107,7 @@ impl ColdRead {
             }
             let rows = self.rows.take_object(object);
             *row_budget = row_budget.saturating_sub(1 + rows.len());
-            shard.install_cold_rows(object, rows);
+            shard.install_cold_rows(object, rows, self.min_epoch);
             self.next_object = object.0.checked_add(1).map(ObjectId);
         }
         Ok(ReadState::Finished)

@@ -85,6 +85,7 @@ impl OwnedShard {
 
     /// Ends `epoch` for this shard, in constant time.
     fn cut(&mut self, epoch: Epoch) -> ShardCut {
+        self.shard.record_cold_changes(epoch);
         let mut journal = self.spare_journals.pop().unwrap_or_default();
         self.shard.table.swap_journal(Arc::get_mut(&mut journal).expect("a spare one is unshared"));
         let parent = self.checkpoints.back().map_or(0, |checkpoint| checkpoint.epoch);

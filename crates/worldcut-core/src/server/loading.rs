@@ -115,6 +115,13 @@ impl Image {
         Ok(())
     }
 
+    /// Lets the server evict the table's cold rows, once snapshot `min_epoch` is complete.
+    fn allow_eviction(&mut self, min_epoch: Epoch, context: &LoadContext) {
+        if context.may_evict {
+            self.shard.build_resident_set(min_epoch, context.game.get_hot_tags(), context.defects);
+        }
+    }
+
     /// Checks that `game` can read every stored value, unless its own build wrote the shard. A world
     /// waits for the last check of a patch's standby, so no check repeats the objects of an earlier one.
     fn check_compatibility(&mut self, game: &Game) -> Result<(), LoadError> {
@@ -144,6 +151,15 @@ impl Image {
         let failure = report.map_err(|error| error.to_string())?.describe_failure();
         failure.map_or(Ok(()), |cause| Err(LoadError::Incompatible(cause)))
     }
+}
+
+/// What a job needs to finish an image.
+#[derive(Clone)]
+struct LoadContext {
+    game: Arc<Game>,
+    defects: Defects,
+    /// The server has a limit for its rows.
+    may_evict: bool,
 }
 
 enum LoadError {
@@ -196,6 +212,11 @@ impl Loader {
     pub(super) fn has_snapshot(&self, epoch: Epoch) -> bool {
         self.origin == epoch
             && (self.is_undoing || self.download.is_none() && self.get_epoch() == Some(epoch))
+    }
+
+    /// Returns the size of the table's rows, unless a job has it.
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.image.as_ref().map_or(0, |image| image.shard.table.get_byte_count())
     }
 
     pub(super) fn is_undoing(&self) -> bool {
@@ -256,14 +277,15 @@ impl Loader {
     fn poll_fetch(
         &mut self,
         now: Time,
-        (game, defects): (&Arc<Game>, Defects),
+        context: &LoadContext,
         class: JobClass,
         batch_count: usize,
         effects: &mut Effects,
     ) -> Time {
         let Some(Download { fetch, goal, queue }) = &mut self.download else { return Time::MAX };
         let (loader_id, step) = (self.id, self.image.as_ref().and_then(|_| queue.pop_step()));
-        let omits_cold_rows = fetch.omits_cold_rows();
+        // A base that has both classes of rows in its blocks may not fit within the limit.
+        let omits_cold_rows = fetch.omits_cold_rows() || context.may_evict;
         for decode in queue.start_jobs(batch_count, omits_cold_rows, &mut || fetch.take_event()) {
             effects.spawn(class, move || Event(JobResult::Decoded { loader_id, step: decode() }));
         }
@@ -287,13 +309,14 @@ impl Loader {
             }
             Some(LoadStep::Done) => {
                 self.download = None;
-                let game = game.clone();
+                let context = context.clone();
                 self.spawn_job(class, effects, move |image| {
                     image.verify(goal)?;
                     if image.is_lazy {
-                        image.shard.mark_nonresident(goal, defects);
+                        image.shard.mark_nonresident(goal, context.defects);
                     }
-                    image.check_compatibility(&game)
+                    image.allow_eviction(goal, &context);
+                    image.check_compatibility(&context.game)
                 });
             }
         }
@@ -305,6 +328,9 @@ impl Server {
     pub(super) fn handle_fetched(&mut self, now: Time, from: NodeId, reply: FetchReply) {
         if let Some(download) = self.find_download(reply.fetch_id) {
             download.fetch.handle_reply(now, from, reply);
+        } else if let Some(read) = self.run.rewrite.get_read().filter(|it| it.id == reply.fetch_id)
+        {
+            read.fetch.handle_reply(now, from, reply);
         } else {
             self.run.cold.handle_reply(now, from, reply);
         }
@@ -314,6 +340,8 @@ impl Server {
         if let Some(download) = self.find_download(loader_id) {
             download.queue.handle_decoded(step);
         } else if let Some(read) = self.run.cold.find_read(loader_id) {
+            read.queue.handle_decoded(step);
+        } else if let Some(read) = self.run.rewrite.get_read().filter(|it| it.id == loader_id) {
             read.queue.handle_decoded(step);
         }
     }
@@ -391,7 +419,11 @@ impl Server {
         placement: &Placement,
         effects: &mut Effects,
     ) -> Time {
+        if self.loaders.is_empty() {
+            return Time::MAX;
+        }
         let (mut deadline, mut fetch_count) = (Time::MAX, 0);
+        let (context, mut may_create) = (self.get_load_context(), self.may_create_shard());
         let downloads = self.loaders.values().filter(|loader| loader.download.is_some());
         let download_count = downloads.count().max(1);
         let batch_count = DECODED_BATCH_COUNT.div_ceil(download_count);
@@ -408,11 +440,13 @@ impl Server {
                 if let Some(image) = loader.image.take_if(|_| last.is_some()) {
                     self.include_in_rewrite(shard);
                     self.activate_shard(OwnedShard::new(image.shard, goal, image.tail), goal);
+                    deadline = if goal == 0 && context.may_evict { now } else { deadline };
                     continue;
                 }
             } else if is_idle && now < loader.retry_at {
                 deadline = deadline.min(loader.retry_at);
-            } else if is_idle && fetch_count < MAX_CONCURRENT_FETCHES {
+            } else if is_idle && fetch_count < MAX_CONCURRENT_FETCHES && (goal != 0 || may_create) {
+                may_create &= !context.may_evict;
                 self.start_loading(&mut loader, shard, goal, placement, effects);
             }
             fetch_count += usize::from(loader.download.is_some());
@@ -426,8 +460,7 @@ impl Server {
             }
             let is_awaited = is_owned || self.run.is_paused;
             let class = if is_awaited { JobClass::Urgent } else { JobClass::Background };
-            let context = (&self.game, self.config.defects);
-            deadline = deadline.min(loader.poll_fetch(now, context, class, batch_count, effects));
+            deadline = deadline.min(loader.poll_fetch(now, &context, class, batch_count, effects));
             // A handoff's target would have to fetch the rows again after the source's last cut.
             let needs_stream = self.run.is_member && handoff.is_none() && loader.is_partial();
             self.loaders.insert(shard, loader);
@@ -436,6 +469,23 @@ impl Server {
             }
         }
         deadline
+    }
+
+    fn get_load_context(&self) -> LoadContext {
+        let may_evict = self.get_resident_limit().is_some();
+        LoadContext { game: self.game.clone(), defects: self.config.defects, may_evict }
+    }
+
+    pub(super) fn may_load_lazily(&self) -> bool {
+        self.config.settings.server.load_lazily && self.game.allows_lazy_loading()
+    }
+
+    /// A shard is created whole. A server with a limit therefore creates one at a time, and waits for the
+    /// early bases that let it evict the rows of the others.
+    fn may_create_shard(&self) -> bool {
+        let is_busy = |loader: &Loader| loader.image.as_ref().is_none_or(|it| it.epoch.is_some());
+        self.get_resident_limit().is_none()
+            || !self.loaders.values().any(is_busy) && !self.needs_early_base()
     }
 
     fn start_loading(
@@ -467,7 +517,7 @@ impl Server {
                 Some(Download { fetch, goal, queue: DecodeQueue::new(goal, hot_tags) });
             return;
         }
-        let (game, owners) = (self.game.clone(), self.executor.owners.clone());
+        let (context, owners) = (self.get_load_context(), self.executor.owners.clone());
         let mut histories = placement.lineage.list_histories().iter();
         let is_restored = histories.any(|history| history.cause == Cause::Restore);
         if is_restored != self.origin_reader.is_some() {
@@ -482,7 +532,8 @@ impl Server {
                     blocks.try_for_each(|block| image.apply_blocks(block.map(|it| vec![it])))
                 });
                 read.and_then(|()| image.verify(0)).map_err(LoadError::Origin)?;
-                image.check_compatibility(&game)
+                image.allow_eviction(1, &context);
+                image.check_compatibility(&context.game)
             });
         }
         let executor =
@@ -490,7 +541,8 @@ impl Server {
         let mut executor = Executor { owners, ..executor };
         executor.process.unix_time = self.executor.process.unix_time;
         loader.spawn_job(JobClass::Background, effects, move |image| {
-            (image.shard, image.tail) = Shard::create(shard, &game, executor);
+            (image.shard, image.tail) = Shard::create(shard, &context.game, executor);
+            image.allow_eviction(1, &context);
             image.epoch = Some(0);
             Ok(())
         });
@@ -518,11 +570,10 @@ impl Server {
         }
         // A move that only balances has the time to spare its players every miss.
         let is_urgent = placement.find_move(shard).is_none_or(|(it, _)| it.is_evacuation);
-        is_urgent
+        (is_urgent || self.get_resident_limit().is_some())
             && !loader.needs_cold_rows
             && !self.run.is_standby
-            && self.game.allows_lazy_loading()
-            && self.config.settings.server.load_lazily
+            && self.may_load_lazily()
     }
 
     /// Drops the loaders that `is_needed` rejects. Spare copies among them are retained.

@@ -104,7 +104,7 @@ impl Server {
 
     /// Returns the measurements since the previous call.
     pub(super) fn measure_load(&mut self, now: Time) -> ServerLoad {
-        let residency = self.measure_residency();
+        let residency = self.measure_residency(now);
         let (meter, statistics) = (&mut self.meter, self.executor.process.statistics);
         let elapsed =
             (now - std::mem::replace(&mut meter.last_report, now)).max(Duration::from_millis(1));

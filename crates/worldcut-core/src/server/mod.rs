@@ -14,6 +14,7 @@ mod counter;
 mod cut;
 mod decoding;
 mod delivery;
+mod evicted_rows;
 mod fair_queue;
 mod game_jobs;
 mod grants;
@@ -26,6 +27,7 @@ mod recovery;
 mod requests;
 mod retained_copies;
 mod rewrite;
+mod row_eviction;
 mod scheduler;
 mod spare_copies;
 mod standby;
@@ -146,6 +148,7 @@ struct Run {
     admission: Admission,
     cuts: Cuts,
     cold: ColdLoaders,
+    evictor: row_eviction::Evictor,
     uploader: Uploader,
     rewrite: Rewrite,
     grants: Grants,
@@ -372,6 +375,7 @@ impl Node for Server {
     fn handle_refusal(&mut self, now: Time, peer: NodeId) {
         self.loaders.values_mut().for_each(|loader| loader.handle_refusal(now, peer));
         self.run.cold.handle_refusal(now, peer);
+        self.run.rewrite.get_read().into_iter().for_each(|it| it.fetch.handle_refusal(now, peer));
     }
 
     fn set_transport_delay(&mut self, delay: Duration) {
@@ -399,6 +403,7 @@ impl Node for Server {
             }
             self.poll_game_jobs(now, effects);
             self.flush_outputs(effects);
+            deadline = deadline.min(self.poll_eviction(now));
             deadline = deadline.min(self.poll_cold_loaders(now, &placement, effects));
             self.resume_waiting_work();
             deadline = deadline.min(self.get_work_deadline(now));

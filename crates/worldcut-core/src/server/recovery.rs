@@ -90,7 +90,10 @@ impl Server {
         let (base, is_inline) = (placement.base, self.sum_journal_bytes() <= MAX_INLINE_UNDO_BYTES);
         for (shard, mut owned) in std::mem::take(&mut self.shards) {
             let is_staying = is_member && self.executor.owns_shard(shard);
-            if !is_staying && spare_epoch.is_none() || owned.get_tail(base).is_none() {
+            // No snapshot has the rows that were evicted from a new world.
+            let has_base = owned.get_tail(base).is_some()
+                && (base != 0 || owned.shard.residency.is_complete());
+            if !is_staying && spare_epoch.is_none() || !has_base {
                 free_shard(owned, effects);
             } else if is_staying && is_inline {
                 owned.roll_back(base, self.config.defects);

@@ -168,7 +168,7 @@ impl Server {
     /// Suspends `flow` if its oldest request would run game code on a nonresident actor, so that the
     /// later ones keep their order. Returns whether it has.
     fn suspend_for_residency(&mut self, flow: RequestFlow) -> bool {
-        if self.run.cold.loaders.is_empty() {
+        if self.run.cold.loaders.is_empty() && self.get_resident_limit().is_none() {
             return false;
         }
         let (shards, requests) = (&self.shards, &mut self.run.requests);

@@ -92,9 +92,9 @@ impl Server {
         else {
             return Time::MAX;
         };
-        let snapshot = placement.lineage.locate(table.residency.min_epoch);
-        let request =
-            RetainedRows::Request { shard, snapshot, objects: loader.list_needed_objects(table) };
+        let snapshot = placement.lineage.locate(table.residency.load_epoch);
+        let (objects, hot_tags) = (loader.list_needed_objects(table), self.game.get_hot_tags());
+        let request = RetainedRows::Request { shard, snapshot, objects, hot_tags };
         let search = &mut loader.copy_search;
         let recipients = search.holder.take().map(|holder| vec![holder]).unwrap_or_else(|| {
             let mut servers = Vec::from_iter(placement.topology.list_nodes(Role::Server));
@@ -137,11 +137,13 @@ impl Server {
 
     /// Answers a request from a retained or a spare copy.
     fn read_retained_rows(&self, request: &RetainedRows) -> Option<RetainedRows> {
-        let &RetainedRows::Request { shard, snapshot, ref objects } = request else { return None };
+        let &RetainedRows::Request { shard, snapshot, ref objects, ref hot_tags } = request else {
+            return None;
+        };
         let retained = self.retained_copies.get(&shard).filter(|copy| copy.snapshot == snapshot);
         let table = (retained.map(|copy| &copy.shard))
             .or_else(|| self.loaders.get(&shard)?.get_spare_table(snapshot))?;
-        let (hot_tags, mut byte_count) = (self.game.get_hot_tags(), 0);
+        let mut byte_count = 0;
         let resident = objects.iter().filter(|id| table.residency.is_resident(**id));
         let objects = resident.filter_map(|id| Some((*id, table.table.get_object(*id)?)));
         let objects = Vec::<ObjectRows>::from_iter(objects.map_while(|(id, object)| {
@@ -163,13 +165,13 @@ impl Server {
         else {
             return 0;
         };
-        if placement.lineage.locate(table.residency.min_epoch) != snapshot {
+        if placement.lineage.locate(table.residency.load_epoch) != snapshot {
             return 0;
         }
         let old_count = table.residency.count_nonresident();
         for (object, rows) in objects {
             let rows = rows.into_iter().map(|(key, row)| (key, row[..].into()));
-            table.install_cold_rows(object, rows.collect());
+            table.install_cold_rows(object, rows.collect(), snapshot.epoch);
         }
         let object_count = old_count - table.residency.count_nonresident();
         self.run.cold.has_installed = true;

@@ -5,6 +5,10 @@
 //! while ordinary snapshots go on. A scan copies every object before its first change, so the next
 //! shard's starts only afterwards, at a later cut. A base that is left unfinished leads to no epoch,
 //! so it can never be loaded.
+//!
+//! A server that evicts adds the rows that it lacks from the stores ([`super::evicted_rows`]). If a new
+//! world exceeds its limit, it starts *early* bases before the first cut, uploads their cold rows, and may
+//! then evict those. No handler runs before the first snapshot, so that cut has the same cold rows.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,7 +24,8 @@ use worldcut_protocol::protocol::storage::Written;
 use worldcut_protocol::rows::RowKey;
 
 use super::base_encoder::{BaseEncoder, EncodedStep};
-use super::cut::OwnedShard;
+use super::cold_read::ColdRead;
+use super::evicted_rows::{EvictedRows, RowBatch};
 use super::part::OpenPart;
 use super::upload::Upload;
 use super::{Effects, Event, JobResult, Server};
@@ -34,6 +39,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Up to this `snapshot.interval_ms`, each scan waits for a periodic cut. If each requested one, the
 /// servers would force hundreds of cuts within seconds.
 const MAX_AWAITED_INTERVAL_MS: u64 = 500;
+/// The longest time between two polls of a read whose rows wait for the encoder.
+const READ_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Rewrite {
@@ -45,7 +52,7 @@ pub(super) struct Rewrite {
     pub finished_id: u64,
     /// The stores lack a chain, so snapshots wait for a base.
     pub is_awaited: bool,
-    /// `waiting` has shards, and all of their objects are resident. Few cuts may remain, so none is
+    /// `waiting` has shards, and [`Server::can_scan`] holds for each. Few cuts may remain, so none is
     /// requested before.
     can_start_scans: bool,
     /// The newest complete snapshot, and the groups whose shards were queued because it is lost.
@@ -64,11 +71,29 @@ struct Base {
     layer: LayerId,
     tail: Option<Arc<Tail>>,
     state: EncoderState,
+    scanned_rows: ScannedRows,
+    /// See [`EncodedStep::is_drained`].
+    is_drained: bool,
+    /// A quorum has the cold rows of this early base, apart from those that the encoder holds.
+    is_uploaded: bool,
+    evicted_rows: Option<EvictedRows>,
+    /// Taken from `evicted_rows`, and not yet passed to the encoder.
+    next_batch: Option<RowBatch>,
     /// Encoded, and not yet handed to the uploads.
     blocks: Vec<Block>,
     /// The size of the rows that were encoded, and that the bulk budget has yet to count.
     uncharged_bytes: usize,
     uploads: Option<BTreeMap<NodeId, Upload>>,
+}
+
+/// The rows that a base takes from its current scan.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ScannedRows {
+    All,
+    /// The first scan of an early base. The cut may still write the engine's rows.
+    Cold,
+    /// Its second scan, after the cut.
+    Hot,
 }
 
 enum EncoderState {
@@ -95,14 +120,14 @@ impl Rewrite {
         self.waiting.contains(&shard)
     }
 
-    /// Returns the shards whose scans start at this cut: all that `is_resident` accepts, if the next
+    /// Returns the shards whose scans start at this cut: all that `can_scan` accepts, if the next
     /// cut may be far off.
-    fn take_next_shards(&mut self, is_resident: impl Fn(ShardId) -> bool) -> BTreeSet<ShardId> {
+    fn take_next_shards(&mut self, can_scan: impl Fn(ShardId) -> bool) -> BTreeSet<ShardId> {
         let max_count = match self.are_cuts_rare || self.is_awaited {
             true => usize::MAX,
             false => usize::from(self.bases.is_empty()),
         };
-        let shards = self.waiting.extract_if(.., |shard| is_resident(*shard));
+        let shards = self.waiting.extract_if(.., |shard| can_scan(*shard));
         let shards = shards.take(max_count).collect();
         (self.needs_repair_cut, self.can_start_scans) = (false, false);
         self.repair_cut_time.take_if(|_| self.waiting.is_empty() || !self.is_awaited);
@@ -124,6 +149,32 @@ impl Rewrite {
         self.bases.front().map(|base| base.layer.shard)
     }
 
+    /// Returns the read of the evicted rows of the base that is being written.
+    pub(super) fn get_read(&mut self) -> Option<&mut ColdRead> {
+        Some(&mut self.bases.front_mut()?.evicted_rows.as_mut()?.read)
+    }
+
+    /// Returns the shard whose base waits for rows that no store supplies, and since when.
+    pub(super) fn find_unsupplied_base(&self) -> Option<(ShardId, Time)> {
+        let base = self.bases.front()?;
+        Some((base.layer.shard, base.evicted_rows.as_ref()?.failure_time?))
+    }
+
+    /// Returns the epoch of the early base of `shard`, if that no longer needs the table's rows.
+    pub(super) fn find_uploaded_epoch(&self, shard: ShardId) -> Option<Epoch> {
+        let base = self.bases.iter().find(|base| base.layer.shard == shard && base.is_uploaded)?;
+        Some(base.layer.to)
+    }
+
+    /// Returns whether the rows of an early base are being encoded or uploaded.
+    fn has_busy_base(&self) -> bool {
+        self.bases.iter().any(|base| !base.is_uploaded)
+    }
+
+    fn has_base(&self, shard: ShardId) -> bool {
+        self.bases.iter().any(|base| base.layer.shard == shard)
+    }
+
     pub(super) fn record_tails(&mut self, epoch: Epoch, tails: &[(ShardId, Arc<Tail>)]) {
         for base in self.bases.iter_mut().filter(|base| base.layer.to == epoch) {
             let tail = tails.iter().find(|(shard, _)| *shard == base.layer.shard);
@@ -134,6 +185,7 @@ impl Rewrite {
     pub(super) fn handle_encoded_rows(&mut self, rows: EncodedRows) {
         if let Some(base) = self.bases.front_mut().filter(|base| base.id == rows.base_id) {
             base.state = rows.step.encoder.map_or(EncoderState::Finished, EncoderState::Idle);
+            base.is_drained = rows.step.is_drained;
             base.blocks.extend(rows.step.blocks);
             base.uncharged_bytes += rows.step.byte_count;
         }
@@ -215,10 +267,10 @@ impl Server {
             .filter(|it| is_first_attempt(*it) || failed_groups.contains(it));
         let groups = BTreeSet::from_iter(groups);
         // A table has one scan, which a second base would restart.
-        let has_base =
-            |shard: &ShardId| rewrite.bases.iter().any(|base| base.layer.shard == *shard);
         let shards = Vec::from_iter(
-            self.shards.keys().filter(|it| groups.contains(&get_group(it)) && !has_base(it)),
+            self.shards
+                .keys()
+                .filter(|it| groups.contains(&get_group(it)) && !rewrite.has_base(**it)),
         );
         if !shards.is_empty() && rewrite.repair_cut_time.is_none() {
             tracing::warn!("the stores of groups {groups:?} have lost shards: writing new bases");
@@ -226,36 +278,88 @@ impl Server {
             // queue their bases too, so that one cut starts them all.
             rewrite.repair_cut_time = Some(now + timeout / 4);
         }
-        queued_groups.extend(shards.iter().copied().map(get_group));
+        rewrite.lost_groups.1.extend(shards.iter().copied().map(get_group));
         rewrite.waiting.extend(shards);
     }
 
     /// At a cut, starts the scans of the next queued shards and of those that have no base yet.
     pub(super) fn start_bases(&mut self, part: &OpenPart) {
-        let (owned_shards, defects) = (&self.shards, self.config.defects);
-        let shards = self.run.rewrite.take_next_shards(|shard| {
-            is_resident(owned_shards.get(&shard)) || defects.contains(Defect::RewriteNonresident)
-        });
-        for cut in part.shards.iter().filter(|cut| cut.parent == 0 || shards.contains(&cut.shard)) {
-            let layer = LayerId { shard: cut.shard, from: 0, to: part.epoch };
-            let (id, state) = (
-                self.generate_id(),
-                EncoderState::Idle(BaseEncoder::new(layer, self.game.get_hot_tags())),
-            );
-            let base = Base {
-                id,
-                layer,
-                tail: None,
-                state,
-                blocks: Vec::new(),
-                uncharged_bytes: 0,
-                uploads: None,
-            };
-            self.run.rewrite.bases.push_back(base);
-            if let Some(owned) = self.shards.get_mut(&cut.shard) {
-                owned.shard.table.start_scan();
+        let mut ready_shards = self.run.rewrite.waiting.clone();
+        let ignores_residency = self.config.defects.contains(Defect::RewriteNonresident);
+        ready_shards.retain(|shard| ignores_residency || self.can_scan(*shard));
+        let shards = self.run.rewrite.take_next_shards(|shard| ready_shards.contains(&shard));
+        for cut in &part.shards {
+            let is_new = cut.parent == 0
+                && !self.run.rewrite.has_base(cut.shard)
+                && self.can_scan(cut.shard);
+            if is_new || shards.contains(&cut.shard) {
+                let mut base = self.start_base(cut.shard, part.epoch);
+                if !ignores_residency {
+                    base.evicted_rows = self.create_evicted_rows(cut.shard);
+                }
+                self.run.rewrite.bases.push_back(base);
             }
         }
+    }
+
+    fn start_base(&mut self, shard: ShardId, epoch: Epoch) -> Base {
+        if let Some(owned) = self.shards.get_mut(&shard) {
+            owned.shard.table.start_scan();
+        }
+        let layer = LayerId { shard, from: 0, to: epoch };
+        Base {
+            id: self.generate_id(),
+            layer,
+            tail: None,
+            state: EncoderState::Idle(BaseEncoder::new(layer, self.game.get_hot_tags())),
+            scanned_rows: ScannedRows::All,
+            is_drained: false,
+            is_uploaded: false,
+            evicted_rows: None,
+            next_batch: None,
+            blocks: Vec::new(),
+            uncharged_bytes: 0,
+            uploads: None,
+        }
+    }
+
+    /// A scan yields only the rows in memory. While the others are being streamed it waits for them, since
+    /// the stream can also take them from a retained copy.
+    fn can_scan(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_none_or(|owned| owned.shard.residency.is_complete())
+            || self.run.evictor.is_full && self.executor.complete != 0
+    }
+
+    /// Returns the next shard for an early base, if a new world has filled this server before its first cut.
+    fn choose_early_shard(&self) -> Option<ShardId> {
+        if self.executor.complete != 0 || !self.is_above_limit() {
+            return None;
+        }
+        let shards = self.shards.iter().filter(|(_, owned)| owned.get_last_epoch() == 0);
+        let rewrite = &self.run.rewrite;
+        shards.map(|(id, _)| *id).find(|id| !rewrite.has_base(*id) && !rewrite.is_waiting(*id))
+    }
+
+    /// Returns whether an early base is due or under way.
+    pub(super) fn needs_early_base(&self) -> bool {
+        self.run.rewrite.has_busy_base() || self.choose_early_shard().is_some()
+    }
+
+    fn start_early_base(&mut self) {
+        if let Some(shard) = self.choose_early_shard().filter(|_| !self.run.rewrite.has_busy_base())
+        {
+            let base = Base {
+                scanned_rows: ScannedRows::Cold,
+                ..self.start_base(shard, self.executor.epoch)
+            };
+            self.run.rewrite.bases.push_front(base);
+        }
+    }
+
+    /// See [`worldcut_protocol::protocol::residency::ResidencyStatus::has_lost_new_rows`].
+    pub(super) fn has_lost_new_rows(&self) -> bool {
+        self.executor.complete == 0
+            && self.run.rewrite.waiting.iter().any(|shard| !self.can_scan(*shard))
     }
 
     pub(super) fn poll_rewrite(
@@ -264,13 +368,14 @@ impl Server {
         placement: &Placement,
         effects: &mut Effects,
     ) -> Time {
+        self.start_early_base();
+        let can_scan_all = self.run.rewrite.waiting.iter().all(|shard| self.can_scan(*shard));
         let rewrite = &mut self.run.rewrite;
         rewrite.forget_lost_groups(self.executor.complete);
         rewrite.is_awaited = !rewrite.lost_groups.1.is_empty()
             || !self.run.uploader.list_broken_groups(placement).is_empty();
         rewrite.repair_cut_time.take_if(|_| rewrite.waiting.is_empty());
-        rewrite.can_start_scans = !rewrite.waiting.is_empty()
-            && rewrite.waiting.iter().all(|shard| is_resident(self.shards.get(shard)));
+        rewrite.can_start_scans = !rewrite.waiting.is_empty() && can_scan_all;
         rewrite.needs_repair_cut =
             rewrite.can_start_scans && rewrite.repair_cut_time.is_some_and(|time| now >= time);
         rewrite.are_cuts_rare = !self.run.is_running
@@ -299,13 +404,39 @@ impl Server {
         }
         drop_failed_uploads(uploads, group, now);
         let deadlines = uploads.iter_mut().map(|(store, upload)| upload.poll(now, *store, effects));
-        let deadline = deadlines.min().unwrap_or(Time::MAX);
+        let mut deadline = deadlines.min().unwrap_or(Time::MAX);
         let backlog = uploads.values().map(Upload::get_backlog).max().unwrap_or(0);
 
-        let has_failed = uploads.len() < group.get_quorum();
+        let mut has_failed = uploads.len() < group.get_quorum();
+        if let Some(rows) = base.evicted_rows.as_mut().filter(|it| it.get_next_object().is_some()) {
+            let read_deadline = rows.poll_read(now, group, rewrite.is_awaited, effects);
+            // Compaction may have removed the snapshot. The next attempt reads a newer one.
+            has_failed |=
+                rows.failure_time.is_some() && rows.read.snapshot < self.executor.complete;
+            if base.is_drained && base.next_batch.is_none() {
+                match rows.take_batch() {
+                    Ok(batch) => base.next_batch = batch,
+                    Err(error) => {
+                        tracing::error!(%shard, %error, "cannot read evicted rows from the archive");
+                        has_failed = true;
+                    }
+                }
+            }
+            // Decoded rows wait for the encoder, whose job causes the next poll.
+            deadline = deadline.min(if read_deadline > now {
+                read_deadline
+            } else {
+                now + READ_POLL_PERIOD
+            });
+        }
         let is_finished = matches!(base.state, EncoderState::Finished) && backlog == 0;
         if has_failed || is_finished || !self.executor.owns_shard(shard) {
-            rewrite.bases.pop_front();
+            if let Some(rows) = rewrite.bases.pop_front().and_then(|base| base.evicted_rows) {
+                rows.read.fetch.cancel(&mut effects.sends);
+            }
+            if let Some(owned) = self.shards.get_mut(&shard).filter(|_| !rewrite.has_base(shard)) {
+                owned.shard.table.cancel_scan();
+            }
             if rewrite.bases.is_empty() {
                 self.run.uploader.forget_gaps();
             }
@@ -314,6 +445,16 @@ impl Server {
                 self.reporter.request_status();
             }
             return now;
+        }
+        if base.scanned_rows == ScannedRows::Cold && base.is_drained {
+            if backlog == 0 && !std::mem::replace(&mut base.is_uploaded, true) {
+                return now;
+            }
+            let Some(owned) = self.shards.get_mut(&shard).filter(|_| base.tail.is_some()) else {
+                return deadline;
+            };
+            owned.shard.table.start_scan();
+            (base.scanned_rows, base.is_drained) = (ScannedRows::Hot, false);
         }
         if backlog >= MAX_BACKLOG {
             return deadline;
@@ -325,9 +466,14 @@ impl Server {
     fn encode_next_rows(&mut self, now: Time, effects: &mut Effects) -> Time {
         let rewrite = &mut self.run.rewrite;
         let Some(base) = rewrite.bases.front_mut() else { return Time::MAX };
-        let (EncoderState::Idle(_), Some(tail)) = (&base.state, base.tail.clone()) else {
-            return Time::MAX;
+        let incomplete_object = base.evicted_rows.as_ref().and_then(EvictedRows::get_next_object);
+        let has_work = match base.is_drained {
+            false => base.tail.is_some() || base.scanned_rows == ScannedRows::Cold,
+            true => base.next_batch.is_some() || base.tail.is_some() && incomplete_object.is_none(),
         };
+        if !has_work || !matches!(base.state, EncoderState::Idle(_)) {
+            return Time::MAX;
+        }
         // A world that is not running yet has no ticks or snapshots to protect.
         let is_paced = self.run.is_running && !rewrite.is_awaited;
         if is_paced {
@@ -345,33 +491,37 @@ impl Server {
             return Time::MAX;
         };
 
-        let (mut rows, mut tail) = (Vec::new(), Some(tail));
+        let (mut rows, mut is_scanned) = (Vec::new(), true);
         while let Some(images) = owned.shard.table.continue_scan(64) {
             rows.extend(images);
             if rows.len() >= STEP_ROW_COUNT {
-                tail = None;
+                is_scanned = false;
                 break;
             }
         }
         if is_paced {
             self.run.grants.bucket.charge_bytes((rows.len() * size_of::<RowKey>()) as u64);
         }
-        let base_id = base.id;
+        let (base_id, tail, batch) = (base.id, base.tail.clone(), base.next_batch.take());
+        let (scanned_rows, hot_tags) = (base.scanned_rows, self.game.get_hot_tags());
+        let tail = tail.filter(|_| scanned_rows != ScannedRows::Cold);
+        base.is_drained = false;
         effects.spawn(JobClass::Background, move || {
+            if scanned_rows != ScannedRows::All {
+                rows.retain(|(id, key, _)| {
+                    hot_tags.is_hot(*id, key.tag) == (scanned_rows == ScannedRows::Hot)
+                });
+            }
             encoder.add_rows(rows);
-            let step = match tail {
-                Some(tail) => encoder.encode_step(&tail),
-                None => EncodedStep { encoder: Some(encoder), ..EncodedStep::default() },
+            batch.into_iter().for_each(|list_rows| encoder.add_rows(list_rows()));
+            let step = match is_scanned {
+                true => encoder.encode_step(incomplete_object, tail.as_deref()),
+                false => EncodedStep { encoder: Some(encoder), ..EncodedStep::default() },
             };
             Event(JobResult::BaseEncoded(EncodedRows { base_id, step }))
         });
         Time::MAX
     }
-}
-
-/// A scan yields only the rows in memory, so it must not start before this holds.
-fn is_resident(owned: Option<&OwnedShard>) -> bool {
-    owned.is_none_or(|owned| owned.shard.residency.is_complete())
 }
 
 /// Stops writing to stores that left the group or lost a block, and to those that only delay it.

@@ -185,6 +185,7 @@ impl Server {
             residency: ResidencyStatus {
                 partial_shards: self.list_partial_shards(),
                 retained_shards: self.list_retained_shards(),
+                has_lost_new_rows: self.has_lost_new_rows(),
             },
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             program_hash: build.map(|build| build.program_hash),

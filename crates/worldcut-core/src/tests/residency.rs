@@ -90,7 +90,7 @@ fn a_system_is_refused_and_causes_a_miss_unless_its_handler_is_hot() {
     assert!(world.shards[0].residency.take_misses().is_empty());
     assert_eq!(world.run_handler(object, paint).unwrap_err().code, Error::NOT_RESIDENT);
     assert!(world.shards[0].residency.take_misses().keys().eq([&object]));
-    world.shards[0].install_cold_rows(object, rows);
+    world.shards[0].install_cold_rows(object, rows, 1);
     world.run_handler(object, paint).unwrap();
 }
 
@@ -149,7 +149,7 @@ fn a_tick_handler_makes_up_for_each_tick_that_it_waited() {
     world.run_ticks(2);
     let rows = unload_object(&mut world, object);
     world.run_ticks(3);
-    world.shards[0].install_cold_rows(object, rows);
+    world.shards[0].install_cold_rows(object, rows, 1);
     world.run_ticks(1);
     assert_eq!(read_log(&mut world, object), [1, 2, 3, 4, 5, 6]);
 }
@@ -162,7 +162,7 @@ fn timers_keep_their_order_if_the_rows_arrive_between_two_of_them() {
     }
     let (rows, mut progress) = (unload_object(&mut world, object), TickProgress::default());
     world.run_system(SHARD, |zone| zone.dispatcher.run_tick_step(&mut progress));
-    world.shards[0].install_cold_rows(object, rows);
+    world.shards[0].install_cold_rows(object, rows, 1);
     world.run_system(SHARD, |zone| while !zone.dispatcher.run_tick_step(&mut progress) {});
     world.run_ticks(1);
     assert_eq!(read_log(&mut world, object), [1, 2]);
@@ -173,7 +173,7 @@ fn a_rollback_keeps_installed_rows_and_undoes_later_changes() {
     let (mut world, object) = create_world();
     world.run_handler(object, |context| append_entry(context, 1)).unwrap();
     let rows = unload_object(&mut world, object);
-    world.shards[0].install_cold_rows(object, rows);
+    world.shards[0].install_cold_rows(object, rows, 1);
     world.run_handler(object, |context| append_entry(context, 2)).unwrap();
     world.run_handler(object, |context| context.migrate_to(ShardId(1))).unwrap();
     world.roll_back();
@@ -196,9 +196,33 @@ fn a_tick_handler_skips_no_tick_if_the_rows_arrive_in_the_middle_of_one() {
             world.run_system(SHARD, |zone| zone.dispatcher.run_tick_step(&mut progress))
         };
         let has_ended = (0..step_count).any(|_| run_step(&mut world));
-        world.shards[0].install_cold_rows(object, rows);
+        world.shards[0].install_cold_rows(object, rows, 1);
         while !has_ended && !run_step(&mut world) {}
         world.run_ticks(1);
         assert_eq!(read_log(&mut world, object), [1, 2, 3, 4, 5], "after {step_count} steps");
     }
+}
+
+#[test]
+fn rows_from_before_an_eviction_are_not_installed() {
+    let (mut world, object) = create_world();
+    let old_rows = unload_object(&mut world, object);
+    let shard = &mut world.shards[0];
+    shard.build_resident_set(1, world.game.get_hot_tags(), Default::default());
+    shard.install_cold_rows(object, old_rows.clone(), 1);
+    let set_log = |context: &mut Context| {
+        context.set((), Log(vec![7]));
+        Ok(())
+    };
+    world.run_handler(object, set_log).unwrap();
+    let (shard, key) = (&mut world.shards[0], old_rows[0].0);
+    let new_rows = vec![(key, shard.table.get_row(object, key).unwrap().clone())];
+    shard.record_cold_changes(5);
+    shard.summary.tick += 100;
+    let evicted_counts = [4, 4, 5].map(|saved_epoch| shard.visit_resident_object(0, saved_epoch));
+    assert_eq!(evicted_counts, [0, 0, 1]);
+    shard.install_cold_rows(object, old_rows, 4);
+    assert!(!shard.residency.is_resident(object));
+    shard.install_cold_rows(object, new_rows, 5);
+    assert_eq!(read_log(&mut world, object), [7]);
 }

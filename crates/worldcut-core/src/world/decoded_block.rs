@@ -7,7 +7,7 @@ use worldcut_protocol::columns::Column;
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::rows::RowKey;
 
-use super::Value;
+use super::{RowImage, Value};
 
 /// A verified block whose values are already in the allocations that the table will keep.
 pub(crate) struct DecodedBlock {
@@ -92,6 +92,15 @@ impl ColdRows {
     pub(crate) fn find_object(&self, first: ObjectId) -> Option<ObjectId> {
         let rows = self.0.iter().map(|it| it.get(it.partition_point(|(id, ..)| *id < first)));
         rows.flatten().next().map(|(object, ..)| *object)
+    }
+
+    /// Returns the rows of `objects`, which are in ascending order.
+    pub(crate) fn into_images(mut self, objects: &[ObjectId]) -> Vec<RowImage> {
+        let mut images = Vec::new();
+        for &id in objects {
+            images.extend(self.take_object(id).into_iter().map(|(key, row)| (id, key, row)));
+        }
+        images
     }
 
     /// Removes the rows of every object up to `object`, and returns those of `object`.

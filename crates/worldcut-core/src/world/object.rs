@@ -175,6 +175,10 @@ impl Object {
         self.rows.reserve(row_count);
     }
 
+    pub(super) fn shrink_rows(&mut self) {
+        self.rows.shrink_to_fit();
+    }
+
     #[inline]
     pub(crate) fn get_word(&self, column: Column) -> Word {
         self.words[column as usize]

@@ -1,17 +1,22 @@
 //! Tracks the objects whose cold rows are not in memory, and the work that waits for them.
 //!
 //! A *nonresident* object has all of its hot rows and none of its cold ones. Nothing may read or
-//! write those, so they are the same in every complete snapshot from [`Residency::min_epoch`] on.
-//! They are installed without a journal entry, which keeps them valid across a rollback.
+//! write those, so they are the same in every complete snapshot from the object's *minimum epoch* on:
+//! that of its shard's load, or of its eviction. They are installed and evicted without a journal entry,
+//! so a rollback changes no object's residency.
+
+mod resident_set;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
+use worldcut_protocol::archive::ObjectSet;
 use worldcut_protocol::codec;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
 use worldcut_protocol::rows::{Body, Envelope, RowKey, tag};
 
+use self::resident_set::ResidentSet;
 use super::{Dispatcher, Shard, Value};
 use crate::api::{Error, Game, Result};
 
@@ -30,8 +35,13 @@ pub(crate) enum LoadPriority {
 #[derive(Default)]
 pub(crate) struct Residency {
     /// The snapshot whose hot rows the shard was loaded with.
-    pub min_epoch: Epoch,
-    nonresident_objects: BTreeSet<ObjectId>,
+    pub load_epoch: Epoch,
+    /// The minimum epoch of each nonresident object.
+    nonresident_objects: BTreeMap<ObjectId, Epoch>,
+    /// No value of `nonresident_objects` is higher.
+    highest_min_epoch: Epoch,
+    /// Present if the server may evict.
+    resident_set: Option<ResidentSet>,
     /// The objects that have become resident since the server last took them.
     installed_objects: Vec<ObjectId>,
     has_installed_objects: bool,
@@ -50,7 +60,7 @@ impl Residency {
     /// An object that is not in the shard counts as resident.
     #[inline]
     pub(crate) fn is_resident(&self, object: ObjectId) -> bool {
-        self.nonresident_objects.is_empty() || !self.nonresident_objects.contains(&object)
+        self.nonresident_objects.is_empty() || !self.nonresident_objects.contains_key(&object)
     }
 
     /// Returns whether every object of the shard is resident.
@@ -70,7 +80,26 @@ impl Residency {
 
     /// Lists the nonresident objects from `first` on, in ascending order.
     pub(crate) fn list_nonresident(&self, first: ObjectId) -> impl Iterator<Item = ObjectId> {
-        self.nonresident_objects.range(first..).copied()
+        self.nonresident_objects.range(first..).map(|(id, _)| *id)
+    }
+
+    /// Returns the oldest snapshot that has the current cold rows of all nonresident `objects`.
+    pub(crate) fn get_min_epoch(&self, objects: &ObjectSet) -> Epoch {
+        let ObjectSet::Listed(ids) = objects else { return self.highest_min_epoch };
+        let epochs = ids.iter().filter_map(|id| self.nonresident_objects.get(id).copied());
+        epochs.max().unwrap_or(self.load_epoch)
+    }
+
+    /// Returns whether `object` lacks cold rows that every complete snapshot from `epoch` on has.
+    pub(crate) fn needs_rows_from(&self, object: ObjectId, epoch: Epoch) -> bool {
+        self.nonresident_objects.get(&object).is_some_and(|min_epoch| *min_epoch <= epoch)
+    }
+
+    fn record_eviction(&mut self, object: ObjectId, min_epoch: Epoch) {
+        let min_epoch =
+            if self.defects.contains(Defect::KeepMinEpoch) { self.load_epoch } else { min_epoch };
+        self.nonresident_objects.insert(object, min_epoch);
+        self.highest_min_epoch = self.highest_min_epoch.max(min_epoch);
     }
 
     /// Holds only with a defect: handlers may have changed a resident object since its rows were read.
@@ -93,7 +122,11 @@ impl Residency {
     /// Returns whether work on `object` may start. If not, records a miss with `priority`.
     #[inline]
     pub(crate) fn request_object(&self, object: ObjectId, priority: LoadPriority) -> bool {
-        if self.is_resident(object) || self.defects.contains(Defect::RunNonresident) {
+        // A lookup in the resident set is faster than one among the nonresident objects.
+        if self.resident_set.as_ref().is_some_and(|set| set.record_use(object))
+            || self.is_resident(object)
+            || self.defects.contains(Defect::RunNonresident)
+        {
             return true;
         }
         let mut misses = self.misses.borrow_mut();
@@ -112,30 +145,50 @@ impl Residency {
 }
 
 impl Shard {
-    /// Records that the table has exactly the hot rows of snapshot `min_epoch`.
-    pub(crate) fn mark_nonresident(&mut self, min_epoch: Epoch, defects: Defects) {
+    /// Records that the table has exactly the hot rows of snapshot `epoch`.
+    pub(crate) fn mark_nonresident(&mut self, epoch: Epoch, defects: Defects) {
         let objects = self.table.get_objects().iter().filter(|(_, object)| object.is_present());
         let ids = objects.map(|(id, _)| id).filter(|id| *id != ObjectId::from_zone(self.id));
-        let nonresident_objects = ids.collect();
-        self.residency =
-            Residency { min_epoch, nonresident_objects, defects, ..Residency::default() };
+        self.residency = Residency {
+            load_epoch: epoch,
+            nonresident_objects: ids.map(|id| (id, epoch)).collect(),
+            highest_min_epoch: epoch,
+            defects,
+            ..Residency::default()
+        };
     }
 
-    /// Makes `object` resident with `rows`, which are all of its cold ones, unless it is already.
-    pub(crate) fn install_cold_rows(&mut self, object: ObjectId, rows: Vec<(RowKey, Value)>) {
-        if !self.residency.is_resident(object) || self.residency.accepts_late_rows() {
-            self.table.load_rows(object, rows);
-            self.residency.nonresident_objects.remove(&object);
-            self.residency.installed_objects.push(object);
-            self.residency.has_installed_objects = true;
+    /// Makes `object` resident with `rows`, which are all of its cold ones in some complete snapshot
+    /// from `source_epoch` on. Does nothing if the object may have changed since `source_epoch`.
+    pub(crate) fn install_cold_rows(
+        &mut self,
+        object: ObjectId,
+        rows: Vec<(RowKey, Value)>,
+        source_epoch: Epoch,
+    ) {
+        let residency = &mut self.residency;
+        if !residency.needs_rows_from(object, source_epoch) && !residency.accepts_late_rows() {
+            return;
         }
+        if let Some(min_epoch) = residency.nonresident_objects.remove(&object)
+            && let Some(set) = residency.resident_set.as_mut().filter(|_| !rows.is_empty())
+        {
+            set.record_installation(object, min_epoch, self.summary.tick);
+        }
+        self.table.load_rows(object, rows);
+        residency.installed_objects.push(object);
+        residency.has_installed_objects = true;
     }
 
     /// Lists the nonresident objects that work will soon need. The last entry of each one counts.
-    pub(crate) fn list_prefetched_objects(&self) -> impl Iterator<Item = (ObjectId, LoadPriority)> {
+    pub(crate) fn list_prefetched_objects(
+        &self,
+        includes_ticking: bool,
+    ) -> impl Iterator<Item = (ObjectId, LoadPriority)> {
         let (indexes, last_tick) = (&self.table.indexes, self.summary.tick + PREFETCHED_TICK_COUNT);
         let timers = indexes.timers.iter().take_while(move |(due, ..)| *due <= last_tick);
-        let ticking = self.table.list_ticking().map(|(id, _)| id);
+        let ticking =
+            self.table.list_ticking().take_while(move |_| includes_ticking).map(|(id, _)| id);
         let objects =
             timers.map(|(_, id, _)| *id).chain(ticking).map(|id| (id, LoadPriority::Tick));
         let players = indexes.connections.keys().map(|id| (*id, LoadPriority::Request));
@@ -152,7 +205,7 @@ impl Shard {
     /// Returns the object for whose cold rows the encoded envelope `message` must wait, if any.
     #[inline]
     pub(crate) fn find_awaited_object(&self, game: &Game, message: &[u8]) -> Option<ObjectId> {
-        if self.residency.is_complete() {
+        if self.residency.is_complete() && self.residency.resident_set.is_none() {
             return None;
         }
         let Envelope { to, body, .. } =

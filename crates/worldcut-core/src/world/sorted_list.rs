@@ -67,6 +67,13 @@ impl<T: Keyed> SortedList<T> {
         }
     }
 
+    /// Releases the unused capacity of a flat list. The leaves of a tree shrink by themselves.
+    pub(super) fn shrink_to_fit(&mut self) {
+        if let Self::Flat(leaf) = self {
+            leaf.shrink_to_fit();
+        }
+    }
+
     pub(super) fn is_flat(&self) -> bool {
         matches!(self, Self::Flat(_))
     }

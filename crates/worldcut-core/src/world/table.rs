@@ -222,6 +222,15 @@ impl Table {
         self.journal = journal;
     }
 
+    /// Reverses [`Self::load_rows`] for `keys`, which are in ascending order and in no journal.
+    pub(super) fn unload_rows(&mut self, id: ObjectId, keys: &[RowKey]) {
+        let Some(slot) = self.find_object(id) else { return };
+        let journal = self.journal.take();
+        self.write_rows(id, keys.iter().rev().map(|key| (*key, None)));
+        self.journal = journal;
+        self.objects[slot].shrink_rows();
+    }
+
     /// Sets or removes a row that is in no [`Column`].
     #[inline]
     fn write_listed_row(&mut self, slot: usize, key: RowKey, after: Option<Value>) {
@@ -305,6 +314,10 @@ impl Table {
     /// Records no changes until the next [`Self::rotate_journal`], as in a table that is being loaded.
     pub(crate) fn close_journal(&mut self) {
         self.journal = None;
+    }
+
+    pub(super) fn get_journal(&self) -> Option<&Journal> {
+        self.journal.as_ref()
     }
 
     pub(crate) fn get_journal_bytes(&self) -> usize {

@@ -29,7 +29,10 @@ impl ShardSizes {
             let overhead_bytes = shard.live_bytes / LIVE_BYTES_PER_OVERHEAD_BYTE
                 + u64::from(shard.object_count) * OBJECT_OVERHEAD_BYTES;
             let mut byte_count = shard.live_bytes.saturating_add(overhead_bytes);
-            if load.residency.nonresident_count > 0 {
+            if load.residency.max_resident_bytes != 0 {
+                // A server with a limit makes room for the cold rows by evicting others.
+                byte_count = u64::from(shard.object_count) * OBJECT_OVERHEAD_BYTES;
+            } else if load.residency.nonresident_count > 0 {
                 byte_count = byte_count.max(self.get_memory_bytes(shard.shard));
             }
             let old_count = self.byte_counts.insert(shard.shard, byte_count).unwrap_or(0);

@@ -5,16 +5,21 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::archive::HotTags;
 use crate::ids::{Epoch, ObjectId, ShardId};
 use crate::lineage::SnapshotRef;
 use crate::rows::RowKey;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResidencyStatus {
-    /// The shards that the server runs or has preloaded, and that have a nonresident object.
+    /// The shards that the server runs or has preloaded, and that have a nonresident object. It is empty
+    /// while the server is at `server.max_resident_bytes`, since that waits for no further row.
     pub partial_shards: Vec<ShardId>,
     /// Each shard that the server retains, and the snapshot at which it stopped running it.
     pub retained_shards: Vec<(ShardId, Epoch)>,
+    /// The stores have lost rows of a new world that the server had evicted. Only a new generation,
+    /// which creates the world again, can complete the first snapshot.
+    pub has_lost_new_rows: bool,
 }
 
 /// Measurements of a server. Counters run from the start of its process.
@@ -29,6 +34,12 @@ pub struct ResidencyLoad {
     pub refusal_count: u64,
     /// The length of the current or last period in which the server ran with nonresident objects.
     pub partial_ms: u32,
+    /// `server.max_resident_bytes`, or 0 if the server cannot evict.
+    pub max_resident_bytes: u64,
+    /// The objects whose cold rows the server has evicted.
+    pub eviction_count: u64,
+    /// The rows that may not be evicted have kept the server above `max_resident_bytes` for a while.
+    pub exceeds_limit: bool,
 }
 
 /// The cold rows of one object, in key order.
@@ -38,7 +49,8 @@ pub type ObjectRows = (ObjectId, Vec<(RowKey, bytes::Bytes)>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RetainedRows {
     /// A server that lacks `shard` at exactly `snapshot` does not answer.
-    Request { shard: ShardId, snapshot: SnapshotRef, objects: Vec<ObjectId> },
+    /// `hot_tags` are those of the sender, whose build can differ after a patch.
+    Request { shard: ShardId, snapshot: SnapshotRef, objects: Vec<ObjectId>, hot_tags: HotTags },
     /// Has some of the requested objects, each with all of its cold rows.
     Reply { shard: ShardId, snapshot: SnapshotRef, objects: Vec<ObjectRows> },
 }

@@ -335,7 +335,7 @@ impl History {
     /// covers the actions whose outcome a restore left unknown.
     pub(super) fn check_balances(&self, plan: &Plan, snapshot: &Snapshot) -> Result<(), Violation> {
         let mut gold: BTreeMap<_, _> =
-            plan.list_players().map(|id| (id, game::INITIAL_GOLD)).collect();
+            plan.list_player_objects().map(|id| (id, game::INITIAL_GOLD)).collect();
         let mut item_counts = BTreeMap::<(ItemId, ObjectId), i64>::new();
         for (index, trace) in &snapshot.actions {
             let effect = trace.effect.as_ref().ok_or_else(|| {

@@ -303,7 +303,7 @@ impl Recount {
 
     fn check_objects(&self, plan: &Plan) -> Result<(), Violation> {
         for object in
-            plan.get_map().list_shards().map(ObjectId::from_zone).chain(plan.list_players())
+            plan.get_map().list_shards().map(ObjectId::from_zone).chain(plan.list_player_objects())
         {
             ensure!(
                 self.snapshot.objects.contains_key(&object),
@@ -317,7 +317,7 @@ impl Recount {
     /// The engine's audit counts no components, so only this finds an object that has lost some.
     fn check_components(&self, plan: &Plan) -> Result<(), Violation> {
         let statue_count = plan.get_statue_count() * plan.get_map().get_shard_count();
-        let (found, expected) = (self.canvas_count, plan.player_count + statue_count);
+        let (found, expected) = (self.canvas_count, plan.count_player_objects() + statue_count);
         ensure!(found == expected, ConsistentCut, "{found} of {expected} objects have a canvas");
         for (object, count) in &self.uncounted_receipts {
             ensure!(
@@ -341,7 +341,7 @@ impl Recount {
 
     /// Derives the supply of gold and items from the game's own receipts.
     fn check_actions(&self, plan: &Plan) -> Result<(), Violation> {
-        let mut gold = game::INITIAL_GOLD * plan.player_count as i64;
+        let mut gold = game::INITIAL_GOLD * plan.count_player_objects() as i64;
         let mut item_counts = BTreeMap::<ItemId, i64>::new();
         for (action, trace) in &self.snapshot.actions {
             ensure!(trace.is_causal(), ConsistentCut, "action {action} has a gap: {trace:?}");

@@ -210,7 +210,8 @@ impl Simulation {
     /// only those others.
     fn lose_quorum_after_group_changes(&mut self) -> Result<(), Violation> {
         let mut early_stores = Vec::from_iter(self.cluster.topology.list_nodes(Role::Store));
-        if early_stores.len() < 4 {
+        // Evicted rows would not survive the loss of a group.
+        if early_stores.len() < 4 || self.plan.settings.server.max_resident_bytes != 0 {
             return Ok(());
         }
         self.finish()?;

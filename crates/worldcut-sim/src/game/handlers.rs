@@ -151,7 +151,7 @@ fn send_credit(zone: &mut Zone) {
 
 fn create_objects(zone: &mut Zone, plan: &Plan) {
     let shard = zone.get_shard();
-    for player in plan.list_players().filter(|player| player.get_home() == shard) {
+    for player in plan.list_player_objects().filter(|player| player.get_home() == shard) {
         let id = zone.create_object(PLAYER_KIND, |cx| {
             initialize_object(cx, plan)?;
             cx.mint_currency(Currency::GOLD, INITIAL_GOLD as u64, REASON)

@@ -47,6 +47,13 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         Defect::ReadBelowMinEpoch => {
             (Check::ConsistentCut, Scenario(residency::miss_beside_an_older_snapshot))
         }
+        Defect::EvictUnsavedRows => (
+            Check::ConsistentCut,
+            Scenario(crate::row_eviction::change_an_object_between_snapshots),
+        ),
+        Defect::KeepMinEpoch => {
+            (Check::ConsistentCut, Scenario(crate::row_eviction::evict_an_object_repeatedly))
+        }
         Defect::FreeOldCopy => (Check::Liveness, Scenario(residency::lose_the_disks_after_a_drain)),
         Defect::ParkStaleBounce => {
             (Check::Liveness, Scenario(rules::bounce_a_message_while_its_object_returns))

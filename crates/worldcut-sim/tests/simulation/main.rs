@@ -28,6 +28,7 @@ mod rewrites;
 mod round_latency;
 mod rounds;
 mod routers;
+mod row_eviction;
 mod row_reads;
 mod rules;
 mod scheduling;

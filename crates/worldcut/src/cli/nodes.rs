@@ -342,6 +342,7 @@ fn format_node(node: &NodeReport) -> [String; 6] {
         NodeDetails::Server { drained: true, shard_count: 0, .. } => "drained".into(),
         NodeDetails::Server {
             object_count,
+            nonresident_object_count,
             shard_count,
             busy_fraction,
             busiest_shard,
@@ -349,8 +350,11 @@ fn format_node(node: &NodeReport) -> [String; 6] {
             ..
         } => {
             let busiest = busiest_shard.map(|shard| format!(" (most in shard {shard})"));
+            let nonresident = Some(nonresident_object_count).filter(|count| **count > 0);
+            let nonresident =
+                nonresident.map_or(String::new(), |it| format!(" ({it} nonresident)"));
             format!(
-                "{object_count} objects in {shard_count} shards, {:.0}% busy{}, max tick gap {max_tick_gap_ms:.0} ms",
+                "{object_count} objects{nonresident} in {shard_count} shards, {:.0}% busy{}, max tick gap {max_tick_gap_ms:.0} ms",
                 busy_fraction * 100.0,
                 busiest.unwrap_or_default()
             )

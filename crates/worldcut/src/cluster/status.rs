@@ -114,6 +114,10 @@ pub enum NodeDetails {
     Server {
         /// The number of objects in its shards.
         object_count: u64,
+        /// The number of those whose cold rows are not in memory.
+        nonresident_object_count: u64,
+        /// The size of the rows that it has in memory.
+        resident_bytes: u64,
         /// The number of shards that it runs.
         shard_count: usize,
         /// The share of time for which its tick thread works, from 0 to 1.
@@ -283,6 +287,8 @@ impl Cluster {
                         .iter()
                         .map(|shard| u64::from(shard.object_count))
                         .sum(),
+                    nonresident_object_count: load.residency.nonresident_count,
+                    resident_bytes: load.shards.iter().map(|shard| shard.live_bytes).sum(),
                     shard_count: load.shards.len(),
                     busy_fraction: load.busy_fraction,
                     busiest_shard: busiest.map(|shard| shard.shard.0),

@@ -1,0 +1,82 @@
+//! Streams the evicted rows of a shard from the stores into a new base, without installing them.
+//!
+//! The scan of a base yields the rows that were in memory at its cut. The others are equal in that cut
+//! and in the newest snapshot that was complete then, whatever happens to their objects afterwards.
+
+use std::sync::Arc;
+
+use worldcut_protocol::archive::{BlockError, ObjectSet};
+use worldcut_protocol::ids::{ObjectId, ShardId};
+use worldcut_protocol::node::{JobClass, Time};
+use worldcut_protocol::placement::ReplicaGroup;
+
+use super::cold_read::ColdRead;
+use super::decoding::LoadStep;
+use super::{Effects, Server};
+use crate::world::{ColdRows, RowImage};
+
+pub(super) struct EvictedRows {
+    pub read: ColdRead,
+    /// The objects that were nonresident at the cut, in ascending order.
+    objects: Arc<Vec<ObjectId>>,
+    /// The number of `objects` whose rows have been taken.
+    taken_count: usize,
+    /// Since when no store has been able to supply the rows.
+    pub failure_time: Option<Time>,
+}
+
+/// Returns rows for the base. It runs in the job that encodes them.
+pub(super) type RowBatch = Box<dyn FnOnce() -> Vec<RowImage> + Send>;
+
+impl EvictedRows {
+    /// Returns the lowest object whose rows have yet to be taken.
+    pub(super) fn get_next_object(&self) -> Option<ObjectId> {
+        self.objects.get(self.taken_count).copied()
+    }
+
+    /// Returns the time of the next call. Without `is_urgent`, the stores' bulk budget paces the read.
+    pub(super) fn poll_read(
+        &mut self,
+        now: Time,
+        group: &ReplicaGroup,
+        is_urgent: bool,
+        effects: &mut Effects,
+    ) -> Time {
+        let read = &mut self.read;
+        read.fetch.set_urgent(is_urgent);
+        read.fetch.add_stores(group.list_holders());
+        self.failure_time = read.fetch.is_unavailable().then(|| self.failure_time.unwrap_or(now));
+        read.poll_fetch(now, JobClass::Background, effects)
+    }
+
+    /// Takes the next rows that have arrived.
+    pub(super) fn take_batch(&mut self) -> Result<Option<RowBatch>, BlockError> {
+        let (rows, last_object) = match self.read.queue.pop_step() {
+            None => return Ok(None),
+            Some(LoadStep::Blocks(blocks)) => {
+                let rows = ColdRows::from_blocks(blocks?);
+                let last_object = rows.get_last_object();
+                (rows, last_object)
+            }
+            // Another store repeats the rows from the start.
+            Some(LoadStep::Restart) => (ColdRows::default(), None),
+            Some(LoadStep::Done) => (ColdRows::default(), Some(ObjectId(u64::MAX))),
+        };
+        let (start, objects) = (self.taken_count, self.objects.clone());
+        let end = start.max(objects.partition_point(|id| Some(*id) <= last_object));
+        self.taken_count = end;
+        Ok(Some(Box::new(move || rows.into_images(&objects[start..end]))))
+    }
+}
+
+impl Server {
+    /// Prepares the read of the rows that `shard` lacks now, if any.
+    pub(super) fn create_evicted_rows(&mut self, shard: ShardId) -> Option<EvictedRows> {
+        let residency = &self.shards.get(&shard)?.shard.residency;
+        let objects = Arc::new(Vec::from_iter(residency.list_nonresident(ObjectId(0))));
+        let all_objects = ObjectSet::From(*objects.first()?);
+        let epochs = residency.get_min_epoch(&all_objects)..=self.executor.complete;
+        let read = self.create_read(Time::ZERO, shard, all_objects, epochs, (0, None));
+        Some(EvictedRows { read, objects, taken_count: 0, failure_time: None })
+    }
+}

@@ -1,0 +1,166 @@
+//! Tracks the objects whose cold rows are in memory, and evicts those rows from idle ones.
+//!
+//! The policy is the CLOCK algorithm with a counter. The server passes over the entries while it is above
+//! its limit. Each pass gives a credit to an object that was used since the last one, and takes one from
+//! any other. An object is evicted when it has none left.
+
+use std::cell::Cell;
+
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+use worldcut_protocol::archive::HotTags;
+use worldcut_protocol::codec;
+use worldcut_protocol::defect::{Defect, Defects};
+use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
+use worldcut_protocol::rows::{RowKey, tag};
+
+use super::PREFETCHED_TICK_COUNT;
+use crate::world::{Object, Shard};
+
+/// The most passes that an object survives without a use.
+const MAX_CREDIT_COUNT: u8 = 3;
+/// An installed object stays for this many ticks, unless it is used sooner.
+const INSTALLED_TICK_COUNT: Tick = 6;
+/// The same after a miss. The work may be behind a backlog, or retry only periodically.
+const AWAITED_TICK_COUNT: Tick = 200;
+
+pub(super) struct ResidentSet {
+    hot_tags: HotTags,
+    /// Has every resident object with a cold row, and no nonresident one.
+    entries: IndexMap<ObjectId, Entry, FixedState>,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// The object's cold rows have not changed after this epoch, except in the current journal.
+    min_epoch: Epoch,
+    /// The object has not been used since its installation, and is not evicted before this tick.
+    protection_end: Cell<Tick>,
+    is_used: Cell<bool>,
+    credit_count: u8,
+}
+
+impl ResidentSet {
+    /// Returns whether `object` has an entry, which implies that it is resident.
+    #[inline]
+    pub(super) fn record_use(&self, object: ObjectId) -> bool {
+        let Some(entry) = self.entries.get(&object) else { return false };
+        entry.is_used.set(true);
+        entry.protection_end.set(0);
+        true
+    }
+
+    pub(super) fn record_installation(&mut self, object: ObjectId, min_epoch: Epoch, tick: Tick) {
+        let protection_end = Cell::new(tick + INSTALLED_TICK_COUNT);
+        let entry = Entry { min_epoch, protection_end, ..Entry::default() };
+        self.entries.insert(object, entry);
+    }
+}
+
+fn list_cold_keys(
+    (id, object): (ObjectId, &Object),
+    hot_tags: &HotTags,
+) -> impl Iterator<Item = RowKey> {
+    let keys = object.list_rows(RowKey::new(tag::FIRST_COMPONENT, 0)).map(|(key, _)| key);
+    keys.filter(move |key| !hot_tags.is_hot(id, key.tag))
+}
+
+impl Shard {
+    /// Makes the objects evictable, once snapshot `min_epoch` is complete. It has their current rows.
+    pub(crate) fn build_resident_set(
+        &mut self,
+        min_epoch: Epoch,
+        hot_tags: HotTags,
+        defects: Defects,
+    ) {
+        let objects = self.table.get_objects().iter();
+        let objects = objects.filter(|object| list_cold_keys(*object, &hot_tags).next().is_some());
+        let entries =
+            objects.map(|(id, _)| (id, Entry { min_epoch, ..Entry::default() })).collect();
+        self.residency.resident_set = Some(ResidentSet { hot_tags, entries });
+        self.residency.defects = defects;
+    }
+
+    /// Records the changes to cold rows in the journal of the current `epoch`. It must precede each
+    /// rotation of the journal, and each series of calls of [`Self::visit_resident_object`].
+    pub(crate) fn record_cold_changes(&mut self, epoch: Epoch) {
+        let (Some(set), Some(journal)) =
+            (&mut self.residency.resident_set, self.table.get_journal())
+        else {
+            return;
+        };
+        let rows = journal.get_row_entries().iter().map(|entry| (entry.object, entry.key));
+        let patches = journal.list_patches().map(|(entry, _)| (entry.object, entry.key));
+        for (object, key) in rows.chain(patches) {
+            if !set.hot_tags.is_hot(object, key.tag) {
+                let entry = set.entries.entry(object).or_default();
+                entry.min_epoch = entry.min_epoch.max(epoch);
+            }
+        }
+    }
+
+    /// Keeps `object`, which a miss has just installed, for the work that has caused the miss.
+    pub(crate) fn protect_awaited_object(&self, object: ObjectId) {
+        let entry = self.residency.resident_set.as_ref().and_then(|set| set.entries.get(&object));
+        entry.inspect(|entry| entry.protection_end.set(self.summary.tick + AWAITED_TICK_COUNT));
+    }
+
+    /// Returns the number of objects that [`Self::visit_resident_object`] can visit.
+    pub(crate) fn count_resident_entries(&self) -> usize {
+        self.residency.resident_set.as_ref().map_or(0, |set| set.entries.len())
+    }
+
+    /// Takes one step of a pass, which visits the indexes in descending order. The stores have snapshot
+    /// `saved_epoch`, and no rollback returns the shard to an earlier one. Returns the number of evicted rows.
+    pub(crate) fn visit_resident_object(&mut self, index: usize, saved_epoch: Epoch) -> usize {
+        let (defects, tick) = (self.residency.defects, self.summary.tick);
+        let entries = self.residency.resident_set.as_mut().map(|set| &mut set.entries);
+        let Some((&id, entry)) = entries.and_then(|it| it.get_index_mut(index)) else {
+            return 0;
+        };
+        if entry.is_used.take() {
+            entry.credit_count = MAX_CREDIT_COUNT.min(entry.credit_count + 1);
+            // The eviction begins here. A store answers for an older epoch from its cached view.
+            entry.min_epoch = entry.min_epoch.max(saved_epoch);
+            return 0;
+        }
+        entry.credit_count = entry.credit_count.saturating_sub(1);
+        if defects.contains(Defect::EvictUnsavedRows) {
+            entry.min_epoch = entry.min_epoch.min(saved_epoch);
+        }
+        let is_new = tick < entry.protection_end.get();
+        let min_epoch = entry.min_epoch;
+        if entry.credit_count > 0 || min_epoch > saved_epoch || is_new || self.is_pinned(id) {
+            return 0;
+        }
+        let set = self.residency.resident_set.as_mut().expect("it has had the entry");
+        set.entries.swap_remove_index(index);
+        let object = self.table.get_object(id);
+        let keys = Vec::from_iter(
+            object.into_iter().flat_map(|it| list_cold_keys((id, it), &set.hot_tags)),
+        );
+        if keys.is_empty() {
+            return 0;
+        }
+        self.table.unload_rows(id, &keys);
+        self.residency.record_eviction(id, min_epoch);
+        keys.len()
+    }
+
+    /// Returns whether `id` has a connection, a subscriber, a tick handler or a timer that is nearly
+    /// due, or is a space. Frames of views and feeds read their object without a check of residency.
+    fn is_pinned(&self, id: ObjectId) -> bool {
+        let (indexes, last_tick) = (&self.table.indexes, self.summary.tick + PREFETCHED_TICK_COUNT);
+        let has_due_timer = |object: &Object| {
+            let rows = object.list_rows(RowKey::new(tag::TIMER, 0));
+            let mut timers = rows.take_while(|(key, _)| key.tag == tag::TIMER);
+            timers.any(|(_, row)| {
+                codec::decode_next(&mut &row[..]).is_ok_and(|due: Tick| due <= last_tick)
+            })
+        };
+        indexes.connections.contains_key(&id)
+            || self.feeds.has_subscribers(id)
+            || indexes.spaces.get_map(id).is_some()
+            || self.table.get_object(id).is_some_and(|it| it.is_ticking || has_due_timer(it))
+    }
+}

@@ -1,0 +1,47 @@
+//! The part of a [`Plan`] in which servers evict cold rows.
+
+use worldcut_protocol::ids::ObjectId;
+
+use crate::plan::Plan;
+use crate::random::{Random, Stream};
+
+const OFFLINE_PLAYER_COUNT: usize = 6;
+
+impl Plan {
+    /// Makes every server evict above `byte_count`. With 1, it evicts whatever it may.
+    pub fn with_resident_limit(mut self, byte_count: usize) -> Self {
+        self.settings.server.max_resident_bytes = byte_count;
+        self.stream_delay.get_or_insert_default();
+        self
+    }
+
+    /// Chooses a limit that holds no object, or the rows of about half of a server's objects.
+    pub fn with_random_resident_limit(self) -> Self {
+        let random = &mut Random::new(self.seed.rotate_left(32) ^ 1, Stream::Plan);
+        let object_count = (self.player_count + OFFLINE_PLAYER_COUNT) / self.server_count as usize
+            + 2 * self.shards_per_server as usize;
+        let half_bytes = object_count * (self.canvas_bytes + 500) / 2;
+        let byte_count = random.choose_one(&[1, 1, half_bytes, 3 * half_bytes]);
+        self.with_resident_limit(byte_count)
+    }
+
+    /// Gives a limit to half of the plans that load lazily.
+    pub fn draw_resident_limit(self) -> Self {
+        let random = &mut Random::new(self.seed.rotate_left(32), Stream::Plan);
+        match self.stream_delay.is_some() && random.draw_bool(0.5) {
+            true => self.with_random_resident_limit(),
+            false => self,
+        }
+    }
+
+    /// Returns the number of player objects. Those from index `player_count` on have no client, so
+    /// servers evict them between the payments, gifts and migrations of the others' actions.
+    pub fn count_player_objects(&self) -> usize {
+        let evicts = self.settings.server.max_resident_bytes != 0 && self.canvas_bytes < 100_000;
+        self.player_count + if evicts { OFFLINE_PLAYER_COUNT } else { 0 }
+    }
+
+    pub fn list_player_objects(&self) -> impl Iterator<Item = ObjectId> + '_ {
+        (0..self.count_player_objects()).map(|index| self.get_player(index))
+    }
+}
