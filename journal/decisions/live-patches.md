@@ -19,3 +19,31 @@ Two builds with different types must never run in one generation, because they e
 preloaded copy being discarded as a spare one. `tests/patch/live.rs` and the benchmark's `patch` event run it on real processes.
 
 **Cost.** A standby loads whole shards, so a host needs its servers' memory twice, and the last check recounts each shard.
+
+## Who may change the world's types
+
+**Problem.** The catalog stored the type hash, but a majority of servers with another one replaced it after any crash of all owners. So a
+power failure installed whatever binary lay on the disks, and a service that still named the old binary undid a live patch.
+
+**Decision.** The catalog has a lock beside the hash. `down`, SIGTERM to all machines and a restore open it, and the entry that completes the next
+generation's first snapshot closes it. A catalog of an earlier release counts as open, because its `down` recorded nothing.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Who knows that `down` has run? | The catalog, and through its checkpoint the stores. | A file on each host: a host that missed `down` would disagree. |
+| `down` is interrupted | A snapshot that completes a minute later closes the lock. | Leaving it open: the next power failure could change the types. |
+| No server has the hash | The cluster blocks, and the nodes stay up, so that `down` can open the lock. | Stopping them, as for unreadable values: `down` would find no leader. |
+| `up` runs the wrong binary of a live patch | It restarts the refused servers from the other binary, which `patch prepare` has recorded. | Blocking: after a power failure during an activation, no operator knows which binary is right. |
+| A catalog reconstruction | Keeps the lock only if the checkpoint is of the newest generation and a server has its hash. | Always keeping it: an older checkpoint names the build before a patch, and `down` cannot open the lock until the reconstruction ends. |
+
+## An old server that misses its retirement
+
+The leader removes the old servers from the topology after two failure timeouts, and then sends them nothing. One that was cut off kept its memory for good.
+Each server now watches its directory's `topology.json`, and exits once that and the leader both lack it. A supervisor that kills whatever the
+file lacks was rejected, because an outdated copy of the file would then cause a rollback.
+
+## Restarting a rack
+
+The restart lease became a set. A machine joins it if the set then has one rack, one manager and one store of each group at most, and the other
+servers have the memory and the CPU time. So a rack costs no more redundancy than one machine. The first restart's check of the build read the whole world from one host.
+It now reads every shard's types and at most 1 GiB of values, since a server checks a shard before it takes it from another build.

@@ -92,7 +92,7 @@ pub(super) struct Admin {
     /// In order of arrival.
     waiting: Vec<WaitingRequest>,
     ordered_versions: OrderedVersions,
-    lease_renewal_time: Duration,
+    lease_renewal_times: BTreeMap<MachineIndex, Duration>,
     /// Something has changed since the waiting requests were evaluated.
     pub needs_evaluation: bool,
     /// The highest epoch for whose snapshot a request without an order has waited.
@@ -187,7 +187,7 @@ impl Admin {
             are_completions_paused: false,
             is_restore_saving: false,
             ordered_versions: &mut self.ordered_versions,
-            lease_renewal_time: &mut self.lease_renewal_time,
+            lease_renewal_times: &mut self.lease_renewal_times,
         });
         let mut proposal = None;
         self.waiting.retain_mut(|waiting| {
@@ -247,7 +247,7 @@ struct Evaluator<'a> {
     /// An earlier request to restore waits for a snapshot that no operator has retained.
     is_restore_saving: bool,
     ordered_versions: &'a mut OrderedVersions,
-    lease_renewal_time: &'a mut Duration,
+    lease_renewal_times: &'a mut BTreeMap<MachineIndex, Duration>,
 }
 
 impl<'a> Evaluator<'a> {
@@ -356,6 +356,10 @@ impl<'a> Evaluator<'a> {
             &AdminRequest::Sanction { actor, sanction } => {
                 self.propose_sanction(key, actor, sanction)
             }
+            AdminRequest::AllowTypeChange => Ok(Step::Propose(vec![
+                super::builds::open_type_lock(self.context),
+                Change::SetOperation(key, Operation::Done),
+            ])),
             AdminRequest::ListBans => {
                 Ok(Step::Reply(AdminReply::Bans(catalog.bans.banned_actors.clone())))
             }
@@ -389,8 +393,13 @@ impl<'a> Evaluator<'a> {
     ) -> StepResult {
         match operation {
             Operation::Created(info) => self.report_creation(waiting, info),
-            Operation::Done if matches!(waiting.request, AdminRequest::DeleteSnapshot { .. }) => {
-                Ok(self.report_deletion(waiting))
+            Operation::Done
+                if matches!(
+                    waiting.request,
+                    AdminRequest::DeleteSnapshot { .. } | AdminRequest::AllowTypeChange
+                ) =>
+            {
+                Ok(self.report_after_optional_sync(waiting))
             }
             Operation::Done if matches!(waiting.request, AdminRequest::Sanction { .. }) => {
                 self.report_sanction(waiting)

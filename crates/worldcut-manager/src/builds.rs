@@ -1,21 +1,91 @@
 //! Decides which of the servers' binaries may run the world.
 //!
 //! Two builds with different type hashes cannot handle each other's messages, so all members of a
-//! generation have the same one.
+//! generation have the same one. The catalog stores it. A patch replaces it directly, and a shutdown
+//! or a restore opens the [`TypeLock`], so that the servers' binaries decide once more.
 
 use std::collections::BTreeMap;
 
-use worldcut_protocol::ids::NodeId;
+use serde::{Deserialize, Serialize};
+use worldcut_protocol::ids::{Generation, NodeId};
 use worldcut_protocol::protocol::control::{LoadFailure, ServerStatus};
 
-use super::catalog::Change;
+use super::catalog::{Catalog, Change};
 use super::health::{Health, ServerRecord};
+use super::join_names;
 use super::links::Statuses;
 use super::observations::LeaderContext;
 
+/// A world that still completes snapshots this long after a shutdown opened the lock was not shut down.
+const SHUTDOWN_TIMEOUT_MS: u64 = 60_000;
+
+/// Whether a server may join without [`Catalog::type_hash`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum TypeLock {
+    Closed,
+    /// Opened at `unix_time_ms` in `generation`. The first snapshot of a later generation closes it.
+    Open {
+        generation: Generation,
+        unix_time_ms: u64,
+    },
+}
+
+/// A new world has no type hash yet, and the `down` of an earlier release opened no lock.
+impl Default for TypeLock {
+    fn default() -> Self {
+        Self::Open { generation: 0, unix_time_ms: 0 }
+    }
+}
+
+impl Catalog {
+    /// Returns the type hash that every member must have, unless the lock is open.
+    pub(super) fn get_fixed_type_hash(&self) -> Option<u64> {
+        self.type_hash.filter(|_| self.type_lock == TypeLock::Closed)
+    }
+}
+
+/// Returns the change that lets the next generation have any type hash.
+pub(super) fn open_type_lock(context: LeaderContext) -> Change {
+    let LeaderContext { placement, unix_time_ms, .. } = context;
+    Change::SetTypeLock(TypeLock::Open { generation: placement.generation, unix_time_ms })
+}
+
+/// Returns the changes that accompany the completion of a snapshot, and fix its type hash.
+pub(super) fn close_type_lock(context: LeaderContext) -> Vec<Change> {
+    let LeaderContext { catalog, placement, health, .. } = context;
+    let TypeLock::Open { generation, unix_time_ms } = catalog.type_lock else { return Vec::new() };
+    let is_due = placement.generation > generation
+        || context.unix_time_ms.abs_diff(unix_time_ms) > SHUTDOWN_TIMEOUT_MS;
+    let status = health.get_member_status(placement, placement.shards[0].server);
+    match status.and_then(|status| status.type_hash).filter(|_| is_due) {
+        Some(hash) => vec![Change::SetTypeHash(Some(hash)), Change::SetTypeLock(TypeLock::Closed)],
+        None => Vec::new(),
+    }
+}
+
+/// Returns whether `server` is up and no standby, and lacks the catalog's fixed type hash.
+pub(super) fn has_other_types(context: LeaderContext, server: NodeId) -> bool {
+    let LeaderContext { catalog, placement, health, .. } = context;
+    describe_mismatch(server, catalog.get_fixed_type_hash(), health).is_some()
+        && !placement.is_standby(server)
+}
+
+/// Returns why the world cannot start, given that no server can join, if some have other types.
+pub(super) fn describe_refused_servers(context: LeaderContext) -> Option<String> {
+    let servers = context.placement.list_active_servers();
+    let names = join_names(servers.filter(|server| has_other_types(context, *server)));
+    (!names.is_empty()).then(|| {
+        format!(
+            "the binary of {names} has other stored types or handlers than the world's, which was \
+             not shut down; start them with the binary that last ran it, or change its types with \
+             `down` and then `up`"
+        )
+    })
+}
+
 #[derive(Default)]
 pub(super) struct Builds {
-    /// The result of [`Self::choose_type_hash`] in the last reconciliation.
+    /// The type hash that members needed in the last reconciliation.
     pub required_type_hash: Option<u64>,
     /// The type hash with which this leader last saw the world run.
     running_type_hash: Option<u64>,
@@ -31,15 +101,16 @@ impl Builds {
         if context.health.servers.iter().any(is_failed) {
             self.running_type_hash = None;
         }
-        self.required_type_hash = self.choose_type_hash(context, is_banned);
+        let fixed = context.catalog.get_fixed_type_hash();
+        self.required_type_hash = fixed.or_else(|| self.choose_type_hash(context, is_banned));
         if context.rounds.is_running && context.rounds.is_fenced() {
             self.running_type_hash = self.required_type_hash.or(self.running_type_hash);
         }
     }
 
-    /// Returns the type hash that members must have: that of the surviving owners, or else that of
-    /// most live servers. A minority of the topology's servers does not replace the running build, nor
-    /// [`Catalog::type_hash`](super::catalog::Catalog::type_hash) while any live server has that.
+    /// Returns the type hash that members must have if the lock is open: that of the surviving owners,
+    /// or else that of most live servers. A minority of the topology's servers does not replace the
+    /// running build, nor [`Catalog::type_hash`] while any live server has that.
     pub(super) fn choose_type_hash(
         &self,
         LeaderContext { catalog, placement, health, rounds, .. }: LeaderContext,
@@ -63,13 +134,6 @@ impl Builds {
             common => stored.or(self.running_type_hash).or(common.map(|(hash, _)| hash)),
         }
     }
-}
-
-/// Returns the change that records the type hash of a running world, if the catalog has another.
-pub(super) fn plan_type_hash(context: LeaderContext) -> Option<Vec<Change>> {
-    let LeaderContext { catalog, placement, health, .. } = context;
-    let hash = health.get_member_status(placement, placement.shards[0].server)?.type_hash;
-    (context.is_running() && hash != catalog.type_hash).then(|| vec![Change::SetTypeHash(hash)])
 }
 
 /// Returns the type hash that most of `servers` have reported, and their number.

@@ -17,6 +17,7 @@ use worldcut_protocol::protocol::admin::{Conflict, RollbackInfo, SnapshotInfo};
 use worldcut_protocol::protocol::bans::{BanList, Sanction};
 use worldcut_protocol::topology::{Hosts, MachineIndex, Topology};
 
+use super::builds::TypeLock;
 use super::probation_record::Probation;
 use super::result_expiry::{remove_expired_results, remove_unretained_result};
 
@@ -175,11 +176,14 @@ pub(super) enum Change {
     /// Drains a server, and adds it to [`Catalog::restart_drains`].
     DrainForRestart(NodeId),
     SetPlannedStop(MachineIndex, Option<PlannedStop>),
+    /// Only in the logs of earlier releases, in which at most one machine had a lease.
     SetRestartLease(Option<MachineIndex>),
+    SetRestartLeases(BTreeSet<MachineIndex>),
     /// See [`Catalog::with_checkpoint`].
     AdoptCheckpoint(Box<Catalog>),
     /// Sets [`Catalog::type_hash`].
     SetTypeHash(Option<u64>),
+    SetTypeLock(TypeLock),
     /// Adds the standbys of a patch to [`Catalog::removals`], in place of their earlier entries.
     RecordRemoval(Arc<Topology>),
     /// See [`BanList::apply_sanction`].
@@ -216,8 +220,9 @@ pub(super) struct Catalog {
     pub drained: BTreeSet<NodeId>,
     /// Those of `drained` that are drained only for a restart.
     pub restart_drains: BTreeSet<NodeId>,
-    /// The one machine that `machine restart` may restart.
-    pub restart_lease: Option<MachineIndex>,
+    /// The machines that `machine restart` may restart.
+    #[serde(alias = "restart_lease", deserialize_with = "deserialize_leases")]
+    pub restart_leases: BTreeSet<MachineIndex>,
     pub planned_stops: BTreeMap<MachineIndex, PlannedStop>,
     /// The topology that replaces the placement's once the nodes that it omits are empty.
     pub target_topology: Option<Arc<Topology>>,
@@ -249,7 +254,24 @@ pub(super) struct Catalog {
     pub probations: BTreeMap<NodeId, Probation>,
     /// The type hash of the build that last ran the world. See [`super::builds`].
     pub type_hash: Option<u64>,
+    pub type_lock: TypeLock,
     pub bans: Arc<BanList>,
+}
+
+/// Also reads the optional machine that earlier releases stored.
+fn deserialize_leases<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeSet<MachineIndex>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Leases {
+        Set(BTreeSet<MachineIndex>),
+        Single(Option<MachineIndex>),
+    }
+    Ok(match Leases::deserialize(deserializer)? {
+        Leases::Set(machines) => machines,
+        Leases::Single(machine) => BTreeSet::from_iter(machine),
+    })
 }
 
 impl Catalog {
@@ -316,7 +338,9 @@ impl Catalog {
                 _ = self.planned_stops.insert(machine, stop)
             }
             Change::SetPlannedStop(machine, None) => _ = self.planned_stops.remove(&machine),
-            Change::SetRestartLease(machine) => self.restart_lease = machine,
+            Change::SetRestartLease(machine) => self.restart_leases = BTreeSet::from_iter(machine),
+            Change::SetRestartLeases(machines) => self.restart_leases = machines,
+            Change::SetTypeLock(lock) => self.type_lock = lock,
             Change::SetFatalBuilds(hashes) => self.fatal_builds = hashes,
             Change::SetForkedBranch(placement) => self.forked_branch = Some(placement),
             Change::ApplySanction { actor, sanction, version } => {

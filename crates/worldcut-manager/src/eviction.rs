@@ -268,7 +268,8 @@ impl Evictions {
     ) -> BTreeMap<NodeId, &'a LoadFailure> {
         let health = context.health;
         let excluded = health.servers.iter().filter(|(server, _)| {
-            !self.bans.contains_key(server)
+            context.catalog.get_fixed_type_hash().is_none()
+                && !self.bans.contains_key(server)
                 && !context.placement.is_standby(**server)
                 && builds::describe_mismatch(**server, self.builds.required_type_hash, health)
                     .is_some()

@@ -104,7 +104,7 @@ pub(super) fn plan_first_generation(
         return Err(StartError::Waiting(format!("waiting for {}", join_names(missing))));
     }
     check_stores_reported(&placement, health).map_err(StartError::Waiting)?;
-    let member_plan = list_live_servers(&placement, health);
+    let member_plan = list_live_servers(&placement, health, None);
     let excluded = topology.list_nodes(Role::Server).filter(|it| !member_plan.contains(*it));
     let excluded = join_names(excluded);
     if !excluded.is_empty() {
@@ -161,10 +161,14 @@ fn build_placement_without(
     }
 }
 
-/// Lists the live servers that have the most common type hash.
-pub(super) fn list_live_servers(placement: &Placement, health: &Health) -> MemberPlan {
+/// Lists the live servers that have `type_hash`, by default the most common one.
+pub(super) fn list_live_servers(
+    placement: &Placement,
+    health: &Health,
+    type_hash: Option<u64>,
+) -> MemberPlan {
     let live = || placement.list_active_servers().filter(|server| health.is_up(*server));
-    let type_hash = builds::find_common_type_hash(live(), health).map(|(hash, _)| hash);
+    let type_hash = type_hash.or(builds::find_common_type_hash(live(), health).map(|it| it.0));
     let joining = live().filter(|it| builds::describe_mismatch(*it, type_hash, health).is_none());
     MemberPlan { survivors: BTreeMap::new(), joining: joining.collect(), lost: BTreeMap::new() }
 }
@@ -306,7 +310,8 @@ pub(super) fn check_readiness(
     let Some(min_uptime) =
         member_plan.joining.iter().map(|server| health.get_uptime(*server)).min()
     else {
-        return Err(escalate("no server is up".into()));
+        let refusal = builds::describe_refused_servers(context);
+        return Err(escalate(refusal.unwrap_or("no server is up".into())));
     };
     // Servers start at different times, and the first few may not have the memory for every shard.
     let owners = context.rounds.get_owners(context.catalog.newest.id + 1);

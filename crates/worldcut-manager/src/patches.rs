@@ -52,6 +52,9 @@ impl Patches {
         let LeaderContext { placement, health, rounds, .. } = context;
         let stage = placement.get_patch_stage();
         let previous = std::mem::replace(&mut self.stage, stage);
+        if let Some(stage) = stage.filter(|_| previous != stage) {
+            tracing::info!("the patch is in stage {stage:?}");
+        }
         if previous != stage && stage != Some(PatchStage::Checking) || previous.is_none() {
             self.start_time = health.clock;
         }

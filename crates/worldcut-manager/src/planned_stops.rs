@@ -159,6 +159,9 @@ impl PlannedStops {
                 }
             }
         }
+        if final_snapshot.is_some() && !changes.is_empty() {
+            changes.push(super::builds::open_type_lock(context));
+        }
         Some(changes).filter(|changes| !changes.is_empty())
     }
 

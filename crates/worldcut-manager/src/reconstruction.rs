@@ -171,7 +171,13 @@ pub(super) fn plan_generation(
         audits.poll_audit(health.clock, snapshot, &branch.placement, list_holders)?;
     }
     let mut next = build_placement(observed, catalog, &branches, branch, cause);
-    let member_plan = list_live_servers(&next, health);
+    // The checkpoint of an earlier generation may lack a patch. And no shutdown can open the lock
+    // during a reconstruction, so that must not wait for servers with the stored type hash.
+    let fixed_hash = (branches.find_catalog(branch))
+        .filter(|(version, _)| version.generation == branch.placement.generation)
+        .and_then(|(_, checkpoint)| checkpoint.get_fixed_type_hash())
+        .filter(|hash| !list_live_servers(&next, health, Some(*hash)).joining.is_empty());
+    let member_plan = list_live_servers(&next, health, fixed_hash);
     next.members = member_plan.list_members(health, next.version);
     if next.members.is_empty() {
         return Err(waiting);
@@ -180,6 +186,9 @@ pub(super) fn plan_generation(
     let removed = stores.filter(|it| !health.is_up(*it) && branches.is_removed(branch, *it));
     let removed_machines = removed.filter_map(|store| next.topology.get_machine(store)).collect();
     let mut updated_catalog = build_catalog(catalog, &branches, branch, &next);
+    if fixed_hash.is_none() {
+        updated_catalog.type_lock = Default::default();
+    }
     let settings = &observed.config.settings.manager;
     updated_catalog.target_topology =
         compute_recovered_target(&updated_catalog, &next.topology, &removed_machines, settings);

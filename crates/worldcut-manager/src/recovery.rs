@@ -195,7 +195,8 @@ impl Recovery {
         context: LeaderContext,
         base: &SnapshotInfo,
     ) -> Result<Vec<Change>, StartError> {
-        let member_plan = self.plan_members(context, true);
+        let type_hash = self.evictions.choose_type_hash(context);
+        let member_plan = self.plan_members_with_types(context, true, type_hash);
         let mut placement =
             build_next_generation(context, &member_plan, &Targets::new(), &BTreeSet::new())?;
         placement.base = base.id;
@@ -204,6 +205,7 @@ impl Recovery {
         let mut changes =
             start_generation(context.catalog, context.unix_time_ms, placement, &member_plan, cause);
         changes.extend([Change::SetBase(base.clone()), Change::SetFault(None)]);
+        changes.push(builds::open_type_lock(context));
         Ok(changes)
     }
 
@@ -215,8 +217,18 @@ impl Recovery {
 
     /// With `is_rolling_back`, the servers that are about to time out count as lost too.
     fn plan_members(&self, context: LeaderContext, is_rolling_back: bool) -> MemberPlan {
+        let fixed = context.catalog.get_fixed_type_hash();
+        let type_hash = fixed.or_else(|| self.evictions.choose_type_hash(context));
+        self.plan_members_with_types(context, is_rolling_back, type_hash)
+    }
+
+    fn plan_members_with_types(
+        &self,
+        context: LeaderContext,
+        is_rolling_back: bool,
+        type_hash: Option<u64>,
+    ) -> MemberPlan {
         let LeaderContext { placement, health, .. } = context;
-        let type_hash = self.evictions.choose_type_hash(context);
         let (mut survivors, mut lost) = (BTreeMap::new(), BTreeMap::new());
         let is_departing =
             |server| context.catalog.is_departing(server) && !has_needed_spare(context, server);

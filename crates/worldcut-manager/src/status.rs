@@ -56,6 +56,10 @@ pub(super) fn build_status(
         },
         is_silent: node.role != Role::Manager && health.get_silence(node) > MAX_SILENCE,
         is_drained: catalog.drained.contains(&node),
+        has_other_types: (observed.get_context(catalog))
+            .is_some_and(|context| super::builds::has_other_types(context, node)),
+        is_restarting: (observed.get_topology().get_machine(node))
+            .is_some_and(|machine| catalog.restart_leases.contains(&machine)),
         program_hash: health
             .servers
             .get(&node)

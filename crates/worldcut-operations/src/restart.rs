@@ -81,7 +81,8 @@ async fn send_for_each_server(
 }
 
 /// Drains `machine`, replaces its processes one role at a time, and undrains it. Around each step,
-/// it waits up to `timeout` for every node and replica to be in service.
+/// it waits up to `timeout` for every node and replica to be in service, except those of the machines
+/// that restart together with it.
 pub async fn restart_machine(
     environment: &impl Environment,
     mut local: impl LocalMachine,
@@ -94,7 +95,7 @@ pub async fn restart_machine(
     let environment = &environment.with_step_timeout(timeout);
     change_lease(environment, machine, LeaseAction::Acquire)
         .await
-        .context("cannot acquire the lease that lets one machine restart at a time")
+        .context("cannot acquire the lease, while the world cannot spare another machine")
         .context("nothing was restarted")?;
     let renew_lease = async {
         loop {
@@ -183,7 +184,13 @@ impl<E: Environment, M: LocalMachine> Restart<'_, E, M> {
             self.local.send_request(Request::CheckRestart { machine: self.machine }).await?;
             let status = environment.get_status().await?;
             let missing_process = self.local.find_missing_process(&status, replaced)?;
-            let Some(reason) = find_degradation(&status, |_| true).or(missing_process) else {
+            // The leader has given other machines a lease only if the world can spare them too.
+            let topology = environment.get_topology();
+            let is_needed = |node| {
+                topology.get_machine(node) == Some(self.machine)
+                    || !status.nodes.get(&node).is_some_and(|it| it.is_restarting)
+            };
+            let Some(reason) = find_degradation(&status, is_needed).or(missing_process) else {
                 return Ok(());
             };
             ensure!(environment.get_time() - start_time <= timeout, "after {timeout:?}, {reason}");

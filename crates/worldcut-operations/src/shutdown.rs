@@ -8,7 +8,7 @@ use worldcut_protocol::ids::{Generation, Incarnation, NodeId, Role};
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{
-    AdminReply, ClusterState, ClusterStatus, SnapshotInfo, Suspension,
+    AdminReply, AdminRequest, ClusterState, ClusterStatus, SnapshotInfo, Suspension,
 };
 use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 use worldcut_protocol::topology::MachineIndex;
@@ -19,6 +19,8 @@ use crate::machine_stop::MachineStop;
 
 /// How long `down` waits for a cluster that is blocked, or for a remote node to exit.
 const SHUTDOWN_BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a `down` without a final snapshot waits for the leader to allow other types.
+const TYPE_CHANGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long `down --machine` waits for the leader's topology. There may be no leader.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -54,6 +56,10 @@ pub async fn shut_down(
         Err(_) => Some(Ok(())),
     };
     let copied = copied.unwrap_or_else(|| bail!("the copy took over {copy_timeout:?}"));
+    // This fails only without a leader. An `up` with other types then says that it needs another `down`.
+    let allow_types = environment.send_request(AdminRequest::AllowTypeChange);
+    let allow_timeout = if saved.is_ok() { timeout / 4 } else { TYPE_CHANGE_TIMEOUT.min(timeout) };
+    run_with_timeout(environment, allow_timeout, allow_types).await;
 
     let mut stop = MachineStop::new(environment, environment.get_topology(), None);
     stop.stop_nodes(|node| node.role == Role::Manager).await?;

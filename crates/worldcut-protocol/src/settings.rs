@@ -1,6 +1,7 @@
 //! Tunable settings, as named by `--set section.key=value`.
 
-use std::num::NonZeroU32;
+use std::net::IpAddr;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -111,6 +112,10 @@ define_section!(ServerSettings {
 });
 
 define_section!(ManagerSettings {
+    /// The local address of the HTTP listener. Unset, it is that of `transport.listen_host`.
+    listen_host: Option<IpAddr> = None,
+    /// The HTTP port of a new manager, or the lowest unused one above it.
+    port: Option<NonZeroU16> = None,
     /// Whether the manager moves shards and splits zones to even out the servers' load.
     balance: bool = true,
     /// Whether the leader's machine owns no shards. Unset, that holds in a cluster of 32 hosts or more
@@ -177,6 +182,10 @@ define_section!(StoreSettings {
 });
 
 define_section!(GatewaySettings {
+    /// The local address of the WebSocket listener. Unset, it is that of `transport.listen_host`.
+    listen_host: Option<IpAddr> = None,
+    /// The WebSocket port of a new gateway, or the lowest unused one above it.
+    port: Option<NonZeroU16> = None,
     /// The largest client frame.
     max_frame_bytes: usize = 64 << 10,
     /// The rate at which a gateway reads one connection, and a server starts one actor's actions.
@@ -204,6 +213,10 @@ define_section!(GatewaySettings {
 });
 
 define_section!(TransportSettings {
+    /// The local address on which nodes listen. Unset, it is their machine's advertised host.
+    listen_host: Option<IpAddr> = None,
+    /// New nodes get their host's lowest unused ports from this one on.
+    first_port: Option<NonZeroU16> = None,
     /// How messages travel between servers and gateways.
     mode: TransportMode = TransportMode::Auto,
     /// The number of gateways that run a router, or 0 for as many as each host needs.

@@ -54,8 +54,8 @@ impl<'a> Evaluator<'a> {
             stage: PatchStage::Preparing,
             failure: None,
         });
-        if catalog.restart_lease.is_some() {
-            return Ok(self.expire_lease());
+        if !catalog.restart_leases.is_empty() {
+            return Ok(self.expire_leases());
         }
         let mut servers = self.list_unpaired_servers();
         servers.retain(|server| placement.topology.get_machine(*server) == Some(machine));

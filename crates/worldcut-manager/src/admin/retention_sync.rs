@@ -12,8 +12,8 @@ use super::{Evaluator, Step, StepResult, WaitingRequest};
 use crate::observations::LeaderContext;
 
 const CREATION_SYNC_TIMEOUT: Duration = Duration::from_secs(60);
-/// A deletion then succeeds all the same, since full stores may need it to free space.
-const DELETION_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a deletion, which full stores may need to free space, and for a shutdown.
+const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 
 const SYNCING: Step = Step::Wait { finished_steps: 0, total_steps: 1 };
 
@@ -63,9 +63,10 @@ impl Evaluator<'_> {
         }
     }
 
-    pub(super) fn report_deletion(&mut self, waiting: &mut WaitingRequest) -> Step {
+    /// Replies once a quorum has the change that `waiting` has made, or after a short timeout.
+    pub(super) fn report_after_optional_sync(&mut self, waiting: &mut WaitingRequest) -> Step {
         let start_time = self.start_sync(waiting).start_time;
-        let is_finished = self.context.health.clock >= start_time + DELETION_SYNC_TIMEOUT
+        let is_finished = self.context.health.clock >= start_time + OPTIONAL_SYNC_TIMEOUT
             || self.poll_checkpoint_sync(waiting) == Ok(true);
         if is_finished { Step::Reply(AdminReply::Done) } else { SYNCING }
     }

@@ -175,7 +175,6 @@ impl Leader {
         self.handoffs.links.reconcile(context);
         self.groups
             .plan_changes(context, &mut self.handoffs.links, effects)
-            .or_else(|| is_steady.then(|| builds::plan_type_hash(context)).flatten())
             .or_else(|| is_steady.then(|| self.patches.plan_maintenance(context)).flatten())
             .or_else(|| is_steady.then(|| self.probations.plan_changes(context)).flatten())
             .or_else(|| is_steady.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
@@ -210,6 +209,7 @@ impl Leader {
         let mut changes = vec![Change::Complete(info.clone())];
         changes.extend(context.rounds.plan_id_count(catalog));
         changes.extend(retention::retain_if_due(context, &info));
+        changes.extend(builds::close_type_lock(context));
         changes.extend(self.patches.plan_check(context.placement, info.id));
         changes.extend(orders::fulfill_orders(catalog, &info));
         Some(changes)

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use worldcut_protocol::ids::ShardId;
-use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState};
 
 use super::{Cluster, SECOND, to_server};
 
@@ -81,15 +81,63 @@ fn a_server_with_another_type_hash_does_not_join_a_running_world() {
     );
 
     cluster.kill_node(to_server(0));
+    cluster.run_for(30 * SECOND);
+    cluster.expect_blocked(REFUSAL);
+    cluster.start_node(to_server(0));
     cluster.run_for(SECOND);
     cluster.expect_progress(25 * SECOND);
-    assert_eq!(list_members(&cluster), [1, 2, 3]);
+    assert_eq!(list_members(&cluster), [0]);
+}
+
+const REFUSAL: &str = "has other stored types or handlers than the world's";
+
+/// Kills every node, and starts them with `hash` as the type hash of all servers.
+fn restart_with_type_hash(cluster: &mut Cluster, hash: u64) {
+    cluster.kill_all();
+    set_type_hash(cluster, 0..4, hash);
+    cluster.start_all();
+    cluster.run_for(8 * SECOND);
 }
 
 #[test]
-fn a_cold_start_takes_the_servers_with_the_most_common_type_hash() {
+fn each_shutdown_lets_the_next_start_replace_the_type_hash_once() {
+    let mut cluster = launch_with_type_hash(1);
+    for hash in [2, 3] {
+        restart_with_type_hash(&mut cluster, hash);
+        cluster.expect_blocked(REFUSAL);
+        cluster.run_request(AdminRequest::AllowTypeChange);
+        restart_with_type_hash(&mut cluster, hash);
+        cluster.expect_progress(SECOND);
+    }
+}
+
+#[test]
+fn an_interrupted_shutdown_allows_no_later_change_of_the_type_hash() {
+    let mut cluster = launch_with_type_hash(1);
+    cluster.run_request(AdminRequest::AllowTypeChange);
+    cluster.run_for(62 * SECOND);
+    restart_with_type_hash(&mut cluster, 2);
+    cluster.expect_blocked(REFUSAL);
+}
+
+#[test]
+fn a_restore_replaces_the_type_hash() {
+    let mut cluster = launch_with_type_hash(1);
+    let request = AdminRequest::CreateSnapshot { is_full: false, is_retained: true, name: None };
+    let AdminReply::Snapshot(snapshot) = cluster.run_request(request) else { unreachable!() };
+    restart_with_type_hash(&mut cluster, 2);
+    cluster.expect_blocked(REFUSAL);
+    cluster.run_request(AdminRequest::RestoreSnapshot { id: snapshot.id });
+    cluster.expect_progress(SECOND);
+    restart_with_type_hash(&mut cluster, 1);
+    cluster.expect_blocked(REFUSAL);
+}
+
+#[test]
+fn a_start_after_a_shutdown_takes_the_servers_with_the_most_common_type_hash() {
     for minority_hash in [1, 3] {
         let mut cluster = launch_with_type_hash(minority_hash);
+        cluster.run_request(AdminRequest::AllowTypeChange);
         cluster.kill_all();
         set_type_hash(&mut cluster, 1..4, 2);
         cluster.start_all();
@@ -116,6 +164,7 @@ fn an_excluded_server_does_not_take_the_world_while_the_others_restart() {
 #[test]
 fn the_other_half_of_the_servers_replaces_a_build_that_cannot_read_the_world() {
     let mut cluster = launch_with_type_hash(1);
+    cluster.run_request(AdminRequest::AllowTypeChange);
     cluster.kill_all();
     for index in 0..2 {
         cluster.edit_server_status(to_server(index), |status| {

@@ -27,6 +27,23 @@ fn operations_of_format_4_become_fields_of_the_catalog() {
     }
     assert_eq!((catalog.fatal_builds, catalog.idle_tick), ([42].into(), 300));
     assert_eq!((catalog.is_forked, catalog.forked_branch.unwrap().version), (true, 7));
-    assert_eq!((catalog.restart_drains, catalog.restart_lease), ([to_server(2)].into(), Some(1)));
+    assert_eq!(catalog.restart_drains, [to_server(2)].into());
+    assert_eq!(catalog.restart_leases, [1].into());
     assert!(catalog.operations.is_empty());
+}
+
+#[test]
+fn a_catalog_with_one_optional_restart_lease_is_read_and_fixes_no_type_hash() {
+    #[derive(serde::Serialize)]
+    struct EarlierCatalog {
+        restart_lease: Option<u32>,
+        type_hash: Option<u64>,
+    }
+    for restart_lease in [None, Some(3)] {
+        let bytes = tagged::encode(&EarlierCatalog { restart_lease, type_hash: Some(7) });
+        let catalog: Catalog = tagged::decode(&bytes).unwrap();
+        let catalog: Catalog = tagged::decode(&tagged::encode(&catalog)).unwrap();
+        assert_eq!((catalog.type_hash, catalog.get_fixed_type_hash()), (Some(7), None));
+        assert_eq!(catalog.restart_leases, restart_lease.into_iter().collect());
+    }
 }

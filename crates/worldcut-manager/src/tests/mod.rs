@@ -20,6 +20,7 @@ mod quarantine;
 mod reads;
 mod recover_command;
 mod recovery;
+mod restart_leases;
 mod rounds;
 mod save_stalls;
 mod silences;

@@ -110,6 +110,9 @@ pub enum AdminRequest {
     Sanction { actor: crate::ids::ObjectId, sanction: super::bans::Sanction },
     /// Answered by `Bans`.
     ListBans,
+    /// Lets the next generation have another type hash, because the world is about to be shut down.
+    /// Answered by `Done`.
+    AllowTypeChange,
 }
 
 impl AdminRequest {
@@ -146,10 +149,11 @@ pub enum StopProgress {
     Released { final_snapshot: Option<Epoch> },
 }
 
-/// At most one machine has the restart lease. `UndrainServer` for its servers waits until it ends.
+/// The machines that have a restart lease are in one rack, and the world can spare all of them at once.
+/// `UndrainServer` for their servers waits until the lease ends.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum LeaseAction {
-    /// Waits until another machine's lease is released or has expired.
+    /// Waits until the leases that exclude this one are released or have expired.
     Acquire,
     /// Fails if another request has ended the lease.
     Renew,
@@ -331,6 +335,10 @@ pub struct NodeStatus {
     /// A running server's hash of its executable and the game's parameters.
     pub program_hash: Option<u64>,
     pub standby: Option<crate::patch::StandbyState>,
+    /// This server is up, but may not join, because the catalog has fixed another type hash.
+    pub has_other_types: bool,
+    /// Its machine has a restart lease.
+    pub is_restarting: bool,
     /// A hash of its executable, which the leader's driver fills in, like the next four fields.
     pub build: Option<u64>,
     /// See [`super::telemetry::Telemetry::routing`].

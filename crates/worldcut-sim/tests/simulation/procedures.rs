@@ -204,6 +204,39 @@ fn concurrent_restarts_replace_every_process_without_a_rollback() -> Result {
 }
 
 #[test]
+fn the_machines_of_a_rack_restart_together_without_a_rollback() -> Result {
+    for seed in 0..SEED_COUNT {
+        let cluster =
+            start_supervised_cluster(Plan { machines_per_rack: 2, ..build_plan(seed, 8) })?;
+        let old_processes = cluster.list_processes();
+        let restarts = [6, 7].map(|machine| {
+            let host = cluster.connect_host(Some(machine));
+            async move {
+                restart::restart_machine(&host, host.clone(), machine, DRAIN_TIMEOUT).await.unwrap()
+            }
+        });
+        let host = cluster.connect_host(None);
+        let wait_for_overlap = async {
+            let servers = [6, 7].map(|index| NodeId::new(Role::Server, index));
+            while !host.get_status().await.is_ok_and(|status| {
+                servers
+                    .iter()
+                    .all(|it| status.nodes[it].is_restarting && status.nodes[it].is_drained)
+            }) {
+                host.sleep(milliseconds(20)).await;
+            }
+            inject_fault(&cluster, seed).await;
+        };
+        cluster.run_procedure(join(join_all(restarts), wait_for_overlap))?;
+        let processes = cluster.list_processes();
+        let replaced = old_processes.iter().filter(|(node, old)| processes[node] != **old);
+        assert!(replaced.filter(|(node, _)| node.index >= 6).count() == 6);
+        finish_without_rollback(&cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_repeated_replacement_leaves_one_successor_without_a_rollback() -> Result {
     for seed in 0..SEED_COUNT {
         let cluster = start_supervised_cluster(build_plan(seed, 3))?;

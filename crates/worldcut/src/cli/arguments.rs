@@ -312,7 +312,7 @@ pub(super) enum MachineCommand {
         #[arg(value_parser = parse_machine)]
         name: MachineIndex,
     },
-    /// Restart this machine's nodes without a rollback; run it on each machine in turn
+    /// Restart this machine's nodes without a rollback; the machines of one rack may run it together
     Restart {
         #[arg(value_parser = parse_machine)]
         name: MachineIndex,

@@ -17,7 +17,7 @@ use super::upgrade_check::check_upgrade;
 use super::{Cli, Options, block_on, nodes};
 use crate::admin::AdminClient;
 use crate::cluster::supervisor::SupervisorHandle;
-use crate::cluster::{Cluster, Config, Readiness, config_file, format_machine};
+use crate::cluster::{Cluster, Config, PatchExecutables, Readiness, config_file, format_machine};
 
 /// How long a foreground `up` waits after an error before it asks for the world's state again.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -283,7 +283,11 @@ async fn wait_for_world(
     up: UpOptions,
 ) -> Result<Readiness> {
     let admin = admin.with_progress(start_progress("loading shards"));
-    let readiness = cluster.wait_for_readiness(&admin, cluster.compute_poll_period()).await?;
+    let nodes = cluster.list_nodes(up.machine)?;
+    let readiness = tokio::select! {
+        readiness = cluster.wait_for_readiness(&admin, cluster.compute_poll_period()) => readiness,
+        never = PatchExecutables::replace_refused_servers(cluster, &admin, &nodes) => never,
+    }?;
     if let Readiness::Blocked { cause: BlockedCause::IncompatibleBuild, reason } = &readiness
         && !is_excluded(cluster, &admin, up).await?
     {

@@ -116,14 +116,14 @@ fn build_topology(
         let managers = topology.nodes.iter_mut().filter(|(node, _)| node.role == Role::Manager);
         managers.zip(machines).for_each(|((_, address), machine)| address.machine = machine);
     }
-    let mut ports = PortAllocator::new(directory);
+    let mut ports = PortAllocator::new(directory, config.get_settings());
     for (node, address) in &mut topology.nodes {
         if node.role == Role::Server {
             address.machine = shape.get_server_machine(node.index);
         }
-        for port in address.public_port.iter_mut().chain([&mut address.port]) {
-            *port = ports.allocate_port(&hosts[address.machine as usize])?;
-        }
+        let host = &hosts[address.machine as usize];
+        address.public_port = ports.allocate_public_port(host, node.role)?;
+        address.port = ports.allocate_port(host)?;
     }
     Ok(topology)
 }

@@ -35,6 +35,12 @@ impl Cluster {
         topology.nodes.iter().any(|(node, it)| it.machine == machine && self.is_local(*node))
     }
 
+    /// Returns the local address on which the nodes of `advertised_host` listen for other nodes.
+    pub(super) fn get_listen_host(&self, advertised_host: &str) -> String {
+        let listen_host = self.config.get_settings().transport.listen_host;
+        listen_host.map_or_else(|| advertised_host.into(), |address| address.to_string())
+    }
+
     /// Fails if `nodes` belong to another host or directory. After a start from this one, even a
     /// failed one, they would count as local for good.
     pub(crate) fn check_can_listen(&self, nodes: &[NodeId]) -> Result<()> {
@@ -42,7 +48,8 @@ impl Cluster {
         for node in nodes {
             self.check_node_exists(*node)?;
             let NodeAddress { machine, port, .. } = topology.nodes[node];
-            let host = topology.machines[&machine].host.as_str();
+            let host = self.get_listen_host(&topology.machines[&machine].host);
+            let host = host.as_str();
             if let Some(peer) = topology.machines.values().find(|peer| peer.host != host) {
                 resolution::check_resolution(host, &peer.host)?;
             }

@@ -113,7 +113,7 @@ impl Cluster {
         machine: MachineIndex,
         roles: &[Role],
     ) -> Result<Vec<NodeId>> {
-        let mut ports = PortAllocator::new(&self.directory);
+        let mut ports = PortAllocator::new(&self.directory, self.config.get_settings());
         ports.exclude_topology(topology);
         let entry = topology.machines.get(&machine);
         let host =
@@ -126,8 +126,7 @@ impl Cluster {
             while self.is_local(node) {
                 node.index += 1;
             }
-            let is_public = matches!(role, Role::Manager | Role::Gateway);
-            let public_port = is_public.then(|| ports.allocate_port(&host)).transpose()?;
+            let public_port = ports.allocate_public_port(&host, role)?;
             let port = ports.allocate_port(&host)?;
             topology.nodes.insert(node, NodeAddress { machine, port, public_port });
             nodes.push(node);

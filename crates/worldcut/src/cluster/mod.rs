@@ -24,6 +24,7 @@ mod node_configs;
 mod operations;
 mod origin;
 mod patch;
+mod patch_executables;
 mod ports;
 mod recovery;
 mod replaced_secrets;
@@ -49,6 +50,7 @@ pub(crate) use environment::CommandEnvironment;
 pub use handlers::HandlerSummary;
 pub(crate) use lifecycle::Readiness;
 pub(crate) use node::{NodeOptions, NodeProcess};
+pub(crate) use patch_executables::PatchExecutables;
 pub use rustix::process::Signal;
 pub use splits::{CellReport, SplitReport};
 pub use status::{NodeDetails, NodeReport, State, Status};
@@ -126,8 +128,13 @@ impl Cluster {
 
     /// Runs nodes with `executable` instead of this program. It must call [`crate::Cli::run`].
     pub fn with_executable(mut self, executable: impl Into<PathBuf>) -> Self {
-        self.supervisors.executable = executable.into();
+        self.supervisors = self.supervisors.with_executable(executable.into());
         self
+    }
+
+    /// Like [`Self::with_executable`], but also for the clones of this value.
+    pub fn set_executable(&self, executable: impl Into<PathBuf>) {
+        self.supervisors.set_executable(executable.into());
     }
 
     /// Returns the canonical path of the cluster directory.

@@ -2,6 +2,7 @@
 
 mod disk_id;
 mod quarantine;
+mod retirement;
 mod signals;
 mod store;
 mod topology_follower;
@@ -53,15 +54,6 @@ fn generate_incarnation() -> Incarnation {
 
 pub(super) fn get_incarnation_pid(incarnation: Incarnation) -> u32 {
     (incarnation % (1 << PID_BITS)) as u32
-}
-
-/// Has the supervisor end this process, which is that of `server`, and not restart it.
-fn retire_server(cluster: Cluster, server: NodeId) {
-    tracing::info!(node = %server, "exiting, because no patch needs this standby any more");
-    std::thread::spawn(move || {
-        cluster.stop_nodes(&[server]).unwrap_or_else(|error| tracing::warn!("{error:#}"));
-        std::process::exit(0);
-    });
 }
 
 /// The process of one node, of any role.
@@ -132,7 +124,8 @@ impl NodeProcess {
         neighbors.retain(|node| {
             matches!(self.cluster.get_pid(*node), Ok(Some(_)))
                 && topology.nodes.get(node).is_some_and(|address| {
-                    let host = topology.machines[&address.machine].host.as_str();
+                    let host =
+                        self.cluster.get_listen_host(&topology.machines[&address.machine].host);
                     // A node listens only on its host's first address.
                     let first = (host, address.port).to_socket_addrs().into_iter().flatten().next();
                     first.is_some_and(|it| TcpListener::bind(it).is_ok())
@@ -174,8 +167,9 @@ impl NodeProcess {
                     server.set_origin_reader(cluster.build_origin_reader());
                 }
                 self.watch_handlers(&mut server)?;
-                let cluster = cluster.clone();
-                server.set_retirement_hook(Box::new(move || retire_server(cluster, id)));
+                let process = self.clone();
+                server.set_retirement_hook(Box::new(move || process.retire_server()));
+                self.spawn_retirement_watcher()?;
                 run_server(server, config, credentials, hooks)?;
             }
             Role::Store => {

@@ -6,7 +6,7 @@ use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::topology::MachineIndex;
 
 use super::ports::PortAllocator;
-use super::{Cluster, CommandEnvironment, format_machine};
+use super::{Cluster, CommandEnvironment, PatchExecutables, format_machine};
 use crate::admin::AdminClient;
 
 impl Cluster {
@@ -27,6 +27,7 @@ impl Cluster {
         machines.retain(|it| self.has_local_node(*it) && machine.is_none_or(|other| other == *it));
         let name = machine.map_or("each machine".into(), format_machine);
         ensure!(!machines.is_empty(), "run this command on {name}, in the directory of its nodes");
+        PatchExecutables::write_record(self)?;
         let environment = CommandEnvironment::new(self, admin);
         match patch::prepare_patch(&environment, program_hash, &machines).await {
             Err(error) if error.is::<Incompatibility>() => {
@@ -55,8 +56,10 @@ impl Cluster {
 
 impl PatchEnvironment for CommandEnvironment<'_> {
     fn allocate_ports(&self, machine: MachineIndex, count: usize) -> Result<Vec<u16>> {
-        let (topology, mut ports) =
-            (self.cluster.get_topology(), PortAllocator::new(&self.cluster.directory));
+        let (topology, mut ports) = (
+            self.cluster.get_topology(),
+            PortAllocator::new(&self.cluster.directory, self.cluster.config.get_settings()),
+        );
         ports.exclude_topology(&topology);
         (0..count).map(|_| ports.allocate_port(&topology.machines[&machine].host)).collect()
     }

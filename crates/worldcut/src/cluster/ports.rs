@@ -8,14 +8,17 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::num::NonZeroU16;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use worldcut_protocol::ids::Role;
+use worldcut_protocol::settings::Settings;
 use worldcut_protocol::topology::Topology;
 
-/// The ports of a real machine, taken in order.
-const HOST_PORTS: Range<u16> = 7400..16384;
+/// Without `transport.first_port`, a real machine's ports are taken in order from this one.
+const DEFAULT_FIRST_PORT: u16 = 7400;
 /// Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port.
 const LOOPBACK_PORTS: Range<u16> = 16384..32768;
 const BLOCK_SIZE: u16 = 32;
@@ -23,17 +26,23 @@ const BLOCK_SIZE: u16 = 32;
 pub(super) struct PortAllocator {
     registry: PathBuf,
     owner: PathBuf,
+    first_port: Option<NonZeroU16>,
+    gateway_port: Option<NonZeroU16>,
+    manager_port: Option<NonZeroU16>,
     loopback_ports: Range<u16>,
     used_host_ports: BTreeSet<(String, u16)>,
 }
 
 impl PortAllocator {
     /// `owner` is the cluster directory, which must exist.
-    pub(super) fn new(owner: &Path) -> Self {
+    pub(super) fn new(owner: &Path, settings: &Settings) -> Self {
         let name = format!("worldcut-ports-{}", rustix::process::getuid().as_raw());
         Self {
             registry: std::env::temp_dir().join(name),
             owner: owner.into(),
+            first_port: settings.transport.first_port,
+            gateway_port: settings.gateway.port,
+            manager_port: settings.manager.port,
             loopback_ports: 0..0,
             used_host_ports: BTreeSet::new(),
         }
@@ -48,11 +57,41 @@ impl PortAllocator {
         }
     }
 
+    /// Returns the port for the clients of a new node, if its `role` has any.
+    pub(super) fn allocate_public_port(&mut self, host: &str, role: Role) -> Result<Option<u16>> {
+        let chosen_port = match role {
+            Role::Gateway => self.gateway_port,
+            Role::Manager => self.manager_port,
+            _ => return Ok(None),
+        };
+        match chosen_port {
+            Some(port) => self.allocate_in_order(host, port.get(), [None; 2]).map(Some),
+            None => self.allocate_port(host).map(Some),
+        }
+    }
+
+    fn allocate_in_order(
+        &mut self,
+        host: &str,
+        first_port: u16,
+        reserved_ports: [Option<NonZeroU16>; 2],
+    ) -> Result<u16> {
+        let is_reserved = |port: u16| reserved_ports.contains(&NonZeroU16::new(port));
+        let mut ports = (first_port..=u16::MAX).filter(|port| !is_reserved(*port));
+        let port = ports.find(|port| self.used_host_ports.insert((host.into(), *port)));
+        port.with_context(|| format!("{host} has no unused port from {first_port} on"))
+    }
+
+    /// Returns the port on which a new node listens for other nodes.
     pub(super) fn allocate_port(&mut self, host: &str) -> Result<u16> {
-        if !is_loopback(host) {
-            let port =
-                { HOST_PORTS }.find(|port| self.used_host_ports.insert((host.into(), *port)));
-            return port.with_context(|| format!("{host} has no unused port in {HOST_PORTS:?}"));
+        if self.first_port.is_some() || !is_loopback(host) {
+            let first_port = self.first_port.map_or(DEFAULT_FIRST_PORT, NonZeroU16::get);
+            // The host may get its gateway or a manager later.
+            return self.allocate_in_order(
+                host,
+                first_port,
+                [self.gateway_port, self.manager_port],
+            );
         }
         loop {
             match self.loopback_ports.next() {
@@ -102,7 +141,7 @@ mod tests {
     fn concurrent_clusters_get_disjoint_ports() {
         let owner = tempfile::tempdir().unwrap();
         let allocate_ports = || {
-            let mut allocator = PortAllocator::new(owner.path());
+            let mut allocator = PortAllocator::new(owner.path(), &Settings::default());
             Vec::from_iter((0..300).map(|_| allocator.allocate_port("127.0.0.1").unwrap()))
         };
         let ports: BTreeSet<u16> = std::thread::scope(|scope| {
@@ -114,8 +153,23 @@ mod tests {
 
     #[test]
     fn each_real_host_counts_from_the_first_port() {
-        let mut allocator = PortAllocator::new(Path::new("unused"));
+        let mut allocator = PortAllocator::new(Path::new("unused"), &Settings::default());
         let ports = ["a", "b", "a"].map(|host| allocator.allocate_port(host).unwrap());
         assert_eq!(ports, [7400, 7400, 7401]);
+    }
+
+    #[test]
+    fn chosen_ports_go_to_their_roles_until_none_is_left() {
+        let mut settings = Settings::default();
+        settings.transport.first_port = NonZeroU16::new(65_533);
+        settings.gateway.port = NonZeroU16::new(65_534);
+        settings.manager.port = NonZeroU16::new(80);
+        let mut allocator = PortAllocator::new(Path::new("unused"), &settings);
+        assert_eq!([(); 2].map(|()| allocator.allocate_port("a").unwrap()), [65_533, 65_535]);
+        let roles = [Role::Gateway, Role::Manager, Role::Manager, Role::Store];
+        let ports = roles.map(|role| allocator.allocate_public_port("a", role).unwrap());
+        assert_eq!(ports, [Some(65_534), Some(80), Some(81), None]);
+        let error = allocator.allocate_port("a").unwrap_err();
+        assert_eq!(error.to_string(), "a has no unused port from 65533 on");
     }
 }

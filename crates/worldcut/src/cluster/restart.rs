@@ -50,7 +50,7 @@ impl<'a> RestartingMachine<'a> {
         let (supervisor, state) =
             supervisors.connect_to_machine(machine)?.context(SUPERVISOR_EXITED)?;
         let options = supervisors.build_start_options(&supervisor, &state);
-        let expected_build = hash_file(&supervisors.executable)?;
+        let expected_build = hash_file(&supervisors.get_executable())?;
         Ok(Self { cluster, progress, supervisor, options, expected_build })
     }
 }
@@ -104,7 +104,7 @@ impl LocalMachine for RestartingMachine<'_> {
             format!(
                 "{others} did not start with build {}; can the supervisor read {}?",
                 format_build(self.expected_build),
-                self.cluster.supervisors.executable.display()
+                self.cluster.supervisors.get_executable().display()
             )
         }))
     }

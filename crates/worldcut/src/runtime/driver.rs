@@ -87,7 +87,7 @@ impl<N: Node> Driver<N> {
         let (topology, settings) = (config.topology.clone(), &config.settings);
         let mut transport = Transport::new(config.id, topology, settings, credentials, hooks);
         if config.id.role != Role::Tool {
-            transport.listen().await?;
+            transport.listen(settings.transport.listen_host).await?;
         }
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let (start, effects) = (Instant::now(), Effects::default());

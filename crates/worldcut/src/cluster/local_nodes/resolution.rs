@@ -16,7 +16,7 @@ pub(super) fn check_resolution(host: &str, peer_host: &str) -> Result<()> {
     {
         bail!(
             "{host} resolves to {address} on this machine, which {peer_host} cannot reach; give it \
-             its network address in /etc/hosts"
+             its network address in /etc/hosts, or set transport.listen_host"
         );
     }
     Ok(())

@@ -42,13 +42,28 @@ struct SharedState {
 pub(crate) struct SupervisorClient {
     directory: ClusterDirectory,
     /// Runs the supervisors and nodes that this value starts.
-    pub(crate) executable: PathBuf,
+    executable: Arc<Mutex<PathBuf>>,
     shared: Arc<SharedState>,
 }
 
 impl SupervisorClient {
     pub(crate) fn new(directory: ClusterDirectory) -> Result<Self> {
-        Ok(Self { directory, executable: std::env::current_exe()?, shared: Arc::default() })
+        let executable = Arc::new(Mutex::new(std::env::current_exe()?));
+        Ok(Self { directory, executable, shared: Arc::default() })
+    }
+
+    pub(crate) fn get_executable(&self) -> PathBuf {
+        self.executable.lock().unwrap().clone()
+    }
+
+    /// Replaces the executable of this value and of its clones.
+    pub(crate) fn set_executable(&self, executable: PathBuf) {
+        *self.executable.lock().unwrap() = executable;
+    }
+
+    /// Replaces the executable of this value only.
+    pub(crate) fn with_executable(self, executable: PathBuf) -> Self {
+        Self { executable: Arc::new(Mutex::new(executable)), ..self }
     }
 
     pub(crate) fn tie_to_this_process(&self) -> Result<()> {
@@ -127,7 +142,7 @@ impl SupervisorClient {
     ) -> StartOptions {
         let passes_environment = connection.is_same_user() && !state.is_foreground;
         StartOptions {
-            executable: Some(self.executable.clone().into()),
+            executable: Some(self.get_executable().into()),
             environment: passes_environment.then(|| std::env::vars_os().collect()),
             forced_voters: None,
         }
@@ -136,7 +151,7 @@ impl SupervisorClient {
     /// Starts a background supervisor unless one has `scope`, and waits until it holds its lock.
     pub(crate) fn spawn_supervisor(&self, scope: Scope, restarts_nodes: bool) -> Result<()> {
         let name = get_supervisor_name(scope);
-        let mut command = build_command(&self.directory, &self.executable, &name)?;
+        let mut command = build_command(&self.directory, &self.get_executable(), &name)?;
         command.args(["supervise", "--no-start"]);
         command.args(scope.map(|machine| format!("--machine={machine}")));
         command.args((!restarts_nodes).then_some("--no-restart"));

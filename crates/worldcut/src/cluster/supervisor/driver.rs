@@ -159,7 +159,7 @@ impl Driver {
                 supervisor.adopt_node(node);
             }
         }
-        let executable = cluster.supervisors.executable.clone();
+        let executable = cluster.supervisors.get_executable();
         Ok(Self {
             processes: Processes::new(cluster.directory.clone(), executable),
             cluster,

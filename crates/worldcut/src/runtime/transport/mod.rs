@@ -24,6 +24,7 @@ mod tests;
 mod wake_up;
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +33,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use worldcut_protocol::codec;
-use worldcut_protocol::ids::{Generation, NodeId};
+use worldcut_protocol::ids::{Generation, NodeId, Role};
 use worldcut_protocol::node::{ForeignPeer, NodeConfig, Time};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::control::BatchCounts;
@@ -205,11 +206,12 @@ impl Transport {
         }
     }
 
-    /// Accepts connections at the node's address in the topology.
-    pub(super) async fn listen(&mut self) -> anyhow::Result<()> {
+    /// Accepts connections at the node's port, on `listen_host` or else on its host in the topology.
+    pub(super) async fn listen(&mut self, listen_host: Option<IpAddr>) -> anyhow::Result<()> {
         let id = self.shared.id;
         let (host, port) =
             self.shared.find_address(id).with_context(|| format!("{id} is not in the topology"))?;
+        let host = listen_host.map_or(host, |address| address.to_string());
         let context = format!("{id} cannot listen on {host}:{port}");
         let bind = async move { connection::bind_listener(&host, port).await };
         let listener = run_on_io_thread(bind).await.context(context)?;
@@ -413,7 +415,10 @@ pub(crate) async fn bind_public_listener(config: &NodeConfig) -> anyhow::Result<
     let address =
         topology.nodes.get(&id).with_context(|| format!("{id} is not in the topology"))?;
     let port = address.public_port.with_context(|| format!("{id} has no public_port"))?;
-    let host = &topology.machines[&address.machine].host;
+    let Settings { gateway, manager, transport, .. } = &config.settings;
+    let own_host = if id.role == Role::Gateway { gateway.listen_host } else { manager.listen_host };
+    let listen_host = own_host.or(transport.listen_host).map(|address| address.to_string());
+    let host = listen_host.as_ref().unwrap_or(&topology.machines[&address.machine].host);
     let listener = connection::bind_listener(host, port).await;
     listener.with_context(|| format!("{id} cannot listen for clients on {host}:{port}"))
 }

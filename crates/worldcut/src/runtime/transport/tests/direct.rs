@@ -69,7 +69,7 @@ async fn nodes_that_dial_each_other_at_once_exchange_batches_that_exceed_the_soc
     let mut transports =
         ids.map(|id| Transport::new(id, topology.clone(), &settings, &credentials, &hooks));
     for transport in &mut transports {
-        transport.listen().await.unwrap();
+        transport.listen(None).await.unwrap();
     }
     for (transport, peer) in transports.iter_mut().zip(ids.into_iter().rev()) {
         let mut sends = Vec::from_iter((0..8).map(|sequence| (peer, create_large_batch(sequence))));
