@@ -75,6 +75,10 @@ pub struct ClientSummary {
     pub recoveries: BTreeMap<Disruption, Recovery>,
     /// For each generation, the newest snapshot that a `durable` notice named.
     pub newest_durable: BTreeMap<Generation, Epoch>,
+    /// For each generation, when the first notice of that snapshot arrived.
+    pub newest_durable_times_s: BTreeMap<Generation, f64>,
+    /// When a gateway closed or lost a connection that had its `sync`.
+    pub close_times_s: Vec<f64>,
     pub usage: WorkerUsage,
     pub violations: Violations,
 }

@@ -1,6 +1,6 @@
 //! The reference game, written on the engine's public API only.
 //!
-//! Tags of stored types: 1-39 in [`actions`], 40-49 in `objects` and `skills`, 50-59 in `economy`, 60-69 in
+//! Tags of stored types: 1-39 in [`actions`], 40-49 in `objects`, `skills` and [`release`], 50-59 in `economy`, 60-69 in
 //! `trade`, 70-89 in `simulation`, 90-99 in `presence`, 120-129 in [`social`], and 130-139 in
 //! `dungeons`.
 
@@ -12,6 +12,7 @@ mod movement;
 mod objects;
 mod payload;
 mod presence;
+pub mod release;
 mod simulation;
 mod skills;
 pub mod social;
@@ -54,6 +55,7 @@ pub fn register(game: &mut Game) {
     movement::register(game);
     presence::register(game);
     social::register(game);
+    release::register(game);
     dungeons::register(game, blueprint.workload.dungeons);
     simulation::register(game, &blueprint);
     // No system depends on which zone the objects of its shard are in.

@@ -89,7 +89,7 @@ pub enum EventKind {
     },
     AddServer {},
     Drain {},
-    /// A live patch to `binary`, or else to a copy of this executable with another program hash.
+    /// A live patch to `binary`, or else to a [later release](crate::game::release) of this executable.
     Patch {
         binary: Option<PathBuf>,
     },

@@ -1,5 +1,6 @@
 //! Drives the `worldcut` binary as an operator does: real processes, sockets and disks.
 
+mod addresses;
 mod availability_zones;
 mod backup;
 mod configuration;
@@ -15,6 +16,7 @@ mod membership;
 mod monitoring;
 mod object_history;
 mod objects;
+mod patches;
 mod players;
 mod repair;
 mod repair_plans;

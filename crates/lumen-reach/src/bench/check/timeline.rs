@@ -31,6 +31,8 @@ pub struct EventReport {
     pub median_resume_ms: Option<f64>,
     pub sync_ms: Option<f64>,
     pub median_sync_ms: Option<f64>,
+    pub durable_pause_ms: Option<f64>,
+    pub closed_connections: usize,
     pub lost_play_ms: f64,
     pub at_s: f64,
     pub rollbacks: usize,
@@ -155,6 +157,13 @@ impl<'a> Timeline<'a> {
         causes.map(|(rollback, _)| rollback.generation).collect()
     }
 
+    /// Returns when the players first heard of the last durable snapshot before `generation`.
+    fn find_last_notice_time_s(&self, generation: Generation) -> Option<f64> {
+        let last =
+            self.clients.iter().map(|it| it.newest_durable_times_s.range(..generation).next_back());
+        last.flatten().map(|(_, time_s)| *time_s).reduce(f64::min)
+    }
+
     pub fn report_events(&self) -> Vec<EventReport> {
         (0..self.cluster.events.len()).map(|index| self.report_event(index)).collect()
     }
@@ -183,11 +192,23 @@ impl<'a> Timeline<'a> {
         };
         let recoveries = rollbacks.iter().flat_map(|rollback| self.list_recoveries(*rollback));
         let undone = recoveries.filter_map(|recovery| recovery.undone).reduce(Interval::cover);
+        let durable_resume_ms = measure_ms(quantile, |recovery| &recovery.durable_times_s);
+        let durable_pause_ms = (self.list_generations(index).first())
+            .filter(|_| !event.is_external)
+            .and_then(|generation| self.find_last_notice_time_s(*generation))
+            .zip(durable_resume_ms)
+            .map(|(time_s, resume_ms)| (event.interval.start_s - time_s) * 1e3 + resume_ms);
+        let Interval { start_s, end_s } = event.interval;
+        let close_times_s = self.clients.iter().flat_map(|clients| &clients.close_times_s);
         EventReport {
+            durable_pause_ms,
+            closed_connections: close_times_s
+                .filter(|it| (start_s..end_s + SETTLE_S).contains(it))
+                .count(),
             kind: event.kind.clone(),
             target: event.target.clone(),
             resume_ms: measure_ms(quantile, |recovery| &recovery.result_times_s),
-            durable_resume_ms: measure_ms(quantile, |recovery| &recovery.durable_times_s),
+            durable_resume_ms,
             median_resume_ms: measure_ms(0.5, |recovery| &recovery.result_times_s),
             sync_ms: measure_ms(quantile, |recovery| &recovery.sync_times_s),
             median_sync_ms: measure_ms(0.5, |recovery| &recovery.sync_times_s),

@@ -281,6 +281,7 @@ impl<'a> EventRunner<'a> {
         });
         patch::run_command(&binary, directory, "activate").await?;
         self.update_record(index, |record| record.interval.end_s = self.clock.get_time_s());
+        self.plan.cluster.set_executable(binary);
         Ok(())
     }
 

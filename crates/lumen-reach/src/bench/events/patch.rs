@@ -1,17 +1,14 @@
 //! Runs the `patch` commands of another build.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tokio::process::Command;
 
-/// Copies this executable into `directory`, with a suffix that gives event `index` a program hash of
-/// its own.
+/// Writes the release for event `index` into `directory`. Each has a program hash of its own.
 pub(super) fn copy_executable(directory: &Path, index: usize) -> Result<PathBuf> {
     let path = directory.join(format!("patch-{index}"));
-    std::fs::copy(std::env::current_exe()?, &path)?;
-    std::fs::File::options().append(true).open(&path)?.write_all(&index.to_le_bytes())?;
+    crate::game::release::write_release(&path, index as u64 + 1)?;
     Ok(path)
 }
 

@@ -285,7 +285,10 @@ impl PlayerGroup {
         let PlayerSlot { player, link: Some(link), .. } = &self.slots[index] else { return };
         self.gateways.record_close(link, now);
         match player.is_synced() {
-            true => self.connect(index),
+            true => {
+                self.recorder.record_closed_connection();
+                self.connect(index)
+            }
             false => self.disconnect(index, MAX_RETRY_DELAY),
         }
     }

@@ -76,7 +76,14 @@ impl Recorder {
 
     pub fn record_durable_snapshot(&mut self, generation: Generation, snapshot: Epoch) {
         let newest = self.summary.newest_durable.entry(generation).or_default();
-        *newest = snapshot.max(*newest);
+        if snapshot > *newest {
+            *newest = snapshot;
+            self.summary.newest_durable_times_s.insert(generation, self.time_s);
+        }
+    }
+
+    pub fn record_closed_connection(&mut self) {
+        self.summary.close_times_s.push(self.time_s);
     }
 
     pub fn record_action(&mut self, record: ActionRecord) -> Result<()> {

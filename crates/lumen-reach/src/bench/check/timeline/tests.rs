@@ -116,6 +116,8 @@ fn create_recovering_clients() -> [ClientSummary; 1] {
     };
     [ClientSummary {
         recoveries: [(Disruption::Rollback(2), recovery)].into(),
+        newest_durable_times_s: [(1, 9.5), (2, 14.0)].into(),
+        close_times_s: vec![3.0, 10.5, 60.0],
         ..Default::default()
     }]
 }
@@ -136,7 +138,8 @@ fn resume_times_count_from_the_fault_or_else_from_the_stall() {
         let report = &timeline.report_events()[0];
         assert_eq!(report.resume_ms.map(f64::round), Some(resume_ms));
         assert_eq!(report.durable_resume_ms.map(f64::round), Some(resume_ms + 1000.0));
-        assert_eq!(report.lost_play_ms, 250.0);
+        assert_eq!((report.lost_play_ms, report.closed_connections), (250.0, 1));
+        assert_eq!(report.durable_pause_ms.map(f64::round), (!is_external).then_some(3497.0));
         let outage = timeline.list_outages()[0];
         assert_eq!(outage.start_s, start_s);
         assert!((12.8..13.0).contains(&outage.end_s), "{outage:?}");

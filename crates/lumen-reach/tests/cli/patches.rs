@@ -1,0 +1,119 @@
+//! Live patches of machines that a service manager runs, each from its own directory.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use worldcut::cluster::Cluster;
+use worldcut::runtime::Faults;
+
+use crate::hosts::Hosts;
+use crate::support::{TestCluster, expect_failure, expect_success, wait_until};
+
+const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli");
+
+/// Returns a copy of the binary with other stored types. A child process writes it, since a fork of
+/// another test's thread would keep a file of this process busy.
+fn install_release(cluster: &TestCluster) -> PathBuf {
+    let path = cluster.get_directory().with_file_name("release");
+    let script = r#"cp "$0" "$1" && printf 'RELEASE:\1\0\0\0\0\0\0\0' >>"$1""#;
+    let mut command = Command::new("sh");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_worldcut")]).arg(&path);
+    expect_success(command.output().unwrap());
+    path
+}
+
+fn run_release(release: &Path, cluster: &TestCluster, arguments: &str) -> std::process::Output {
+    Command::new(release).args(cluster.build_command(arguments).get_args()).output().unwrap()
+}
+
+/// Returns the build of the servers, once all have the same one and own shards.
+fn wait_for_common_build(cluster: &TestCluster) -> String {
+    let mut builds = Vec::new();
+    wait_until(|| {
+        let mut servers = cluster.list_nodes();
+        servers.retain(|node| node["role"] == "server");
+        builds = Vec::from_iter(servers.iter().map(|it| it["build"].as_str().map(String::from)));
+        builds.dedup();
+        matches!(builds[..], [Some(_)])
+            && servers.iter().all(|it| it["shard_count"].as_u64() > Some(0))
+    });
+    builds.remove(0).unwrap()
+}
+
+/// The foreground `up` of each machine, as in the unit and in the pod.
+struct Services(Vec<Child>);
+
+impl Services {
+    fn start(hosts: &Hosts) -> Self {
+        let start_service = |(index, machine): (usize, &TestCluster)| {
+            let mut command = machine.build_command(&format!("up --machine machine-{index}"));
+            command.stdout(Stdio::null()).spawn().unwrap()
+        };
+        Self(hosts.machines.iter().enumerate().map(start_service).collect())
+    }
+}
+
+impl Drop for Services {
+    fn drop(&mut self) {
+        self.0.iter_mut().for_each(|service| _ = (service.kill(), service.wait()));
+    }
+}
+
+#[test]
+fn a_scripted_patch_outlasts_a_power_failure_although_the_services_run_the_old_binary() {
+    let hosts = Hosts::create(3, "");
+    let (operator, services) = (&hosts.operator, Services::start(&hosts));
+    wait_until(|| hosts.machines.iter().all(|it| it.run_json("status")["state"] == "running"));
+    let (old_build, release) = (wait_for_common_build(operator), install_release(operator));
+    let directories = Vec::from_iter(hosts.machines.iter().map(TestCluster::get_directory));
+    let apply_patch = |directories: &[PathBuf]| {
+        let mut command = Command::new("sh");
+        command.arg(format!("{SCRIPTS}/apply-patch")).arg(&release).arg(operator.get_directory());
+        command.arg(format!(r#"sh {SCRIPTS}/prepare-patch "$1""#)).args(directories);
+        command.output().unwrap()
+    };
+    expect_failure(apply_patch(&[directories[0].clone(), "/missing".into()]), "is not prepared");
+    for _ in 0..2 {
+        assert!(expect_success(apply_patch(&directories)).contains("The patch is active"));
+    }
+    let new_build = wait_for_common_build(operator);
+    assert_ne!(new_build, old_build);
+    assert_eq!(operator.run_json("status")["generation"], 2);
+
+    drop(services);
+    hosts.machines.iter().for_each(TestCluster::stop_nodes);
+    let _services = Services::start(&hosts);
+    wait_until(|| operator.run_json("status")["state"] == "running");
+    assert_eq!(wait_for_common_build(operator), new_build);
+    let [payer, payee] = operator.find_characters();
+    operator.connect_player(&payer).pay_durably(&payee, 1);
+}
+
+#[test]
+fn a_binary_with_other_types_starts_the_world_only_after_down() {
+    let cluster = TestCluster::start("");
+    let (old_build, release) = (wait_for_common_build(&cluster), install_release(&cluster));
+    cluster.stop_nodes();
+    expect_success(run_release(&release, &cluster, "up --detach --no-wait"));
+    let refusal = "other stored types or handlers than the world's";
+    wait_until(|| cluster.run_json("status")["reason"].to_string().contains(refusal));
+    cluster.expect_error("down", "the nodes were stopped");
+    expect_success(run_release(&release, &cluster, "up --detach"));
+    assert_ne!(wait_for_common_build(&cluster), old_build);
+}
+
+#[test]
+fn a_server_that_is_cut_off_during_the_activation_exits() {
+    let test_cluster = TestCluster::new();
+    std::fs::create_dir_all(test_cluster.get_directory().join("run")).unwrap();
+    std::fs::write(test_cluster.get_directory().join("run/fault-hooks"), "").unwrap();
+    test_cluster.run_command(&format!("up --detach --workload {}", crate::support::WORKLOAD));
+    let release = install_release(&test_cluster);
+    expect_success(run_release(&release, &test_cluster, "patch prepare"));
+    let partition: Faults = serde_json::from_str(r#"{"partition": "all"}"#).unwrap();
+    test_cluster.set_faults("server-0", &partition);
+    wait_until(|| test_cluster.run_json("status")["generation"] != 1);
+    expect_success(run_release(&release, &test_cluster, "patch activate"));
+    let cluster = Cluster::open(test_cluster.get_directory()).unwrap();
+    wait_until(|| cluster.get_pid("server-0".parse().unwrap()).unwrap().is_none());
+}
