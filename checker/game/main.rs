@@ -1,5 +1,7 @@
 //! The reference game, with actions that publish outbox events and handlers that fail on request.
 
+mod releases;
+
 use serde::{Deserialize, Serialize};
 use worldcut::{Asset, Component, Context, Currency, Game, Message, ObjectId, Outcome};
 
@@ -71,6 +73,7 @@ fn handle_fail(cx: &mut Context, Fail { failure }: Fail) -> Outcome<Fail> {
 
 fn register(game: &mut Game) {
     lumen_reach::game::register(game);
+    releases::register(game);
     game.add_action("publish", |cx, event: Publish| {
         cx.publish_event(&event)?;
         cx.reply(())

@@ -421,7 +421,7 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(nodes=[])),
     ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(kind="short_pause")),
     ("closed without an error", lambda run: run.insert_events("steal", receive_frame(1, "closed"))),
-    ("`down` lost the accepted", lambda run: run.events["fault"].update(name="down_up")),
+    ("`down_up` lost the accepted", lambda run: run.events["fault"].update(name="down_up")),
     ("snapshot 3, after 4 was saved", lambda run: run.events.update(status=build_status(1, 3))),
     ("generation 1, after 2", lambda run: run.insert_events("steal", build_status(1, 4))),
     ("`status` has the wrong", lambda run: run.events["status"]["output"].update(state="blocked")),

@@ -12,7 +12,14 @@ from random import Random
 from .acceptance import run_acceptance
 from .checks import check_history
 from .cluster import Cluster
-from .faults import FAULTS, GAME_FAULTS, HOST_FAULTS, OVERLAP_FAULTS, SATURATION_FAULTS
+from .faults import (
+    FAULTS,
+    GAME_FAULTS,
+    HOST_FAULTS,
+    OVERLAP_FAULTS,
+    PATCH_FAULTS,
+    SATURATION_FAULTS,
+)
 from .history import History
 from .hosts import HostCluster, enter_namespaces
 from .runs import COMPONENT_OPTIONS, run_attached, run_faults
@@ -25,6 +32,7 @@ FAULT_TABLES = {
     "overlaps": OVERLAP_FAULTS,
     "hosts": HOST_FAULTS,
     "game": GAME_FAULTS,
+    "patches": PATCH_FAULTS,
     "saturation": SATURATION_FAULTS,
 }
 
@@ -40,10 +48,11 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="worldcut_checker", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     faults = commands.add_parser("faults", help="inject faults into a new local cluster")
-    overlaps = commands.add_parser("overlaps", help="the same, with commands during several faults")
-    hosts = commands.add_parser("hosts", help="the same, with a network namespace for each machine")
-    game = commands.add_parser("game", help="the same, for the handlers of the checker-game binary")
-    saturation = commands.add_parser("saturation", help="the same, with every node on one core")
+    commands.add_parser("overlaps", help="the same, with commands during several faults")
+    commands.add_parser("hosts", help="the same, with a network namespace for each machine")
+    commands.add_parser("game", help="the same, for the handlers of the checker-game binary")
+    commands.add_parser("patches", help="the same, during live patches of that binary")
+    commands.add_parser("saturation", help="the same, with every node on one core")
     for name, table in FAULT_TABLES.items():
         command = commands.choices[name]
         command.add_argument("--faults", nargs="+", choices=table, default=[*table], metavar="NAME")
@@ -64,7 +73,7 @@ def parse_arguments() -> argparse.Namespace:
     attach.add_argument("--duration-s", type=float, default=60)
     offline = commands.add_parser("offline", help="check a recorded history again")
     offline.add_argument("output", type=Path)
-    for command in (faults, overlaps, hosts, game, saturation, upgrade, acceptance, attach):
+    for command in (*map(commands.choices.__getitem__, FAULT_TABLES), upgrade, acceptance, attach):
         command.add_argument("--binary", type=Path, required=True, help="the worldcut executable")
         command.add_argument("--output", type=Path, help="a new directory for the history")
         command.add_argument("--seed", type=int, default=1)

@@ -83,7 +83,7 @@ def split_periods(events: list[Json]) -> list[Period]:
                     roles.count("server") if is_earlier else "server" in roles
                 )
             period.can_disconnect |= kind in DISCONNECTING_DISRUPTIONS and "gateway" in roles
-        elif event["event"] == "handler_failure":
+        elif event["event"] in ("handler_failure", "patch"):
             period.max_rollback_count += 1
         elif event["event"] == "command_start":
             period.max_rollback_count += is_command(event, *ROLLBACK_COMMANDS)
@@ -115,10 +115,12 @@ def check_period(period: Period, actions: list[Action], report: Report) -> None:
         if event["event"] == "receive" and event["frame"]["type"] == "closed":
             description = f"connection {event['connection']} closed without an error in {subject}"
             report.require(period.can_disconnect, "P5", description)
-    if period.name.endswith("down_up"):
+    # The one generation of such a period is that of the activation.
+    is_lossless_patch = period.name.startswith("patch") and period.max_rollback_count == 1
+    if period.name.endswith("down_up") or is_lossless_patch:
         for action in actions:
             is_kept = action.outcome != "lost" or not action.results
-            report.require(is_kept, "P5", f"`down` lost the accepted {action}")
+            report.require(is_kept, "P5", f"`{period.name}` lost the accepted {action}")
 
 
 def check_statuses(events: list[Json], report: Report) -> None:

@@ -10,6 +10,7 @@ from . import (
     outbox,
     overlaps,
     overload,
+    patches,
     processes,
     reads,
     recoveries,
@@ -41,3 +42,4 @@ OVERLAP_FAULTS = overlaps.FAULTS | recoveries.FAULTS | reads.OVERLAP_FAULTS
 HOST_FAULTS = hosts.FAULTS | restores.FAULTS
 GAME_FAULTS = handlers.FAULTS | outbox.FAULTS
 SATURATION_FAULTS = overload.SATURATION_FAULTS
+PATCH_FAULTS = patches.FAULTS
