@@ -30,7 +30,7 @@ use crate::inventory::Checkpoint;
 use crate::placement::Placement;
 
 /// Nodes with different protocol versions refuse each other's connections.
-pub const PROTOCOL_VERSION: u32 = 11;
+pub const PROTOCOL_VERSION: u32 = 12;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
