@@ -78,6 +78,8 @@ impl Context<'_> {
             "has an unanswered call"
         } else if self.read_next_row(tag::SPACE_MEMBER, None).is_some() {
             "is a space with members"
+        } else if self.is_cell() {
+            "is a cell of a continent"
         } else {
             return Ok(());
         };

@@ -65,11 +65,13 @@ pub use repair::planned::{
 pub use repair::{ComponentRepair, REPAIR_REASON, Repair, RepairObject};
 pub(crate) use resources::ResourceRow;
 pub use resources::{MAX_RESOURCE_BYTES, MAX_TOTAL_RESOURCE_BYTES};
-pub(crate) use spaces::{
-    Dimensions, Membership, Point, SpaceSystem, find_height_row, find_space_row,
-};
 pub use spaces::{
-    MAX_SPACE_MEMBERS, MAX_SPACE_SIZE, MemberLeft, Space, SpaceClosing, SpaceOptions,
+    CELL_KIND, MAX_CONTINENT_CELLS, MAX_CONTINENT_MEMBERS, MAX_SPACE_MEMBERS, MAX_SPACE_SIZE,
+    MemberLeft, Space, SpaceClosing, SpaceOptions,
+};
+pub(crate) use spaces::{
+    CellRow, Dimensions, HEIGHT_TAG, Membership, Point, SpaceSystem, find_height_row,
+    find_space_row,
 };
 pub use stored::{Blob, Component, Key, MAX_TAG, Message, Stored, decode_stored};
 pub(crate) use stored::{TypedExt, shorten_type_name};

@@ -5,7 +5,7 @@ use worldcut_protocol::ids::{ObjectId, ShardId};
 use worldcut_protocol::rows::RowKey;
 use worldcut_protocol::topology::{BORDER_HYSTERESIS, Position, WorldMap, ZONE_SIZE};
 
-use super::{Component, Context, Error, Key, Point, Result, TypedExt, ZONE_KIND};
+use super::{Component, Context, Error, Key, Result, TypedExt, ZONE_KIND};
 use crate::world::Circle;
 
 /// The farthest that objects and players can see. Whatever they see is in an adjacent zone.
@@ -47,10 +47,8 @@ impl Context<'_> {
 
     fn set_any_position(&mut self, position: Position) -> Result<()> {
         check_position(position)?;
-        if let Some((_, dimensions)) = self.read_membership() {
-            let height = self.get_height(self.id).unwrap_or_default();
-            self.write_point(dimensions, Point { position, height });
-            return Ok(());
+        if let Some(membership) = self.read_membership() {
+            return self.move_member(membership, position);
         }
         self.check_unbound()?;
         let (map, zone) = (self.get_map(), self.get_shard());
@@ -66,7 +64,7 @@ impl Context<'_> {
     }
 
     /// Returns the position of this object, or that of a nearby one. A space and its members see
-    /// all members of that space, and nothing else.
+    /// all members of that space, or in a continent the nearby ones, and nothing else.
     #[inline]
     pub fn get_position(&self, object: ObjectId) -> Option<Position> {
         if let Some(space) = self.find_own_map() {
@@ -82,7 +80,8 @@ impl Context<'_> {
     ///
     /// Objects of the same shard are read as their last handler left them. Others are read from
     /// mirrors, which exist only within the radius of [`super::Game::enable_views`] and are a few
-    /// ticks old. In a space, `radius` has no limit, and distances include the height.
+    /// ticks old. In a space, distances include the height, and `radius` has no limit, but for a
+    /// continent's view radius.
     #[inline]
     pub fn find_nearby(&self, radius: f32) -> impl Iterator<Item = (ObjectId, Position)> {
         let center = self.read_word(Column::Position).to_position();
@@ -94,13 +93,12 @@ impl Context<'_> {
 
     /// Returns the kind of a nearby object.
     pub fn get_visible_kind(&self, object: ObjectId) -> Option<&str> {
-        Some(self.shard.get_visible(object).filter(|_| self.shares_map(object))?.get_kind())
+        Some(self.find_visible(object)?.get_kind())
     }
 
     /// Returns a row of a nearby object, if [`Component::VISIBLE`] is set for `C`.
     pub fn get_visible<C: Component>(&self, object: ObjectId, key: C::Key) -> Option<C> {
-        let visible = self.shard.get_visible(object).filter(|_| self.shares_map(object))?;
-        visible.get_component(self.game, C::TAG, key.to_u64())?.decode().ok()
+        self.find_visible(object)?.get_component(self.game, C::TAG, key.to_u64())?.decode().ok()
     }
 
     /// Migrates this object to the zone of `shard` when the handler returns. An object with a

@@ -28,6 +28,8 @@ pub struct Candidate<'a> {
     pub distance: f32,
     pub(crate) game: &'a Game,
     pub(crate) shard: &'a Shard,
+    /// The observer's space.
+    pub(crate) space: Option<ObjectId>,
 }
 
 impl Observer<'_> {
@@ -41,13 +43,13 @@ impl Observer<'_> {
 impl Candidate<'_> {
     /// Returns the kind with which the object was created.
     pub fn get_kind(&self) -> &str {
-        self.shard.get_visible(self.id).map_or("", |visible| visible.get_kind())
+        self.shard.get_visible(self.space, self.id).map_or("", |visible| visible.get_kind())
     }
 
     /// Returns a row of the object, if [`Component::VISIBLE`] is set for `C`.
     pub fn get_visible<C: Component>(&self, key: C::Key) -> Option<C> {
         self.shard
-            .get_visible(self.id)?
+            .get_visible(self.space, self.id)?
             .get_component(self.game, C::TAG, key.to_u64())?
             .decode()
             .ok()

@@ -126,9 +126,9 @@ impl Zone<'_> {
     pub fn pick_random_object(&mut self) -> (ObjectId, &str) {
         // The zone's own object never migrates, so the loop ends.
         let slot = loop {
-            let (shard, process) = (&*self.dispatcher.shard, &mut self.dispatcher.executor.process);
-            let slot = process.random_slots.take_slot(shard.id, &shard.table, &mut process.random);
-            if !self.dispatcher.is_hidden_from_system(shard.table.get_slot(slot).0) {
+            let slot = self.dispatcher.draw_zone_slot();
+            if !self.dispatcher.is_hidden_from_system(self.dispatcher.shard.table.get_slot(slot).0)
+            {
                 break slot;
             }
         };

@@ -158,6 +158,13 @@ impl TestWorld {
             .expect("the space exists")
     }
 
+    /// Returns the shards that have a cell of `continent`, after all messages have been delivered.
+    pub fn list_cell_shards(&mut self, continent: ObjectId) -> Vec<ShardId> {
+        self.deliver_all_messages();
+        let has_cell = |shard: &&Shard| shard.table.indexes.spaces.get_cell(continent).is_some();
+        self.shards.iter().filter(has_cell).map(|shard| shard.id).collect()
+    }
+
     /// Runs `handler` atomically on `object`, to read or to prepare it.
     pub fn run_handler<T>(
         &mut self,

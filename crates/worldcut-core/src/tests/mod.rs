@@ -4,6 +4,7 @@ mod basics;
 mod calls;
 mod clients;
 mod commands;
+mod continents;
 mod creation;
 mod crowds;
 mod exchanges;

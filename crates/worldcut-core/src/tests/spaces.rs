@@ -419,3 +419,33 @@ fn records_and_memberships_agree_after_any_order_of_messages_and_rollbacks() {
         world.take_snapshot();
     }
 }
+
+#[test]
+fn a_system_picks_its_zones_objects_evenly_in_a_few_draws_among_many_members() {
+    const PICK_COUNT: usize = 900;
+    let mut world = create_world(0, |_| {});
+    let (cave, player) = (create_cave(&mut world, 0), create_player(&mut world));
+    (0..3_000).for_each(|_| _ = create_member(&mut world, cave, CENTER));
+    let assert_picks = |world: &mut TestWorld, others: &[ObjectId]| {
+        world.run_ticks(2);
+        world.executor.is_in_tick_function = true;
+        let (mut start, mut counts) = (world.executor.process.random.clone(), BTreeMap::new());
+        for _ in 0..PICK_COUNT {
+            let id = world.run_system(ShardId(0), |zone| zone.pick_random_object().0);
+            *counts.entry(id).or_insert(0) += 1;
+        }
+        world.executor.is_in_tick_function = false;
+        let expected = [ObjectId::from_zone(ShardId(0)), cave].into_iter().chain(others.to_vec());
+        assert_eq!(Vec::from_iter(counts.keys().copied()), Vec::from_iter(expected));
+        assert!(counts.values().all(|count| *count > PICK_COUNT * 3 / 4 / counts.len()));
+        let end: u64 = world.executor.process.random.random();
+        assert!((0..2 * PICK_COUNT).any(|_| start.random::<u64>() == end), "it made many draws");
+    };
+    assert_picks(&mut world, &[player]);
+    world.take_snapshot();
+    enter_space(&mut world, player, cave).unwrap();
+    let newcomer = create_player(&mut world);
+    assert_picks(&mut world, &[newcomer]);
+    world.roll_back();
+    assert_picks(&mut world, &[player]);
+}

@@ -60,8 +60,9 @@ impl Dispatcher<'_> {
     /// shard, or is on another map than the system.
     #[inline]
     pub(crate) fn is_hidden_from_system(&self, id: ObjectId) -> bool {
-        let (space, spaces) = (self.executor.system_space, &self.shard.table.indexes.spaces);
+        let (space, object) = self.executor.system_space.unzip();
+        let spaces = &self.shard.table.indexes.spaces;
         self.executor.is_in_tick_function
-            && (self.shard.has_had_tick(id) || spaces.get_space(id) != space && Some(id) != space)
+            && (self.shard.has_had_tick(id) || spaces.get_space(id) != space && Some(id) != object)
     }
 }

@@ -1,5 +1,6 @@
 //! A shard's part in zone splitting: it stores every split, migrates the objects that are outside
 //! its cells, and measures those cells for the leader. See [`worldcut_protocol::split`].
+//! The members of a continent that are outside its cell migrate at the same pace.
 
 use worldcut_protocol::codec::{self, Slice};
 use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
@@ -110,6 +111,15 @@ impl Shard {
     /// Returns the shard that should hold `object`, if that is not this one.
     fn find_new_holder(&self, map: WorldMap, tick: Tick, object: ObjectId) -> Option<ShardId> {
         let (indexes, zone) = (&self.table.indexes, self.get_zone(object));
+        if let Some(space) = indexes.spaces.get_space(object) {
+            let position = indexes.spaces.get_map(space)?.get_point(object)?.position;
+            return indexes
+                .spaces
+                .get_cell(space)?
+                .row
+                .layout
+                .find_new_holder(self.id, position, tick);
+        }
         let (Some(split), Some(position)) =
             (indexes.splits.get(&zone), self.table.get_position(object))
         else {
@@ -172,7 +182,8 @@ impl Dispatcher<'_> {
             let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
             // It fails while a server is full or the object is too large. The next search retries.
             _ = self.execute_handler(invocation, |context| {
-                context.stage_migration(context.get_shard(), holder)
+                let zone = context.get_space().map_or(context.get_shard(), |_| holder);
+                context.stage_migration(zone, holder)
             });
         }
     }
@@ -183,7 +194,10 @@ impl Dispatcher<'_> {
         let own = is_split.then(|| shard.list_movable()).into_iter().flatten();
         let own = own.map(|(id, _)| id).filter(|id| !indexes.offloaded_objects.contains_key(id));
         let (map, tick) = (self.executor.map, self.executor.tick);
-        let objects = own.chain(indexes.offloaded_objects.keys().copied());
+        let continents =
+            indexes.spaces.list_cells().filter_map(|(id, _)| indexes.spaces.get_map(id));
+        let members = continents.flat_map(|continent| continent.list_points()).map(|(id, _)| id);
+        let objects = own.chain(indexes.offloaded_objects.keys().copied()).chain(members);
         objects.filter(|object| shard.find_new_holder(map, tick, *object).is_some()).collect()
     }
 }

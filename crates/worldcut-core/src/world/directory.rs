@@ -118,7 +118,8 @@ impl Dispatcher<'_> {
 
     pub(super) fn remove_destroyed_object(&mut self, id: ObjectId) {
         let slot = self.shard.table.find_object(id).expect("a handler just ran on the object");
-        if self.shard.table.indexes.spaces.get_space(id).is_some() {
+        let space = self.shard.table.indexes.spaces.get_space(id);
+        if space.is_some() {
             self.execute_engine_step(Invocation::new(slot, Sender::Timer, Origin::Discard), |cx| {
                 cx.end_membership();
                 Ok(())
@@ -127,7 +128,7 @@ impl Dispatcher<'_> {
         let tombstone = self.encode_tombstone(slot);
         self.take_object_rows(id);
         self.executor.destructions.add_object(id, self.executor.epoch);
-        self.executor.border_sets.extend(self.shard.mirrors.report_destruction(self.shard.id, id));
+        self.report_destruction(id, space);
         self.shard.ledger_changes.record_destruction(Holding::Object(id), 0);
         if id.get_home() != self.shard.id {
             let body = tombstone.as_ref().map(|row| Body::SessionTombstone { row: Slice(row) });

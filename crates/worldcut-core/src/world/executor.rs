@@ -72,8 +72,8 @@ pub(crate) struct Executor {
     pub tick: Tick,
     /// A system is running.
     pub is_in_tick_function: bool,
-    /// The space whose system is running.
-    pub system_space: Option<ObjectId>,
+    /// The space whose system is running, and its [local object](crate::api::Space::get_local_object).
+    pub system_space: Option<(ObjectId, ObjectId)>,
     /// The tick for which a tick handler is running, or else `Tick::MAX`.
     pub max_object_tick: Tick,
     pub lineage: Lineage,

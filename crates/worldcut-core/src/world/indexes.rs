@@ -64,6 +64,7 @@ impl Indexes {
             tag::META => {
                 self.object_count += usize::from(after.is_some());
                 self.object_count -= usize::from(before.is_some());
+                self.spaces.update_existence(id, after.is_some());
             }
             tag::EVENT => {
                 self.event_bytes += get_row_bytes(after.map(|row| &**row));
@@ -87,6 +88,9 @@ impl Indexes {
                 self.suspended_messages.extend(after.map(|_| entry));
             }
             tag::SPACE => self.spaces.update_row(id, key, after.map(|row| &**row)),
+            tag::CONTINENT if key == RowKey::CELL => {
+                self.spaces.update_cell(id, after.map(|row| &**row));
+            }
             tag::OBJECT_KEY => {
                 before.inspect(|row| _ = self.keys.remove(&(row[..].into(), id)));
                 self.keys.extend(after.map(|row| (row[..].into(), id)));

@@ -5,6 +5,8 @@
 //! another one, after a lost packet or a move to another server, requests the full set again.
 //! Nothing here is saved.
 
+mod continents;
+mod local_map;
 mod migrations;
 mod packets;
 mod receiver;
@@ -16,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
 use worldcut_protocol::topology::Position;
 
+use self::continents::CellMirrors;
+use self::local_map::LocalMap;
 use self::migrations::Departure;
 pub(crate) use self::packets::BorderSet;
 use self::packets::Version;
@@ -42,7 +46,7 @@ const BACKLOG_FACTOR: u64 = 5;
 /// Neighbors that run answer within this many rounds.
 const PROMPT_ROUNDS: u64 = 4;
 
-/// A shard's mirrors. A rollback, or a move to another server, starts them afresh.
+/// A shard's mirrors on one map. A rollback, or a move to another server, starts them afresh.
 #[derive(Default)]
 pub(crate) struct Mirrors {
     pub(super) store: MirrorStore,
@@ -77,9 +81,17 @@ pub(crate) struct Mirrors {
     departure_check_tick: Tick,
     /// The departed objects that the last round reported.
     reported_departures: Vec<(ObjectId, Position)>,
+    /// In the main map's mirrors: those of each continent of which the shard has a cell.
+    cells: BTreeMap<ObjectId, CellMirrors>,
 }
 
 impl Mirrors {
+    /// Returns whether the first round still waits for `expected_migrations`.
+    fn awaits_migrations(&self) -> bool {
+        !self.expected_migrations.is_empty()
+            && self.tick_count + FIRST_ROUND_TICKS <= DEPARTURE_TICKS
+    }
+
     /// Starts a round in which the shard has `neighbors`.
     fn update_neighbors(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
         self.round_count += 1;
@@ -120,6 +132,19 @@ fn get_wait_factor(backlogs: &BTreeMap<ShardId, u64>, neighbor: ShardId) -> u64 
 }
 
 impl Shard {
+    fn open_main_map(&mut self) -> (&mut Mirrors, LocalMap<'_>) {
+        (&mut self.mirrors, LocalMap { shard: self.id, table: &self.table, continent: None })
+    }
+
+    /// Returns the mirrors of `space`, or for `None` of the main map, and the objects that they report.
+    /// Returns `None` for a space of which this shard has no cell.
+    fn open_map(&mut self, space: Option<ObjectId>) -> Option<(&mut Mirrors, LocalMap<'_>)> {
+        match space {
+            None => Some(self.open_main_map()),
+            Some(space) => self.open_cell(space).map(|(cell, map)| (&mut cell.mirrors, map)),
+        }
+    }
+
     /// Returns whether players wait for their first views, and a round of the next ticks may send them.
     pub(crate) fn are_views_starting(&self, server_tick: Tick) -> bool {
         let Mirrors { round_count, tick_count, is_complete, .. } = self.mirrors;
@@ -135,8 +160,7 @@ impl Dispatcher<'_> {
     /// Runs one round, for observers that see as far as `radius`.
     pub(crate) fn refresh_mirrors(&mut self, radius: f32) {
         self.executor.process.has_views = true;
-        let Mirrors { expected_migrations, tick_count, .. } = &self.shard.mirrors;
-        if expected_migrations.is_empty() || tick_count + FIRST_ROUND_TICKS > DEPARTURE_TICKS {
+        if !self.shard.mirrors.awaits_migrations() {
             self.run_mirror_round(self.shard.list_neighbors(self.executor.map, radius));
         }
     }
@@ -172,8 +196,9 @@ impl Dispatcher<'_> {
     }
 
     fn run_mirror_round(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
-        self.shard.drop_outdated_departures();
-        self.shard.mirrors.update_neighbors(neighbors);
+        let (mirrors, map) = self.shard.open_main_map();
+        mirrors.drop_outdated_departures(map);
+        mirrors.update_neighbors(neighbors);
         let (epoch, sets) = (self.executor.epoch, &mut self.executor.border_sets);
         self.shard.send_round(self.game, epoch, ROUND_COPY_COUNT, sets);
     }

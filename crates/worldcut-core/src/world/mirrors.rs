@@ -12,7 +12,7 @@ use worldcut_protocol::topology::Position;
 use super::grid::{Grid, Located};
 use super::id_map::IdMap;
 use super::{Object, Value};
-use crate::api::Game;
+use crate::api::{Game, HEIGHT_TAG, find_height_row};
 
 /// A copy that is already outdated may still arrive for this many rounds.
 const LATE_COPY_ROUNDS: u8 = 3;
@@ -21,7 +21,7 @@ const LATE_COPY_ROUNDS: u8 = 3;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Mirror {
     meta: Value,
-    /// The rows of the visible components, by type tag and then by key.
+    /// The rows of the visible components, by type tag and then by key, and then a member's height.
     rows: Box<[(u32, u64, Value)]>,
 }
 
@@ -29,8 +29,31 @@ impl Mirror {
     pub(super) fn new(game: &Game, object: &Object) -> Self {
         let rows = list_component_rows(game.visible_tags.iter(), object)
             .map(|(tag, key, row)| (tag, key, row.clone()));
+        // The leading 0 is the version that starts every component's row.
+        let height = find_height_row(object).map(|(key, height)| {
+            (HEIGHT_TAG, key, Value::from_parts(&[&[0], height.bytes.0], &mut Vec::new()))
+        });
         let meta = object.get_row(RowKey::META).expect("an object with a position exists").clone();
-        Self { meta, rows: rows.collect() }
+        Self { meta, rows: rows.chain(height).collect() }
+    }
+
+    /// Returns whether [`Self::new`] would return an equal mirror.
+    pub(super) fn equals_object(&self, game: &Game, object: &Object) -> bool {
+        let rows = list_component_rows(game.visible_tags.iter(), object);
+        let copies = self.list_rows().filter(|(type_tag, ..)| *type_tag != HEIGHT_TAG);
+        object.get_row(RowKey::META).is_some_and(|meta| meta[..] == self.meta[..])
+            && rows.map(|it| (it.0, it.1, &it.2[..])).eq(copies.map(|it| (it.0, it.1, &it.2[..])))
+            && find_height_row(object).map(|(_, it)| it.bytes.0) == self.get_height_bytes()
+    }
+
+    /// Returns 0 unless the object is in a space with a height.
+    pub(super) fn get_height(&self) -> f32 {
+        let bytes = self.get_height_bytes().and_then(<[u8]>::first_chunk);
+        bytes.map_or(0.0, |bytes| f32::from_le_bytes(*bytes))
+    }
+
+    fn get_height_bytes(&self) -> Option<&[u8]> {
+        self.rows.last().filter(|row| row.0 == HEIGHT_TAG).map(|row| &row.2[1..])
     }
 
     pub(super) fn get_meta(&self) -> Meta<'_> {

@@ -27,11 +27,13 @@ mod object;
 mod outbox;
 mod positions;
 mod prefetch;
+mod random_objects;
 mod residency;
 mod scan;
 mod session;
 mod shard;
 mod sorted_list;
+mod space_reader;
 mod spaces;
 mod staged_rows;
 mod staging;
@@ -47,6 +49,7 @@ pub(crate) use grid::Circle;
 pub(crate) use journal::{ColumnEntry, Journal, JournalEntry};
 pub(crate) use mirroring::{BorderSet, Mirrors};
 pub(crate) use missed_ticks::MAX_MISSED_TICKS;
+pub(crate) use nearby::Visible;
 pub(crate) use object::Object;
 pub(crate) use outbox::{DrainedBatch, MIN_LARGE_MESSAGE_BYTES};
 pub(crate) use prefetch::{PREFETCH_COUNT, prefetch_value};
@@ -55,6 +58,7 @@ pub(crate) use scan::RowImage;
 pub(crate) use shard::Shard;
 #[cfg(test)]
 pub(crate) use sorted_list::{MAX_LEAF_LENGTH, STEP_COUNT};
+pub(crate) use space_reader::SpaceReader;
 pub(crate) use spaces::SpaceMap;
 pub(crate) use ticking::{
     CUT_ROW_KEYS, DeferredHandlers, TickProgress, TickTask, can_resume_systems,

@@ -93,11 +93,14 @@ impl Shard {
         self.table.get_position(id).or_else(|| Some(find_mirror()?.0))
     }
 
-    /// Returns an object that has a position on any map. The caller must know that it is on its own.
-    pub(crate) fn get_visible(&self, id: ObjectId) -> Option<Visible<'_>> {
-        let is_placed = |it: &&Object| it.get_position().is_some() || self.is_space_member(id);
-        match self.table.get_object(id).filter(is_placed) {
+    /// Returns an object that has a position in `space`, or for `None` on the main map.
+    pub(crate) fn get_visible(&self, space: Option<ObjectId>, id: ObjectId) -> Option<Visible<'_>> {
+        if let Some(space) = space {
+            return self.read_space(space)?.get_visible(id);
+        }
+        match self.table.get_object(id).filter(|object| object.get_position().is_some()) {
             Some(object) => Some(Visible::Own(object)),
+            None if self.is_space_member(id) => None,
             None => Some(Visible::Mirror(self.mirrors.store.get_mirror(id)?.1)),
         }
     }

@@ -2,16 +2,18 @@
 //!
 //! A member has no position column, so the main map's index, mirrors and cells never contain it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use foldhash::fast::FixedState;
+use indexmap::IndexSet;
+use worldcut_protocol::codec;
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::rows::RowKey;
 use worldcut_protocol::topology::Position;
 
 use super::grid::{Circle, Grid, Located};
 use super::id_map::IdMap;
-use crate::api::{Dimensions, Membership, Point};
+use crate::api::{CellRow, Dimensions, Membership, Point};
 
 /// A space gets a [`Grid`], which takes over 32 KiB, at this many members. A smaller one is scanned.
 const MIN_GRID_MEMBERS: usize = 128;
@@ -23,6 +25,17 @@ pub(crate) struct Spaces {
     maps: HashMap<ObjectId, SpaceMap, FixedState>,
     /// The points of the objects that have no membership, between two row writes of a load or an undo.
     unplaced_points: HashMap<ObjectId, Point, FixedState>,
+    /// The cells in this shard, by their continent and object. A continent has several only while the
+    /// handler that has created them commits.
+    cells: BTreeMap<(ObjectId, ObjectId), Cell>,
+    /// Every object of this shard that is no member, and possibly some that have left the shard. It
+    /// exists only while `Zone::pick_random_object` needs it.
+    pub zone_objects: Option<IndexSet<ObjectId, FixedState>>,
+}
+
+pub(crate) struct Cell {
+    pub object: ObjectId,
+    pub row: CellRow,
 }
 
 pub(crate) struct SpaceMap {
@@ -52,6 +65,42 @@ impl Spaces {
         self.memberships.len()
     }
 
+    pub(crate) fn has_cells(&self) -> bool {
+        !self.cells.is_empty()
+    }
+
+    /// Returns this shard's cell of `continent`.
+    #[inline]
+    pub(crate) fn get_cell(&self, continent: ObjectId) -> Option<&Cell> {
+        let keys = (continent, ObjectId(0))..=(continent, ObjectId(u64::MAX));
+        self.cells.range(keys).next().map(|(_, cell)| cell)
+    }
+
+    /// Lists each continent that has a cell in this shard, and that cell.
+    pub(crate) fn list_cells(&self) -> impl Iterator<Item = (ObjectId, &Cell)> {
+        self.cells.iter().map(|((continent, _), cell)| (*continent, cell))
+    }
+
+    /// Accounts for the [`RowKey::CELL`] row of `object`, which becomes `after`.
+    pub(super) fn update_cell(&mut self, object: ObjectId, after: Option<&[u8]>) {
+        self.cells.retain(|_, cell| cell.object != object);
+        if let Some(row) = after {
+            let row: CellRow = codec::decode(row).expect("only the engine writes cell rows");
+            self.cells.insert((row.continent.id, object), Cell { object, row });
+        }
+    }
+
+    /// Accounts for an object that appears in this shard, or disappears from it.
+    #[inline]
+    pub(super) fn update_existence(&mut self, id: ObjectId, exists: bool) {
+        if let Some(objects) = &mut self.zone_objects {
+            match exists && !self.memberships.contains_key(&id) {
+                true => objects.insert(id),
+                false => objects.swap_remove(&id),
+            };
+        }
+    }
+
     /// Accounts for a row of `id` that becomes `after`. An object's rows can change in any order.
     pub(super) fn update_row(&mut self, id: ObjectId, key: RowKey, after: Option<&[u8]>) {
         if key == RowKey::SPACE_POSITION {
@@ -65,6 +114,7 @@ impl Spaces {
                 self.maps.entry(space).or_insert_with(create_map).add_member(id);
             }
             self.replace_point(id, point);
+            self.update_existence(id, true);
         }
     }
 
@@ -88,6 +138,10 @@ impl Spaces {
 }
 
 impl SpaceMap {
+    pub(crate) fn get_member_count(&self) -> usize {
+        self.members.len()
+    }
+
     pub(crate) fn get_point(&self, member: ObjectId) -> Option<Point> {
         self.members.get(member)?.point
     }
@@ -97,13 +151,12 @@ impl SpaceMap {
     }
 
     /// Calls `visit` with each member within `radius` of `center`, and its squared distance.
-    pub(crate) fn visit_nearby(
+    pub(super) fn visit_nearby(
         &self,
         center: Point,
         radius: f32,
         mut visit: impl FnMut(ObjectId, Position, f32),
     ) {
-        let radius = radius.max(0.0);
         let test_member = |(id, point): (ObjectId, Point)| {
             let squared_distance = center.measure_squared_distance(point);
             if squared_distance <= radius * radius {

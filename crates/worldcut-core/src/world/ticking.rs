@@ -95,6 +95,8 @@ impl Dispatcher<'_> {
                     self.shard.remove_past_arrivals();
                     self.shard.remove_expired_tombstones();
                     self.refresh_cell_mirrors();
+                    self.refresh_continent_mirrors();
+                    self.check_cell_splits();
                     self.migrate_misplaced_objects();
                     self.check_connections();
                     self.update_feeds();

@@ -96,8 +96,8 @@ impl Dispatcher<'_> {
             }
             let others = stream.handles.iter().filter(|handle| **handle != old_own_handle);
             let others = others.map(|handle| views.records.get_id(*handle));
-            let space =
-                attachment.2.and_then(|(space, _)| shard.table.indexes.spaces.get_map(space));
+            let space_id = attachment.2.map(|(space, _)| space);
+            let space = space_id.and_then(|space| shard.read_space(space));
             if search.has_budget() {
                 stream.area = search.choose_objects(player, center, space);
                 stream.search_round = views.round_count;
@@ -110,7 +110,7 @@ impl Dispatcher<'_> {
             // A space does not track where its members' rows change.
             let edited = if space.is_some() { &BucketSet::ALL } else { &changes.edited };
             stream.handles.extend(search.list_chosen().map(|(id, position)| {
-                views.records.refresh_visible_object(game, shard, id, position, edited)
+                views.records.refresh_visible_object(game, shard, (space_id, id), position, edited)
             }));
             stream.handles.sort_unstable();
         }
@@ -132,7 +132,10 @@ impl Dispatcher<'_> {
             };
             // An outdated split can send a player to a shard whose frames would have a gap.
             let is_observer = connection.generation == executor.generation
-                && (space.is_some() || shard.covers_object(executor.map, player, center))
+                && match space {
+                    Some((id, _)) => shard.covers_member(id, center),
+                    None => shard.covers_object(executor.map, player, center),
+                }
                 && shard.request_residency(player);
             let space = space.map(|(id, map)| (id, map.dimensions.get_wrap_size()));
             is_observer.then_some((player, center, (connection.id, connection.generation, space)))

@@ -98,6 +98,8 @@ pub mod tag {
         /// Key: the hash of an action's name. Value: the world time, in microseconds, at which the
         /// actor's earlier actions no longer count for its rate limit.
         ACTION_RATE = FIRST_EXTENDED + 24;
+        /// Fixed keys, of a continent, its cells and its members.
+        CONTINENT = FIRST_EXTENDED + 25;
         /// In a zone object. Key: the hash of a patch step's name. Value: the tick in which it ran.
         PATCH_STEP = FIRST_EXTENDED + 32;
         /// Key: the id of a planned repair. Value: its operator, ticket, time and description.
@@ -177,6 +179,12 @@ define_keys! {
     RESOURCE_COORDINATOR = (REPLACEMENT, 2);
     /// In an actor: the numbers of the session and of the input that it has applied last.
     INPUT = (INPUT, 0);
+    /// In a space that is a continent: the layout of its cells, and their objects.
+    CONTINENT = (CONTINENT, 0);
+    /// In a cell object: its continent's id, kind and dimensions, and a copy of that layout.
+    CELL = (CONTINENT, 1);
+    /// In a member of a continent: the cell object that has recorded it, unless the continent has.
+    RECORDING_CELL = (CONTINENT, 2);
 }
 
 #[cfg(test)]

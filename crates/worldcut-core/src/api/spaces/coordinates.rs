@@ -8,7 +8,7 @@ use worldcut_protocol::topology::Position;
 
 use super::MAX_SPACE_SIZE;
 use crate::api::{Context, Error, Game, MAX_TAG, Result, Stored};
-use crate::world::Object;
+use crate::world::{Object, Visible};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Dimensions {
@@ -30,6 +30,10 @@ impl Dimensions {
             )),
             None => Ok(()),
         }
+    }
+
+    fn clamp_position(self, Position { x, y }: Position) -> Position {
+        Position { x: x.clamp(0.0, self.size.x), y: y.clamp(0.0, self.size.y) }
     }
 
     /// Returns the size of a wrapping map on which no path across an edge is shorter than the direct one.
@@ -55,12 +59,19 @@ impl<'a> Membership<&'a str> {
     pub(crate) fn decode(row: &'a [u8]) -> Self {
         codec::decode(row).expect("only the engine writes membership rows")
     }
+
+    /// Decodes the first field of a [`super::CellRow`].
+    pub(super) fn decode_first(mut row: &'a [u8]) -> Self {
+        codec::decode_next(&mut row).expect("only the engine writes cell rows")
+    }
 }
 
 /// A member's height, as a view shows it.
 #[derive(Serialize, Deserialize, Stored)]
 #[worldcut(tag = MAX_TAG + 200, crate = crate::api)]
 struct Height(f32);
+
+pub(crate) const HEIGHT_TAG: u32 = Height::TAG;
 
 /// The value of a [`RowKey::SPACE_POSITION`] row, which omits the height in a flat space.
 #[derive(Clone, Copy)]
@@ -136,31 +147,49 @@ impl Context<'_> {
         Some((id, dimensions))
     }
 
-    /// Returns this object if it is a space, or else its space. `None` stands for the main map.
+    /// Returns the space that this object is, is in, or is a cell of. `None` stands for the main map.
     #[inline]
     pub(in crate::api) fn find_own_map(&self) -> Option<ObjectId> {
         match self.is_on_main_map() {
             true => None,
-            false => self.get_space().or_else(|| self.read_row(RowKey::SPACE).map(|_| self.id)),
+            false => self.get_space().or_else(|| {
+                self.read_row(RowKey::SPACE)?;
+                Some(
+                    self.read_row(RowKey::CELL)
+                        .map_or(self.id, |it| Membership::decode_first(it).id),
+                )
+            }),
         }
     }
 
+    /// Returns a nearby object of this one's map.
     #[inline]
-    pub(in crate::api) fn shares_map(&self, other: ObjectId) -> bool {
-        self.shard.table.indexes.spaces.get_space(other) == self.find_own_map()
+    pub(in crate::api) fn find_visible(&self, other: ObjectId) -> Option<Visible<'_>> {
+        self.shard.get_visible(self.find_own_map(), other)
+    }
+
+    /// Moves this member of `space` to `position`, which may be in another cell of a continent.
+    pub(in crate::api) fn move_member(
+        &mut self,
+        (space, dimensions): (ObjectId, Dimensions),
+        position: Position,
+    ) -> Result<()> {
+        let old = self.find_point(space, self.id).expect("a member has a position");
+        self.follow_cell_layout(space, [old.position, dimensions.clamp_position(position)])?;
+        self.write_point(dimensions, Point { position, ..old });
+        Ok(())
     }
 
     /// Returns the point of `object`, if it is a member of `space`, which is this object's map.
     pub(in crate::api) fn find_point(&self, space: ObjectId, object: ObjectId) -> Option<Point> {
         match object == self.id {
             true => self.read_row(RowKey::SPACE_POSITION).map(Point::decode),
-            false => self.shard.table.indexes.spaces.get_map(space)?.get_point(object),
+            false => self.shard.read_space(space)?.get_point(object),
         }
     }
 
     pub(in crate::api) fn write_point(&mut self, dimensions: Dimensions, point: Point) {
-        let (Position { x, y }, size) = (point.position, dimensions.size);
-        let position = Position { x: x.clamp(0.0, size.x), y: y.clamp(0.0, size.y) };
+        let position = dimensions.clamp_position(point.position);
         if dimensions.height > 0.0 {
             let height = point.height.clamp(0.0, dimensions.height);
             self.write_row(RowKey::SPACE_POSITION, &(position, height));
@@ -173,7 +202,7 @@ impl Context<'_> {
     pub(in crate::api) fn find_nearby_members(&self, radius: f32) -> Vec<(ObjectId, Position)> {
         let mut found = Vec::new();
         if let Some(space) = self.get_space()
-            && let Some(map) = self.shard.table.indexes.spaces.get_map(space)
+            && let Some(map) = self.shard.read_space(space)
             && let Some(center) = self.find_point(space, self.id)
         {
             map.visit_nearby(center, radius, |id, position, _| found.push((id, position)));

@@ -46,7 +46,7 @@ pub(super) struct FinishAdmission {
     pub member: ObjectId,
 }
 
-/// From a former member to its space.
+/// From a former member to the space or cell that has recorded it, or from a closed cell to its continent.
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = MAX_TAG + 206, crate = crate::api)]
 struct Release {
@@ -92,7 +92,7 @@ fn enter_space(cx: &mut Context, Admit { space, shard, position }: Admit) -> Out
     let exit =
         Exit { zone, position: exit_position, is_temporary: false, closing_timers: Vec::new() };
     cx.write_row(RowKey::SPACE_EXIT, &exit);
-    cx.start_membership(&space, shard, position)?;
+    cx.start_membership(&space, cx.get_sending_object()?, shard, position)?;
     cx.reply(())
 }
 
@@ -113,7 +113,11 @@ fn finish_admission(
 }
 
 fn start_eviction(cx: &mut Context, Evict { grace_ticks }: Evict) -> Outcome<Evict> {
-    let is_member = cx.get_space() == Some(cx.get_sending_object()?);
+    if cx.is_cell() {
+        cx.executor.staging.is_exempt_from_limits = true;
+        return cx.start_closing(grace_ticks).and_then(|()| cx.reply(()));
+    }
+    let is_member = cx.get_recorder() == Some(cx.get_sending_object()?);
     let exit = cx.decode_row::<Exit>(RowKey::SPACE_EXIT)?;
     if let Some(mut exit) = exit.filter(|exit| is_member && exit.closing_timers.is_empty()) {
         cx.executor.staging.is_exempt_from_limits = true;
@@ -150,17 +154,21 @@ fn finish_eviction(cx: &mut Context, _: FinishEviction) -> Outcome<FinishEvictio
 
 fn finish_closing(cx: &mut Context, _: FinishClosing) -> Outcome<FinishClosing> {
     cx.executor.staging.is_exempt_from_limits = true;
-    if !cx.holds_assets() && cx.destroy_object().is_err() {
+    if let Some(cell) = cx.read_cell_row() {
+        // Members that others have recorded may still be in this cell, so it stays.
+        cx.send_engine_message(cell.continent.id, &Release { kind: String::new() });
+    } else if !cx.holds_assets() && cx.destroy_object().is_err() {
         cx.start_timer(RETRY_TICKS, FinishClosing);
     }
     cx.reply(())
 }
 
 impl Context<'_> {
-    /// Puts this object at `position` in `space`, which is in `shard`.
+    /// Puts this object at `position` in `space`, where `shard` holds it. `recorder` has recorded it.
     pub(super) fn start_membership(
         &mut self,
         space: &Membership,
+        recorder: ObjectId,
         shard: ShardId,
         position: Position,
     ) -> Result<()> {
@@ -169,6 +177,9 @@ impl Context<'_> {
             self.write_word(Column::Position, Word::ABSENT);
         }
         self.write_row(RowKey::MEMBERSHIP, space);
+        if recorder != space.id {
+            self.write_row(RowKey::RECORDING_CELL, &recorder);
+        }
         self.write_point(space.dimensions, Point { position, height: 0.0 });
         Ok(())
     }
@@ -180,14 +191,24 @@ impl Context<'_> {
 
     /// Like [`Self::end_membership`], and returns the member's [`Exit`].
     fn take_membership(&mut self) -> Option<Exit> {
-        let space = self.get_space()?;
+        let recorder = self.get_recorder()?;
         let exit: Exit = self.decode_row(RowKey::SPACE_EXIT).ok()?.expect("a member has this row");
         exit.closing_timers.iter().for_each(|timer| self.cancel_timer(*timer));
         for key in [RowKey::MEMBERSHIP, RowKey::SPACE_EXIT, RowKey::SPACE_POSITION] {
             self.remove_row(key);
         }
-        self.send_engine_message(space, &Release { kind: self.get_kind().into() });
+        if self.read_row(RowKey::RECORDING_CELL).is_some() {
+            self.remove_row(RowKey::RECORDING_CELL);
+        }
+        self.send_engine_message(recorder, &Release { kind: self.get_kind().into() });
         Some(exit)
+    }
+
+    /// Returns the space or the cell that has recorded this member.
+    fn get_recorder(&self) -> Option<ObjectId> {
+        let cell =
+            self.decode_row(RowKey::RECORDING_CELL).expect("only the engine writes this row");
+        cell.or_else(|| self.get_space())
     }
 
     /// Ends one admission of `member` to this space.
@@ -202,19 +223,20 @@ impl Context<'_> {
         let row = self.read_space_row()?;
         let row = SpaceRow { member_count: row.member_count - 1, ..row };
         self.write_row(RowKey::SPACE, &row);
-        if row.member_count == 0 {
+        if row.member_count == 0 && !self.is_cell() {
             self.set_ticking(false);
+            self.remove_cells();
         }
         match row.grace_ticks {
             Some(_) if row.member_count == 0 => _ = self.start_timer(1, FinishClosing),
-            None => _ = self.start_optional_timer(MemberLeft { member, kind }),
+            None => self.report_departure(MemberLeft { member, kind }),
             Some(_) => {}
         }
         Ok(())
     }
 
     /// Starts a timer for the next tick, if this object's kind handles `M`.
-    fn start_optional_timer<M: Message>(&mut self, message: M) -> Option<TimerId> {
+    pub(super) fn start_optional_timer<M: Message>(&mut self, message: M) -> Option<TimerId> {
         let has_handler = self.game.has_handler(<M as Stored>::TAG, Some(self.get_kind()));
         has_handler.then(|| self.start_timer(1, message))
     }

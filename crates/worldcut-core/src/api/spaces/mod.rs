@@ -1,21 +1,28 @@
 //! Spaces: further maps, which handlers create and close (`journal/decisions/spaces.md`).
 //!
-//! A space is an object that never migrates after its creation, and its members live in its shard.
+//! A space is an object that never migrates after its creation, and its members live in its shard,
+//! unless it is a [continent](continents).
 
+mod cell_layout;
+mod continents;
 mod coordinates;
 mod membership;
+mod placement;
 mod system;
 
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, ShardId};
-use worldcut_protocol::protocol::traffic::Pressure;
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::{RowKey, tag};
 use worldcut_protocol::topology::Position;
 
+use self::cell_layout::CellLayout;
+use self::continents::CellOptions;
+pub(crate) use self::continents::CellRow;
+pub use self::continents::{CELL_KIND, MAX_CONTINENT_CELLS, MAX_CONTINENT_MEMBERS};
 pub(crate) use self::coordinates::{
-    Dimensions, Membership, Point, find_height_row, find_space_row,
+    Dimensions, HEIGHT_TAG, Membership, Point, find_height_row, find_space_row,
 };
 use self::membership::{Admit, Evict, Exit, FinishAdmission, FinishClosing};
 pub use self::system::Space;
@@ -30,14 +37,12 @@ pub const MAX_SPACE_MEMBERS: u32 = 10_000;
 /// The longest side of a space, its greatest height, and its greatest view radius.
 pub const MAX_SPACE_SIZE: f32 = 65_536.0;
 
-/// The number of random shards among which a new space looks for one without signs of load.
-const PLACEMENT_ATTEMPT_COUNT: usize = 8;
-
 /// The properties of a new space, which never change.
 #[derive(Clone, Copy, Debug)]
 pub struct SpaceOptions {
     dimensions: Dimensions,
     shard: Option<ShardId>,
+    cells: Option<CellOptions>,
 }
 
 impl SpaceOptions {
@@ -47,6 +52,7 @@ impl SpaceOptions {
         Self {
             dimensions: Dimensions { size, height: 0.0, view_radius: MAX_SPACE_SIZE },
             shard: None,
+            cells: None,
         }
     }
 
@@ -65,6 +71,15 @@ impl SpaceOptions {
     /// Puts the space in `shard`, and not in one of the engine's choice.
     pub fn with_shard(self, shard: ShardId) -> Self {
         Self { shard: Some(shard), ..self }
+    }
+
+    /// Makes the space a continent: its members are spread over `initial_count` cells, each in another
+    /// shard, and a cell with more than `capacity` members is split. A continent has at most
+    /// [`MAX_CONTINENT_CELLS`] cells, and no more than the world has shards.
+    ///
+    /// Each cell gets copies of the members within the view radius, so set [that](Self::with_view_radius) too.
+    pub fn with_cells(self, initial_count: usize, capacity: u32) -> Self {
+        Self { cells: Some(CellOptions { initial_count, capacity }), ..self }
     }
 }
 
@@ -103,16 +118,6 @@ impl SpaceRow {
             None => Ok(()),
         }
     }
-
-    /// Returns the row with one more member.
-    fn count_new_member(self, space: ObjectId) -> Result<Self> {
-        self.check_open(space)?;
-        if self.member_count >= MAX_SPACE_MEMBERS {
-            let message = format!("space {space} has {MAX_SPACE_MEMBERS} members, the limit");
-            return Err(Error::new(Error::LIMIT_EXCEEDED, message));
-        }
-        Ok(Self { member_count: self.member_count + 1, ..self })
-    }
 }
 
 pub(super) fn register_spaces(game: &mut Game) {
@@ -120,6 +125,7 @@ pub(super) fn register_spaces(game: &mut Game) {
     game.add_type::<MemberLeft>();
     coordinates::register_view_rows(game);
     membership::register_messages(game);
+    continents::register_messages(game);
 }
 
 impl Context<'_> {
@@ -131,18 +137,13 @@ impl Context<'_> {
     pub fn create_space(
         &mut self,
         kind: &'static str,
-        SpaceOptions { dimensions, shard }: SpaceOptions,
+        SpaceOptions { dimensions, shard, cells }: SpaceOptions,
         initialize: impl FnOnce(&mut Context) -> Result<()>,
     ) -> Result<ObjectId> {
         dimensions.check_limits()?;
-        let shard = shard.unwrap_or_else(|| self.choose_space_shard());
-        self.create_object_with(kind, |space| {
-            space.migrate_to(shard)?;
-            space.executor.staging.initialized_object = Some((kind, shard));
-            space.write_row(
-                RowKey::SPACE,
-                &SpaceRow { dimensions, member_count: 0, grace_ticks: None },
-            );
+        let shard = shard.unwrap_or_else(|| self.choose_space_shard(&[]));
+        self.create_space_object(kind, dimensions, shard, |space| {
+            cells.map(|options| space.create_cells(options, shard)).transpose()?;
             initialize(space)
         })
     }
@@ -179,31 +180,33 @@ impl Context<'_> {
         initialize: impl FnOnce(&mut Context) -> Result<()>,
     ) -> Result<ObjectId> {
         check_position(position)?;
-        let (membership, row) = self.find_creation_space()?;
-        let (space, row) = (membership.id, row.count_new_member(membership.id)?);
-        let zone = self.get_space_shard();
+        let (membership, recorder, row) = self.find_recorder()?;
+        let row = self.count_new_member(recorder, row)?;
+        let zone = self.find_member_shard(membership.id, position);
         let id = self.create_object_with(kind, |member| {
             member.executor.staging.initialized_object = Some((kind, zone));
-            member.start_membership(&membership, zone, position)?;
+            member.start_membership(&membership, recorder, zone, position)?;
             let exit =
                 Exit { zone, position: None, is_temporary: true, closing_timers: Vec::new() };
             member.write_row(RowKey::SPACE_EXIT, &exit);
             initialize(member)
         })?;
-        if space == self.id {
+        if recorder == self.id {
             self.record_admission(id, row);
         } else {
             let rows =
                 [(RowKey::SPACE, codec::encode(&row)), (get_member_key(id), codec::encode(&1u32))];
-            let rows = rows.map(|(key, row)| (space, key, Value::from(&row[..])));
+            let rows = rows.map(|(key, row)| (recorder, key, Value::from(&row[..])));
             self.executor.staging.new_objects.extend(rows);
         }
         Ok(id)
     }
 
     /// In a space's handler, lists its members, including those that are on their way to or from it.
+    /// A continent lists those that it has admitted or created, and each cell object the others.
     pub fn list_members(&self) -> impl Iterator<Item = ObjectId> {
-        self.list_rows(tag::SPACE_MEMBER).map(|(id, _)| ObjectId(id))
+        let cells = self.read_continent_row().map(|row| row.cells).unwrap_or_default();
+        self.list_records().filter(move |id| cells.iter().all(|(_, cell)| cell != id))
     }
 
     /// Returns this member to the zone and the position that it had before it entered a space. A
@@ -226,10 +229,48 @@ impl Context<'_> {
     ///
     /// A second call has no effect.
     pub fn close_space(&mut self, grace_ticks: u64) -> Result<()> {
+        if self.is_cell() {
+            let message = format!("cell {} closes only with its continent", self.id);
+            return Err(Error::new(Error::FORBIDDEN, message));
+        }
+        self.start_closing(grace_ticks)
+    }
+
+    /// Fails if this object is a space or a member of one, and so cannot migrate.
+    pub(super) fn check_unbound(&self) -> Result<()> {
+        let message = match self.find_own_map() {
+            None => return Ok(()),
+            Some(_) if self.get_space().is_none() => format!("space {} cannot move", self.id),
+            Some(space) => format!("object {} must first leave space {space}", self.id),
+        };
+        Err(Error::new(Error::FORBIDDEN, message))
+    }
+
+    /// Creates an object that records members, and sends it to `shard`.
+    fn create_space_object(
+        &mut self,
+        kind: &'static str,
+        dimensions: Dimensions,
+        shard: ShardId,
+        initialize: impl FnOnce(&mut Context) -> Result<()>,
+    ) -> Result<ObjectId> {
+        self.create_object_with(kind, |space| {
+            space.migrate_to(shard)?;
+            space.executor.staging.initialized_object = Some((kind, shard));
+            space.write_row(
+                RowKey::SPACE,
+                &SpaceRow { dimensions, member_count: 0, grace_ticks: None },
+            );
+            initialize(space)
+        })
+    }
+
+    /// Starts to close this space or cell, unless it is closing already.
+    fn start_closing(&mut self, grace_ticks: u64) -> Result<()> {
         let row = self.read_space_row()?;
         if row.grace_ticks.is_none() {
             self.write_row(RowKey::SPACE, &SpaceRow { grace_ticks: Some(grace_ticks), ..row });
-            for member in Vec::from_iter(self.list_members()) {
+            for member in Vec::from_iter(self.list_records()) {
                 self.send_engine_message(member, &Evict { grace_ticks });
             }
             if row.member_count == 0 {
@@ -239,30 +280,23 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Fails if this object is a space or a member of one, and so cannot migrate.
-    pub(super) fn check_unbound(&self) -> Result<()> {
-        let message = match self.find_own_map() {
-            None => return Ok(()),
-            Some(space) if space == self.id => format!("space {space} cannot move"),
-            Some(space) => format!("object {} must first leave space {space}", self.id),
-        };
-        Err(Error::new(Error::FORBIDDEN, message))
+    /// Lists the members that this object has recorded, and a continent's cells.
+    fn list_records(&self) -> impl Iterator<Item = ObjectId> {
+        self.list_rows(tag::SPACE_MEMBER).map(|(id, _)| ObjectId(id))
     }
 
-    fn choose_space_shard(&mut self) -> ShardId {
-        let mut shard = self.shard.id;
-        for _ in 0..PLACEMENT_ATTEMPT_COUNT {
-            shard = ShardId((self.generate_random() % self.executor.owners.len() as u64) as u16);
-            let pressure = match self.executor.owns_shard(shard) {
-                true => Some(&self.executor.pressure),
-                false => self.executor.congested.get(&self.executor.owners[shard.to_index()]),
-            };
-            let mut splits = self.shard.table.indexes.splits.values();
-            if pressure <= Some(&Pressure::Normal) && !splits.any(|it| it.involves_shard(shard)) {
-                break;
+    /// Returns `row`, which is that of `recorder`, with one more member.
+    fn count_new_member(&self, recorder: ObjectId, row: SpaceRow) -> Result<SpaceRow> {
+        row.check_open(recorder)?;
+        if row.member_count >= MAX_SPACE_MEMBERS {
+            let continent = self.read_continent_row();
+            let limit = continent.as_ref().map_or(MAX_SPACE_MEMBERS, |_| MAX_CONTINENT_MEMBERS);
+            if row.member_count >= limit + continent.map_or(0, |it| it.cells.len() as u32) {
+                let message = format!("space {recorder} has {limit} members, the limit");
+                return Err(Error::new(Error::LIMIT_EXCEEDED, message));
             }
         }
-        shard
+        Ok(SpaceRow { member_count: row.member_count + 1, ..row })
     }
 
     /// Returns the shard of this space or member. That of a new one is still ahead of it.
@@ -279,15 +313,21 @@ impl Context<'_> {
 
     /// Returns what a member of this space stores.
     fn describe_space(&self, row: SpaceRow) -> Membership {
-        Membership { id: self.id, dimensions: row.dimensions, kind: self.get_kind().into() }
+        self.read_cell_row().map(|cell| cell.continent).unwrap_or_else(|| Membership {
+            id: self.id,
+            dimensions: row.dimensions,
+            kind: self.get_kind().into(),
+        })
     }
 
-    /// Returns the space in which [`Self::create_member`] creates objects, and its current row.
-    fn find_creation_space(&self) -> Result<(Membership, SpaceRow)> {
+    /// Returns the space in which [`Self::create_member`] creates objects, the space or cell that records
+    /// them, and the current row of that.
+    fn find_recorder(&self) -> Result<(Membership, ObjectId, SpaceRow)> {
         let Some(membership) = self.decode_row::<Membership>(RowKey::MEMBERSHIP)? else {
-            return self.read_space_row().map(|row| (self.describe_space(row), row));
+            return self.read_space_row().map(|row| (self.describe_space(row), self.id, row));
         };
-        let (space, staging) = (membership.id, &self.executor.staging);
+        let cell = self.shard.table.indexes.spaces.get_cell(membership.id);
+        let (space, staging) = (cell.map_or(membership.id, |it| it.object), &self.executor.staging);
         // The handler around the initializer may have changed the space, unseen from here.
         if staging.initialized_object.is_some() {
             let message = format!("member {} cannot create members in its initializer", self.id);
@@ -298,7 +338,7 @@ impl Context<'_> {
         let row = row.ok_or_else(|| {
             Error::new(Error::OVERLOADED, format!("the new space {space} is still in transit"))
         })?;
-        Ok((membership, codec::decode(row)?))
+        Ok((membership, space, codec::decode(row)?))
     }
 
     /// Records an admission of `member`, if `send` succeeds in telling it.
@@ -311,11 +351,11 @@ impl Context<'_> {
         check_position(position)?;
         let row = self.read_space_row()?;
         let row = match self.count_admissions(member) {
-            0 => row.count_new_member(self.id)?,
+            0 => self.count_new_member(self.id, row)?,
             _ => row.check_open(self.id).map(|()| row)?,
         };
-        let request =
-            Admit { space: self.describe_space(row), shard: self.get_space_shard(), position };
+        let space = self.describe_space(row);
+        let request = Admit { shard: self.find_member_shard(space.id, position), space, position };
         let value = send(self, request, FinishAdmission { member })?;
         self.record_admission(member, row);
         Ok(value)
@@ -328,7 +368,7 @@ impl Context<'_> {
 
     /// `row` already counts `member`.
     fn record_admission(&mut self, member: ObjectId, row: SpaceRow) {
-        if self.list_members().next().is_none() {
+        if self.list_records().next().is_none() && !self.is_cell() {
             let (game, tag) = (self.game, HandlerId::compute_tick_tag(self.get_kind()));
             self.set_ticking(
                 game.tick_handlers.contains_key(&tag) || game.space_systems.contains_key(&tag),

@@ -7,7 +7,7 @@ use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::RowKey;
 use worldcut_protocol::topology::Position;
 
-use super::Point;
+use super::{Membership, Point};
 use crate::api::{Context, Game, Result, Stored, Zone};
 use crate::world::{Dispatcher, SpaceMap};
 
@@ -17,14 +17,17 @@ pub(crate) struct SpaceSystem {
     tag: u32,
 }
 
-/// A system's access to one space and the members that have arrived in it.
+/// A system's access to one space and the members that have arrived in it. In a continent, those are
+/// the members of one cell.
 pub struct Space<'a> {
     zone: Zone<'a>,
     id: ObjectId,
+    local_object: ObjectId,
 }
 
 impl Game {
-    /// Registers a function that runs once per tick in each space of `kind` that has members.
+    /// Registers a function that runs once per tick in each space of `kind` that has members, or in
+    /// each cell with members if that is a continent.
     /// Operators see it as `system:NAME`.
     ///
     /// # Panics
@@ -43,18 +46,27 @@ impl Game {
 }
 
 impl Dispatcher<'_> {
-    /// Runs the systems of `id`, if it is a space.
+    /// Runs the systems of `id`, if it is a cell with members, or a space other than a continent.
     pub(crate) fn run_space_systems(&mut self, id: ObjectId) {
         let (game, table) = (self.game, &self.shard.table);
         let Some(object) = table.find_object(id).map(|slot| table.get_slot(slot).1) else { return };
-        let systems = game.space_systems.get(&table.get_tick_tag(object));
-        let Some(systems) = systems.filter(|_| object.get_row(RowKey::SPACE).is_some()) else {
+        let (spaces, mut space) = (&table.indexes.spaces, id);
+        let mut systems = game.space_systems.get(&table.get_tick_tag(object));
+        if spaces.has_cells()
+            && let Some(row) = object.get_row(RowKey::CELL)
+        {
+            let Membership { id: continent, kind, .. } = Membership::decode_first(row);
+            let tag = spaces.get_map(continent).map(|_| HandlerId::compute_tick_tag(kind));
+            (space, systems) = (continent, tag.and_then(|tag| game.space_systems.get(&tag)));
+        }
+        let Some(systems) = systems else { return };
+        if object.get_row(RowKey::SPACE).is_none() || object.get_row(RowKey::CONTINENT).is_some() {
             return;
-        };
-        self.executor.system_space = Some(id);
+        }
+        self.executor.system_space = Some((space, id));
         for SpaceSystem { run, tag } in systems {
             self.run_system(HandlerId { object: id, tag: *tag }, |zone| {
-                run(&mut Space { zone, id })
+                run(&mut Space { zone, id: space, local_object: id })
             });
         }
         self.executor.system_space = None;
@@ -65,6 +77,12 @@ impl Space<'_> {
     /// Returns the id of the space's object, which can hold its components.
     pub fn get_id(&self) -> ObjectId {
         self.id
+    }
+
+    /// Returns the object on which [`Self::run_handler`] can create members: the space's own, or in a
+    /// continent that of this cell.
+    pub fn get_local_object(&self) -> ObjectId {
+        self.local_object
     }
 
     /// Returns the current tick.
@@ -109,7 +127,8 @@ impl Space<'_> {
         Some(self.get_map()?.get_point(member)?.position)
     }
 
-    /// Lists the members within `radius` of `position` at `height`, which is 0 in a flat space.
+    /// Lists the members within `radius` of `position` at `height`, which is 0 in a flat space. In a
+    /// continent, it also finds the mirrors of adjacent cells, and `radius` is at most the view radius.
     pub fn find_nearby(
         &self,
         position: Position,
@@ -117,13 +136,13 @@ impl Space<'_> {
         radius: f32,
     ) -> impl Iterator<Item = (ObjectId, Position)> + use<> {
         let mut found = Vec::new();
-        if let Some(map) = self.get_map() {
+        if let Some(map) = self.zone.dispatcher.shard.read_space(self.id) {
             map.visit_nearby(Point { position, height }, radius, |id, at, _| found.push((id, at)));
         }
         found.into_iter()
     }
 
-    /// Runs `handler` atomically on a member, or on the space's own object.
+    /// Runs `handler` atomically on a member, or on [`Self::get_local_object`].
     pub fn run_handler<T>(
         &mut self,
         object: ObjectId,

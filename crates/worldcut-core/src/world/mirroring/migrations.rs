@@ -10,10 +10,10 @@ use worldcut_protocol::topology::Position;
 use super::packets::{BorderSet, Content};
 use super::regions::is_in_regions;
 use super::sender::{Subscriber, describe_addition};
-use super::{BACKLOG_FACTOR, DEPARTURE_TICKS, Mirrors, get_wait_factor};
+use super::{BACKLOG_FACTOR, DEPARTURE_TICKS, LocalMap, Mirrors, get_wait_factor};
+use crate::world::Dispatcher;
 use crate::world::mirrors::{Mirror, build_key_range};
 use crate::world::positions::PositionChange;
-use crate::world::{Dispatcher, Shard};
 
 pub(super) struct Departure {
     target: ShardId,
@@ -25,58 +25,59 @@ pub(super) struct Departure {
 impl Dispatcher<'_> {
     /// Keeps showing an object that is about to migrate to `target`.
     pub(in crate::world) fn record_departure(&mut self, id: ObjectId, target: ShardId) {
-        self.limit_migration_records();
-        let is_starting = self.is_first_round_expected();
-        let (tick, shard) = (self.shard.mirrors.tick_count, &mut *self.shard);
-        let has_rounds = self.executor.process.has_views && shard.mirrors.round_count > 0;
-        if (has_rounds || is_starting || shard.mirrors.subscribers.contains_key(&target))
-            && let Some(position) = shard.table.get_position(id)
-            && let Some(object) = shard.table.get_object(id)
+        let (is_starting, space) =
+            (self.is_first_round_expected(), self.shard.table.indexes.spaces.get_space(id));
+        let Some((mirrors, map)) = self.shard.open_map(space) else { return };
+        mirrors.limit_migration_records(map);
+        let has_rounds =
+            space.is_some() || self.executor.process.has_views && mirrors.round_count > 0;
+        if (has_rounds || is_starting || mirrors.subscribers.contains_key(&target))
+            && let Some(position) = map.get_position(id)
+            && let Some(object) = map.table.get_object(id)
         {
-            let mirror = Mirror::new(self.game, object);
-            shard.mirrors.store.put_copy(shard.id, id, position, mirror.clone());
-            shard.mirrors.departures.insert(id, Departure { target, tick, position, mirror });
+            let (mirror, tick) = (Mirror::new(self.game, object), mirrors.tick_count);
+            mirrors.store.put_copy(map.shard, id, position, mirror.clone());
+            mirrors.departures.insert(id, Departure { target, tick, position, mirror });
         }
     }
 
     pub(in crate::world) fn record_incoming_migration(&mut self, id: ObjectId, source: ShardId) {
-        self.limit_migration_records();
         self.shard.mirrors.expected_migrations.remove(&id);
-        if let Some(object) = self.shard.table.get_object(id)
-            && let Some((meta, position)) = object.get_meta().zip(object.get_position())
+        let space = self.shard.table.indexes.spaces.get_space(id);
+        let Some((mirrors, map)) = self.shard.open_map(space) else { return };
+        mirrors.limit_migration_records(map);
+        if let Some(object) = map.table.get_object(id)
+            && let Some((meta, position)) = object.get_meta().zip(map.get_position(id))
         {
-            self.shard.mirrors.unreported_arrivals.push((id, meta.migration_count, position));
-            let arrival = (self.shard.mirrors.tick_count, meta.migration_count);
-            self.shard.mirrors.incoming_migrations.insert((id, source), arrival);
+            mirrors.unreported_arrivals.push((id, meta.migration_count, position));
+            let arrival = (mirrors.tick_count, meta.migration_count);
+            mirrors.incoming_migrations.insert((id, source), arrival);
         }
     }
 
-    /// Rounds may have stopped, so they cannot be what bounds the records of migrations.
-    fn limit_migration_records(&mut self) {
-        let Mirrors { tick_count, departure_check_tick, .. } = self.shard.mirrors;
-        if tick_count >= departure_check_tick + DEPARTURE_TICKS {
-            self.shard.drop_outdated_departures();
-            self.shard.mirrors.unreported_arrivals.clear();
+    /// Tells each shard from which `id` has recently arrived that it is destroyed. It was in `space`, or
+    /// else on the main map.
+    pub(in crate::world) fn report_destruction(&mut self, id: ObjectId, space: Option<ObjectId>) {
+        for space in std::iter::once(None).chain(space.map(Some)) {
+            let Some((mirrors, map)) = self.shard.open_map(space) else { continue };
+            if mirrors.store.get_source(id).is_some()
+                || mirrors.incoming_migrations.range(build_key_range(id)).next().is_some()
+            {
+                mirrors.store.hide_older_copies(id, u64::MAX);
+            }
+            let arrivals = mirrors.incoming_migrations.extract_if(build_key_range(id), |_, _| true);
+            self.executor.border_sets.extend(arrivals.map(|it| build_departure_end(map, it)));
         }
     }
 }
 
 impl Mirrors {
-    /// Returns a packet for each shard from which the destroyed object `id` has recently arrived.
-    pub(in crate::world) fn report_destruction(
-        &mut self,
-        from: ShardId,
-        id: ObjectId,
-    ) -> impl Iterator<Item = BorderSet> {
-        if self.store.get_source(id).is_some()
-            || self.incoming_migrations.range(build_key_range(id)).next().is_some()
-        {
-            self.store.hide_older_copies(id, u64::MAX);
+    /// Rounds may have stopped, so they cannot be what bounds the records of migrations.
+    fn limit_migration_records(&mut self, map: LocalMap) {
+        if self.tick_count >= self.departure_check_tick + DEPARTURE_TICKS {
+            self.drop_outdated_departures(map);
+            self.unreported_arrivals.clear();
         }
-        let keys = build_key_range(id);
-        self.incoming_migrations
-            .extract_if(keys, |_, _| true)
-            .map(move |it| build_departure_end(from, it))
     }
 
     /// Returns `own_changes`, between the removal of the last round's departed objects and the addition of
@@ -97,16 +98,13 @@ impl Mirrors {
         own_changes.extend(self.reported_departures.iter().copied().map(describe_addition));
         own_changes
     }
-}
 
-impl Shard {
     /// Appends a [`Content::EndDeparture`] to `sets` for each shard that may show an old copy of a recent
     /// arrival, and cannot see where that is now.
-    pub(super) fn report_unseen_arrivals(&mut self, sets: &mut Vec<BorderSet>) {
-        let Mirrors { store, incoming_migrations, unreported_arrivals, subscribers, .. } =
-            &mut self.mirrors;
+    pub(super) fn report_unseen_arrivals(&mut self, map: LocalMap, sets: &mut Vec<BorderSet>) {
+        let Mirrors { store, incoming_migrations, unreported_arrivals, subscribers, .. } = self;
         let is_in_sight = |subscriber: &Subscriber, id, migration_count| {
-            let position = self.table.get_position(id).or_else(|| {
+            let position = map.get_position(id).or_else(|| {
                 let (position, copy) = store.get_mirror(id)?;
                 (copy.get_meta().migration_count >= migration_count).then_some(position)
             });
@@ -119,7 +117,7 @@ impl Shard {
                     && !is_in_sight(subscriber, id, migration_count)
                 {
                     let content = Content::EndDeparture { id, migration_count };
-                    sets.push(BorderSet { to, from: self.id, content });
+                    sets.push(map.build_packet(to, content));
                 }
             }
         }
@@ -127,18 +125,18 @@ impl Shard {
             incoming_migrations.extract_if(.., |&(id, source), &mut (_, migration_count)| {
                 !subscribers.get(&source).is_some_and(|it| is_in_sight(it, id, migration_count))
             });
-        sets.extend(unseen.map(|arrival| build_departure_end(self.id, arrival)));
+        sets.extend(unseen.map(|arrival| build_departure_end(map, arrival)));
     }
 
     /// Forgets the departed objects that have expired or returned, or that a neighbor now reports to all its own.
-    pub(super) fn drop_outdated_departures(&mut self) {
-        let tick = self.mirrors.tick_count;
+    pub(super) fn drop_outdated_departures(&mut self, map: LocalMap) {
+        let tick = self.tick_count;
         // The record of an incoming migration must last as long as its source keeps the departure.
-        let is_backlogged = self.mirrors.round_count < self.mirrors.backlog_end_round;
+        let is_backlogged = self.round_count < self.backlog_end_round;
         let arrival_ticks = DEPARTURE_TICKS * if is_backlogged { BACKLOG_FACTOR } else { 1 };
         let Mirrors {
             store, backlogs, departures, incoming_migrations, departure_check_tick, ..
-        } = &mut self.mirrors;
+        } = self;
         *departure_check_tick = tick;
         incoming_migrations.retain(|_, (arrival_tick, _)| tick < *arrival_tick + arrival_ticks);
         store.prune_migration_counts();
@@ -153,19 +151,19 @@ impl Shard {
                 // A newer copy has arrived, and has been removed since.
                 || newest.is_none()
                 || has_newer_copy && !backlogs.contains_key(&holder)
-                || self.table.find_object(*id).is_some();
+                || map.table.find_object(*id).is_some();
             if is_outdated {
-                store.remove_copy(self.id, *id);
+                store.remove_copy(map.shard, *id);
             }
             !is_outdated
         });
     }
 }
 
-/// Returns the packet for an entry of the [`Mirrors::incoming_migrations`] of shard `from`.
+/// Returns the packet for an entry of the [`Mirrors::incoming_migrations`] of `map`.
 fn build_departure_end(
-    from: ShardId,
+    map: LocalMap,
     ((id, to), (_, migration_count)): ((ObjectId, ShardId), (Tick, u64)),
 ) -> BorderSet {
-    BorderSet { to, from, content: Content::EndDeparture { id, migration_count } }
+    map.build_packet(to, Content::EndDeparture { id, migration_count })
 }

@@ -14,6 +14,8 @@ pub(super) type Version = (Epoch, u64);
 pub(crate) struct BorderSet {
     pub to: ShardId,
     pub from: ShardId,
+    /// `None` for the main map.
+    pub(super) continent: Option<ObjectId>,
     pub(super) content: Content,
 }
 

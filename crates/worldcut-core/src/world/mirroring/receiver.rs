@@ -20,7 +20,18 @@ pub(super) struct Source {
 
 impl Mirrors {
     /// Takes a neighbor's packet. Packets can be lost, repeated and reordered.
-    pub(crate) fn accept_set(&mut self, BorderSet { to, from, content }: BorderSet) {
+    pub(crate) fn accept_set(&mut self, BorderSet { to, from, continent, content }: BorderSet) {
+        let mirrors = match continent {
+            None => Some(self),
+            Some(continent) => self.cells.get_mut(&continent).map(|cell| &mut cell.mirrors),
+        };
+        // A cell without mirrors has had no round yet, and its first one requests every set.
+        if let Some(mirrors) = mirrors {
+            mirrors.accept_content(from, to, content);
+        }
+    }
+
+    fn accept_content(&mut self, from: ShardId, to: ShardId, content: Content) {
         match content {
             Content::Update { base, version, is_empty, keeps_copies, delta } => {
                 let source = self.sources.get(&from);

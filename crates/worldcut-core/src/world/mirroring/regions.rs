@@ -8,6 +8,7 @@ use worldcut_protocol::topology::{Area, Position, WorldMap, ZONE_SIZE};
 use crate::api::BORDER_HYSTERESIS;
 use crate::world::Shard;
 use crate::world::grid::measure_separation;
+use crate::world::spaces::Cell;
 
 /// A rectangle on a map that wraps.
 #[derive(PartialEq)]
@@ -18,11 +19,11 @@ pub(super) struct Region {
 }
 
 impl Region {
-    fn new(map: WorldMap, area: Area, margin: f32) -> Self {
+    fn new(map_size: Position, area: Area, margin: f32) -> Self {
         let center = area.get_center();
         let half_size =
             Position { x: area.max.x - center.x + margin, y: area.max.y - center.y + margin };
-        Self { center, half_size, map_size: map.get_size() }
+        Self { center, half_size, map_size }
     }
 
     #[inline]
@@ -56,12 +57,28 @@ impl Shard {
             let areas = cells.filter(|(shard, _)| *shard != zone);
             let areas = areas.chain([(zone, map.get_zone_area(zone))]);
             for (shard, area) in areas.filter(|(shard, _)| *shard != self.id) {
-                let region = Region::new(map, area, BORDER_HYSTERESIS + radius);
+                let region = Region::new(map.get_size(), area, BORDER_HYSTERESIS + radius);
                 neighbors.entry(shard).or_default().push(region);
             }
         }
         neighbors
     }
+}
+
+/// Like [`Shard::list_neighbors`], for the `cell` that `holder` has of a continent.
+pub(super) fn list_cell_neighbors(cell: &Cell, holder: ShardId) -> BTreeMap<ShardId, Vec<Region>> {
+    let dimensions = cell.row.continent.dimensions;
+    let margin = BORDER_HYSTERESIS + dimensions.view_radius;
+    let mut areas = BTreeMap::from_iter(cell.row.layout.list_covered_areas());
+    let own = areas.remove(&holder).expect("a cell object is in the shard of its cell");
+    // The holder's own members can be outside its area too.
+    let max_gap = margin + BORDER_HYSTERESIS;
+    areas.retain(|_, Area { min, max }| {
+        let gaps = [min.x - own.max.x, own.min.x - max.x, min.y - own.max.y, own.min.y - max.y];
+        gaps.into_iter().all(|gap| gap <= max_gap)
+    });
+    let build_regions = |area| vec![Region::new(dimensions.get_wrap_size(), area, margin)];
+    areas.into_iter().map(|(shard, area)| (shard, build_regions(area))).collect()
 }
 
 /// Lists `zone` and those that share an edge or a corner with it. On a small map they repeat.

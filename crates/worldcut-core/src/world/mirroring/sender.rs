@@ -4,9 +4,9 @@ use worldcut_protocol::ids::{Epoch, ObjectId};
 use worldcut_protocol::rows::tag;
 use worldcut_protocol::topology::Position;
 
-use super::BACKLOG_ROUNDS;
 use super::packets::{BorderSet, Content, Delta, Operation, Version};
 use super::regions::{Region, is_in_regions};
+use super::{BACKLOG_ROUNDS, LocalMap, Mirrors};
 use crate::api::Game;
 use crate::world::mirrors::Mirror;
 use crate::world::positions::PositionChange;
@@ -85,15 +85,20 @@ impl Shard {
         epoch: Epoch,
         sets: &mut Vec<BorderSet>,
     ) {
-        if self.mirrors.round_count > 0 {
-            self.drop_outdated_departures();
-            self.mirrors.round_count += 1;
+        let (mirrors, map) = self.open_main_map();
+        if mirrors.start_last_round(map) {
             self.send_round(game, epoch, 0, sets);
+        }
+        for continent in Vec::from_iter(self.mirrors.cells.keys().copied()) {
+            if let Some((cell, map)) = self.open_cell(continent)
+                && cell.mirrors.start_last_round(map)
+            {
+                cell.send_round((game, epoch), map, 0, sets);
+            }
         }
     }
 
-    /// Appends the packets of the current round to `sets`. It starts no full set after it has copied
-    /// `max_copy_count` objects into others.
+    /// Calls [`Mirrors::send_round`] for the main map.
     pub(super) fn send_round(
         &mut self,
         game: &Game,
@@ -101,13 +106,38 @@ impl Shard {
         max_copy_count: usize,
         sets: &mut Vec<BorderSet>,
     ) {
-        self.report_unseen_arrivals(sets);
-        let (from, table, mirrors) = (self.id, &mut self.table, &mut self.mirrors);
-        let mut send = |to, content| sets.push(BorderSet { to, from, content });
+        let changes = self.table.indexes.positions.take_changes(list_visible_row_tags(game));
+        let (mirrors, map) = self.open_main_map();
+        mirrors.send_round((game, epoch), map, changes, max_copy_count, sets);
+    }
+}
+
+impl Mirrors {
+    /// Starts a round with the same neighbors. Returns false, and does nothing, if it would be the first.
+    fn start_last_round(&mut self, map: LocalMap) -> bool {
+        if self.round_count > 0 {
+            self.drop_outdated_departures(map);
+            self.round_count += 1;
+        }
+        self.round_count > 0
+    }
+
+    /// Appends the packets of the current round to `sets`. `own_changes` are those of `map` since the last
+    /// round, if they are known. It starts no full set after it has copied `max_copy_count` objects into others.
+    pub(super) fn send_round(
+        &mut self,
+        (game, epoch): (&Game, Epoch),
+        map: LocalMap,
+        own_changes: Option<Vec<PositionChange>>,
+        max_copy_count: usize,
+        sets: &mut Vec<BorderSet>,
+    ) {
+        self.report_unseen_arrivals(map, sets);
+        let (table, mirrors) = (map.table, self);
+        let mut send = |to, content| sets.push(map.build_packet(to, content));
         for (to, missed) in std::mem::take(&mut mirrors.missed) {
             send(to, Content::Request { missed });
         }
-        let own_changes = table.indexes.positions.take_changes(list_visible_row_tags(game));
         if own_changes.is_none() {
             mirrors.subscribers.values_mut().for_each(|subscriber| subscriber.version = None);
         }
@@ -131,7 +161,7 @@ impl Shard {
                 }
                 (subscriber.object_count, subscriber.full_version) = (0, new_version);
                 let departed = mirrors.reported_departures.iter().copied();
-                let objects = table.indexes.positions.list_positions().chain(departed);
+                let objects = map.list_positions().chain(departed);
                 delta = subscriber.build_delta(objects.map(describe_addition));
                 delta.add_mirrors(table, copy_object);
                 copy_count += delta.mirrors.len();

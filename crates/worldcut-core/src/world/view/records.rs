@@ -25,6 +25,8 @@ pub(super) type Handle = u32;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct RecordKey {
     id: ObjectId,
+    /// A shard can briefly have mirrors of one object on two maps.
+    space: Option<ObjectId>,
     has_owner_rows: bool,
 }
 
@@ -91,20 +93,23 @@ impl Records {
         self.objects.iter().for_each(|(_, object)| prefetch_value(object));
     }
 
-    /// Refreshes an object that a search of `shard` has found. Its rows are read again only if it
+    /// Refreshes an object that a search of `shard` has found in `space`. Its rows are read again only if it
     /// was or is in one of the `edited_buckets`.
     pub(super) fn refresh_visible_object(
         &mut self,
         game: &Game,
         shard: &Shard,
-        id: ObjectId,
+        (space, id): (Option<ObjectId>, ObjectId),
         position: Position,
         edited_buckets: &BucketSet,
     ) -> Handle {
-        let key = RecordKey { id, has_owner_rows: false };
+        let key = RecordKey { id, space, has_owner_rows: false };
         let is_edited = |position| edited_buckets.contains_point(position);
         self.refresh_object(game, key, shard, position, is_edited, || {
-            shard.get_visible(id).into_iter().flat_map(|visible| visible.list_components(game))
+            shard
+                .get_visible(space, id)
+                .into_iter()
+                .flat_map(|visible| visible.list_components(game))
         })
     }
 
@@ -116,8 +121,9 @@ impl Records {
         id: ObjectId,
         position: Position,
     ) -> Handle {
-        let has_owner_rows = !game.owner_only_tags.is_empty() || shard.is_space_member(id);
-        let key = RecordKey { id, has_owner_rows };
+        let space = shard.table.indexes.spaces.get_space(id);
+        let has_owner_rows = !game.owner_only_tags.is_empty() || space.is_some();
+        let key = RecordKey { id, space, has_owner_rows };
         let is_edited = |_| true;
         self.refresh_object(game, key, shard, position, is_edited, || {
             let object = shard.table.get_object(id).expect("a player has a connection row");
@@ -144,7 +150,7 @@ impl Records {
             is_new = true;
             self.objects.insert(WatchedObject {
                 key,
-                kind: shard.get_visible(key.id).map_or("", |visible| visible.get_kind()).into(),
+                kind: shard.get_visible(key.space, key.id).map_or("", |it| it.get_kind()).into(),
                 position_bits: [0; 2],
                 rows: VecDeque::new(),
                 difference: None,

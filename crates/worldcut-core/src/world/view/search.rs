@@ -4,7 +4,7 @@ use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::topology::{Position, WorldMap};
 
 use crate::api::{Candidate, Game, Observer, ViewPolicy};
-use crate::world::{Circle, Shard, SpaceMap};
+use crate::world::{Circle, Shard, SpaceReader};
 
 /// A search starts at this multiple of the radius that filled the previous frame. In an even crowd
 /// that is nearly always enough, and finds under twice as many objects as a frame has.
@@ -67,7 +67,7 @@ impl<'a> Search<'a> {
         &mut self,
         player: ObjectId,
         center: Position,
-        space: Option<&SpaceMap>,
+        space: Option<SpaceReader>,
     ) -> Option<Circle> {
         if let Some(space) = space {
             self.choose_members(player, space, None);
@@ -78,7 +78,7 @@ impl<'a> Search<'a> {
         };
         self.rank_by_distance(player, center, self.radius);
         self.cost += POLICY_COST * self.found.len().saturating_sub(self.max_other_count);
-        self.apply_policy(policy, player, center);
+        self.apply_policy(policy, player, center, None);
         self.truncate_ranks();
         None
     }
@@ -88,7 +88,7 @@ impl<'a> Search<'a> {
         &mut self,
         player: ObjectId,
         center: Position,
-        space: Option<&SpaceMap>,
+        space: Option<SpaceReader>,
         mut candidates: impl Iterator<Item = ObjectId>,
     ) {
         if let Some(space) = space {
@@ -101,7 +101,7 @@ impl<'a> Search<'a> {
         self.found.extend(candidates.filter(|(_, position)| circle.contains_point(*position)));
         self.rank_found(circle);
         if let Some(policy) = &self.game.view_policy {
-            self.apply_policy(policy, player, center);
+            self.apply_policy(policy, player, center, None);
         }
         self.truncate_ranks();
     }
@@ -110,7 +110,7 @@ impl<'a> Search<'a> {
     fn choose_members(
         &mut self,
         player: ObjectId,
-        space: &SpaceMap,
+        space: SpaceReader,
         candidates: Option<&mut dyn Iterator<Item = ObjectId>>,
     ) {
         let center = space.get_point(player).expect("an observer has a position");
@@ -134,7 +134,7 @@ impl<'a> Search<'a> {
             self.cost += unit_cost * self.found.len().saturating_sub(self.max_other_count);
         }
         if let Some(policy) = &self.game.view_policy {
-            self.apply_policy(policy, player, center.position);
+            self.apply_policy(policy, player, center.position, Some(space.id));
         }
         self.truncate_ranks();
     }
@@ -183,13 +183,20 @@ impl<'a> Search<'a> {
         ));
     }
 
-    fn apply_policy(&mut self, policy: &ViewPolicy, player: ObjectId, center: Position) {
+    fn apply_policy(
+        &mut self,
+        policy: &ViewPolicy,
+        player: ObjectId,
+        center: Position,
+        space: Option<ObjectId>,
+    ) {
         let (game, shard) = (self.game, self.shard);
         let object = shard.table.get_object(player).expect("a player has a connection row");
         let observer = Observer { id: player, position: center, object };
         self.ranks.retain_mut(|rank| {
             let ((id, position), distance) = (self.found[get_index(*rank)], get_distance(*rank));
-            let priority = policy(&observer, &Candidate { id, position, distance, game, shard });
+            let priority =
+                policy(&observer, &Candidate { id, position, distance, game, shard, space });
             priority.map(|priority| *rank |= u64::from(!priority) << PRIORITY_SHIFT).is_some()
         });
     }
