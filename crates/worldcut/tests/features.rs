@@ -138,6 +138,8 @@ async fn check_market(cluster: &Cluster) -> Result<()> {
         "{page}"
     );
 
+    check_market_description(cluster)?;
+
     for (index, price) in [(1, 10), (0, 20)] {
         let buy = json!({"kind": "buy", "goods": "sword", "item": items[index], "price": price});
         ensure!(run_action(&buyer, &buy).await?.is_null());
@@ -154,6 +156,18 @@ async fn check_market(cluster: &Cluster) -> Result<()> {
         .await?;
     }
     verify_snapshot(cluster)
+}
+
+fn check_market_description(cluster: &Cluster) -> Result<()> {
+    let snapshot: Json = serde_json::from_slice(&run_command(cluster, "--json snapshot create")?)?;
+    let export = run_command(cluster, &format!("snapshot export {}", snapshot["id"]))?;
+    let mut records = serde_json::Deserializer::from_slice(&export).into_iter::<Json>().flatten();
+    let market = records.find(|record| record["key"] == "sword").unwrap_or_default();
+    let command = format!("object show {}", market["id"].as_str().unwrap_or_default());
+    let text = String::from_utf8(run_command(cluster, &command)?)?;
+    ensure!(text.contains("Its key is \"sword\".") && text.contains("index ByPrice: "), "{text}");
+    ensure!(!text.contains("ByPrice["), "{text}");
+    Ok(())
 }
 
 async fn check_rate_limit(cluster: &Cluster) -> Result<()> {

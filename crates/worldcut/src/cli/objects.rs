@@ -11,7 +11,7 @@ use worldcut_protocol::protocol::admin::SnapshotInfo;
 use super::Options;
 use super::history::take_components;
 use super::output::{format_time, print_json, print_line, print_result};
-use crate::admin::{AdminClient, Assets, ObjectRecord, Record, SnapshotReader};
+use crate::admin::{AdminClient, Assets, ComponentRow, ObjectRecord, Record, SnapshotReader};
 
 #[derive(Subcommand)]
 pub(super) enum ObjectCommand {
@@ -116,6 +116,7 @@ async fn format_object(
     let stored_types = reader.read_type_record(record.shard).await?;
     let mut types = stored_types.clone();
     types.add_game(game);
+    let index_lines = take_indexes(game, &mut record);
     let components = take_components(game, &types, &stored_types, &mut record)?;
     let ObjectRecord { id, kind, shard, server, .. } = &record;
     let (snapshot, time) = (reader.get_snapshot().id, reader.get_snapshot().unix_time_ms);
@@ -123,8 +124,10 @@ async fn format_object(
     let mut lines = vec![
         format!("Object {id}, of kind {kind}, in snapshot {snapshot} of {}", format_time(time)),
         format!("It is {location} shard {shard}, on {server}."),
-        format!("assets: {}", format_assets(&record.assets)),
     ];
+    lines.extend(record.key.iter().map(|key| format!("Its key is {key:?}.")));
+    lines.extend(record.space.map(|space| format!("It is a member of space {space}.")));
+    lines.push(format!("assets: {}", format_assets(&record.assets)));
     for (key, assets) in &record.escrow {
         lines.push(format!("of those in escrow {key}: {}", format_assets(assets)));
     }
@@ -139,11 +142,25 @@ async fn format_object(
     for (name, rows) in components {
         lines.extend(rows.into_iter().map(|(key, value)| format!("{name}[{key}]: {value}")));
     }
+    lines.extend(index_lines);
     for row in record.payload.unwrap_or_default() {
         let byte_count = row.decode_bytes().len();
         lines.push(format!("tag {}[{}]: {byte_count} bytes, not decoded", row.tag, row.key));
     }
     Ok(lines.join("\n"))
+}
+
+/// Removes the nodes of each index from the payload of `record`, and returns a line for that index.
+fn take_indexes(game: &Game, record: &mut ObjectRecord) -> Vec<String> {
+    let rows = record.payload.get_or_insert_default();
+    let nodes = Vec::from_iter(rows.extract_if(.., |row| game.is_index(row.tag)));
+    let format_index = |rows: &[ComponentRow]| {
+        let decoded = game.decode_component(rows[0].tag, &rows[0].decode_bytes());
+        let byte_count: usize = rows.iter().map(|row| row.decode_bytes().len()).sum();
+        let name = decoded.map_or_else(|_| format!("with tag {}", rows[0].tag), |it| it.0.into());
+        format!("index {name}: {} rows, {byte_count} bytes", rows.len())
+    };
+    nodes.chunk_by(|first, second| first.tag == second.tag).map(format_index).collect()
 }
 
 fn format_assets(assets: &Assets) -> String {

@@ -133,6 +133,12 @@ impl Game {
         );
         indexes.push(IndexType::new::<I>());
     }
+
+    /// Returns whether the rows with the type tag `tag` are the nodes of an index.
+    #[doc(hidden)]
+    pub fn is_index(&self, tag: u32) -> bool {
+        self.indexes.values().flatten().any(|index| index.tag == tag)
+    }
 }
 
 impl Context<'_> {
