@@ -43,7 +43,7 @@ impl HandlerId {
         Self::FIRST_NAMED_SYSTEM_TAG | xxh3_64(name.as_bytes()) as u32 >> 3
     }
 
-    /// Returns the tag of the tick handler of `kind`.
+    /// Returns the tag of the tick handler of `kind`. Inputs and subscription rules hash their names alike.
     pub fn compute_tick_tag(kind: &str) -> u32 {
         Self::FIRST_KIND_TAG | xxh3_64(kind.as_bytes()) as u32
     }
@@ -63,7 +63,9 @@ impl fmt::Display for HandlerId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.tag {
             Self::TICK_TAG => write!(formatter, "the tick handler"),
-            tag @ Self::FIRST_KIND_TAG.. => write!(formatter, "the tick handler with tag {tag}"),
+            tag @ Self::FIRST_KIND_TAG.. => {
+                write!(formatter, "the tick handler, input or subscription rule with tag {tag}")
+            }
             tag @ Self::FIRST_NAMED_SYSTEM_TAG.. => write!(formatter, "the system with tag {tag}"),
             tag @ Self::FIRST_SYSTEM_TAG.. => {
                 write!(formatter, "system {}", tag - Self::FIRST_SYSTEM_TAG)

@@ -19,6 +19,10 @@ impl Game {
     ) {
         let tag = self.reserve_handler_name(format!("input:{name}"));
         let handler: ActionHandler = Box::new(move |context, fields| {
+            let handler_id = HandlerId { object: context.id, tag };
+            context.executor.check_quarantine(handler_id).map_err(|error| {
+                Error::new(error.code, format!("the {name} input of {} is quarantined", context.id))
+            })?;
             context.call_game(tag, |context| {
                 let input = parse_action(&fields).map_err(|error| {
                     Error::new(Error::INVALID_ACTION, format!("invalid {name} input: {error}"))

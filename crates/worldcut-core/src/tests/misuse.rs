@@ -376,3 +376,20 @@ fn messages_follow_an_object_that_has_migrated_more_than_four_billion_times() {
     world.deliver_all_messages();
     assert_eq!(world.get_balance(player, GOLD), 10);
 }
+
+#[test]
+fn the_error_of_a_quarantined_subscription_rule_or_input_names_it() {
+    let mut world = TestWorld::new(|game| {
+        game.add_topic::<u32>("news", |_| true);
+        game.add_input("steer", |_, _: Json| Ok(()));
+    });
+    let player = world.create_object(ShardId(0), "player", |_| Ok(()));
+    let tags = world.game.handler_names.iter().filter(|(tag, _)| **tag >= 1 << 31);
+    world.executor.quarantined = tags.map(|(&tag, _)| HandlerId { object: player, tag }).collect();
+    let error = world.read_subscription(player, player, "news").unwrap_err();
+    assert_eq!(error.code, Error::QUARANTINED);
+    assert!(error.message.starts_with("the rule of subscription news on"), "{error}");
+    world.send_input(player, serde_json::json!({"kind": "steer"}));
+    let updates = Json::from(world.take_updates(player)).to_string();
+    assert!(updates.contains("the steer input of"), "{updates}");
+}

@@ -109,7 +109,11 @@ impl<'a> FrameEncoder<'a> {
         step: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         let handler = source.rule.as_ref().map(|&(tag, _)| HandlerId { object: self.id, tag });
-        handler.map(|handler| executor.enter_handler(handler)).transpose()?;
+        if let Some(Err(error)) = handler.map(|handler| executor.enter_handler(handler)) {
+            let (name, id) = (source.name, self.id);
+            let message = format!("the rule of subscription {name} on object {id} is quarantined");
+            return Err(Error::new(error.code, message));
+        }
         let (result, panic_error) = match catch_unwind(AssertUnwindSafe(|| step(self))) {
             Ok(result) => (result, None),
             Err(_) => {
