@@ -118,6 +118,7 @@ fn wrap_bytes(color: u64, bytes: Vec<u8>) -> Message {
         channel_id: 1,
         acknowledged: 1_000,
         pressure: Default::default(),
+        busy_percent: 0,
         payload,
     })
 }

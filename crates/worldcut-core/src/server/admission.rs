@@ -17,6 +17,9 @@ use worldcut_protocol::settings::TICK_PERIOD;
 
 use super::Server;
 
+/// The load that a peer has reported falls by one percent in this many ticks.
+const BUSY_DECAY_TICKS: u64 = 20;
+
 /// A queue whose delay is above this is congested.
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(20);
 /// The limit starts only when the mean delay of about this many ticks is above the target too.
@@ -89,6 +92,21 @@ impl Server {
             worst.map(|(flow, delay)| (flow, Pressure::from_delay(delay))).collect();
         self.executor.congested_flows = run.channels.list_congested_flows().collect();
         self.update_pressure();
+        self.update_busy_percents();
+    }
+
+    /// Gives the channels this server's load, and the handlers that of every server.
+    fn update_busy_percents(&mut self) {
+        let (channels, executor) = (&mut self.run.channels, &mut self.executor);
+        channels.busy_percent = executor.process.handler_meter.update_busy_percent();
+        // A peer that was busy and has since been silent gets a space in the end, and so reports again.
+        if executor.tick.is_multiple_of(BUSY_DECAY_TICKS) {
+            channels.peer_busy_percents.iter_mut().for_each(|it| *it = it.saturating_sub(1));
+        }
+        executor.busy_percents.clone_from(&channels.peer_busy_percents);
+        if let Some(own) = executor.busy_percents.get_mut(self.config.id.index as usize) {
+            *own = channels.busy_percent;
+        }
     }
 
     /// Combines the delay with the byte limits and with the peers' reports.

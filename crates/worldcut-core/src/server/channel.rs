@@ -75,6 +75,9 @@ pub(super) struct Channels {
     missing: BTreeSet<(u32, u64)>,
     /// The pressure of this server's inbox, which every packet reports.
     pub pressure: Pressure,
+    /// [`Traffic::busy_percent`] of this server, and the last one of each server, by its index.
+    pub busy_percent: u8,
+    pub peer_busy_percents: Vec<u8>,
     /// The pressure that peers have reported, and the scan of each report.
     congested: BTreeMap<NodeId, (Pressure, u64)>,
     /// The same for single flows: this server's, which every scan reports, and those of its peers.
@@ -100,6 +103,7 @@ impl Channels {
         let last_index = placement.members.keys().next_back().map_or(0, |server| server.index);
         let channel_count = self.channels.len().max(last_index as usize + 1);
         self.channels.resize_with(channel_count, Channel::default);
+        self.peer_busy_percents.resize(channel_count, 0);
         for (index, channel) in (0..).zip(&mut self.channels) {
             let member = placement.members.get(&NodeId::new(Role::Server, index));
             let member = member.filter(|_| index != own_id.index);
@@ -171,9 +175,10 @@ impl Channels {
     fn send_payload(&mut self, peer: u32, payload: Payload, sends: &mut Sends) {
         let channel = &mut self.channels[peer as usize];
         channel.unacknowledged_color = 0;
-        let (generation, pressure) = (self.generation, self.pressure);
         let (channel_id, acknowledged) = (channel.id, channel.received_below);
-        let traffic = Traffic { generation, channel_id, acknowledged, pressure, payload };
+        let Self { generation, pressure, busy_percent, .. } = *self;
+        let traffic =
+            Traffic { generation, channel_id, acknowledged, pressure, busy_percent, payload };
         sends.push((NodeId::new(Role::Server, peer), Message::Traffic(traffic)));
     }
 
@@ -182,6 +187,9 @@ impl Channels {
         let channel = self.channels.get_mut(from.index as usize)?;
         if (traffic.generation, traffic.channel_id) != (self.generation, channel.id) {
             return None;
+        }
+        if let Some(busy_percent) = self.peer_busy_percents.get_mut(from.index as usize) {
+            *busy_percent = traffic.busy_percent;
         }
         match traffic.pressure {
             Pressure::Normal => self.congested.remove(&from),

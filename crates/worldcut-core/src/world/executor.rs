@@ -83,6 +83,8 @@ pub(crate) struct Executor {
     pub congested: BTreeMap<NodeId, Pressure>,
     /// The same for single flows, on any server.
     pub congested_flows: BTreeMap<Flow, Pressure>,
+    /// The last known share of each server's time that handlers take, by the server's index.
+    pub busy_percents: Vec<u8>,
     /// Until this tick, large replies that cannot be refused are going to a congested server.
     pub reply_backlog_end: Tick,
     /// The tick of the first large reply since a deferred message last had its turn.
@@ -142,6 +144,7 @@ impl Executor {
             pressure: Pressure::Normal,
             congested: BTreeMap::new(),
             congested_flows: BTreeMap::new(),
+            busy_percents: Vec::new(),
             reply_backlog_end: 0,
             large_reply_tick: None,
             send_allowance: None,

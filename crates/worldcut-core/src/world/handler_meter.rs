@@ -8,12 +8,16 @@ use indexmap::IndexMap;
 use worldcut_protocol::ids::Tick;
 use worldcut_protocol::protocol::telemetry::{HandlerCounters, HandlerUsage};
 use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::settings::TICK_PERIOD;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::{Error, Game};
 
 /// A minute: the shortest time between two lines for one handler and error code.
 const LOG_PERIOD_TICKS: Tick = 1_200;
+
+/// The number of ticks over which the busy time is averaged.
+const SMOOTHING_TICKS: u32 = 10;
 
 #[derive(Default)]
 pub(crate) struct HandlerMeter {
@@ -25,6 +29,8 @@ pub(crate) struct HandlerMeter {
     task_handlers: Option<(usize, HandlerId)>,
     /// By tag and a hash of the error code. One byte of it bounds the map, whatever codes occur.
     last_log_ticks: HashMap<(u32, u8), Tick, FixedState>,
+    /// The time of all tasks, of which each tick removes the share 1 / [`SMOOTHING_TICKS`].
+    recent_busy_time: Duration,
 }
 
 impl HandlerMeter {
@@ -69,9 +75,17 @@ impl HandlerMeter {
     /// Takes the time of one action, message, timer, tick handler or system.
     #[inline]
     pub(crate) fn finish_task(&mut self, cost: Duration) {
+        self.recent_busy_time += cost;
         if let Some((index, _)) = self.task_handlers.take() {
             self.counters[index].busy_time += cost;
         }
+    }
+
+    /// Returns the moving average of the share of a tick that tasks take. Call it once in each tick.
+    pub(crate) fn update_busy_percent(&mut self) -> u8 {
+        let mean_time = self.recent_busy_time / SMOOTHING_TICKS;
+        self.recent_busy_time -= mean_time;
+        (100.0 * mean_time.div_duration_f32(TICK_PERIOD)).min(100.0) as u8
     }
 
     pub(crate) fn list_usage(&self, game: &Game) -> Vec<HandlerUsage> {

@@ -22,6 +22,8 @@ pub struct Traffic {
     pub acknowledged: u64,
     /// How full the sender's inbox is.
     pub pressure: Pressure,
+    /// The share of the sender's recent time that handlers have taken. New spaces avoid busy servers.
+    pub busy_percent: u8,
     pub payload: Payload,
 }
 

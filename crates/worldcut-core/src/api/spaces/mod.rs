@@ -132,7 +132,7 @@ impl Context<'_> {
     /// Like [`Self::create_object_with`], for an object that is a map of its own. `initialize` can
     /// already create and add members.
     ///
-    /// The space starts in a random shard that is neither overloaded nor part of a split zone. Its
+    /// The space starts on a lightly loaded server, in a shard that is not part of a split zone. Its
     /// kind's tick handler and [systems](Game::add_space_system) run while it has members.
     pub fn create_space(
         &mut self,

@@ -8,6 +8,10 @@ use crate::api::Context;
 /// The number of random shards among which the best one is chosen.
 const CANDIDATE_COUNT: usize = 8;
 
+/// Loads are compared in steps of this many percent. Reports lag, and an empty space adds no load, so
+/// a finer comparison would send every new space to one server.
+const BUSY_PERCENT_STEP: u8 = 20;
+
 impl Context<'_> {
     /// Returns a shard that is not in `holders`, which must lack one.
     pub(super) fn choose_space_shard(&mut self, holders: &[ShardId]) -> ShardId {
@@ -30,6 +34,7 @@ impl Context<'_> {
         };
         let is_split = self.shard.table.indexes.splits.values().any(|it| it.involves_shard(shard));
         let cells = holders.iter().filter(|holder| executor.owners[holder.to_index()] == server);
-        (pressure, is_split, cells.count())
+        let busy_percent = executor.busy_percents.get(server.index as usize).unwrap_or(&0);
+        (pressure, is_split, cells.count(), busy_percent / BUSY_PERCENT_STEP)
     }
 }

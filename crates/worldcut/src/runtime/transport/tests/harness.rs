@@ -207,6 +207,7 @@ pub(crate) fn create_batch(sequence: u64, is_retransmission: bool) -> Message {
         channel_id: 1,
         acknowledged: 0,
         pressure: Default::default(),
+        busy_percent: 0,
         payload,
     })
 }
