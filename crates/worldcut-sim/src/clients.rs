@@ -1,5 +1,7 @@
 //! The players: each drives a real [`Session`] over simulated WebSocket connections.
+//! If the plan uses features, one more client is the [`Consumer`] of the outboxes.
 
+mod consumer;
 mod subscriber;
 
 use std::collections::VecDeque;
@@ -13,6 +15,7 @@ use worldcut_protocol::ids::{Incarnation, NodeId, Role, ShardId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::session::Principal;
 
+use self::consumer::Consumer;
 pub use self::subscriber::Sightings;
 use self::subscriber::Subscriber;
 use crate::check::{Checker, Origin, Snapshot, Violation};
@@ -58,6 +61,8 @@ struct Player {
     session: Session,
     /// Present if the plan has subscriptions.
     subscriber: Option<Subscriber>,
+    /// Present if this client is no player, and so has no part in the history of actions.
+    consumer: Option<Consumer>,
     socket: Option<SocketId>,
     /// The history's index of each action that the session has numbered.
     actions: Vec<ActionIndex>,
@@ -82,9 +87,10 @@ impl Clients {
             let (token, session_id) = (String::new(), format!("s{player}"));
             let mut session =
                 Session::new(SessionOptions { token, session_id, resubmit_lost: false });
+            let is_consumer = player == plan.player_count;
             Player {
-                subscriber: plan
-                    .has_subscriptions
+                consumer: is_consumer.then(Consumer::default),
+                subscriber: (plan.has_subscriptions && !is_consumer)
                     .then(|| Subscriber::new(&plan, player, &mut session)),
                 session,
                 socket: None,
@@ -94,7 +100,8 @@ impl Clients {
                 is_online: true,
             }
         };
-        let players = (0..plan.player_count).map(build_player).collect();
+        let players =
+            (0..plan.player_count + usize::from(plan.uses_features)).map(build_player).collect();
         Self { random: Random::new(plan.seed, Stream::Clients), plan, players, sockets: Vec::new() }
     }
 
@@ -110,7 +117,7 @@ impl Clients {
     pub fn find_busy_player(&self) -> Option<usize> {
         let is_idle =
             |session: &Session| session.is_synced() && session.get_unfinished_count() == 0;
-        self.players.iter().position(|player| !is_idle(&player.session))
+        self.players[..self.plan.player_count].iter().position(|player| !is_idle(&player.session))
     }
 
     pub fn set_gateway(&mut self, player: usize, gateway: NodeId, cluster: &mut Cluster) {
@@ -162,8 +169,12 @@ impl Clients {
         &self.players[player].subscriber.as_ref().expect("the plan has subscriptions").sightings
     }
 
-    /// Describes a subscription or an input that differs from `snapshot`, which is at rest.
+    /// Describes a subscription or an input that differs from `snapshot`, which is at rest, or an event
+    /// that the consumer has yet to acknowledge.
     pub fn find_outdated_subscriber(&self, snapshot: &Snapshot) -> Option<String> {
+        if let Some(id) = snapshot.features.events.keys().next() {
+            return Some(format!("snapshot {} still has event {id}", snapshot.epoch));
+        }
         self.players.iter().find_map(|player| player.subscriber.as_ref()?.find_difference(snapshot))
     }
 
@@ -284,8 +295,10 @@ impl Clients {
 
     fn send_frame(&mut self, player: usize, frame: ClientFrame, cluster: &mut Cluster) {
         let id = self.players[player].socket.expect("a session sends only while it is connected");
-        let identity =
-            Identity { actor: self.plan.get_player(player), principal: Principal::Player };
+        let identity = match self.players[player].consumer {
+            Some(_) => Consumer::get_identity(),
+            None => Identity { actor: self.plan.get_player(player), principal: Principal::Player },
+        };
         let input = Input::from_frame(frame).unwrap_or_else(|hello| Input::Hello(identity, *hello));
         self.send_input(id, input, cluster);
     }
@@ -295,7 +308,7 @@ impl Clients {
             && let Some(id) = player.socket
             && let Some(frame) = player.session.poll_frame()
         {
-            if let ClientFrame::Action(frame) = &frame {
+            if let (ClientFrame::Action(frame), None) = (&frame, &player.consumer) {
                 let origin = self.sockets[id.0 as usize].origin;
                 checker
                     .history
@@ -335,7 +348,10 @@ impl Clients {
                 SessionEvent::Synced { restored: Some(_), .. }
                     | SessionEvent::Error(GatewayError { code: ErrorCode::SessionExpired, .. })
             );
-            checker.check_client_event(index, gateway, &player.actions, event)?;
+            match &mut player.consumer {
+                Some(consumer) => consumer.handle_event(event, &mut player.session, checker)?,
+                None => checker.check_client_event(index, gateway, &player.actions, event)?,
+            }
         }
         if let Some(subscriber) = &mut player.subscriber {
             for action in subscriber.read_changes()? {

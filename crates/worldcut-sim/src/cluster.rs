@@ -1,6 +1,7 @@
 //! Runs the simulated nodes: delivers their messages, and schedules their polls and jobs.
 
 mod lifecycle;
+mod metrics;
 mod transport;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -11,6 +11,7 @@ use worldcut_protocol::ids::{Generation, NodeId, Role};
 use worldcut_protocol::node::{Effects, JobClass, Node, Time};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::control::BatchCounts;
+use worldcut_protocol::protocol::telemetry::GameMetric;
 use worldcut_protocol::topology::Topology;
 
 use crate::faults::HIDDEN_FILE_PREFIX;
@@ -35,6 +36,7 @@ pub(crate) trait Program {
     /// Takes the batch counts and the topology that polls have produced.
     fn take_transport_effects(&mut self) -> TransportEffects;
     fn set_transport_delay(&mut self, delay: Duration);
+    fn list_game_metrics(&self) -> Vec<GameMetric>;
     fn get_node(&mut self) -> &mut dyn Any;
 }
 
@@ -81,6 +83,10 @@ impl<N: Node + 'static> Program for Driver<N> {
 
     fn set_transport_delay(&mut self, delay: Duration) {
         self.node.set_transport_delay(delay);
+    }
+
+    fn list_game_metrics(&self) -> Vec<GameMetric> {
+        self.node.list_game_metrics()
     }
 
     fn get_node(&mut self) -> &mut dyn Any {

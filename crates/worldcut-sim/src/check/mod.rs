@@ -127,6 +127,8 @@ pub(crate) struct Checker {
     pub lost_files: lost_files::LostFiles,
     /// The snapshots that have had a quorum, on any branch.
     completed_epochs: BTreeSet<Epoch>,
+    /// The outbox events that the consumer has received.
+    pushed_events: BTreeSet<worldcut_protocol::ids::UniqueId>,
     /// The operator's last choice for a recovery had `--accept-data-loss`.
     is_data_loss_accepted: bool,
     adopted_base: Option<AdoptedBase>,
@@ -149,6 +151,7 @@ impl Checker {
             highest_synced_pins: BTreeMap::new(),
             lost_files: Default::default(),
             completed_epochs: BTreeSet::new(),
+            pushed_events: BTreeSet::new(),
             is_data_loss_accepted: false,
             adopted_base: None,
             images: vec![Default::default(); plan.get_map().get_shard_count()],
@@ -509,6 +512,7 @@ impl Checker {
         for snapshot in &snapshots {
             self.replicas.check_contents(placement, snapshot, cluster)?;
         }
+        self.check_event_delivery(placement)?;
         self.history.check_balances(&self.plan, snapshots.last().expect("the world was created"))
     }
 }

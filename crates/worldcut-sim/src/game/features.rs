@@ -1,4 +1,5 @@
-//! The operations on spaces, keyed objects, indexes, wall-clock timers, jobs and resources.
+//! The operations on spaces, keyed objects, indexes, wall-clock timers, jobs and resources, and the
+//! game's metrics.
 //!
 //! Each leaves receipts like any other action. A handler that sees something impossible writes a
 //! [`Contradiction`], and [`crate::check`] compares the engine's own rows.
@@ -7,8 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use worldcut_core::api::{
-    Context, Currency, Game, ObjectId, ObjectKey, OrderedIndex, Outcome, Position, Result, ShardId,
-    Space, SpaceOptions, Step,
+    Context, CounterId, Currency, Game, ObjectId, ObjectKey, OrderedIndex, Outcome, Position,
+    Result, ShardId, Space, SpaceOptions, Step,
 };
 use worldcut_derive::{Component, Message, Stored};
 
@@ -22,11 +23,14 @@ const GUILD_KIND: &str = "guild";
 const COPPER: Currency = Currency(2);
 /// Each entry of a guild has this many rows, so that its index has inner nodes.
 const ROWS_PER_ENTRY: u64 = 20;
+/// A split of a continent's cell takes about this long, from its request to its end.
+const CELL_SPLIT_TICKS: u64 = 70;
 
 /// See [`super::Operation::UseFeature`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Feature {
-    /// Creates a space with two bats, brings the player and `guest` there, and closes it later.
+    /// Creates a space with two bats, brings the player and `guest` there, and closes it later. For
+    /// an odd action it is a continent, and for every other one of those it lasts until a cell is split.
     OpenCave { guest: ObjectId, lifetime_ticks: u64 },
     /// Leaves the player's space, if it has one.
     LeaveCave,
@@ -117,6 +121,9 @@ pub(super) fn register_features(game: &mut Game) {
     game.add_component::<PendingAlarm>();
     game.add_index::<ByScore>();
     game.add_resource("edition", Edition(0));
+    let zones = game.add_gauge("zones", "Zones, each of which reports 1");
+    game.add_named_system("count_zones", move |zone| zone.set_gauge(zones, 1.0));
+    let alarms = game.add_counter("alarms", "Alarms that have fired");
     game.add_tick_handler(BAT_KIND, move_bat);
     game.add_space_system(CAVE_KIND, "cave", inspect_cave);
     game.add_handler(CAVE_KIND, |cx, CloseCave| {
@@ -126,12 +133,7 @@ pub(super) fn register_features(game: &mut Game) {
     });
     game.add_keyed_kind(GUILD_KIND, |_| Ok(()));
     game.add_handler(GUILD_KIND, join_guild);
-    game.add_handler(PLAYER_KIND, |cx, Alarm(stage)| {
-        let PendingAlarm(time) = cx.remove(stage.action as u64)?;
-        check_claim(cx, cx.get_time() >= time, "an alarm fires no earlier than its time");
-        write_receipt(cx, Stage { step: 1, ..stage }, None)?;
-        cx.reply(())
-    });
+    game.add_handler(PLAYER_KIND, move |cx, alarm| fire_alarm(cx, alarm, alarms));
     game.add_job(|Echo(value)| Ok(value));
     game.add_continuation(|cx, Conclude(stage), reply: Result<u64>| {
         let is_correct =
@@ -154,7 +156,13 @@ pub(super) fn use_feature(
     publish_edition(cx);
     let step = match feature {
         Feature::OpenCave { guest, lifetime_ticks } => {
-            cx.create_space(CAVE_KIND, SpaceOptions::new(100.0, 100.0).with_height(9.0), |cave| {
+            let options = SpaceOptions::new(100.0, 100.0).with_height(9.0);
+            let (options, lifetime_ticks) = match action % 4 {
+                1 => (options.with_cells(2, u32::MAX), lifetime_ticks * 2),
+                3 => (options.with_cells(1, 2), lifetime_ticks * CELL_SPLIT_TICKS / 6),
+                _ => (options, lifetime_ticks),
+            };
+            cx.create_space(CAVE_KIND, options, |cave| {
                 (0..2).try_for_each(|copper| create_bat(cave, copper))?;
                 cave.start_timer(lifetime_ticks, CloseCave);
                 [player, guest]
@@ -191,6 +199,14 @@ fn finish_action(cx: &mut Context, stage: Stage) -> Result<Step<Effect>> {
     cx.reply(Effect::default())
 }
 
+fn fire_alarm(cx: &mut Context, Alarm(stage): Alarm, counter: CounterId) -> Outcome<Alarm> {
+    let PendingAlarm(time) = cx.remove(stage.action as u64)?;
+    check_claim(cx, cx.get_time() >= time, "an alarm fires no earlier than its time");
+    write_receipt(cx, Stage { step: 1, ..stage }, None)?;
+    cx.add_to_counter(counter, 1);
+    cx.reply(())
+}
+
 fn check_claim(cx: &mut Context, is_true: bool, claim: &str) {
     if !is_true {
         cx.set((), Contradiction(claim.into()));
@@ -202,15 +218,15 @@ fn publish_edition(cx: &mut Context) {
     _ = cx.get_resource::<Edition>().and_then(|edition| cx.publish_event(edition.0));
 }
 
-/// A bat with copper outlives its cave.
-fn create_bat(cave: &mut Context, copper: u64) -> Result<()> {
-    let home = Home(cave.get_id());
+/// `creator` is a cave or its member. A bat with copper outlives its cave.
+fn create_bat(creator: &mut Context, copper: u64) -> Result<()> {
+    let home = Home(creator.get_space().unwrap_or(creator.get_id()));
     let initialize = |bat: &mut Context| {
         bat.set((), home);
         bat.set_ticking(true);
         if copper > 0 { bat.mint_currency(COPPER, copper, 1) } else { Ok(()) }
     };
-    cave.create_member(BAT_KIND, Position::default(), initialize).map(drop)
+    creator.create_member(BAT_KIND, Position::default(), initialize).map(drop)
 }
 
 fn move_bat(cx: &mut Context) -> Result<()> {
@@ -218,10 +234,16 @@ fn move_bat(cx: &mut Context) -> Result<()> {
         cx.set_ticking(false);
         return Ok(());
     };
-    let mut homes =
-        Vec::from_iter(cx.find_nearby(f32::INFINITY).filter_map(|(id, _)| cx.get_visible(id, ())));
+    let mut nearby = Vec::from_iter(cx.find_nearby(f32::INFINITY).map(|(id, _)| id));
+    nearby.sort_unstable();
+    check_claim(cx, nearby.is_sorted_by(|a, b| a < b), "a search finds each member once");
+    let mut homes = Vec::from_iter(nearby.into_iter().filter_map(|id| cx.get_visible(id, ())));
     homes.push(cx.get(())?);
     check_claim(cx, homes.iter().all(|Home(home)| *home == cave), "a bat sees only its own cave");
+    if homes.len() < 3 && cx.generate_random().is_multiple_of(16) {
+        // It fails while the cave is closing, or still in transit.
+        _ = create_bat(cx, 0);
+    }
     let [x, y, height] = [(); 3].map(|()| (cx.generate_random() % 100) as f32);
     cx.set_position(Position { x, y })?;
     cx.set_height(height)
@@ -238,7 +260,7 @@ fn inspect_cave(space: &mut Space) {
             Ok(())
         });
     }
-    _ = space.run_handler(cave, |cx| {
+    _ = space.run_handler(space.get_local_object(), |cx| {
         publish_edition(cx);
         Ok(())
     });
