@@ -42,7 +42,7 @@ fn take_destination(message: &mut &[u8]) -> Option<(ShardId, ObjectId)> {
 }
 
 /// Appends the envelope of a credit of one amount. It is the most frequent message, and this takes
-/// a fraction of the time of encoding an [`crate::rows::Envelope`].
+/// a fraction of the time of encoding an [`crate::rows::Envelope`]. Its trace may follow.
 #[inline]
 pub fn push_credit(buffer: &mut Vec<u8>, shard: ShardId, to: ObjectId, attached: (Currency, u64)) {
     push_long_varint(buffer, shard.0.into());
@@ -56,7 +56,13 @@ pub fn push_credit(buffer: &mut Vec<u8>, shard: ShardId, to: ObjectId, attached:
 
 /// Returns the assets of an encoded envelope if that is a credit of one amount.
 #[inline]
-pub fn peek_credit(mut message: &[u8]) -> Option<(Currency, u64)> {
+pub fn peek_credit(message: &[u8]) -> Option<(Currency, u64)> {
+    split_credit(message).map(|(attached, _)| attached)
+}
+
+/// Like [`peek_credit`], and also returns the encoded trace.
+#[inline]
+pub fn split_credit(mut message: &[u8]) -> Option<((Currency, u64), &[u8])> {
     take_destination(&mut message)?;
     let has_stamp = *message.split_off_first()? != 0;
     if has_stamp {
@@ -65,7 +71,7 @@ pub fn peek_credit(mut message: &[u8]) -> Option<(Currency, u64)> {
     message = message.strip_prefix(&[1])?;
     let attached =
         (Currency(take_varint(&mut message)?.try_into().ok()?), take_varint(&mut message)?);
-    (message == CREDIT_SUFFIX).then_some(attached)
+    Some((attached, message.strip_prefix(&CREDIT_SUFFIX)?))
 }
 
 /// Returns the migrating object, if the encoded envelope `message` is a migration.
@@ -81,6 +87,7 @@ pub fn peek_migration(message: &[u8]) -> Option<ObjectId> {
 mod tests {
     use super::*;
     use crate::rows::AttachedAssets;
+    use crate::transfers::{Cause, Trace};
 
     #[test]
     fn only_a_credit_of_one_amount_is_peeked() {
@@ -99,6 +106,7 @@ mod tests {
                 forwarded_migration_count,
                 attached,
                 body: body.clone(),
+                trace: Trace::Cause(Cause::Timer),
             });
             let expected = (*body == Body::Credit && amount_count == 1).then_some(amount);
             assert_eq!(peek_credit(&message), expected);
@@ -118,7 +126,12 @@ mod tests {
                 forwarded_migration_count: None,
                 attached,
                 body: Body::Credit,
+                trace: Trace::Absent,
             };
+            assert_eq!(codec::decode(&message).as_ref(), Ok(&expected));
+            message.extend(Trace::EXCLUDED_IN_TICK);
+            let expected = Envelope { trace: Trace::Excluded(Cause::Tick), ..expected };
+            assert_eq!(codec::decode(&message).as_ref(), Ok(&expected));
             assert_eq!((peek_credit(&message), message), (Some(amount), codec::encode(&expected)));
         }
     }

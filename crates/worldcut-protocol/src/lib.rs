@@ -36,4 +36,5 @@ pub mod small_bytes;
 pub mod split;
 pub mod timeouts;
 pub mod topology;
+pub mod transfers;
 pub mod varint;

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 pub use self::registry::tag;
 use crate::codec::{self, DecodeError, Slice};
 use crate::ids::{Currency, ItemId, ObjectId, ShardId};
+use crate::transfers::Trace;
 
 /// Identifies a row within an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -112,6 +113,11 @@ pub struct Envelope<'a> {
     pub attached: AttachedAssets<'a>,
     #[serde(borrow)]
     pub body: Body<'a>,
+    #[serde(
+        skip_serializing_if = "Trace::is_absent",
+        deserialize_with = "Trace::deserialize_rest"
+    )]
+    pub trace: Trace,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -155,6 +155,10 @@ define_section!(RetentionSettings {
     period_s: u64 = 300,
     /// While a store holds more than this, the oldest automatically retained snapshots are removed.
     max_store_bytes: u64 = 256 << 30,
+    /// The age at which records of the transfer log expire.
+    transfer_days: u64 = 90,
+    /// While a store's transfer log is larger than this, its oldest records expire.
+    max_transfer_bytes: u64 = 128 << 30,
 });
 
 define_section!(StoreSettings {

@@ -9,6 +9,7 @@ use worldcut_protocol::rows::{
     AttachedAssets, Holding, ItemRow, PocketNumber, RowKey, Typed, pack_balance_key, tag,
     unpack_balance_key,
 };
+use worldcut_protocol::transfers::Movement;
 
 use super::{Context, Error, Result, Stored, TypedExt};
 use crate::world::Value;
@@ -156,6 +157,7 @@ impl Context<'_> {
         }
         self.add_to_balance(MAIN_POCKET, currency, amount);
         self.executor.staging.stage_currency_mint(currency, amount, reason);
+        self.record_movement(Movement::Mint { reason }, &[(currency, amount)], []);
         Ok(())
     }
 
@@ -165,12 +167,14 @@ impl Context<'_> {
         let item = ItemId(self.generate_id()?.0);
         self.write_item(item, MAIN_POCKET, self.game.encode_value(&data, &mut Vec::new()));
         self.executor.staging.mints.push((Holding::Item(item), reason));
+        self.record_movement(Movement::Mint { reason }, &[], [item]);
         Ok(item)
     }
 
     /// Destroys all of `assets`, or fails and destroys nothing.
     pub fn destroy_assets(&mut self, from: Pocket, assets: &[Asset], reason: u16) -> Result<()> {
         let Withdrawal { amounts, items } = self.withdraw_assets(from.to_number()?, assets)?;
+        self.record_movement(Movement::Destroy { reason }, &amounts, items.iter().map(|it| it.0));
         let amounts = amounts.iter().map(|(currency, amount)| Holding::Amount(*currency, *amount));
         let holdings = amounts.chain(items.iter().map(|(item, _)| Holding::Item(*item)));
         self.executor.staging.destructions.extend(holdings.map(|holding| (holding, reason)));

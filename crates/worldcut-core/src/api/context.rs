@@ -208,6 +208,7 @@ impl<'a> Context<'a> {
         handler: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         self.executor.enter_handler(HandlerId { object: self.id, tag })?;
+        self.executor.staging.transfers.handler_tag = Some(tag);
         let result = match self.game.is_hot_handler(tag) {
             true => self.restrict_to_hot_rows(handler),
             false => handler(self),

@@ -11,6 +11,7 @@ use std::time::Duration;
 use worldcut_protocol::codec::{self, Slice};
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::rows::{AttachedAssets, Body, Envelope, RowKey, Typed, tag};
+use worldcut_protocol::transfers::{Cause, Trace};
 
 use super::progress::READ_ONLY_BIT;
 use super::{
@@ -109,6 +110,7 @@ impl Context<'_> {
                 forwarded_migration_count: None,
                 attached: AttachedAssets::default(),
                 body: Body::Request { from: context.id, call: Some((shard.id, call_id)), message },
+                trace: Trace::Cause(context.get_cause()),
             };
             let key = RowKey::new(tag::JOB, context.generate_internal_id());
             let row = Value::encode(&envelope, &mut context.executor.scratch);
@@ -138,9 +140,10 @@ impl Dispatcher<'_> {
         let (zone, key) = (ObjectId::from_zone(self.shard.id), RowKey::new(tag::JOB, job_id));
         let Some(row) = self.shard.table.get_row(zone, key) else { return };
         let (caller, call_id, _) = decode_job(row);
+        let cause = codec::decode::<Envelope>(row).map_or(Cause::Engine, |it| it.trace.get_cause());
         let slot = self.shard.table.find_object(zone).expect("it has the job's row");
         self.execute_engine_step(
-            Invocation::new(slot, Sender::Timer, Origin::Discard),
+            Invocation::new(slot, Sender::Timer, Origin::Discard).with_cause(cause),
             |context| {
                 context.remove_row(key);
                 match result {

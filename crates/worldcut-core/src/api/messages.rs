@@ -7,6 +7,7 @@ use worldcut_protocol::codec::Slice;
 use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
 use worldcut_protocol::protocol::traffic::{Flow, Pressure};
 use worldcut_protocol::rows::{AttachedAssets, Body, Envelope, PocketNumber, RowKey, Typed, tag};
+use worldcut_protocol::transfers::Carrier;
 
 use super::progress::{
     FAILED_AFTER_COMMIT_BIT, Progress, READ_ONLY_BIT, follows_effects, inherit_effects,
@@ -171,11 +172,12 @@ impl Context<'_> {
         }
         if let [Asset::Amount(currency, amount @ 1..)] = *assets {
             self.withdraw_amount(from.to_number()?, currency, amount)?;
-            self.executor.staging.stage_credit(shard, to, (currency, amount));
+            let trace = self.trace_message(Some(to), Carrier::Credit, &[(currency, amount)], &[]);
+            self.executor.staging.stage_credit(shard, to, (currency, amount), &trace);
             return Ok(());
         }
         let withdrawal = self.withdraw_assets(from.to_number()?, assets)?;
-        self.stage_credit(to, withdrawal.to_attached_assets());
+        self.stage_credit(to, withdrawal.to_attached_assets(), Carrier::Credit);
         Ok(())
     }
 
@@ -366,14 +368,13 @@ impl Context<'_> {
         }
     }
 
-    fn stage_credit(&mut self, to: ObjectId, attached: AttachedAssets) {
+    fn stage_credit(&mut self, to: ObjectId, attached: AttachedAssets, carrier: Carrier) {
         if !attached.is_empty() {
-            self.stage_envelope(
-                self.executor.process.hints.guess_shard(to),
-                to,
-                attached,
-                Body::Credit,
-            );
+            let shard = self.executor.process.hints.guess_shard(to);
+            let trace = self.trace_message(Some(to), carrier, &attached.amounts, &attached.items);
+            let (forwarded_migration_count, body) = (None, Body::Credit);
+            let envelope = Envelope { shard, to, forwarded_migration_count, attached, body, trace };
+            self.executor.staging.stage_message(&envelope);
         }
     }
 
@@ -384,13 +385,10 @@ impl Context<'_> {
         attached: AttachedAssets,
         body: Body,
     ) {
-        self.executor.staging.stage_message(&Envelope {
-            shard,
-            to,
-            forwarded_migration_count: None,
-            attached,
-            body,
-        });
+        let forwarded_migration_count = None;
+        let trace = self.trace_envelope(to, &attached, &body);
+        let envelope = Envelope { shard, to, forwarded_migration_count, attached, body, trace };
+        self.executor.staging.stage_message(&envelope);
     }
 
     /// Returns the row of the handler's call, if that has no continuation. It then holds no game data.
@@ -474,7 +472,9 @@ impl Context<'_> {
         }
         let withdrawal = self.withdraw_assets(ATTACHED_POCKET, &[Asset::All])?;
         match self.sender {
-            Sender::Object(sender) => self.stage_credit(sender, withdrawal.to_attached_assets()),
+            Sender::Object(sender) => {
+                self.stage_credit(sender, withdrawal.to_attached_assets(), Carrier::Refund)
+            }
             _ => self.deposit_attached_assets(MAIN_POCKET, &withdrawal.to_attached_assets()),
         }
         Ok(())

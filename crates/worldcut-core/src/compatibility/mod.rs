@@ -383,6 +383,7 @@ mod tests {
             forwarded_migration_count: None,
             attached,
             body,
+            trace: Default::default(),
         })
     }
 

@@ -114,6 +114,7 @@ fn a_reply_type_cannot_change_while_a_reply_is_awaited() {
             forwarded_migration_count: None,
             attached,
             body,
+            trace: Default::default(),
         };
         let old = |game: &mut Game| add_shop::<u32>(game, "shop");
         check_patch(old, |game| add_shop::<u64>(game, "shop"), &[], &[codec::encode(&request)])

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use worldcut_protocol::archive::Tail;
 use worldcut_protocol::defect::{Defect, Defects};
-use worldcut_protocol::ids::{Epoch, Tick};
+use worldcut_protocol::ids::{Epoch, Generation, Tick};
 use worldcut_protocol::protocol::control::BatchTotal;
 use worldcut_protocol::protocol::marker::{Marker, ServerSet};
 use worldcut_protocol::protocol::traffic::Batch;
@@ -84,11 +84,13 @@ impl OwnedShard {
     }
 
     /// Ends `epoch` for this shard, in constant time.
-    fn cut(&mut self, epoch: Epoch) -> ShardCut {
+    fn cut(&mut self, epoch: Epoch, generation: Generation) -> ShardCut {
         self.shard.record_cold_changes(epoch);
         let mut journal = self.spare_journals.pop().unwrap_or_default();
-        self.shard.table.swap_journal(Arc::get_mut(&mut journal).expect("a spare one is unshared"));
+        let ended = Arc::get_mut(&mut journal).expect("a spare one is unshared");
+        self.shard.table.swap_journal(ended);
         let parent = self.checkpoints.back().map_or(0, |checkpoint| checkpoint.epoch);
+        ended.transfers.end_epoch(generation, parent, &mut self.shard.table);
         self.checkpoints.push_back(Checkpoint {
             epoch,
             journal: Some(journal.clone()),
@@ -172,7 +174,7 @@ impl Server {
         let mut part = OpenPart { epoch, shards: Vec::new(), in_flight };
         for owned in self.shards.values_mut() {
             if self.executor.owns_shard(owned.shard.id) {
-                part.shards.push(owned.cut(epoch));
+                part.shards.push(owned.cut(epoch, self.executor.generation));
             }
         }
         self.start_bases(&part);

@@ -148,7 +148,11 @@ impl EncodedPart {
         tail.add_to_audit(&mut self.report.audit).expect("only the engine writes envelopes");
         match layer.from {
             0 => drop(writer.finish(&tail)),
-            _ => writer.finish_in_parts(&tail, &mut self.blocks),
+            _ => {
+                let transfers = &cut.journal.transfers;
+                writer.push_transfers(transfers.header, &transfers.bytes, &mut self.blocks);
+                writer.finish_in_parts(&tail, &mut self.blocks);
+            }
         }
         self.tails.push((cut.shard, Arc::new(tail)));
     }

@@ -13,6 +13,7 @@ use worldcut_protocol::ids::{ObjectId, ShardId};
 use worldcut_protocol::rows::{
     AttachedAssets, Body, Envelope, Holding, Location, Meta, RowKey, tag,
 };
+use worldcut_protocol::transfers::Trace;
 
 use super::arrivals::decode_arrival;
 use super::dispatch::Dispatcher;
@@ -82,8 +83,14 @@ impl Dispatcher<'_> {
         let other_rows = rows[1..].iter().map(|(key, value)| (*key, Slice(value)));
         let rows = [(RowKey::META, Slice(&new_meta))].into_iter().chain(other_rows).collect();
         let (attached, body) = (AttachedAssets::default(), Body::Migration { rows });
-        let envelope =
-            Envelope { shard: target, to: id, forwarded_migration_count: None, attached, body };
+        let envelope = Envelope {
+            shard: target,
+            to: id,
+            forwarded_migration_count: None,
+            attached,
+            body,
+            trace: Trace::Absent,
+        };
         match byte_count < MIN_LARGE_MESSAGE_BYTES {
             true => self.send_envelope(&envelope),
             false => self.send_large_envelope(&envelope),
@@ -211,7 +218,7 @@ impl Dispatcher<'_> {
         let slot = self.shard.table.find_object(ObjectId::from_zone(self.shard.id));
         let slot = slot.expect("a zone object is never destroyed or migrated");
         match Invocation::from_request(slot, envelope) {
-            Some((invocation, _)) => self.refuse_request(invocation, &envelope.attached, error),
+            Some((invocation, _)) => self.refuse_request(invocation, Some(envelope), error),
             None => self.pay_in_attached_assets(slot, envelope),
         }
     }
@@ -239,6 +246,7 @@ impl Dispatcher<'_> {
             forwarded_migration_count: None,
             attached: AttachedAssets::default(),
             body,
+            trace: Trace::Absent,
         });
     }
 

@@ -6,7 +6,8 @@ use worldcut_protocol::audit::Tally;
 use worldcut_protocol::codec;
 use worldcut_protocol::columns::{Column, Word};
 use worldcut_protocol::ids::{Currency, ObjectId, ShardId};
-use worldcut_protocol::rows::{AttachedAssets, Body, Envelope, RowKey, Typed, tag};
+use worldcut_protocol::rows::{Body, Envelope, RowKey, Typed, tag};
+use worldcut_protocol::transfers::Cause;
 
 use super::object::get_row_bytes;
 use super::{Executor, Shard};
@@ -23,11 +24,18 @@ pub(crate) struct Invocation {
     pub sender: Sender,
     pub origin: Origin,
     pub is_new_work: bool,
+    pub cause: Cause,
+    /// The handler that the transfer log names until game code is called.
+    pub handler_tag: Option<u32>,
 }
 
 impl Invocation {
     pub(crate) fn new(slot: usize, sender: Sender, origin: Origin) -> Self {
-        Self { slot, sender, origin, is_new_work: false }
+        Self { slot, sender, origin, is_new_work: false, cause: Cause::Engine, handler_tag: None }
+    }
+
+    pub(crate) fn with_cause(self, cause: Cause) -> Self {
+        Self { cause, ..self }
     }
 
     /// Returns the invocation that a request from `envelope` causes, and the request's message.
@@ -44,7 +52,11 @@ impl Invocation {
             Some((shard, call_id)) => Origin::Caller { object: from, shard, call_id },
             None => Origin::Discard,
         };
-        Some((Self::new(slot, Sender::Object(from), origin), message))
+        let (cause, handler_tag) = (envelope.trace.get_cause(), Some(message.tag));
+        Some((
+            Self { cause, handler_tag, ..Self::new(slot, Sender::Object(from), origin) },
+            message,
+        ))
     }
 }
 
@@ -73,8 +85,14 @@ impl Dispatcher<'_> {
         let slot = slot.ok_or_else(|| {
             Error::new(Error::NOT_FOUND, "the object of a system's handler is not in its zone")
         })?;
-        let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
-        self.execute_handler(Invocation { is_new_work: true, ..invocation }, |context| {
+        let system = self.executor.process.tracker.get_running_handler();
+        let invocation = Invocation {
+            is_new_work: true,
+            cause: if self.executor.generation == 0 { Cause::Genesis } else { Cause::Tick },
+            handler_tag: system.map(|(_, handler)| handler.tag),
+            ..Invocation::new(slot, Sender::Timer, Origin::Discard)
+        };
+        self.execute_handler(invocation, |context| {
             let value = handler(context)?;
             context.return_attached()?;
             Ok(value)
@@ -124,6 +142,7 @@ impl Dispatcher<'_> {
         self.shard.summary.outstanding += -Tally::from_bytes(message);
         let Word(balance) = table.get_slot(slot).1.get_word(Column::Gold);
         table.write_word(slot, Column::Gold, Word(balance + amount));
+        self.record_credit(to, message);
     }
 
     fn deliver_message(&mut self, slot: usize, envelope: &Envelope) -> Option<u32> {
@@ -137,7 +156,7 @@ impl Dispatcher<'_> {
             return None;
         }
         if let Some((invocation, message)) = Invocation::from_request(slot, envelope) {
-            self.answer_request(invocation, &envelope.attached, |context| {
+            self.answer_request(invocation, Some(envelope), |context| {
                 game.run_handler(context, message)
             });
             return None;
@@ -147,7 +166,7 @@ impl Dispatcher<'_> {
             self.executor.process.hints.record_shard(callee, callee_shard);
             let reply =
                 outcome.map_err(|(code, text)| Error::new(code.to_owned(), text.to_owned()));
-            return self.finish_call(slot, call_id, reply);
+            return self.finish_call(slot, call_id, reply, envelope.trace.get_cause());
         }
         None
     }
@@ -156,8 +175,9 @@ impl Dispatcher<'_> {
     pub(super) fn pay_in_attached_assets(&mut self, slot: usize, envelope: &Envelope) {
         let attached = &envelope.attached;
         if !attached.is_empty() {
-            self.execute_engine_step(Invocation::new(slot, Sender::Timer, Origin::Discard), |cx| {
-                cx.deposit_attached_assets(MAIN_POCKET, attached);
+            let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
+            self.execute_engine_step(invocation.with_cause(envelope.trace.get_cause()), |cx| {
+                cx.receive_assets(MAIN_POCKET, Some(envelope));
                 if envelope.body == Body::Credit && envelope.to == cx.id {
                     cx.report_credit(attached);
                 }
@@ -166,7 +186,13 @@ impl Dispatcher<'_> {
         }
     }
 
-    fn finish_call(&mut self, slot: usize, reply_id: u64, reply: Result<Typed>) -> Option<u32> {
+    fn finish_call(
+        &mut self,
+        slot: usize,
+        reply_id: u64,
+        reply: Result<Typed>,
+        cause: Cause,
+    ) -> Option<u32> {
         let (progress, call_id) = Progress::from_reply(reply_id, reply.as_ref().err());
         let key = RowKey::new(tag::CALL, call_id);
         let (id, object) = self.shard.table.get_slot(slot);
@@ -174,7 +200,8 @@ impl Dispatcher<'_> {
         let call: CallRow = codec::decode(&row).expect("only the engine writes call rows");
         self.shard.table.write_row(id, key, None);
         let (origin, refund) = call.origin.split_refund();
-        let (game, invocation) = (self.game, Invocation::new(slot, call.sender, origin));
+        let (game, invocation) =
+            (self.game, Invocation::new(slot, call.sender, origin).with_cause(cause));
         let result = match call.continuation {
             Some(continuation) => self.execute_handler(invocation, |context| {
                 context.executor.staging.progress = progress;
@@ -205,30 +232,30 @@ impl Dispatcher<'_> {
         call.continuation.map(|continuation| continuation.tag)
     }
 
-    /// Runs a handler that must reply. If it fails, the error is the reply, and `attached` returns.
-    /// Returns whether the handler has committed.
+    /// Runs a handler that must reply. If it fails, the error is the reply, and the assets of
+    /// `request` return. An action has no such envelope. Returns whether the handler has committed.
     pub(super) fn answer_request(
         &mut self,
         invocation: Invocation,
-        attached: &AttachedAssets,
+        request: Option<&Envelope>,
         handler: impl FnOnce(&mut Context) -> Result<()>,
     ) -> bool {
         let result = self.execute_handler(invocation, |context| {
-            context.deposit_attached_assets(ATTACHED_POCKET, attached);
+            context.receive_assets(ATTACHED_POCKET, request);
             handler(context)?;
             context.conclude_step()
         });
-        result.inspect_err(|error| self.refuse_request(invocation, attached, error)).is_ok()
+        result.inspect_err(|error| self.refuse_request(invocation, request, error)).is_ok()
     }
 
     pub(super) fn refuse_request(
         &mut self,
         invocation: Invocation,
-        attached: &AttachedAssets,
+        request: Option<&Envelope>,
         error: &Error,
     ) {
         self.execute_engine_step(invocation, |context| {
-            context.deposit_attached_assets(ATTACHED_POCKET, attached);
+            context.receive_assets(ATTACHED_POCKET, request);
             context.answer_origin(Err(&error.truncate()))
         });
     }
@@ -261,10 +288,11 @@ impl Dispatcher<'_> {
     /// Runs `step` on a cleared staging buffer, and commits the buffer unless it fails or panics.
     fn execute<T>(
         &mut self,
-        Invocation { slot, sender, origin, is_new_work }: Invocation,
+        Invocation { slot, sender, origin, is_new_work, cause, handler_tag }: Invocation,
         step: impl FnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
         self.executor.staging.reset(self.shard.summary.counters, is_new_work);
+        self.executor.staging.transfers.reset(cause, handler_tag);
         let (game, shard, executor) = (self.game, &*self.shard, &mut *self.executor);
         let (id, object) = shard.table.get_slot(slot);
         let mut context = Context { game, shard, executor, object, id, sender, origin };
@@ -284,6 +312,7 @@ impl Dispatcher<'_> {
     fn commit_staging(&mut self, id: ObjectId, slot: usize) {
         let (staging, shard) = (&mut self.executor.staging, &mut *self.shard);
         shard.summary.counters = staging.counters;
+        staging.transfers.commit(&mut shard.table);
         for (counter, amount) in &staging.counter_increments {
             let total = self.executor.process.game_counters.entry(*counter).or_default();
             *total = total.saturating_add(*amount);

@@ -67,6 +67,7 @@ impl Staging {
         self.events.append(&mut inner.events);
         self.counter_increments.append(&mut inner.counter_increments);
         self.topic_messages.append(&mut inner.topic_messages);
+        self.transfers.append(&inner.transfers);
         self.mints.push((Holding::Object(id), 0));
         self.mints.append(&mut inner.mints);
         self.destructions.append(&mut inner.destructions);
@@ -100,7 +101,8 @@ impl Dispatcher<'_> {
         (creator, message): (ObjectId, Typed),
     ) {
         let (game, counters) = (self.game, self.shard.summary.counters);
-        let invocation = Invocation::new(slot, Sender::Object(creator), Origin::Discard);
+        let invocation = Invocation::new(slot, Sender::Object(creator), Origin::Discard)
+            .with_cause(envelope.trace.get_cause());
         let result = self.execute_handler(invocation, |context| {
             context.remove_row(RowKey::FIRST_MESSAGE);
             game.run_handler(context, message)?;

@@ -10,6 +10,7 @@ use worldcut_protocol::rows::RowKey;
 
 use super::Value;
 use super::object::{Row, get_row_bytes};
+use super::transfers::TransferRecords;
 
 /// What one epoch did to one row.
 pub(crate) struct JournalEntry {
@@ -68,6 +69,7 @@ pub(crate) struct Journal {
     columns: Columns<Log<ColumnEntry>>,
     patches: Log<PatchEntry>,
     patch_bytes: Vec<u8>,
+    pub transfers: TransferRecords,
     /// An estimate of the memory that the entries keep alive.
     pub byte_count: usize,
 }
@@ -98,6 +100,7 @@ impl Journal {
         self.columns.iter_mut().for_each(|log| log.entries.clear());
         self.patches.entries.clear();
         self.patch_bytes.clear();
+        self.transfers.clear();
         self.byte_count = 0;
     }
 

@@ -51,7 +51,7 @@ impl Dispatcher<'_> {
         let slot = self.shard.table.find_object(id).expect("it has just been created");
         let (invocation, message) =
             Invocation::from_request(slot, envelope).expect("it is a request");
-        let has_committed = self.answer_request(invocation, &envelope.attached, |context| {
+        let has_committed = self.answer_request(invocation, Some(envelope), |context| {
             context.call_game(message.tag, |context| {
                 // The declaration of a hot handler does not apply to the initializer.
                 context.executor.staging.is_hot_only = false;

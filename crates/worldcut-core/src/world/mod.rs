@@ -40,6 +40,7 @@ mod staging;
 mod suspension;
 mod table;
 mod ticking;
+mod transfers;
 mod view;
 
 pub(crate) use decoded_block::{ColdRows, DecodedBlock};

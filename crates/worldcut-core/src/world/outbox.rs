@@ -157,6 +157,7 @@ mod tests {
             forwarded_migration_count: None,
             attached,
             body,
+            trace: Default::default(),
         };
         let (mut expected, mut actual) = (Vec::new(), Vec::new());
         for index in 0..3 {

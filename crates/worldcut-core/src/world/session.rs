@@ -22,7 +22,8 @@ use worldcut_protocol::protocol::session::{
     ConnectionId, DurableEpoch, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal, Refusal,
     RequestKind, ResultKind, Resume, SavedResult, SessionEvent, SessionRequest,
 };
-use worldcut_protocol::rows::{AttachedAssets, RowKey, Typed, tag};
+use worldcut_protocol::rows::{RowKey, Typed, tag};
+use worldcut_protocol::transfers::Cause;
 
 use self::action_rows::ActionRow;
 pub(super) use self::action_rows::pack_results;
@@ -140,11 +141,20 @@ impl Dispatcher<'_> {
         let (principal, origin) = self.execute_engine_step(invocation, |context| {
             context.serve_session_request(caller, &request.kind)
         })?;
-        let invocation = Invocation { slot, sender: principal.into(), origin, is_new_work: true };
+        let actor = request.actor;
+        let cause = match (&request.kind, origin) {
+            (&RequestKind::Command { id, .. }, _) => Cause::Command { id },
+            (&RequestKind::Action { seq, .. }, Origin::Action { key }) => {
+                Cause::Action { actor, principal, session: key >> SEQ_BITS, seq }
+            }
+            _ => Cause::Input { actor },
+        };
+        let invocation = Invocation::new(slot, principal.into(), origin);
+        let invocation = Invocation { is_new_work: true, cause, ..invocation };
         match &request.kind {
             RequestKind::Action { json, .. } | RequestKind::Command { json, .. } => {
                 let game = self.game;
-                self.answer_request(invocation, &AttachedAssets::default(), |context| {
+                self.answer_request(invocation, None, |context| {
                     context.check_capacity(context.shard.id)?;
                     game.run_action(context, json)
                 });

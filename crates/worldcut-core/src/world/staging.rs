@@ -7,10 +7,12 @@ use worldcut_protocol::envelope::push_credit;
 use worldcut_protocol::ids::{Currency, NodeId, ObjectId, ShardId};
 use worldcut_protocol::protocol::session::SessionEvent;
 use worldcut_protocol::rows::{Envelope, Holding, RowKey};
+use worldcut_protocol::transfers::{Cause, Trace};
 
 use super::Value;
 use super::sorted_list::SortedList;
 use super::staged_rows::StagedRows;
+use super::transfers::StagedTransfers;
 use crate::api::{CounterId, Error, Progress};
 
 #[derive(Default)]
@@ -21,6 +23,7 @@ pub(crate) struct Staging {
     pub is_hot_only: bool,
     pub progress: Progress,
     pub rows: StagedRows,
+    pub transfers: StagedTransfers,
     /// Encoded envelopes, and the destination and end offset of each.
     pub message_bytes: Vec<u8>,
     pub message_ends: Vec<(ShardId, usize)>,
@@ -106,6 +109,7 @@ impl Staging {
             job_count,
             job_bytes,
             minted_amounts,
+            transfers: self.transfers.start_nested(),
             ..Self::default()
         }
     }
@@ -152,8 +156,18 @@ impl Staging {
 
     /// Like [`Self::stage_message`] for a credit of one amount, and faster.
     #[inline]
-    pub(crate) fn stage_credit(&mut self, shard: ShardId, to: ObjectId, attached: (Currency, u64)) {
+    pub(crate) fn stage_credit(
+        &mut self,
+        shard: ShardId,
+        to: ObjectId,
+        attached: (Currency, u64),
+        trace: &Trace,
+    ) {
         push_credit(&mut self.message_bytes, shard, to, attached);
+        match trace {
+            Trace::Excluded(Cause::Tick) => self.message_bytes.extend(Trace::EXCLUDED_IN_TICK),
+            _ => codec::encode_into(trace, &mut self.message_bytes),
+        }
         self.message_ends.push((shard, self.message_bytes.len()));
     }
 

@@ -316,8 +316,12 @@ impl Table {
         self.journal = None;
     }
 
-    pub(super) fn get_journal(&self) -> Option<&Journal> {
+    pub(crate) fn get_journal(&self) -> Option<&Journal> {
         self.journal.as_ref()
+    }
+
+    pub(crate) fn get_journal_mut(&mut self) -> Option<&mut Journal> {
+        self.journal.as_mut()
     }
 
     pub(crate) fn get_journal_bytes(&self) -> usize {

@@ -15,6 +15,8 @@ use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::{RowKey, tag};
 
 pub(crate) use self::unfinished::{CUT_ROW_KEYS, DeferredHandlers, can_resume_systems};
+use worldcut_protocol::transfers::Cause;
+
 use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Invocation, PREFETCH_COUNT};
@@ -232,7 +234,8 @@ impl Dispatcher<'_> {
             return;
         }
         let counters = self.shard.summary.counters;
-        let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
+        let invocation =
+            Invocation::new(slot, Sender::Timer, Origin::Discard).with_cause(Cause::Timer);
         let result = self.execute_handler(Invocation { is_new_work: true, ..invocation }, |cx| {
             cx.remove_row(key);
             game.run_handler(cx, timer.message)?;

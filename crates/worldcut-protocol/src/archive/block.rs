@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::change::push_column_change;
 use super::compression::{Compressor, decompress_bytes, get_decompressed_size};
@@ -20,6 +21,7 @@ use crate::columns::{Column, Columns, Word};
 use crate::envelope::peek_credit;
 use crate::ids::{Currency, Epoch, Generation, MAX_SHARD_COUNT, ObjectId, ShardId, Tick};
 use crate::rows::{Envelope, Holding};
+use crate::transfers::SectionHeader;
 use crate::varint::{push_slice, take_slice};
 
 /// Version 1 has no columns, 2 and 3 lack some of the engine's rows and messages, and 4 has no sections.
@@ -211,6 +213,11 @@ impl Block {
         self.split_parts()?.sections.hot_tags.map(codec::decode).transpose()
     }
 
+    /// Returns the piece of its layer's transfer section that a verified block has.
+    pub fn read_transfers(&self) -> Result<Option<&[u8]>, DecodeError> {
+        Ok(self.split_parts()?.sections.transfers)
+    }
+
     /// Returns the index of a verified block, if it belongs to a paged layer.
     pub fn read_page_index(&self) -> Result<Option<PageIndex>, DecodeError> {
         PageIndex::decode(self, &self.split_parts()?.sections)
@@ -315,6 +322,8 @@ pub struct LayerWriter {
     pub(super) compressor: Compressor,
     /// The encoded [`HotTags`] that each layer lists, if any.
     hot_tags: Option<Vec<u8>>,
+    /// The piece of the transfer section for the last block. It is empty if there is none.
+    transfers: Vec<u8>,
 }
 
 impl LayerWriter {
@@ -323,7 +332,8 @@ impl LayerWriter {
 
     pub fn new(layer: LayerId) -> Self {
         let (columns, changes, body, output, compressor) = Default::default();
-        Self { layer, next_index: 0, columns, changes, body, output, compressor, hot_tags: None }
+        let (next_index, hot_tags, transfers) = Default::default();
+        Self { layer, next_index, columns, changes, body, output, compressor, hot_tags, transfers }
     }
 
     /// Makes each layer list `hot_tags`, by which a store divides the layers that it merges.
@@ -353,12 +363,37 @@ impl LayerWriter {
         (buffer.len() >= Self::TARGET_BLOCK_BYTES).then(|| self.build_block(&[], None, false))
     }
 
+    /// Sets the layer's transfer section. Appends blocks to `blocks` if `records` are too long for one.
+    pub fn push_transfers(
+        &mut self,
+        header: SectionHeader,
+        records: &[u8],
+        blocks: &mut Vec<Block>,
+    ) {
+        let mut piece = std::mem::take(&mut self.transfers);
+        codec::encode_into(&header, &mut piece);
+        for (index, chunk) in records.chunks(Self::TARGET_BLOCK_BYTES).enumerate() {
+            if index > 0 {
+                blocks.push(self.build_block(&[(sections::TRANSFERS, &piece)], None, false));
+                piece.clear();
+            }
+            piece.extend_from_slice(chunk);
+        }
+        self.transfers = piece;
+    }
+
     /// Returns the last block, with all of `tail`.
     pub fn finish(&mut self, tail: &Tail) -> Block {
-        let hot_tags = self.hot_tags.take();
-        let section = hot_tags.as_deref().map(|bytes| (sections::HOT_TAGS, bytes));
-        let block = self.build_block(section.as_slice(), Some(tail), true);
-        self.hot_tags = hot_tags;
+        let (hot_tags, mut transfers) = (self.hot_tags.take(), std::mem::take(&mut self.transfers));
+        let sections = [
+            hot_tags.as_deref().map(|bytes| (sections::HOT_TAGS, bytes)),
+            (!transfers.is_empty()).then_some((sections::TRANSFERS, &transfers[..])),
+        ];
+        let sections = SmallVec::<[_; 2]>::from_iter(sections.into_iter().flatten());
+        let block = self.build_block(&sections, Some(tail), true);
+        drop(sections);
+        transfers.clear();
+        (self.hot_tags, self.transfers) = (hot_tags, transfers);
         block
     }
 

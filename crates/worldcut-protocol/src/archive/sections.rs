@@ -10,6 +10,9 @@ use crate::varint::{push_slice, push_varint, take_slice, take_varint};
 pub(super) const HOT_TAGS: u64 = 0;
 /// The bytes of the block's pages.
 pub(super) const PAGES: u64 = 1;
+/// A piece of a delta's [transfer records](crate::transfers), which start with a
+/// [header](crate::transfers::SectionHeader). The last block has the last piece. A merge drops them.
+pub(super) const TRANSFERS: u64 = 2;
 /// Whether those pages are cold, and a [`super::Page`] for each.
 pub(super) const PAGE_TABLE: u64 = 3;
 
@@ -19,6 +22,7 @@ pub(super) struct Sections<'a> {
     pub hot_tags: Option<&'a [u8]>,
     pub pages: Option<&'a [u8]>,
     pub page_table: Option<&'a [u8]>,
+    pub transfers: Option<&'a [u8]>,
 }
 
 impl<'a> Sections<'a> {
@@ -33,6 +37,7 @@ impl<'a> Sections<'a> {
                 HOT_TAGS => sections.hot_tags = section,
                 PAGES => sections.pages = section,
                 PAGE_TABLE => sections.page_table = section,
+                TRANSFERS => sections.transfers = section,
                 _ if tag % 2 == 0 => {}
                 _ => return Err(DecodeError::new::<Self>(format!("section {tag} is unknown"))),
             }

@@ -18,6 +18,7 @@ pub mod telemetry;
 pub mod tick_gap;
 pub mod trace;
 pub mod traffic;
+pub mod transfers;
 pub mod trust;
 
 use std::sync::Arc;
@@ -88,6 +89,10 @@ pub enum Message {
     Fetch(storage::FetchRequest),
     /// Store to the sender of a `Fetch`.
     Fetched(storage::FetchReply),
+    /// Tool or store to store.
+    TransferRequest(Box<transfers::TransferRequest>),
+    /// Store to the sender of a `TransferRequest`.
+    TransferReply(Box<transfers::TransferReply>),
     /// Server to the store of its machine, and to those that receive its bases, periodically.
     BulkReport(bulk::BulkReport),
     /// Store to a server whose report asks for one.
@@ -180,6 +185,7 @@ impl Message {
             Self::Write(_) | Self::Written(_) => Lane::Archive,
             Self::BulkReport(_) | Self::BulkGrant(_) => Lane::Archive,
             Self::Fetch(_) | Self::Fetched(_) | Self::RetainedRows(_) => Lane::Bulk,
+            Self::TransferRequest(_) | Self::TransferReply(_) => Lane::Bulk,
             Self::Probe(probe) => probe.lane,
             _ => Lane::Control,
         }

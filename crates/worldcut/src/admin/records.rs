@@ -308,6 +308,7 @@ mod tests {
             forwarded_migration_count: None,
             attached,
             body,
+            trace: Default::default(),
         })
     }
 

@@ -32,6 +32,7 @@ impl ZoneTick<'_, '_> {
         let source = self.pick_object(|_, kind| kind != Kind::Character)?;
         let target = self.choose_remote_target()?;
         let result = self.zone.run_hot_handler(source, |context| {
+            context.exclude_sent_currency();
             context.credit_assets(target, Pocket::Main, &[Asset::Amount(GOLD, 1)])
         });
         result.ok()

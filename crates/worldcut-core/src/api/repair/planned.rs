@@ -8,6 +8,7 @@ use std::time::UNIX_EPOCH;
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::ids::{Epoch, Generation, ShardId};
 use worldcut_protocol::rows::{AttachedAssets, Holding, RowKey, Typed, tag};
+use worldcut_protocol::transfers::Movement;
 
 use super::{AcceptAssets, REPAIR_REASON, Repair, Transfer, select_assets, stage_repair};
 use crate::api::{
@@ -212,6 +213,7 @@ fn apply_once(
         Some(_) => return context.reply(false),
         None => {}
     }
+    context.set_repair_note(&operator, &ticket);
     let transfer = match change {
         PlannedChange::Repair(repair) => stage_repair(context, repair)?,
         PlannedChange::Recreate(Recreation { item, .. }) => {
@@ -270,6 +272,8 @@ fn mint_item(
     let minted = AttachedAssets { items: vec![(item, data)], ..AttachedAssets::default() };
     context.deposit_attached_assets(MAIN_POCKET, &minted);
     context.executor.staging.mints.push((Holding::Item(item), REPAIR_REASON));
+    context.set_repair_note(&request.operator, &request.ticket);
+    context.record_movement(Movement::Mint { reason: REPAIR_REASON }, &[], [item]);
     let epoch = context.executor.epoch;
     context.write_row(key, &epoch);
     // The item travels attached, so a scan of any later snapshot finds it.

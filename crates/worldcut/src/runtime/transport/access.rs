@@ -63,6 +63,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         | Message::ShardAudit(_)
         | Message::Superseded { .. }
         | Message::Written(_)
+        | Message::TransferReply(_)
         | Message::Fetched(_) => role == Role::Store,
         Message::GatewayStatus(_) => role == Role::Gateway,
         _ => true,
@@ -81,7 +82,7 @@ pub(super) fn may_request(
         Message::AdminRequest { request: AdminRequest::Once { request, .. }, .. } => request,
         Message::AdminRequest { request, .. } => request,
         Message::Stop => return is_own_node(certificate, receiver, topology),
-        _ => return matches!(message, Message::Fetch(_)),
+        _ => return matches!(message, Message::Fetch(_) | Message::TransferRequest(_)),
     };
     match request {
         AdminRequest::GetStatus

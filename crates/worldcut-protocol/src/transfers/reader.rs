@@ -1,0 +1,208 @@
+//! Collects the entries of a query from several stores, each of which may have gaps or be silent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::{Batch, Coverage, Key};
+use crate::ids::{Epoch, NodeId, Role, ShardId};
+use crate::node::Time;
+use crate::placement::Placement;
+use crate::protocol::Message;
+use crate::protocol::transfers::{
+    Excerpt, LogPosition, Query, TransferReply, TransferReplyBody, TransferRequest,
+};
+
+/// The time after which a request is repeated, and its shards are also requested elsewhere.
+const RETRY_PERIOD: Duration = Duration::from_millis(500);
+
+struct Source {
+    /// The shards of which the store holds a replica.
+    shards: BTreeSet<ShardId>,
+    /// What the store has been found to lack.
+    lacking: Coverage,
+    /// Where a query by key continues, or `None` once it has finished.
+    position: Option<LogPosition>,
+    request: Option<PendingRequest>,
+    is_silent: bool,
+}
+
+struct PendingRequest {
+    request: TransferRequest,
+    start_time: Time,
+    retry_time: Time,
+}
+
+/// The client of [`TransferRequest`]s. It has no clock and no socket.
+pub struct Reader {
+    id: u64,
+    sequence: u64,
+    /// The key and the earliest Unix time in milliseconds, for a query by key.
+    filter: Option<(Key, u64)>,
+    min_epoch: Epoch,
+    missing: Coverage,
+    sources: BTreeMap<NodeId, Source>,
+    timeout: Duration,
+    max_request_count: usize,
+    expired_epoch: Epoch,
+}
+
+impl Reader {
+    /// Reads all entries of the complete `epochs`. It asks a store that holds no replica of a shard
+    /// only if the holders have gaps, and gives a store up when that is silent for `timeout`.
+    pub fn new(id: u64, epochs: Coverage, placement: &Placement, timeout: Duration) -> Self {
+        let stores = placement.topology.nodes.keys().filter(|node| node.role == Role::Store);
+        let mut sources = BTreeMap::from_iter(stores.map(|store| {
+            let (shards, lacking, request) = Default::default();
+            let position = Some(LogPosition::default());
+            (*store, Source { shards, lacking, position, request, is_silent: false })
+        }));
+        for shard in placement.topology.map.list_shards() {
+            for store in placement.get_group(shard).list_holders() {
+                sources.entry(store).and_modify(|source| _ = source.shards.insert(shard));
+            }
+        }
+        Self {
+            id,
+            sequence: 0,
+            filter: None,
+            min_epoch: epochs.find_last_epoch(),
+            missing: epochs,
+            sources,
+            timeout,
+            max_request_count: usize::MAX,
+            expired_epoch: 0,
+        }
+    }
+
+    /// Reads only the entries that have `key`, from `min_unix_time_ms` on. All stores are asked at
+    /// once, so an entry can arrive several times, and can be of an epoch that was not requested.
+    pub fn with_key(self, key: Key, min_unix_time_ms: u64) -> Self {
+        Self { filter: Some((key, min_unix_time_ms)), ..self }
+    }
+
+    /// Reads on behalf of `store`: from one source at a time, and only from holders of the shards.
+    pub fn for_repair(mut self, store: NodeId) -> Self {
+        let shards = BTreeSet::from_iter(self.missing.list_spans().map(|span| span.shard));
+        self.sources.retain(|id, source| *id != store && !source.shards.is_disjoint(&shards));
+        Self { min_epoch: 0, max_request_count: 1, ..self }
+    }
+
+    /// Returns the requested epochs that no store has supplied yet.
+    pub fn get_missing(&self) -> &Coverage {
+        &self.missing
+    }
+
+    /// Returns the highest epoch that has expired at any store that has answered.
+    pub fn get_expired_epoch(&self) -> Epoch {
+        self.expired_epoch
+    }
+
+    /// Lists the stores that were given up, and hold a replica of a shard with missing epochs.
+    pub fn list_silent_holders(&self) -> impl Iterator<Item = NodeId> {
+        let has_missing =
+            |source: &Source| self.missing.list_spans().any(|it| source.shards.contains(&it.shard));
+        let sources = self.sources.iter().filter(move |(_, it)| it.is_silent && has_missing(it));
+        sources.map(|(store, _)| *store)
+    }
+
+    /// Sends the requests that are due. Returns the time of the next call, or `None` if nothing is
+    /// missing or no store can supply the rest.
+    pub fn poll(&mut self, now: Time, sends: &mut Vec<(NodeId, Message)>) -> Option<Time> {
+        if self.missing.is_empty() {
+            return None;
+        }
+        for source in self.sources.values_mut() {
+            let is_expired =
+                |pending: &mut PendingRequest| now >= pending.start_time + self.timeout;
+            source.is_silent |= source.request.take_if(is_expired).is_some();
+        }
+        self.start_requests(now, true);
+        if self.sources.values().all(|source| source.request.is_none()) {
+            self.start_requests(now, false);
+        }
+        let requests = self.sources.iter_mut();
+        let requests = requests.filter_map(|(store, it)| Some((*store, it.request.as_mut()?)));
+        let retry_times = requests.map(|(store, pending)| {
+            if now >= pending.retry_time {
+                pending.retry_time = now + RETRY_PERIOD;
+                sends.push((store, Message::TransferRequest(Box::new(pending.request.clone()))));
+            }
+            pending.retry_time
+        });
+        retry_times.min()
+    }
+
+    /// Gives each idle source a request, for only its own shards if `needs_replica`.
+    fn start_requests(&mut self, now: Time, needs_replica: bool) {
+        let pending = self.sources.values().filter_map(|source| source.request.as_ref());
+        let recent = pending.filter(|pending| now < pending.start_time + RETRY_PERIOD);
+        let mut request_count = recent.clone().count();
+        let mut unrequested =
+            self.missing.subtract(&Coverage::from_union(recent.filter_map(|pending| {
+                match &pending.request.query {
+                    Query::Epochs(epochs) => Some(epochs),
+                    _ => None,
+                }
+            })));
+        // The first source gets most of the work, so readers start at different ones.
+        let mut sources = Vec::from_iter(self.sources.values_mut());
+        let first_index = self.id as usize % sources.len().max(1);
+        sources.rotate_left(first_index);
+        for source in sources.into_iter().filter(|it| it.request.is_none() && !it.is_silent) {
+            let query = match (self.filter, source.position) {
+                _ if request_count >= self.max_request_count => break,
+                (Some(_), None) => continue,
+                (Some((key, min_unix_time_ms)), Some(start)) => {
+                    Query::Key { key, min_unix_time_ms, start }
+                }
+                (None, _) => {
+                    let spans = unrequested.list_spans();
+                    let spans =
+                        spans.filter(|it| !needs_replica || source.shards.contains(&it.shard));
+                    let epochs = Coverage::from_iter(spans).subtract(&source.lacking);
+                    if epochs.is_empty() {
+                        continue;
+                    }
+                    if needs_replica {
+                        unrequested = unrequested.subtract(&epochs);
+                    }
+                    Query::Epochs(epochs)
+                }
+            };
+            (self.sequence, request_count) = (self.sequence + 1, request_count + 1);
+            let Self { id: reader_id, sequence, min_epoch, .. } = *self;
+            let request = TransferRequest { reader_id, sequence, min_epoch, query };
+            source.request = Some(PendingRequest { request, start_time: now, retry_time: now });
+        }
+    }
+
+    /// Returns the entries of `reply`. Without a key, no epoch is returned twice.
+    pub fn handle_reply(&mut self, store: NodeId, reply: TransferReply) -> Option<Batch> {
+        let source = self.sources.get_mut(&store).filter(|_| reply.reader_id == self.id)?;
+        let TransferReplyBody::Entries(Excerpt { batch, next, expired_epoch }) = reply.body else {
+            return None;
+        };
+        let pending = source.request.take_if(|it| it.request.sequence == reply.sequence)?;
+        self.expired_epoch = self.expired_epoch.max(expired_epoch);
+        source.position = next;
+        let batch = match pending.request.query {
+            Query::Epochs(epochs) => {
+                let batch = batch.restrict(&self.missing).ok();
+                if next.is_none() || batch.is_none() {
+                    source.lacking = Coverage::from_union([&source.lacking, &epochs]);
+                }
+                batch?
+            }
+            _ => batch,
+        };
+        self.missing = self.missing.subtract(&batch.coverage);
+        Some(batch)
+    }
+
+    /// Gives up `store`, whose process is not running.
+    pub fn handle_refusal(&mut self, store: NodeId) {
+        if let Some(source) = self.sources.get_mut(&store) {
+            source.is_silent |= source.request.take().is_some();
+        }
+    }
+}
