@@ -16,7 +16,7 @@ use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
@@ -28,7 +28,7 @@ use super::mailbox::Mailbox;
 use super::stream::Stream;
 use crate::runtime::ConnectionPermit;
 
-/// Longer than an election, and shorter than the timeout of the whole handshake.
+/// For the admission and the ticket together: longer than an election, and shorter than the timeout of the whole handshake.
 const TICKET_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// The library's default of 128 KiB would take 5 GB for 40,000 sockets.
@@ -124,12 +124,13 @@ impl Handshake<'_> {
     /// Returns `upgrade` once the leader has ordered this connection among all others.
     async fn wait_for_ticket(&self, upgrade: Response<String>) -> Response<String> {
         let _busy_guard = self.permit.mark_busy();
-        if !self.permit.request_admission().await {
+        let deadline = Instant::now() + TICKET_TIMEOUT;
+        if timeout_at(deadline, self.permit.request_admission()).await != Ok(true) {
             return build_capacity_response();
         }
         _ = self.shared.inputs.send((self.socket, Input::Opened)).await;
         let ticket = poll_fn(|context| self.mailbox.poll_accepted(context));
-        match timeout(TICKET_TIMEOUT, ticket).await {
+        match timeout_at(deadline, ticket).await {
             Ok(()) => upgrade,
             Err(_) => build_response(
                 StatusCode::SERVICE_UNAVAILABLE,

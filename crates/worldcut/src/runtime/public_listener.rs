@@ -1,7 +1,8 @@
 //! Bounds the connections on a port that anyone can reach, so that they never take the descriptors
 //! that the node needs for its links and files, and idle ones never keep a new client out.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -29,8 +30,10 @@ pub(crate) struct PublicListener {
 struct Pool {
     permits: Arc<Semaphore>,
     /// Has a permit while a new connection waits. The semaphore is fair, so the connection that
-    /// has been idle the longest gets it, and closes. Each idle connection holds a clone.
-    evictions: Arc<Semaphore>,
+    /// has been idle the longest gets it, and closes.
+    evictions: Semaphore,
+    /// The connections within [`ConnectionPermit::run_while_idle`], including the busy ones.
+    idle_count: AtomicUsize,
     /// Held by the new connection for which `evictions` has a permit.
     eviction_lock: tokio::sync::Mutex<()>,
 }
@@ -46,13 +49,17 @@ impl Drop for EvictionRequest<'_> {
 
 impl Pool {
     fn new(max_connection_count: usize) -> Arc<Self> {
-        let [permits, evictions] = [max_connection_count, 0].map(Semaphore::new).map(Arc::new);
-        Arc::new(Self { permits, evictions, eviction_lock: Default::default() })
+        Arc::new(Self {
+            permits: Arc::new(Semaphore::new(max_connection_count)),
+            evictions: Semaphore::new(0),
+            idle_count: AtomicUsize::new(0),
+            eviction_lock: Default::default(),
+        })
     }
 
     /// Returns whether it has neither a free permit nor an idle connection.
     fn is_full(&self) -> bool {
-        self.permits.available_permits() == 0 && Arc::strong_count(&self.evictions) == 1
+        self.permits.available_permits() == 0 && self.idle_count.load(Ordering::Relaxed) == 0
     }
 
     /// At the limit, this closes an idle connection, or else waits until any one closes.
@@ -75,6 +82,26 @@ pub(crate) struct ConnectionPermit {
     main_pool: Arc<Pool>,
     /// Set while a [`BusyGuard`] exists.
     is_busy: AtomicBool,
+    /// Set while an [`IdleGuard`] exists.
+    is_idle: AtomicBool,
+}
+
+/// Counts a connection in the `idle_count` of its current pool until it is dropped.
+struct IdleGuard<'a>(&'a ConnectionPermit);
+
+impl<'a> IdleGuard<'a> {
+    fn new(permit: &'a ConnectionPermit) -> Self {
+        permit.is_idle.store(true, Ordering::Relaxed);
+        permit.get_pool().idle_count.fetch_add(1, Ordering::Relaxed);
+        Self(permit)
+    }
+}
+
+impl Drop for IdleGuard<'_> {
+    fn drop(&mut self) {
+        self.0.is_idle.store(false, Ordering::Relaxed);
+        self.0.get_pool().idle_count.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 /// Exempts a connection from eviction until it is dropped.
@@ -128,6 +155,7 @@ impl PublicListener {
             current: Mutex::new(pool.acquire_permit().await),
             main_pool: Arc::clone(&self.pool),
             is_busy: AtomicBool::new(false),
+            is_idle: AtomicBool::new(false),
         }
     }
 
@@ -158,13 +186,17 @@ impl ConnectionPermit {
         self.is_admitted() || !self.main_pool.is_full()
     }
 
-    /// Counts the connection against the listener's limit. Returns false if that has no space.
+    /// Counts the connection against the listener's limit. It waits for as long as an idle connection
+    /// remains to be displaced, and returns false once none does.
     pub(crate) async fn request_admission(&self) -> bool {
-        if !self.is_admitted()
-            && !self.main_pool.is_full()
-            && let Ok(permit) = timeout(2 * EVICTION_DELAY, self.main_pool.acquire_permit()).await
-        {
-            *self.current.lock().unwrap() = permit;
+        let mut acquisition = pin!(self.main_pool.acquire_permit());
+        while !self.is_admitted() && !self.main_pool.is_full() {
+            let Ok(permit) = timeout(EVICTION_DELAY, &mut acquisition).await else { continue };
+            let (old_pool, _) = std::mem::replace(&mut *self.current.lock().unwrap(), permit);
+            if self.is_idle.load(Ordering::Relaxed) {
+                old_pool.idle_count.fetch_sub(1, Ordering::Relaxed);
+                self.main_pool.idle_count.fetch_add(1, Ordering::Relaxed);
+            }
         }
         self.is_admitted()
     }
@@ -183,13 +215,15 @@ impl ConnectionPermit {
         idle_timeout: Duration,
         future: impl Future<Output = T>,
     ) -> Option<T> {
+        let _idle_guard = IdleGuard::new(self);
         let wait_for_eviction = async {
             loop {
-                let evictions = Arc::clone(&self.get_pool().evictions);
+                let pool = self.get_pool();
                 sleep(EVICTION_DELAY).await;
-                let eviction = evictions.acquire().await.expect("the semaphore is never closed");
+                let eviction =
+                    pool.evictions.acquire().await.expect("the semaphore is never closed");
                 // After an admission, closing would free no permit of the earlier pool.
-                let is_same_pool = Arc::ptr_eq(&evictions, &self.get_pool().evictions);
+                let is_same_pool = Arc::ptr_eq(&pool, &self.get_pool());
                 if is_same_pool && !self.is_busy.load(Ordering::Relaxed) {
                     return eviction.forget();
                 }
@@ -284,5 +318,31 @@ mod tests {
         assert!(!second.can_be_admitted() && !second.request_admission().await);
         drop(first);
         assert!(second.request_admission().await);
+    }
+
+    #[tokio::test]
+    async fn a_connection_waits_for_one_that_has_been_admitted_and_is_still_busy() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let listener = PublicListener::new(listener, 1);
+        let open_connection = async || {
+            let _client = TcpStream::connect(address).await.unwrap();
+            listener.accept_connection_or_overflow().await.1
+        };
+        let (first, second) = (open_connection().await, open_connection().await);
+        let third = open_connection().await;
+        drop(first);
+        let (sender, admission) = tokio::sync::oneshot::channel();
+        tokio::spawn(async move {
+            let wait_for_ticket = async {
+                let _guard = second.mark_busy();
+                sender.send(second.request_admission().await).unwrap();
+                sleep(3 * EVICTION_DELAY).await;
+            };
+            second.run_while_idle(Duration::MAX, wait_for_ticket).await;
+            second.run_while_idle(Duration::MAX, pending::<()>()).await;
+        });
+        assert!(admission.await.unwrap());
+        assert!(third.request_admission().await);
     }
 }
