@@ -30,8 +30,13 @@ Both use the code `unauthorized`. Released clients stop on it, whereas they woul
 
 ## A full world
 
-Tickets also carry the other gateways' player counts, so the decision is local and costs no round trip. The counts are a heartbeat old, so a burst of logins can
-exceed the limit by what the other gateways admit in that time. An exact count would put the leader into every login and logout.
+At first, tickets carried the other gateways' player counts, so the decision was local. The counts were a heartbeat old, so a burst of nine logins at three gateways
+passed a limit of three. They were also too high: a client that gave up on one gateway during a cold start was still counted when it reached the next.
+That is the likely cause of one refusal below the limit, which was not reproduced.
+
+Now a login waits for a grant, if a limit is set. The request and the counts travel in the gateway's status, so the leader keeps one entry for each gateway, and a logout
+sends nothing. No grant is asked for while the world does not run, and a refusal needs a world that is still full after 0.5 s. A permit in each ticket would have saved
+the round trip, but a ticket precedes the token, so anyone could have held the permits.
 
 `full` is a new code, since here a released client should keep retrying. The time to retry is spread over 10 s, so that refused clients do not return together.
 

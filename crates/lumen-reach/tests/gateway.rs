@@ -1,7 +1,6 @@
 //! Bad input and bad clients, against the gateway of a real cluster.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -11,8 +10,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_tungstenite::tungstenite::error::ProtocolError;
-use tokio_tungstenite::tungstenite::{Error, Message};
+use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 use worldcut::cluster::{Cluster, Config};
 use worldcut::token::TokenKey;
@@ -75,21 +73,6 @@ impl World {
     async fn open_socket(&self) -> Socket {
         let url = &self.cluster.list_gateway_urls()[0];
         Socket { stream: tokio_tungstenite::connect_async(url).await.unwrap().0, next_seq: 1 }
-    }
-
-    /// Like [`Self::open_socket`], but repeats a handshake that a gateway at its connection limit
-    /// has refused with 503, or has evicted because this process was late with the request.
-    async fn open_socket_with_retries(&self) -> Socket {
-        let url = &self.cluster.list_gateway_urls()[0];
-        loop {
-            match tokio_tungstenite::connect_async(url).await {
-                Ok((stream, _)) => return Socket { stream, next_seq: 1 },
-                Err(Error::Http(response)) if response.status() == 503 => {}
-                Err(Error::Protocol(ProtocolError::HandshakeIncomplete)) => {}
-                Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionReset => {}
-                Err(error) => panic!("the handshake failed: {error}"),
-            }
-        }
     }
 
     /// Connects to the public port of the first node with `role`.
@@ -418,7 +401,7 @@ async fn idle_connections_use_up_no_descriptors_and_keep_nobody_out() {
         }
         assert_eq!(world.get_status_code(role, "GET /healthz HTTP/1.1").await, "200");
     }
-    let without_hello = (0..DESCRIPTOR_LIMIT).map(|_| world.open_socket_with_retries());
+    let without_hello = (0..DESCRIPTOR_LIMIT).map(|_| world.open_socket());
     let without_hello = futures_util::future::join_all(without_hello);
     let _without_hello = tokio::time::timeout(TIMEOUT, without_hello).await.unwrap();
     assert!(world.log_in(get_character(2)).await.inspect_gold().await >= 1_000);
@@ -492,4 +475,28 @@ async fn a_reconnect_does_not_reset_the_rate_limit() {
     }
     // 344 of the 800 actions exceed the burst of 256 actions and 2 s.
     assert!(start_time.elapsed() > Duration::from_secs(3), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test]
+async fn a_burst_of_logins_at_all_gateways_fills_the_world_exactly() {
+    let workload = WORKLOAD.replace("machines = 1, servers = 2", "machines = 3, servers = 3");
+    let workload = format!("gateway.max_players = 3\n{workload}");
+    let world = World::start_workload(Path::new(EXECUTABLE), &workload).await;
+    let urls = world.cluster.list_gateway_urls();
+    let mut sockets = Vec::new();
+    for url in urls.iter().cycle().take(9) {
+        let stream = tokio_tungstenite::connect_async(url).await.unwrap().0;
+        sockets.push(Socket { stream, next_seq: 1 });
+    }
+    for (socket, index) in sockets.iter_mut().zip(0..) {
+        socket.send_frame(world.build_hello(get_character(index))).await;
+    }
+    let mut sync_count = 0;
+    for socket in &mut sockets {
+        let message = tokio::time::timeout(TIMEOUT, socket.stream.next()).await.unwrap();
+        let frame: Value = serde_json::from_slice(&message.unwrap().unwrap().into_data()).unwrap();
+        assert!(frame["type"] == "sync" || frame["code"] == "full", "{frame}");
+        sync_count += usize::from(frame["type"] == "sync");
+    }
+    assert_eq!(sync_count, 3);
 }

@@ -27,6 +27,7 @@ use super::handoff::Handoffs;
 use super::health::Health;
 use super::histories::LeaderId;
 use super::identity::Identity;
+use super::logins::Logins;
 use super::observations::{LeaderContext, Observations};
 use super::patches::Patches;
 use super::planned_stops::PlannedStops;
@@ -83,6 +84,7 @@ pub(super) struct Leader {
     unconfirmed_requests: ConfirmationQueue<(RequestKey, AdminRequest)>,
     queries: Queries,
     tickets: Tickets,
+    logins: Logins,
     broadcaster: Broadcaster,
 }
 
@@ -156,6 +158,7 @@ impl Leader {
             unconfirmed_requests: ConfirmationQueue::default(),
             queries: Queries::default(),
             tickets: Tickets::default(),
+            logins: Logins::default(),
             broadcaster: Broadcaster::default(),
         }
     }
@@ -211,6 +214,11 @@ impl Leader {
             }
             (Role::Gateway, Message::GatewayStatus(status)) if is_known => {
                 self.observed.health.record_gateway(from, status);
+                let gateways = self.observed.get_topology().list_nodes(Role::Gateway);
+                let live = gateways.filter(|gateway| !self.observed.health.is_lost(*gateway));
+                if let Some(grant) = self.logins.handle_status(self.term, from, &status, live) {
+                    effects.send(from, Message::LoginGrant(grant));
+                }
                 if status.ban_version != catalog.bans.version
                     && self.observed.is_authoritative(catalog)
                 {

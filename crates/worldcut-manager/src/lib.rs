@@ -29,7 +29,7 @@
 //! | `orders`, `topology_change` | Finish the snapshots and topologies that operators ask for. |
 //! | `retention` | Chooses the snapshots to keep. |
 //! | `confirmations` | Holds requests until a quorum has confirmed the leadership. |
-//! | `broadcast`, `tickets`, `admin`, `queries`, `status` | Talk to the other nodes and to tools. |
+//! | `broadcast`, `tickets`, `logins`, `admin`, `queries`, `status` | Talk to the other nodes and to tools. |
 
 #![warn(unreachable_pub)]
 
@@ -62,6 +62,7 @@ mod identity;
 mod lateness;
 mod leader;
 mod links;
+mod logins;
 mod lost_chains;
 mod migration;
 mod observations;

@@ -77,11 +77,6 @@ impl Tickets {
         let ConnectionId { term, counter } =
             leader_id.get_first_connection(&rounds.placement.lineage);
         let mean_connection_count = LazyCell::new(|| compute_mean_connection_count(health));
-        let count_players = |gateway: &NodeId| {
-            let status = health.gateways.get(gateway).filter(|_| health.is_up(*gateway));
-            status.map_or(0, |status| status.player_count)
-        };
-        let player_count = LazyCell::new(|| health.gateways.keys().map(count_players).sum::<u32>());
         while let Some(request) = self.waiting.pop_confirmed(raft_node) {
             let first = Ticket {
                 term: leader_id.term,
@@ -90,7 +85,6 @@ impl Tickets {
                 generation: rounds.placement.generation,
                 epoch: rounds.cut + 1,
                 mean_connection_count: *mean_connection_count,
-                other_player_count: *player_count - count_players(&request.gateway),
                 ban_version: raft_node.catalog.bans.version,
             };
             self.issued_count += u64::from(request.count);

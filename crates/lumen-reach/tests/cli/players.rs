@@ -3,7 +3,7 @@
 use serde_json::json;
 use worldcut_client::protocol::ErrorCode;
 
-use crate::support::{TestCluster, wait_until};
+use crate::support::TestCluster;
 
 #[test]
 fn a_kick_ends_one_session_and_a_ban_outlives_a_restore_and_a_restart() {
@@ -43,8 +43,7 @@ fn a_full_world_refuses_logins_and_lets_reconnects_pass() {
     cluster.run_command("down");
     cluster.run_command("up --detach --set gateway.max_players=1");
     let player = cluster.connect_player(&character);
-    // Other gateways learn of the player from the leader.
-    wait_until(|| (0..8).all(|_| cluster.find_refusal(&other).is_some()));
+    assert!((0..4).all(|_| cluster.find_refusal(&other).is_some()));
     cluster.run_command("down");
     cluster.run_command("up --detach --set gateway.max_players=0");
     player.mint_item();

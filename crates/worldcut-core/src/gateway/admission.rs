@@ -1,18 +1,25 @@
 //! Refuses the players that are banned or kicked, and logins while the world is full.
 //!
-//! None of that applies to a service's or an operator's token.
+//! None of that applies to a service's or an operator's token. With `gateway.max_players`, each
+//! login waits for a grant of the leader; see [`worldcut_protocol::protocol::logins`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use worldcut_client::protocol::{ErrorCode, GatewayError, Hello};
-use worldcut_protocol::ids::ObjectId;
+use worldcut_client::protocol::{ErrorCode, GatewayError};
+use worldcut_protocol::ids::{Incarnation, ObjectId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::bans::BanList;
+use worldcut_protocol::protocol::logins::{LoginGrant, PlayerCounts};
 use worldcut_protocol::protocol::session::Principal;
 
+use super::cluster_state::ClusterState;
 use super::{Gateway, Identity, SocketId};
 
+/// A login is refused only after this time. By then the statuses of other gateways have stopped
+/// counting the connections that closed before it, such as an earlier attempt of the same client.
+const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY_MS: u64 = 5_000;
 /// Refused logins return spread over this time.
 const RETRY_SPREAD_MS: u64 = 10_000;
@@ -25,39 +32,63 @@ pub(super) struct Admission {
     /// That of the [`Message::Bans`](worldcut_protocol::protocol::Message::Bans) with `bans`.
     position: (u64, u64),
     max_player_count: Option<u32>,
-    /// This gateway's connections with a player's session.
+    /// This gateway's connections with a player's session, including `waiting_logins`.
     pub player_count: u32,
-    /// That of the last ticket.
-    pub other_player_count: u32,
+    /// The time of the `hello` of each login that waits for a grant.
+    waiting_logins: BTreeMap<SocketId, Time>,
+    /// See [`PlayerCounts::grant_number`].
+    grant_number: u64,
+    /// A status has asked for that grant, or the last one has said that the world is full. Only
+    /// heartbeats repeat the request.
+    is_grant_requested: bool,
 }
 
 impl Admission {
-    pub(super) fn new(max_player_count: Option<u32>) -> Self {
-        Self { max_player_count, ..Self::default() }
+    pub(super) fn new(max_player_count: Option<u32>, incarnation: Incarnation) -> Self {
+        Self { max_player_count, grant_number: incarnation, ..Self::default() }
     }
 
-    /// Any `hello` with a `resume` counts as a reconnect, since only the actor's server knows its session.
-    pub(super) fn check_hello(
-        &self,
-        socket: SocketId,
-        identity: Identity,
-        hello: &Hello,
-    ) -> Result<(), GatewayError> {
-        if identity.principal != Principal::Player {
-            return Ok(());
+    pub(super) fn check_identity(&self, identity: Identity) -> Result<(), GatewayError> {
+        match identity.principal {
+            Principal::Player => self.check_ban(identity.actor),
+            _ => Ok(()),
         }
-        self.check_ban(identity.actor)?;
-        let player_count = self.player_count + self.other_player_count;
-        if hello.resume.is_none() && self.max_player_count.is_some_and(|max| player_count >= max) {
-            let spread_ms = socket.0.wrapping_mul(RETRY_STRIDE_MS) % RETRY_SPREAD_MS;
-            let error =
-                GatewayError::new(ErrorCode::Full, "the world has reached gateway.max_players");
-            return Err(GatewayError {
-                retry_after_ms: Some(MIN_RETRY_DELAY_MS + spread_ms),
-                ..error
-            });
+    }
+
+    /// Counts a connection with a player's token, and returns whether it needs a grant. Any `hello`
+    /// with a `resume` counts as a reconnect, since only the actor's server knows its session.
+    pub(super) fn add_player(&mut self, now: Time, socket: SocketId, has_resume: bool) -> bool {
+        self.player_count += 1;
+        let needs_grant = self.max_player_count.is_some() && !has_resume;
+        if needs_grant {
+            self.is_grant_requested &= !self.waiting_logins.is_empty();
+            self.waiting_logins.insert(socket, now);
         }
-        Ok(())
+        needs_grant
+    }
+
+    pub(super) fn remove_player(&mut self, socket: SocketId) {
+        self.player_count -= 1;
+        self.waiting_logins.remove(&socket);
+    }
+
+    /// Returns whether a status must ask for a grant before the next heartbeat.
+    pub(super) fn is_request_due(&self) -> bool {
+        !self.is_grant_requested && !self.waiting_logins.is_empty()
+    }
+
+    /// Returns the counts for a status. While the world does not run, that asks for no grant: a client
+    /// would time out, and its connection would count against its own next attempt.
+    pub(super) fn report_counts(&mut self, cluster: &ClusterState) -> PlayerCounts {
+        let waiting_count = self.waiting_logins.len() as u32;
+        self.is_grant_requested = waiting_count > 0;
+        PlayerCounts {
+            term: cluster.get_term(),
+            grant_number: self.grant_number,
+            admitted_count: self.player_count - waiting_count,
+            waiting_count: if cluster.is_ready() { waiting_count } else { 0 },
+            max_count: self.max_player_count,
+        }
     }
 
     fn check_ban(&self, actor: ObjectId) -> Result<(), GatewayError> {
@@ -70,7 +101,34 @@ impl Admission {
     }
 }
 
+fn build_full_error(socket: SocketId) -> GatewayError {
+    let spread_ms = socket.0.wrapping_mul(RETRY_STRIDE_MS) % RETRY_SPREAD_MS;
+    let error = GatewayError::new(ErrorCode::Full, "the world has reached gateway.max_players");
+    GatewayError { retry_after_ms: Some(MIN_RETRY_DELAY_MS + spread_ms), ..error }
+}
+
 impl Gateway {
+    pub(super) fn handle_login_grant(&mut self, now: Time, grant: LoginGrant) {
+        let admission = &mut self.admission;
+        if (grant.term, grant.grant_number) != (self.cluster.get_term(), admission.grant_number) {
+            return;
+        }
+        admission.grant_number = admission.grant_number.wrapping_add(1);
+        admission.is_grant_requested = grant.is_world_full;
+        for _ in 0..grant.login_count {
+            let Some((socket, _)) = self.admission.waiting_logins.pop_first() else { break };
+            self.update_connection(now, socket, |connection, _| {
+                connection.needs_grant = false;
+                Ok(())
+            });
+        }
+        let refused = (self.admission.waiting_logins.iter())
+            .filter(|(_, time)| grant.is_world_full && now >= **time + MIN_REFUSAL_DELAY);
+        for socket in Vec::from_iter(refused.map(|(socket, _)| *socket)) {
+            self.update_connection(now, socket, |_, _| Err(build_full_error(socket)));
+        }
+    }
+
     pub(super) fn handle_bans(&mut self, now: Time, position: (u64, u64), list: Arc<BanList>) {
         // A recovery from older disks can lower the term, so positions compare only within one.
         let (last_term, last_index) = self.admission.position;

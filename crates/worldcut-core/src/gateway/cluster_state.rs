@@ -116,6 +116,10 @@ impl ClusterState {
         }
     }
 
+    pub(super) fn get_term(&self) -> u64 {
+        self.follower.term
+    }
+
     pub(super) fn is_current_term(&self, term: u64) -> bool {
         term >= self.follower.term
     }

@@ -24,6 +24,8 @@ pub(super) struct Connection {
     id: Option<ConnectionId>,
     ticket_count: u32,
     pub session: Option<Session>,
+    /// The session is a login that sends no request until the leader has granted it.
+    pub needs_grant: bool,
     /// The bytes of results in the last window that a rollback has dropped. Its durable ones remain.
     dropped_result_bytes: usize,
     /// Since when it has held results, and its client has acknowledged none.
@@ -188,7 +190,7 @@ impl Connection {
     }
 
     pub(super) fn has_unsent_requests(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| {
+        self.session.as_ref().filter(|_| !self.needs_grant).is_some_and(|session| {
             session.is_attach_due
                 || session.input.as_ref().is_some_and(PendingInput::is_due)
                 || session.window.as_ref().is_some_and(Window::has_unsent_requests)

@@ -177,7 +177,7 @@ impl Gateway {
             retransmission_percent: 0,
             available_memory_bytes: None,
             affinity: Affinity::new(&config),
-            admission: Admission::new(config.settings.gateway.max_players),
+            admission: Admission::new(config.settings.gateway.max_players, config.incarnation),
             cluster: ClusterState::new(config),
             connections: IndexMap::default(),
             sockets_by_connection: IndexMap::default(),
@@ -294,7 +294,9 @@ impl Gateway {
         connection.get_deadline().map(|deadline| self.deadlines.remove(&(deadline, socket)));
         self.tickets.remove_socket(socket);
         self.result_byte_count -= connection.get_result_bytes();
-        self.admission.player_count -= u32::from(connection.get_player().is_some());
+        if connection.get_player().is_some() {
+            self.admission.remove_player(socket);
+        }
         if let Some(session) = &connection.session {
             self.feeds.remove_socket(socket, &session.subscriptions);
         }
@@ -328,7 +330,8 @@ impl Gateway {
 
     fn handle_hello(&mut self, now: Time, socket: SocketId, identity: Identity, hello: Hello) {
         let capacity = self.affinity.check_capacity(&hello, self.get_connection_count());
-        let admission = self.admission.check_hello(socket, identity, &hello).and(capacity);
+        let admission = self.admission.check_identity(identity).and(capacity);
+        let has_resume = hello.resume.is_some();
         let Some(connection) = self.connections.get(&socket) else { return };
         // `remove_connection` counts the player out again, even if this `hello` closes the socket.
         let session = match (admission, &connection.session) {
@@ -337,9 +340,11 @@ impl Gateway {
                 admission.and_then(|()| Session::new(identity, hello, &self.cluster))
             }
         };
-        self.admission.player_count +=
-            u32::from(session.is_ok() && identity.principal == Principal::Player);
+        let needs_grant = session.is_ok()
+            && identity.principal == Principal::Player
+            && self.admission.add_player(now, socket, has_resume);
         self.update_connection(now, socket, |connection, context| {
+            connection.needs_grant = needs_grant;
             connection.start_session(session?, context)
         });
     }
@@ -355,7 +360,6 @@ impl Gateway {
             cluster.observe_epoch(first.generation, first.epoch)
         });
         self.affinity.mean_connection_count = first.mean_connection_count;
-        self.admission.other_player_count = first.other_player_count;
         for (socket, id) in self.tickets.assign_ids(request_id, first.connection) {
             self.update_connection(now, socket, |connection, context| {
                 connection.handle_ticket(id, context)
@@ -395,9 +399,7 @@ impl Gateway {
         self.limit_result_bytes(now);
     }
 
-    fn send_heartbeat(&mut self, now: Time, effects: &mut Effects<(SocketId, Input)>) {
-        self.next_heartbeat = now + HEARTBEAT_PERIOD;
-        self.cluster.count_heartbeat();
+    fn send_status(&mut self, effects: &mut Effects<(SocketId, Input)>) {
         let status = GatewayStatus {
             incarnation: self.incarnation,
             generation: self.cluster.get_generation(),
@@ -406,10 +408,16 @@ impl Gateway {
             retransmission_percent: self.retransmission_percent,
             available_memory_bytes: self.available_memory_bytes,
             durable_latencies: self.outbox.durable_latencies,
-            player_count: self.admission.player_count,
+            players: self.admission.report_counts(&self.cluster),
             ban_version: self.admission.bans.version,
         };
         self.cluster.send_to_leader(Message::GatewayStatus(status), effects);
+    }
+
+    fn send_heartbeat(&mut self, now: Time, effects: &mut Effects<(SocketId, Input)>) {
+        self.next_heartbeat = now + HEARTBEAT_PERIOD;
+        self.cluster.count_heartbeat();
+        self.send_status(effects);
         if self.cluster.is_cut_off_from_leader() {
             let message = "this gateway cannot reach the archive manager; use another one";
             let error = GatewayError::new(ErrorCode::Overloaded, message);
@@ -534,6 +542,7 @@ impl Node for Gateway {
                 }
             }
             Message::Tickets { request_id, first } => self.handle_tickets(now, request_id, first),
+            Message::LoginGrant(grant) => self.handle_login_grant(now, grant),
             Message::Bans { position, list } => self.handle_bans(now, position, list),
             Message::SessionEvents(batch) => self.handle_session_events(now, from, batch),
             _ => tracing::debug!(%from, "ignored a message that is not for a gateway"),
@@ -585,6 +594,8 @@ impl Node for Gateway {
             self.send_heartbeat(now, effects);
             self.send_affinity_hints(now);
             self.expire_inputs(now);
+        } else if self.admission.is_request_due() {
+            self.send_status(effects);
         }
         self.confirm_attachments(now);
         if let Some(request) = self.tickets.poll_request(now) {

@@ -166,7 +166,6 @@ impl Fixture {
             generation: 1,
             epoch,
             mean_connection_count: 500,
-            other_player_count: 0,
             ban_version: 0,
         };
         self.deliver_message(Message::Tickets { request_id: self.ticket_request_id, first });

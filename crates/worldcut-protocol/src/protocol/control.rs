@@ -311,8 +311,7 @@ pub struct GatewayStatus {
     pub available_memory_bytes: Option<u64>,
     /// The times from the arrival of an action until its `durable` notice.
     pub durable_latencies: LatencyHistogram,
-    /// The connections that have sent a `hello` with a player's token.
-    pub player_count: u32,
+    pub players: super::logins::PlayerCounts,
     /// See [`super::bans::BanList::version`].
     pub ban_version: u64,
 }

@@ -6,6 +6,7 @@ pub mod bulk;
 pub mod control;
 pub mod difference;
 pub mod latency;
+pub mod logins;
 pub mod marker;
 pub mod probe;
 pub mod residency;
@@ -138,6 +139,8 @@ pub enum Message {
     /// Leader to a gateway whose status has another [`bans::BanList::version`]. `position` is the
     /// leader's term and the last index that it has applied, and orders these messages.
     Bans { position: (u64, u64), list: Arc<bans::BanList> },
+    /// Leader to a gateway whose status has waiting logins.
+    LoginGrant(logins::LoginGrant),
 }
 
 /// `manager recover` raises the Raft term by at least this much, which elections never do.

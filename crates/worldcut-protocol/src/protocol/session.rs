@@ -46,8 +46,6 @@ pub struct Ticket {
     pub epoch: Epoch,
     /// Over the gateways that are up. One that is far above it declines moves.
     pub mean_connection_count: u32,
-    /// The players of all other gateways that are up.
-    pub other_player_count: u32,
     /// The gateway must have this [version](super::bans::BanList::version) of the bans to use the ticket.
     pub ban_version: u64,
 }

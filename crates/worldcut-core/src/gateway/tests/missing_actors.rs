@@ -61,7 +61,6 @@ fn answer_hello(cause: Cause, base: Epoch, hello: Hello, kind: EventKind) -> Vec
         generation: 2,
         epoch: 100,
         mean_connection_count: 0,
-        other_player_count: 0,
         ban_version: 0,
     };
     fixture.deliver_message(Message::Tickets { request_id: fixture.ticket_request_id, first });

@@ -53,6 +53,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         | Message::SplitOrder(_)
         | Message::BatchTotal(_)
         | Message::Tickets { .. }
+        | Message::LoginGrant(_)
         | Message::Bans { .. }
         | Message::Consensus(_) => role == Role::Manager,
         Message::ServerStatus(_) | Message::Write(_) | Message::RetainedRows(_) => {
