@@ -61,7 +61,11 @@ impl World {
         let cluster = cluster.with_executable(executable);
         cluster.tie_nodes_to_process().unwrap();
         cluster.start_all().unwrap();
-        cluster.wait_until_running(&cluster.connect_admin().await.unwrap()).await.unwrap();
+        cluster
+            .get_startup()
+            .wait_until_running(&cluster.connect_admin().await.unwrap())
+            .await
+            .unwrap();
         Self { cluster, directory }
     }
 

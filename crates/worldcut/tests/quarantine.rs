@@ -115,7 +115,7 @@ impl<'a> Fixture<'a> {
     async fn start(cluster: &'a Cluster) -> Result<Self> {
         cluster.start_all()?;
         let admin = cluster.connect_admin().await?;
-        cluster.wait_until_running(&admin).await?;
+        cluster.get_startup().wait_until_running(&admin).await?;
         let token = cluster.issue_token(ObjectId::from_zone(ShardId(0)), Principal::Player)?;
         let options = ClientOptions::new(cluster.list_gateway_urls(), token);
         let client = Client::connect(ClientOptions { resubmit_lost: true, ..options }).await?;

@@ -198,7 +198,7 @@ async fn run_bench(options: &Options, arguments: &BenchArguments) -> Result<Exit
         // A run that has left the world blocked is still checked.
         if arguments.merge.is_empty() && arguments.recount.is_none() {
             let admin = admin.with_progress(start_progress("loading shards"));
-            cluster.wait_until_running(&admin).await?;
+            cluster.get_startup().wait_until_running(&admin).await?;
         }
         let (is_attached, run_name) = (arguments.attach, arguments.run_name.clone());
         let has_control = arguments.control;

@@ -123,7 +123,7 @@ fn a_restart_keeps_a_drain_that_an_operator_has_requested_since_an_interrupted_o
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let admin = directory.connect_admin().await.unwrap();
         admin.undrain_server("server-0".parse().unwrap()).await.unwrap();
-        directory.drain_machine(&admin, 0).await.unwrap();
+        directory.get_operations().drain_machine(&admin, 0).await.unwrap();
     });
     cluster.run_command("machine restart machine-0");
     for server in ["server-0", "server-3"] {

@@ -24,7 +24,8 @@ fn each_of_several_concurrent_additions_adds_its_own_machine() {
     let hosts = ["127.0.0.7", "127.0.0.8", "127.0.0.9"];
     let (machines, placement) = run_async(async {
         let admin = nodes.connect_admin().await.unwrap();
-        let add = |host| nodes.add_machine(&admin, Some(host), None, &[Role::Store]);
+        let membership = nodes.get_membership();
+        let add = |host| membership.add_machine(&admin, Some(host), None, &[Role::Store]);
         let machines = try_join_all(hosts.map(add)).await.unwrap();
         (machines, nodes.refresh_topology(&admin).await.unwrap())
     });

@@ -51,7 +51,7 @@ fn a_host_installs_and_renews_a_machines_directory_and_refuses_an_operators() {
         let source = output_directory.join("machine-0");
         expect_success(install_directory(&source));
         host.run_command("up --detach --machine machine-0");
-        let expected = Cluster::open(source).unwrap().get_certificate().serial;
+        let expected = Cluster::open(source).unwrap().get_certificates().get_certificate().serial;
         wait_until(|| operator.run_json("credentials list")[0]["serial"] == expected);
     }
     host.expect_error("down", "needs an operator's certificate");

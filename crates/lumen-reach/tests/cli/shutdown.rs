@@ -281,7 +281,9 @@ async fn down_stops_a_node_that_is_added_after_it_has_read_the_topology() {
     let admin = nodes.connect_admin().await.unwrap();
     let old_topology = nodes.get_topology();
     add_server(&cluster);
-    let (mut shutdown, mut server) = (pin!(nodes.shut_down(&admin, Duration::from_mins(2))), None);
+    let operations = nodes.get_operations();
+    let (mut shutdown, mut server) =
+        (pin!(operations.shut_down(&admin, Duration::from_mins(2))), None);
     let shutdown = std::future::poll_fn(|context| {
         if server.is_none() && nodes.get_topology() != old_topology {
             server = Some(add_server(&cluster));
@@ -297,7 +299,7 @@ async fn down_of_one_machine_stops_a_node_that_is_added_after_it_has_read_the_to
     let cluster = TestCluster::start("");
     let nodes = Cluster::open(cluster.get_directory()).unwrap();
     let server = add_server(&cluster);
-    nodes.stop_machine(&nodes.connect_admin().await.unwrap(), 0).await.unwrap();
+    nodes.get_operations().stop_machine(&nodes.connect_admin().await.unwrap(), 0).await.unwrap();
     assert_eq!(nodes.get_pid(server).unwrap(), None);
 }
 

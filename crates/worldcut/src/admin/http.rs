@@ -211,7 +211,7 @@ async fn get_metrics(State(service): ServiceState) -> ApiResult<impl IntoRespons
 #[utoipa::path(get, path = "/api/status",
     responses((status = OK, description = "Succeeded", body = Status)))]
 async fn get_status(State(service): ServiceState) -> ApiResult<Json<Status>> {
-    Ok(Json(service.cluster.get_status(&service.admin).await?))
+    Ok(Json(service.cluster.get_status_reader().get_status(&service.admin).await?))
 }
 
 /// Everything that the dashboard shows.
@@ -224,7 +224,7 @@ async fn get_overview(State(service): ServiceState) -> ApiResult<Json<Overview>>
             Ok((status, snapshots)) => (Ok(status), snapshots),
             Err(error) => (Err(error), Vec::new()),
         };
-    let status = service.cluster.build_status(answer.as_ref())?;
+    let status = service.cluster.get_status_reader().build_status(answer.as_ref())?;
     Ok(Json(Overview::new(status, answer.ok(), snapshots, &service.cluster)))
 }
 

@@ -92,7 +92,7 @@ impl Backup {
         options: PushOptions,
     ) -> Result<PushReport> {
         ensure!(
-            cluster.get_certificate().role >= CertificateRole::Manager,
+            cluster.get_certificates().get_certificate().role >= CertificateRole::Manager,
             "`backup push` needs an operator's or a manager's certificate, and this directory's has \
              the role `machine`"
         );
@@ -265,7 +265,7 @@ impl Push<'_> {
     ) -> Result<Option<Epoch>> {
         let (id, lineage) = (newest.snapshot.id, &placement.lineage);
         // The earlier cluster's ids may have jumped past this one's since the restore.
-        if let Some(origin @ Origin { restore, .. }) = self.cluster.read_origin()?
+        if let Some(origin @ Origin { restore, .. }) = self.cluster.directory.read_origin()?
             && (restore.first_epoch > id || restore.generation > newest.get_max_generation())
             && self.backup.find_origin(restore.generation.into()).await? == Some(origin)
         {

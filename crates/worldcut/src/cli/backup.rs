@@ -332,7 +332,7 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
         source,
         token_secret,
     )?;
-    print_warnings(&cluster.describe_zone_risk());
+    print_warnings(&cluster.get_membership().describe_zone_risk());
     let text = format!(
         "Created {directory} for snapshot {id} of {time}, with {server_count} servers on {} \
          machines.\nRun `--dir {directory} {next_step}` to load it. The cluster has new credentials{exception}.\n\

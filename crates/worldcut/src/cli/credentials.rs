@@ -78,7 +78,7 @@ pub(super) async fn run_command(
             return issue_directories(cluster, options, arguments).await;
         }
         CredentialsCommand::Revoke { name } => {
-            cluster.revoke_certificates(&name).await?;
+            cluster.get_certificates().revoke_certificates(&name).await?;
             if parse_machine(&name).is_err() {
                 eprintln!("note: replace token.secret, which {name} still knows");
             }
@@ -87,18 +87,22 @@ pub(super) async fn run_command(
         }
         CredentialsCommand::Rotate => rotate_authority(cluster).await?,
         CredentialsCommand::Retire => {
-            cluster.retire_authorities().await?;
+            cluster.get_certificates().retire_authorities().await?;
             "Revoked the certificates of every authority but this directory's."
         }
     };
-    print_result(options, json!({"authority": cluster.get_certificate().authority}), text)
+    print_result(
+        options,
+        json!({"authority": cluster.get_certificates().get_certificate().authority}),
+        text,
+    )
 }
 
 /// Returns the text to print.
 async fn rotate_authority(cluster: &Cluster) -> Result<&'static str> {
-    let unconfirmed = cluster.rotate_authority().await?;
+    let unconfirmed = cluster.get_certificates().rotate_authority().await?;
     if cluster.list_nodes(None)?.into_iter().all(|node| cluster.is_local(node)) {
-        cluster.retire_authorities().await?;
+        cluster.get_certificates().retire_authorities().await?;
         return Ok("Started a new authority, and revoked all earlier certificates.");
     }
     if !unconfirmed.is_empty() {
@@ -121,11 +125,11 @@ async fn issue_directories(
         "--lifetime must be 1s to 100years, not {}",
         humantime::format_duration(lifetime)
     );
-    let has_leader = cluster.refresh_directory().await?;
+    let has_leader = cluster.get_certificates().refresh_directory().await?;
     let mut rows = Vec::new();
     for (holder, role) in list_holders(cluster, &arguments, has_leader)? {
         let directory = arguments.output_directory.join(&holder);
-        cluster.issue_directory(&directory, (&holder, role), lifetime)?;
+        cluster.get_certificates().issue_directory(&directory, (&holder, role), lifetime)?;
         rows.push([holder, role.get_name().into(), directory.display().to_string()]);
     }
     let build_entry = |[name, role, directory]: &[String; 3]| json!({"name": name, "role": role, "directory": directory});
@@ -146,7 +150,7 @@ fn list_holders(
     if machines.is_empty() {
         machines.extend(cluster.get_topology().machines.keys());
     }
-    let issued_roles = cluster.read_issued_roles()?;
+    let issued_roles = cluster.get_certificates().read_issued_roles()?;
     let choose_role = |machine| {
         // Only a leader knows whether it has since added a manager where that role allowed one.
         let may_have_standby = !has_leader
@@ -172,7 +176,7 @@ struct MachineCertificate {
 async fn list_certificates(cluster: &Cluster, options: &Options) -> Result<()> {
     cluster.check_started()?;
     let status = cluster.connect_admin().await?.get_status().await?;
-    if let Err(error) = cluster.refresh_trust().await {
+    if let Err(error) = cluster.get_certificates().refresh_trust().await {
         tracing::warn!("cannot save the managers' revocations: {error:#}");
     }
     let topology = status.placement.map_or(cluster.get_topology(), |it| it.topology.clone());

@@ -40,7 +40,7 @@ pub(super) async fn drain_machine(
 ) -> Result<()> {
     cluster.refresh_topology(admin).await?;
     let progress = start_progress("moving shards and replicas");
-    cluster.drain_machine(&admin.with_progress(progress), machine).await?;
+    cluster.get_operations().drain_machine(&admin.with_progress(progress), machine).await?;
     let mut machines = list_drained_machines(&admin.get_status().await?);
     machines.insert(machine);
     let risks = list_risks(admin, &machines).await?;

@@ -135,7 +135,7 @@ impl Cli {
 
     fn open_cluster(&self, options: &Options) -> Result<Cluster> {
         let cluster = Cluster::open(&options.directory)?;
-        cluster.warn_of_certificate_expiry();
+        cluster.get_certificates().warn_of_certificate_expiry();
         Ok(self.select_valid_config(cluster))
     }
 

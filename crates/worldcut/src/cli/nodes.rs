@@ -45,16 +45,16 @@ pub(super) async fn run_admin_command(
         cluster.check_started()?;
     }
     if !matches!(command, AdminCommand::Status) {
-        cluster.follow_world_creation(admin).await;
+        cluster.get_identity().follow_world_creation(admin).await;
     }
     match command {
         AdminCommand::Down { machine, timeout, push } => {
             run_down(cluster, admin, options, machine, *timeout, push.open_backup()?).await
         }
         AdminCommand::Status => {
-            let status = cluster.get_status(admin).await?;
+            let status = cluster.get_status_reader().get_status(admin).await?;
             if status.newest_complete_snapshot > 0 {
-                cluster.follow_world_creation(admin).await;
+                cluster.get_identity().follow_world_creation(admin).await;
             }
             let header = ["NAME", "MACHINE", "UP", "PID", "BUILD", "DETAILS"];
             let table = format_table(header, status.nodes.iter().map(format_node));
@@ -76,7 +76,8 @@ pub(super) async fn run_admin_command(
             repair::run_command(cluster, admin, options, command, build_game).await
         }
         AdminCommand::Migrate { object, to_server } => {
-            let snapshot = cluster.migrate_object(admin, object, to_server).await?;
+            let snapshot =
+                cluster.get_membership().migrate_object(admin, object, to_server).await?;
             let value =
                 json!({"object": object, "server": to_server.to_string(), "snapshot": snapshot});
             print_result(options, value, format!("Migrated object {object} to {to_server}."))
@@ -97,8 +98,9 @@ pub(super) async fn run_admin_command(
         AdminCommand::Manager(ManagerCommand::Recover { survivors, accept_data_loss, history }) => {
             let choice = RecoveryChoice { history, accepts_data_loss: accept_data_loss };
             let choice = (accept_data_loss || history.is_some()).then_some(choice);
-            cluster.recover_managers(admin, &survivors, choice).await?;
+            cluster.get_operations().recover_managers(admin, &survivors, choice).await?;
             cluster
+                .get_startup()
                 .wait_until_running(&admin.with_progress(start_progress("loading shards")))
                 .await?;
             print_summary(cluster, admin, options).await
@@ -115,11 +117,11 @@ pub(super) async fn run_down(
     backup: Option<Backup>,
 ) -> Result<()> {
     if let Some(index) = machine {
-        cluster.stop_machine(admin, index).await?;
+        cluster.get_operations().stop_machine(admin, index).await?;
         let name = format_machine(index);
         return print_result(options, json!({"name": name}), format!("Stopped {name}."));
     }
-    cluster.check_operator("down")?;
+    cluster.get_certificates().check_operator("down")?;
     let mut follower = backup.map(|backup| Follower::new(backup, false));
     let mut copy_present = async || {
         let Some(follower) = &mut follower else { return Ok(()) };
@@ -129,7 +131,8 @@ pub(super) async fn run_down(
     // This leaves only a moment's changes to copy while the clients are suspended.
     copy_present().await.context("cannot push to the backup, so no node was stopped")?;
     let admin = admin.with_progress(start_progress("taking the final snapshot"));
-    let snapshot = cluster.shut_down_and_copy(&admin, timeout, copy_present()).await?;
+    let snapshot =
+        cluster.get_operations().shut_down_and_copy(&admin, timeout, copy_present()).await?;
     let id = snapshot.map(|snapshot| snapshot.id);
     drop(admin);
     let text =
@@ -159,7 +162,8 @@ pub(super) async fn start_node(cluster: &Cluster, options: &Options, node: NodeI
     drop(lock);
     let admin = cluster.connect_admin().await?;
     if let Ok(joined) =
-        tokio::time::timeout(JOIN_TIMEOUT, cluster.wait_until_joined(&admin, node)).await
+        tokio::time::timeout(JOIN_TIMEOUT, cluster.get_startup().wait_until_joined(&admin, node))
+            .await
     {
         joined?;
     }
@@ -185,8 +189,10 @@ async fn run_server_command(
         ServerCommand::Add { machine } => {
             let machine = machine.or_else(|| find_emptiest_local_machine(cluster));
             let machine = machine.context("no machine runs from this directory; give --machine")?;
-            let (server, machine) =
-                (cluster.add_server(admin, machine).await?, format_machine(machine));
+            let (server, machine) = (
+                cluster.get_membership().add_server(admin, machine).await?,
+                format_machine(machine),
+            );
             let value = json!({"name": server.to_string(), "machine": machine});
             print_result(options, value, format!("Added {server} on {machine}."))
         }
@@ -235,19 +241,20 @@ async fn run_machine_command(
             roles.push(Role::Gateway);
             roles.extend(std::iter::repeat_n(Role::Server, servers.into()));
             roles.extend(manager.then_some(Role::Manager));
-            let rack = cluster.resolve_rack(zone.as_deref(), rack)?;
-            let machine = cluster.add_machine(admin, host.as_deref(), rack, &roles).await?;
+            let rack = cluster.get_membership().resolve_rack(zone.as_deref(), rack)?;
+            let machine =
+                cluster.get_membership().add_machine(admin, host.as_deref(), rack, &roles).await?;
             print_start_note(machine, host.as_deref());
             (machine, "Added".to_owned())
         }
         MachineCommand::Ready { name } => {
-            cluster.check_readiness(admin, name).await?;
+            cluster.get_operations().check_readiness(admin, name).await?;
             (name, "Ready:".to_owned())
         }
         MachineCommand::Restart { name, timeout } => {
             inspect::check_rolling_upgrade(admin, build_game()?).await?;
             let admin = admin.with_progress(start_progress("restarting"));
-            cluster.restart_machine(&admin, name, *timeout).await?;
+            cluster.get_operations().restart_machine(&admin, name, *timeout).await?;
             (name, "Restarted".to_owned())
         }
         MachineCommand::SafeToDestroy { names } => {
@@ -266,7 +273,7 @@ async fn run_machine_command(
             (name, "Undrained".to_owned())
         }
         MachineCommand::Remove { name } => {
-            cluster.remove_machine(&report_moves(), name).await?;
+            cluster.get_operations().remove_machine(&report_moves(), name).await?;
             (name, "Removed".to_owned())
         }
         MachineCommand::Readdress { hosts } => return set_hosts(cluster, options, &hosts),
@@ -302,7 +309,7 @@ pub(super) async fn print_summary(
     admin: &AdminClient,
     options: &Options,
 ) -> Result<()> {
-    let status = cluster.get_status(admin).await?;
+    let status = cluster.get_status_reader().get_status(admin).await?;
     let mut text = format_summary(&status);
     if cluster.directory.is_demo() {
         text = text.replace(

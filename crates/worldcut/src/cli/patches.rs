@@ -44,17 +44,20 @@ pub(super) async fn run_command(
     let summary = match command {
         PatchCommand::Prepare { machine } => {
             let admin = with_progress("loading and checking shards");
-            match cluster.prepare_patch(&admin, hash_program()?, machine).await? {
+            match cluster.get_operations().prepare_patch(&admin, hash_program()?, machine).await? {
                 true => "The standbys have checked the world.",
                 false => "This binary runs the world already.",
             }
         }
         PatchCommand::Status => return print_status(options, &admin.get_status().await?, None),
         PatchCommand::Activate => {
-            cluster.activate_patch(&with_progress("activating"), hash_program()?).await?;
+            cluster
+                .get_operations()
+                .activate_patch(&with_progress("activating"), hash_program()?)
+                .await?;
             "The patch is active."
         }
-        PatchCommand::Abort => match cluster.abort_patch(admin).await? {
+        PatchCommand::Abort => match cluster.get_operations().abort_patch(admin).await? {
             true => "Aborted the patch.",
             false => "No patch is in progress.",
         },

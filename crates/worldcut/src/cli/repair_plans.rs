@@ -28,12 +28,12 @@ pub(super) async fn apply_plan(
     ApplyArguments { plan: path, dry_run }: ApplyArguments,
     build_game: impl FnOnce() -> Result<Game>,
 ) -> Result<()> {
-    cluster.check_operator("repair apply")?;
+    cluster.get_certificates().check_operator("repair apply")?;
     let json = std::fs::read_to_string(&path);
     let json = json.with_context(|| format!("cannot read {}", path.display()))?;
     let plan = RepairPlan::parse(&json)
         .with_context(|| format!("{} is malformed, and nothing was applied", path.display()))?;
-    let operator = cluster.get_certificate().holder;
+    let operator = cluster.get_certificates().get_certificate().holder;
     let outcomes = match dry_run {
         true => admin.predict_outcomes(&plan, &build_game()?).await?,
         false => admin.apply_plan(&plan, &operator).await?,

@@ -51,7 +51,10 @@ pub(super) fn run_init(cli: &Cli, options: &Options, arguments: InitArguments) -
     config.assign_zones(&arguments.zones)?;
     prepare_creation(cli, options, &workload, &config)?;
     let cluster = Cluster::create_on_hosts(&options.directory, &config, &hosts)?;
-    cluster.describe_zone_risk().inspect(|warning| eprintln!("warning: {warning}"));
+    cluster
+        .get_membership()
+        .describe_zone_risk()
+        .inspect(|warning| eprintln!("warning: {warning}"));
 
     let machines = || (0..).map(format_machine).zip(hosts.iter().cloned());
     let directory = cluster.get_directory();
@@ -190,7 +193,7 @@ async fn run_detached(
     if let Readiness::Blocked { reason, .. } = wait_for_world(cluster, &admin, up).await? {
         // The operator may be starting the machines one after another.
         let is_awaiting_others = match up.machine {
-            Some(machine) => cluster.is_other_machine_down(&admin, machine).await,
+            Some(machine) => cluster.get_startup().is_other_machine_down(&admin, machine).await,
             None => false,
         };
         if !is_awaiting_others {
@@ -205,9 +208,12 @@ async fn run_detached(
 /// actions that have become durable since the first.
 async fn restore_once(cluster: &Cluster, admin: &AdminClient, id: Epoch) -> Result<()> {
     // The leader refuses a restore until the servers and stores have reported.
-    cluster.wait_for_readiness(admin, cluster.compute_poll_period()).await?;
+    cluster
+        .get_startup()
+        .wait_for_readiness(admin, cluster.get_startup().compute_poll_period())
+        .await?;
     let admin = admin.with_progress(start_progress("restoring"));
-    let result = match cluster.get_certificate().role {
+    let result = match cluster.get_certificates().get_certificate().role {
         CertificateRole::Operator => admin.restore_snapshot_once(id).await,
         _ => admin.await_restore(id).await.map(|()| None),
     };
@@ -283,9 +289,9 @@ async fn wait_for_world(
     up: UpOptions,
 ) -> Result<Readiness> {
     let admin = admin.with_progress(start_progress("loading shards"));
-    let nodes = cluster.list_nodes(up.machine)?;
+    let (nodes, startup) = (cluster.list_nodes(up.machine)?, cluster.get_startup());
     let readiness = tokio::select! {
-        readiness = cluster.wait_for_readiness(&admin, cluster.compute_poll_period()) => readiness,
+        readiness = startup.wait_for_readiness(&admin, startup.compute_poll_period()) => readiness,
         never = PatchExecutables::replace_refused_servers(cluster, &admin, &nodes) => never,
     }?;
     if let Readiness::Blocked { cause: BlockedCause::IncompatibleBuild, reason } = &readiness

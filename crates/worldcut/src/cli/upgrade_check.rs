@@ -78,7 +78,8 @@ pub(super) async fn check_upgrade(
 /// Opens the stores among `nodes` that this engine has not run yet. It omits those that are running
 /// or cannot be read, and leaves them to the servers' check. It fails if another command has one open.
 fn open_old_archives(cluster: &Cluster, nodes: &[NodeId]) -> Result<Vec<ArchiveReader>> {
-    let is_old = |it: &&NodeId| it.role == Role::Store && !cluster.has_run_this_engine(**it);
+    let is_old =
+        |it: &&NodeId| it.role == Role::Store && !cluster.directory.has_run_this_engine(**it);
     let mut archives = Vec::new();
     for store in nodes.iter().filter(is_old).filter(|it| cluster.get_data_directory(**it).is_dir())
     {

@@ -7,7 +7,7 @@ use worldcut_protocol::failure_domains::has_racks;
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::protocol::admin::ZoneLossForecast;
 
-use super::{Cluster, Config};
+use super::{Config, Membership};
 
 /// With fewer zones, one of them has the majority of the voters and of each replica group.
 const MIN_ZONE_COUNT: usize = 3;
@@ -86,15 +86,15 @@ impl Config {
     }
 }
 
-impl Cluster {
+impl Membership<'_> {
     /// Returns a warning if a new cluster on several hosts would not survive the loss of a zone.
     pub(crate) fn describe_zone_risk(&self) -> Option<String> {
-        let topology = self.get_topology();
+        let topology = self.cluster.get_topology();
         let mut racks = Vec::from_iter(topology.machines.values().map(|machine| machine.rack));
         racks.sort_unstable();
         let mut sizes = Vec::from_iter(racks.chunk_by(PartialEq::eq).map(<[u32]>::len));
         sizes.sort_unstable();
-        let is_labelled = !self.get_config().get_settings().manager.zone_names.is_empty();
+        let is_labelled = !self.cluster.get_config().get_settings().manager.zone_names.is_empty();
         if !is_labelled && !has_racks(&topology.machines) {
             return (topology.count_hosts() > MIN_ZONE_COUNT).then(|| {
                 "the hosts have no availability zones, so hosts that fail together may hold two                  replicas of a shard, or most of the managers; name each host's zone with --zones"
@@ -117,7 +117,7 @@ impl Cluster {
         zone: Option<&str>,
         rack: Option<u32>,
     ) -> Result<Option<u32>> {
-        let names = &self.get_config().get_settings().manager.zone_names;
+        let names = &self.cluster.get_config().get_settings().manager.zone_names;
         let Some(zone) = zone else {
             ensure!(
                 rack.is_some() || names.is_empty(),

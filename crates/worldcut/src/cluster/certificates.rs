@@ -42,10 +42,16 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 /// In `credentials/`: the role that this directory last issued to each machine.
 const ISSUED_ROLES_FILE: &str = "issued-roles.json";
 
-impl Cluster {
+/// The certificates of a cluster, as one of its directories knows and changes them.
+#[derive(Clone, Copy)]
+pub struct Certificates<'a> {
+    pub(super) cluster: &'a Cluster,
+}
+
+impl Certificates<'_> {
     /// Returns the certificate of this directory.
     pub fn get_certificate(&self) -> CertificateInfo {
-        self.credentials.get_certificate()
+        self.cluster.credentials.get_certificate()
     }
 
     /// Fails early and clearly where nodes would ignore `command`.
@@ -60,7 +66,7 @@ impl Cluster {
 
     /// The leader's status warns of a machine's certificate, but does not know an operator's.
     pub(crate) fn warn_of_certificate_expiry(&self) {
-        let certificate = self.credentials.get_renewed_certificate();
+        let certificate = self.cluster.credentials.get_renewed_certificate();
         if certificate.role == CertificateRole::Operator
             && let Some(warning) = describe_own_expiry(&certificate)
         {
@@ -78,31 +84,32 @@ impl Cluster {
 
     /// Updates the files that [`Self::issue_directory`] copies. Returns whether a leader answered.
     pub async fn refresh_directory(&self) -> Result<bool> {
-        let admin = self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
-        let has_leader = self.refresh_topology(&admin).await.is_ok();
+        let admin = self.cluster.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
+        let has_leader = self.cluster.refresh_topology(&admin).await.is_ok();
         if has_leader && !admin.list_snapshots().await?.is_empty() {
-            self.mark_world_created()?;
+            self.cluster.get_identity().mark_world_created()?;
         }
         let replies = self.fetch_trust(&admin).await?;
         if !has_leader {
             check_rejections(&admin)?;
         }
-        self.credentials.update_inherited_verifier(&replies)?;
-        self.credentials.revoke_replaced_tokens(&replies)?;
+        self.cluster.credentials.update_inherited_verifier(&replies)?;
+        self.cluster.credentials.revoke_replaced_tokens(&replies)?;
         Ok(has_leader)
     }
 
     /// Merges the revocations of other directories, and replaces an admin token that they cover.
     pub(crate) async fn refresh_trust(&self) -> Result<()> {
         if self.get_certificate().role == CertificateRole::Operator {
-            self.fetch_trust(&self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT)).await?;
+            self.fetch_trust(&self.cluster.connect_admin().await?.with_timeout(REFRESH_TIMEOUT))
+                .await?;
         }
         Ok(())
     }
 
     /// Returns the role that this directory last issued to each machine, by name.
     pub(crate) fn read_issued_roles(&self) -> Result<BTreeMap<String, CertificateRole>> {
-        let path = self.directory.join(CREDENTIALS_DIRECTORY).join(ISSUED_ROLES_FILE);
+        let path = self.cluster.directory.join(CREDENTIALS_DIRECTORY).join(ISSUED_ROLES_FILE);
         let roles = read_optional_file(&path)?.map(|text| serde_json::from_str(&text)).transpose();
         Ok(roles.with_context(|| format!("invalid {}", path.display()))?.unwrap_or_default())
     }
@@ -110,7 +117,7 @@ impl Cluster {
     fn record_issued_role(&self, holder: &str, role: CertificateRole) -> Result<()> {
         let mut roles = self.read_issued_roles()?;
         roles.insert(holder.into(), role);
-        let path = self.directory.join(CREDENTIALS_DIRECTORY).join(ISSUED_ROLES_FILE);
+        let path = self.cluster.directory.join(CREDENTIALS_DIRECTORY).join(ISSUED_ROLES_FILE);
         write_durably(&path, &serde_json::to_string_pretty(&roles)?)
     }
 
@@ -122,8 +129,10 @@ impl Cluster {
         (holder, role): (&str, CertificateRole),
         lifetime: Duration,
     ) -> Result<()> {
-        let (source, trust) =
-            (self.directory.join(CREDENTIALS_DIRECTORY), self.credentials.get_trust());
+        let (source, trust) = (
+            self.cluster.directory.join(CREDENTIALS_DIRECTORY),
+            self.cluster.credentials.get_trust(),
+        );
         let authority = Authority::load(&source)?
             .filter(|authority| !trust.retired_authorities.contains(&authority.get_name()))
             .context(
@@ -144,12 +153,14 @@ impl Cluster {
         if role != CertificateRole::Operator {
             copy_files(&source, &target, &[SOURCE_FILE])?;
         }
-        self.credentials.complete_directory(&target, role)?;
+        self.cluster.credentials.complete_directory(&target, role)?;
         let names = [CONFIG_FILE, SHAPE_FILE, ORIGIN_FILE, WORLD_MARKER_FILE, TOPOLOGY_FILE];
-        copy_files(&self.directory, directory, &names)?;
+        copy_files(&self.cluster.directory, directory, &names)?;
         match role {
             CertificateRole::Operator => Ok(()),
             _ => self
+                .cluster
+                .get_identity()
                 .record_issued_machine(holder, directory)
                 .and_then(|()| self.record_issued_role(holder, role)),
         }
@@ -165,12 +176,12 @@ impl Cluster {
         );
         let command = format!("credentials revoke {holder}");
         let replies = self.fetch_current_trust(&command).await?;
-        let mut trust = self.credentials.get_trust();
+        let mut trust = self.cluster.credentials.get_trust();
         let serial = choose_revoked_serial(holder, &trust, get_unix_time());
         trust.revoked_serials.insert(holder.into(), serial);
         let verifiers = replies.into_iter().filter_map(|reply| reply.admin_token);
         // A renewal from another directory could reinstall a token that has been replaced.
-        let verifiers = verifiers.chain(self.credentials.read_inherited_verifier()?);
+        let verifiers = verifiers.chain(self.cluster.credentials.read_inherited_verifier()?);
         trust.revoked_admin_tokens.extend(verifiers.filter(|it| may_have_token(holder, it)));
         self.publish_revocation(&trust, &command).await?;
         self.retire_owned_authorities(holder, &command).await?;
@@ -180,9 +191,10 @@ impl Cluster {
     /// Fails if `holder` may have started a current authority under an earlier release, whose
     /// `rotate` recorded no owner and renamed the holder.
     fn check_authority_owners(&self, holder: &str) -> Result<()> {
-        let trust = self.credentials.get_trust();
-        let own = Authority::load(&self.directory.join(CREDENTIALS_DIRECTORY))?;
-        let known = [own.map(|it| it.get_name()), Some(self.credentials.get_first_authority())];
+        let trust = self.cluster.credentials.get_trust();
+        let own = Authority::load(&self.cluster.directory.join(CREDENTIALS_DIRECTORY))?;
+        let known =
+            [own.map(|it| it.get_name()), Some(self.cluster.credentials.get_first_authority())];
         let unowned = Vec::from_iter(trust.authorities.keys().filter(|name| {
             !trust.authority_owners.contains_key(*name)
                 && !trust.retired_authorities.contains(*name)
@@ -201,7 +213,7 @@ impl Cluster {
     /// Retires the authorities that `holder` started, with whose keys it could issue certificates.
     /// Fails if that would also revoke this directory or a node.
     async fn retire_owned_authorities(&self, holder: &str, command: &str) -> Result<()> {
-        let mut trust = self.credentials.get_trust();
+        let mut trust = self.cluster.credentials.get_trust();
         let mut owned = BTreeSet::from_iter(trust.authorities.keys().cloned());
         owned.retain(|name| {
             // `init` records no owner.
@@ -212,8 +224,10 @@ impl Cluster {
             return Ok(());
         }
         let mut used = vec![self.get_certificate()];
-        if !self.is_stopped()? {
-            used.extend(self.connect_admin().await?.get_status().await?.certificates.into_keys());
+        if !self.cluster.is_stopped()? {
+            used.extend(
+                self.cluster.connect_admin().await?.get_status().await?.certificates.into_keys(),
+            );
         }
         ensure!(
             used.iter().all(|certificate| !owned.contains(&certificate.authority)),
@@ -230,8 +244,8 @@ impl Cluster {
         admin: &AdminClient,
         machine: MachineIndex,
     ) -> Result<()> {
-        let mut nodes = self.list_nodes(Some(machine))?;
-        nodes.retain(|node| !self.is_local(*node));
+        let mut nodes = self.cluster.list_nodes(Some(machine))?;
+        nodes.retain(|node| !self.cluster.is_local(*node));
         for (certificate, users) in admin.get_status().await?.certificates {
             if certificate.role == CertificateRole::Operator
                 && nodes.iter().any(|it| users.contains(it))
@@ -249,12 +263,12 @@ impl Cluster {
     /// the nodes that have not confirmed that they accept the authority.
     pub async fn rotate_authority(&self) -> Result<Vec<NodeId>> {
         self.check_operator("credentials rotate")?;
-        let admin = self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
+        let admin = self.cluster.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
         self.fetch_trust(&admin).await?;
         if admin.find_rejection().is_some() && admin.get_status().await.is_err() {
             check_rejections(&admin)?;
         }
-        let (authority, mut trust) = (Authority::generate()?, self.credentials.get_trust());
+        let (authority, mut trust) = (Authority::generate()?, self.cluster.credentials.get_trust());
         // The holder keeps its name, so that a revocation of that name still applies.
         let old = self.get_certificate();
         ensure!(!trust.is_revoked(&old), "the certificate of {} is revoked", old.holder);
@@ -264,14 +278,14 @@ impl Cluster {
         trust.authority_origins.insert(authority.get_name(), origin);
         trust.authorities.insert(authority.get_name(), authority.build_certificate()?);
         let unconfirmed = self.publish_trust(&trust).await?;
-        let directory = self.directory.join(CREDENTIALS_DIRECTORY);
+        let directory = self.cluster.directory.join(CREDENTIALS_DIRECTORY);
         authority.save(&directory)?;
         let lifetime = DEFAULT_CERTIFICATE_LIFETIME;
         authority.issue_certificate(&directory, (holder, old.role), lifetime, &trust)?;
         for name in SHARED_IDENTITY_FILES {
             remove_if_present(&directory.join(name))?;
         }
-        self.credentials.reload()?;
+        self.cluster.credentials.reload()?;
         Ok(unconfirmed)
     }
 
@@ -280,24 +294,24 @@ impl Cluster {
     pub async fn retire_authorities(&self) -> Result<()> {
         self.check_operator("credentials retire")?;
         let current = self.get_certificate().authority;
-        let authority = Authority::load(&self.directory.join(CREDENTIALS_DIRECTORY))?;
+        let authority = Authority::load(&self.cluster.directory.join(CREDENTIALS_DIRECTORY))?;
         ensure!(
             authority.is_some_and(|authority| authority.get_name() == current),
             "this directory does not have the key of {current}, the only authority that would \
              remain; run `credentials retire` in the directory in which `credentials rotate` last ran"
         );
-        if !self.is_stopped()? {
+        if !self.cluster.is_stopped()? {
             self.wait_for_authority(&current).await?;
         }
         let command = "credentials retire";
         self.fetch_current_trust(command).await?;
-        let mut trust = self.credentials.get_trust();
+        let mut trust = self.cluster.credentials.get_trust();
         // A manager's confirmation may name an authority that was started meanwhile.
         loop {
             let others = trust.authorities.keys().filter(|name| **name != current);
             trust.retired_authorities.extend(others.cloned());
             self.publish_revocation(&trust, command).await?;
-            let merged = self.credentials.get_trust();
+            let merged = self.cluster.credentials.get_trust();
             if merged.authorities == trust.authorities {
                 return Ok(());
             }
@@ -306,7 +320,7 @@ impl Cluster {
     }
 
     async fn wait_for_authority(&self, authority: &str) -> Result<()> {
-        let (admin, start) = (self.connect_admin().await?, Instant::now());
+        let (admin, start) = (self.cluster.connect_admin().await?, Instant::now());
         loop {
             let mut status = admin.get_status().await?;
             let current = status.certificates.iter().filter(|(it, _)| it.authority == authority);
@@ -330,13 +344,21 @@ impl Cluster {
     /// nodes, whereas fewer managers may have been excluded by a rotation that this directory missed.
     async fn publish_revocation(&self, trust: &Trust, command: &str) -> Result<()> {
         let unconfirmed = self.publish_trust(trust).await?;
-        let (missing, confirmed): (Vec<_>, Vec<_>) =
-            self.list_role(Role::Manager).into_iter().partition(|it| unconfirmed.contains(it));
+        let (missing, confirmed): (Vec<_>, Vec<_>) = self
+            .cluster
+            .list_role(Role::Manager)
+            .into_iter()
+            .partition(|it| unconfirmed.contains(it));
         if confirmed.len() > missing.len() {
             return Ok(());
         }
-        let status =
-            self.connect_admin().await?.with_timeout(PUBLICATION_TIMEOUT).get_status().await;
+        let status = self
+            .cluster
+            .connect_admin()
+            .await?
+            .with_timeout(PUBLICATION_TIMEOUT)
+            .get_status()
+            .await;
         ensure!(
             status.is_ok_and(|status| confirmed.contains(&status.leader)),
             "the revocation applies on the reachable nodes, but neither a leader nor a majority of \
@@ -348,15 +370,15 @@ impl Cluster {
 
     /// Saves `trust` here and on every reachable node, and returns the other nodes.
     async fn publish_trust(&self, trust: &Trust) -> Result<Vec<NodeId>> {
-        self.credentials.merge_trust(trust);
-        self.credentials.reload()?;
-        if self.is_stopped()? {
+        self.cluster.credentials.merge_trust(trust);
+        self.cluster.credentials.reload()?;
+        if self.cluster.is_stopped()? {
             return Ok(Vec::new());
         }
-        let admin = self.connect_admin().await?.with_timeout(PUBLICATION_TIMEOUT);
+        let admin = self.cluster.connect_admin().await?.with_timeout(PUBLICATION_TIMEOUT);
         // Without a leader, this directory's topology is the best that is known.
-        _ = self.refresh_topology(&admin).await;
-        let mut nodes = self.list_nodes(None)?;
+        _ = self.cluster.refresh_topology(&admin).await;
+        let mut nodes = self.cluster.list_nodes(None)?;
         let confirmed = self.exchange_trust(&admin, nodes.clone()).await?;
         nodes.retain(|node| !confirmed.contains_key(node));
         Ok(nodes)
@@ -364,8 +386,9 @@ impl Cluster {
 
     /// Like [`Self::fetch_trust`], but fails unless a manager has answered.
     async fn fetch_current_trust(&self, command: &str) -> Result<Vec<Trust>> {
-        let admin = self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
-        let has_leader = !self.is_stopped()? && self.refresh_topology(&admin).await.is_ok();
+        let admin = self.cluster.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
+        let has_leader =
+            !self.cluster.is_stopped()? && self.cluster.refresh_topology(&admin).await.is_ok();
         let replies = self.fetch_trust(&admin.with_timeout(PUBLICATION_TIMEOUT)).await?;
         ensure!(
             !replies.is_empty(),
@@ -379,10 +402,14 @@ impl Cluster {
 
     /// Merges the managers' trust. Returns their replies, or this directory's if all use it.
     async fn fetch_trust(&self, admin: &AdminClient) -> Result<Vec<Trust>> {
-        if self.is_stopped()? {
-            return Ok(vec![self.credentials.get_trust_with_verifier()]);
+        if self.cluster.is_stopped()? {
+            return Ok(vec![self.cluster.credentials.get_trust_with_verifier()]);
         }
-        Ok(self.exchange_trust(admin, self.list_role(Role::Manager)).await?.into_values().collect())
+        Ok(self
+            .exchange_trust(admin, self.cluster.list_role(Role::Manager))
+            .await?
+            .into_values()
+            .collect())
     }
 
     /// Returns the replies of those `nodes` that have saved this directory's trust, and merges the managers'.
@@ -391,11 +418,11 @@ impl Cluster {
         admin: &AdminClient,
         nodes: Vec<NodeId>,
     ) -> Result<BTreeMap<NodeId, Trust>> {
-        let replies = admin.exchange_trust(nodes, &self.credentials.get_trust()).await;
+        let replies = admin.exchange_trust(nodes, &self.cluster.credentials.get_trust()).await;
         for (_, trust) in replies.iter().filter(|(node, _)| node.role == Role::Manager) {
-            self.credentials.merge_trust(trust);
+            self.cluster.credentials.merge_trust(trust);
         }
-        self.credentials.reload()?;
+        self.cluster.credentials.reload()?;
         Ok(replies)
     }
 }

@@ -222,6 +222,7 @@ mod tests {
     use std::fs;
 
     use super::*;
+    use crate::cluster::node_configs::{record_node_config, simulate_node_start};
 
     const TEXT: &str = "# Staging\n[cluster]\nmachines = 1 # one host\nservers = 2\n";
 
@@ -268,7 +269,7 @@ mod tests {
         let directory = tempfile::tempdir()?;
         let expected = Config::parse(TEXT)?;
         let cluster = Cluster::create(&directory, &expected)?.with_valid_config(refuse_rules);
-        cluster.simulate_node_start("server-0".parse().unwrap())?;
+        simulate_node_start(&cluster, "server-0".parse().unwrap())?;
         fs::write(directory.path().join(CONFIG_FILE), format!("{TEXT}[rules]\ntax = 1"))?;
         Cluster::open(&directory)?.with_valid_config(|_| Ok(()));
         assert_eq!(*Cluster::open(&directory)?.with_valid_config(refuse_rules).config, expected);
@@ -289,7 +290,9 @@ mod tests {
 
     #[test]
     fn the_record_of_a_stopped_or_remote_node_revives_no_configuration() -> Result<()> {
-        for record_start in [Cluster::simulate_node_start, Cluster::record_node_config] {
+        let record_remote_start =
+            |cluster: &Cluster, node| record_node_config(&cluster.directory, node, &cluster.config);
+        for record_start in [simulate_node_start, record_remote_start] {
             let directory = tempfile::tempdir()?;
             let cluster =
                 Cluster::create(&directory, &Config::parse(TEXT)?)?.with_valid_config(refuse_rules);

@@ -7,14 +7,14 @@ use worldcut_protocol::archive::FORMAT_VERSION;
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::protocol::PROTOCOL_VERSION;
 
-use super::Cluster;
+use super::directory::ClusterDirectory;
 
 /// Every release that changes a stored format changes one of these numbers.
 fn format_engine_version() -> String {
     format!("protocol {PROTOCOL_VERSION}, archive {FORMAT_VERSION}\n")
 }
 
-impl Cluster {
+impl ClusterDirectory {
     pub(crate) fn has_run_this_engine(&self, store: NodeId) -> bool {
         let recorded = fs::read_to_string(self.get_engine_version_path(store));
         recorded.is_ok_and(|version| version == format_engine_version())
@@ -28,6 +28,6 @@ impl Cluster {
     }
 
     fn get_engine_version_path(&self, store: NodeId) -> PathBuf {
-        self.get_directory().join(format!("run/{store}.engine"))
+        self.join(format!("run/{store}.engine"))
     }
 }

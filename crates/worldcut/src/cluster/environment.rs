@@ -98,7 +98,7 @@ impl MembershipEnvironment for CommandEnvironment<'_> {
     }
 
     fn choose_machine_index(&self, known: &Topology) -> MachineIndex {
-        self.cluster.choose_machine_index(known)
+        self.cluster.get_membership().choose_machine_index(known)
     }
 
     async fn add_successor(
@@ -109,22 +109,22 @@ impl MembershipEnvironment for CommandEnvironment<'_> {
         let nodes = self.cluster.list_nodes(Some(machine))?;
         let roles = Vec::from_iter(nodes.iter().map(|node| node.role));
         let rack = self.get_topology().machines.get(&machine).map(|machine| machine.rack);
-        self.cluster.add_machine(&self.admin, host, rack, &roles).await
+        self.cluster.get_membership().add_machine(&self.admin, host, rack, &roles).await
     }
 
     async fn wait_for_new_nodes(&self, nodes: &[NodeId], are_local: bool) -> Result<()> {
         if are_local {
             self.cluster.start_nodes(nodes)?;
         }
-        self.cluster.wait_until_up(&self.admin, nodes).await
+        self.cluster.get_membership().wait_until_up(&self.admin, nodes).await
     }
 
     async fn check_certificate(&self, machine: MachineIndex) -> Result<()> {
-        self.cluster.warn_of_operator_certificate(&self.admin, machine).await
+        self.cluster.get_certificates().warn_of_operator_certificate(&self.admin, machine).await
     }
 
     async fn revoke_certificates(&self, machine: MachineIndex) -> Result<()> {
-        self.cluster.revoke_certificates(&format_machine(machine)).await
+        self.cluster.get_certificates().revoke_certificates(&format_machine(machine)).await
     }
 
     fn load_replacement(&self, machine: MachineIndex) -> Result<Option<Replacement>> {

@@ -31,30 +31,39 @@ const READ_ATTEMPT_COUNT: u32 = 5;
 const PROBED_STORE_COUNT: usize = 16;
 const STORE_PROBE_PERIOD: Duration = Duration::from_millis(250);
 
-impl Cluster {
+/// Reads and writes the ids that tie a directory and its nodes' data to one world.
+#[derive(Clone, Copy)]
+pub struct WorldIdentity<'a> {
+    pub(super) cluster: &'a Cluster,
+}
+
+impl WorldIdentity<'_> {
     /// Returns the id of the world, once this directory or the leader has named it.
     pub fn get_world_id(&self) -> Option<WorldId> {
-        self.credentials.identity.get_world()
+        self.cluster.credentials.identity.get_world()
     }
 
     pub(super) fn mark_world_created(&self) -> Result<()> {
         let line = match self.get_world_id() {
-            Some(world) if !self.directory.is_world_id_recorded()? => {
+            Some(world) if !self.cluster.directory.is_world_id_recorded()? => {
                 self.adopt_format_1_directories(world)?;
                 format_world_line(world)
             }
-            None if !self.directory.is_world_created()? => String::new(),
+            None if !self.cluster.directory.is_world_created()? => String::new(),
             _ => return Ok(()),
         };
-        write_durably(&self.directory.join(WORLD_MARKER_FILE), &format!("{line}{MARKER_TEXT}\n"))
+        write_durably(
+            &self.cluster.directory.join(WORLD_MARKER_FILE),
+            &format!("{line}{MARKER_TEXT}\n"),
+        )
     }
 
     /// Connects to some stores until this process has a world, so that their handshakes can outnumber
     /// that of a foreign manager. A store itself connects only to a leader.
     async fn probe_store_worlds(self) {
-        let admin = AdminClient::new(self.get_topology(), &self.credentials);
+        let admin = AdminClient::new(self.cluster.get_topology(), &self.cluster.credentials);
         while self.get_world_id().is_none() {
-            let mut stores = self.list_role(Role::Store);
+            let mut stores = self.cluster.list_role(Role::Store);
             stores.truncate(PROBED_STORE_COUNT);
             admin.with_timeout(STORE_PROBE_PERIOD).probe_nodes(stores).await;
             tokio::time::sleep(STORE_PROBE_PERIOD).await;
@@ -65,8 +74,8 @@ impl Cluster {
     /// directories that are copied or issued from this one then create no new world.
     pub(crate) async fn follow_world_creation(&self, admin: &AdminClient) {
         let follow = async {
-            if !self.directory.is_world_created()?
-                && !self.is_stopped()?
+            if !self.cluster.directory.is_world_created()?
+                && !self.cluster.is_stopped()?
                 && let Ok(snapshots) = admin.with_timeout(LEADER_TIMEOUT).list_snapshots().await
                 && !snapshots.is_empty()
             {
@@ -99,14 +108,14 @@ impl Cluster {
     }
 
     fn get_issued_path(&self, holder: &str) -> PathBuf {
-        self.directory.join(format!("run/{holder}.issued"))
+        self.cluster.directory.join(format!("run/{holder}.issued"))
     }
 
     /// The data directories that are present at the upgrade from format 1 are this world's, also if
     /// their nodes are stopped.
     fn adopt_format_1_directories(&self, world: WorldId) -> Result<()> {
-        for node in self.list_nodes(None)? {
-            let directory = self.get_data_directory(node);
+        for node in self.cluster.list_nodes(None)? {
+            let directory = self.cluster.get_data_directory(node);
             let path = directory.join(WORLD_ID_FILE);
             if has_format_1(&directory) && read_world_id(&path)?.is_none() {
                 write_durably(&path, &format_world_line(world))?;
@@ -119,8 +128,8 @@ impl Cluster {
     /// the upgrade could be any world's.
     fn read_data_world(&self, node: NodeId) -> Result<Option<WorldId>> {
         // The marker is written after the adopted directories' ids, so it is read before them.
-        let is_upgraded = self.directory.is_world_id_recorded()?;
-        let directory = self.get_data_directory(node);
+        let is_upgraded = self.cluster.directory.is_world_id_recorded()?;
+        let directory = self.cluster.get_data_directory(node);
         let world = read_data_world_id(&directory.join(WORLD_ID_FILE));
         Ok(world.or_else(|| (is_upgraded && has_format_1(&directory)).then_some(UNKNOWN_WORLD)))
     }
@@ -138,13 +147,13 @@ impl Cluster {
         if !matches!(node.role, Role::Store | Role::Manager) {
             return Ok(None);
         }
-        let path = self.get_data_directory(node).join(WORLD_ID_FILE);
-        let identity = self.credentials.identity.clone();
+        let path = self.cluster.get_data_directory(node).join(WORLD_ID_FILE);
+        let identity = self.cluster.credentials.identity.clone();
         let Some(world) = self.read_data_world(node)? else {
             if node.role == Role::Manager && identity.get_world().is_none() {
-                let cluster = self.clone();
+                let cluster = self.cluster.clone();
                 let builder = std::thread::Builder::new().name("store-probe".into());
-                builder.spawn(|| block_on(cluster.probe_store_worlds()))?;
+                builder.spawn(move || block_on(cluster.get_identity().probe_store_worlds()))?;
             }
             std::thread::Builder::new().name("world-id".into()).spawn(move || {
                 let world = identity.wait_for_world();
@@ -164,9 +173,9 @@ impl Cluster {
             "{}; the ids are in {} and {}",
             ForeignPeer { node, world, expected_world },
             path.display(),
-            self.directory.join(WORLD_MARKER_FILE).display()
+            self.cluster.directory.join(WORLD_MARKER_FILE).display()
         );
-        let mut credentials = self.credentials.clone();
+        let mut credentials = self.cluster.credentials.clone();
         credentials.identity = Arc::default();
         credentials.identity.adopt_world(Some(world));
         Ok(Some(credentials))
@@ -180,7 +189,7 @@ impl Cluster {
     ) -> String {
         let peers = match status {
             Some(status) => status.foreign_peers.clone(),
-            None => self.credentials.identity.list_foreign_peers(),
+            None => self.cluster.credentials.identity.list_foreign_peers(),
         };
         peers.iter().fold(reason.to_owned(), |reason, peer| format!("{reason}; {peer}"))
     }

@@ -43,7 +43,13 @@ pub(crate) enum Readiness {
     },
 }
 
-impl Cluster {
+/// Waits for a world, or for this host's nodes, to be in service.
+#[derive(Clone, Copy)]
+pub struct Startup<'a> {
+    pub(super) cluster: &'a Cluster,
+}
+
+impl Startup<'_> {
     /// Returns once the world takes actions. Fails if it stays blocked, or a node cannot start.
     pub async fn wait_until_running(&self, admin: &AdminClient) -> Result<()> {
         match self
@@ -64,7 +70,7 @@ impl Cluster {
         admin: &AdminClient,
         poll_period: Duration,
     ) -> Result<Readiness> {
-        let node_count = self.get_topology().nodes.len() as u32;
+        let node_count = self.cluster.get_topology().nodes.len() as u32;
         let blocked_timeout = BLOCKED_TIMEOUT + BLOCKED_TIMEOUT_PER_NODE * node_count;
         // A request that is abandoned in the leader's queue has still used its turn.
         let status_timeout = STATUS_TIMEOUT + compute_max_query_delay(node_count as usize);
@@ -72,7 +78,7 @@ impl Cluster {
         sleep(draw_delay(poll_period - MIN_POLL_PERIOD)).await;
         let (mut unblocked_at, mut running_since) = (Instant::now(), None);
         loop {
-            self.supervisors.check_started_nodes()?;
+            self.cluster.supervisors.check_started_nodes()?;
             let status = admin.with_timeout(status_timeout).get_status().await;
             let blocking_reason = match &status {
                 Ok(status) => self.follow_start(status, admin)?,
@@ -90,7 +96,10 @@ impl Cluster {
                     if unblocked_at.elapsed() > blocked_timeout
                         || cause == BlockedCause::IncompatibleBuild =>
                 {
-                    let reason = self.append_foreign_peers(&reason, status.as_ref().ok());
+                    let reason = self
+                        .cluster
+                        .get_identity()
+                        .append_foreign_peers(&reason, status.as_ref().ok());
                     return Ok(Readiness::Blocked { cause, reason });
                 }
                 Some(_) => {}
@@ -102,7 +111,7 @@ impl Cluster {
             {
                 let running_for = running_since.get_or_insert_with(Instant::now).elapsed();
                 if running_for > OPTIONAL_NODE_TIMEOUT || self.has_every_node_joined(status)? {
-                    self.supervisors.check_started_nodes()?;
+                    self.cluster.supervisors.check_started_nodes()?;
                     return Ok(Readiness::Running(placement.topology.clone()));
                 }
             }
@@ -117,7 +126,8 @@ impl Cluster {
         admin: &AdminClient,
         machine: MachineIndex,
     ) -> bool {
-        let (topology, mut stores) = (self.get_topology(), self.list_role(Role::Store));
+        let (topology, mut stores) =
+            (self.cluster.get_topology(), self.cluster.list_role(Role::Store));
         stores.retain(|store| topology.get_machine(*store) != Some(machine));
         admin.with_timeout(PROBE_TIMEOUT).list_answering(stores.clone()).await != stores
     }
@@ -126,9 +136,10 @@ impl Cluster {
     /// predecessor. Fails if that process exits with an error.
     pub(crate) async fn wait_until_joined(&self, admin: &AdminClient, node: NodeId) -> Result<()> {
         loop {
-            self.supervisors.check_started_nodes()?;
+            self.cluster.supervisors.check_started_nodes()?;
             let status = admin.get_status().await?;
-            if self.get_pid(node)?.is_some_and(|pid| has_process_joined(&status, node, pid)) {
+            if self.cluster.get_pid(node)?.is_some_and(|pid| has_process_joined(&status, node, pid))
+            {
                 return Ok(());
             }
             sleep(MIN_POLL_PERIOD).await;
@@ -137,7 +148,7 @@ impl Cluster {
 
     /// Returns how often every host may ask the leader for its status.
     pub(crate) fn compute_poll_period(&self) -> Duration {
-        let topology = self.get_topology();
+        let topology = self.cluster.get_topology();
         let pair_count = (topology.count_hosts() * topology.nodes.len()) as u32;
         MIN_POLL_PERIOD.max(POLL_PERIOD_PER_HOST_AND_NODE * pair_count)
     }
@@ -145,9 +156,9 @@ impl Cluster {
     /// Records what `status` says about the world, and returns the reason if it cannot start.
     fn follow_start(&self, status: &ClusterStatus, admin: &AdminClient) -> Result<Option<String>> {
         if status.newest_complete_snapshot > 0 {
-            self.mark_world_created()?;
+            self.cluster.get_identity().mark_world_created()?;
         }
-        admin.progress.set_length(self.get_topology().map.get_shard_count() as u64);
+        admin.progress.set_length(self.cluster.get_topology().map.get_shard_count() as u64);
         admin.progress.set_position(count_reported_shards(status) as u64);
         Ok(match (&status.state, &status.placement) {
             (ClusterState::Blocked { reason, .. }, _) => Some(reason.clone()),
@@ -168,7 +179,7 @@ impl Cluster {
         }
         let is_foreign = |node: NodeId| status.foreign_peers.iter().any(|peer| peer.node == node);
         for node in status.nodes.keys().filter(|node| !is_foreign(**node)) {
-            let Some(pid) = self.get_pid(*node)? else { continue };
+            let Some(pid) = self.cluster.get_pid(*node)? else { continue };
             if node.role != Role::Manager && !has_process_joined(status, *node, pid) {
                 return Ok(false);
             }

@@ -98,7 +98,9 @@ impl Cluster {
         self.config.check_misplaced_settings()?;
         nodes.iter().try_for_each(|node| self.check_node_exists(*node))?;
         // A full disk must not keep a node from starting.
-        self.record_routing(nodes).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        self.get_routing_record()
+            .record_routing(nodes)
+            .unwrap_or_else(|error| tracing::warn!("{error:#}"));
         Ok(())
     }
 
@@ -162,5 +164,15 @@ impl Cluster {
 
     pub(super) fn list_role(&self, role: Role) -> Vec<NodeId> {
         self.get_topology().list_nodes(role).collect()
+    }
+
+    /// Returns whether every node is local and none is running.
+    pub(crate) fn is_stopped(&self) -> Result<bool> {
+        for node in self.list_nodes(None)? {
+            if !self.is_local(node) || self.directory.get_lock(node).is_held()? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

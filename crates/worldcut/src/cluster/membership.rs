@@ -1,7 +1,6 @@
 //! Adds and removes nodes, and moves objects, while the world runs.
 
 use std::io;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -11,13 +10,12 @@ use worldcut_manager::NodeAllocator;
 use worldcut_operations::membership::change_topology;
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
 use worldcut_protocol::names::join_names;
-use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::trust::CertificateRole;
 use worldcut_protocol::topology::{Machine, MachineIndex, NodeAddress, Topology};
 
 use super::ports::PortAllocator;
 use super::{Cluster, CommandEnvironment, LOOPBACK_HOST, check_host, format_machine};
-use crate::admin::{AdminClient, require_placement};
+use crate::admin::AdminClient;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const LOCAL_JOIN_TIMEOUT: Duration = Duration::from_mins(2);
@@ -30,7 +28,10 @@ impl NodeAllocator for Cluster {
         role: Role,
         machine: MachineIndex,
     ) -> io::Result<NodeId> {
-        Ok(self.allocate_nodes(topology, machine, &[role]).map_err(io::Error::other)?[0])
+        Ok(self
+            .get_membership()
+            .allocate_nodes(topology, machine, &[role])
+            .map_err(io::Error::other)?[0])
     }
 
     fn allows_manager_beside(&self, store: NodeId) -> bool {
@@ -38,25 +39,24 @@ impl NodeAllocator for Cluster {
     }
 }
 
-impl Cluster {
-    /// Copies the managers' topology, which supersedes this directory's, into the directory.
-    pub async fn refresh_topology(&self, admin: &AdminClient) -> Result<Arc<Placement>> {
-        let placement = require_placement(&admin.get_status().await?)?;
-        self.save_topology(placement.topology.clone())?;
-        Ok(placement)
-    }
+/// Adds machines and servers to a running cluster, and moves objects to them.
+#[derive(Clone, Copy)]
+pub struct Membership<'a> {
+    pub(super) cluster: &'a Cluster,
+}
 
+impl Membership<'_> {
     /// Adds an empty server to `machine`. If that machine runs from this directory, it also starts
     /// the server and waits until it has joined.
     pub async fn add_server(&self, admin: &AdminClient, machine: MachineIndex) -> Result<NodeId> {
-        self.refresh_topology(admin).await?;
+        self.cluster.refresh_topology(admin).await?;
         // This fails for an unknown machine.
-        self.list_nodes(Some(machine))?;
-        let is_local = self.has_local_node(machine);
+        self.cluster.list_nodes(Some(machine))?;
+        let is_local = self.cluster.has_local_node(machine);
         let add = |topology: &mut Topology| self.allocate_nodes(topology, machine, &[Role::Server]);
-        let nodes = change_topology(&CommandEnvironment::new(self, admin), add).await?;
+        let nodes = change_topology(&CommandEnvironment::new(self.cluster, admin), add).await?;
         if is_local {
-            self.start_nodes(&nodes)?;
+            self.cluster.start_nodes(&nodes)?;
             self.wait_until_up(admin, &nodes).await?;
         }
         Ok(nodes[0])
@@ -71,7 +71,7 @@ impl Cluster {
         rack: Option<u32>,
         roles: &[Role],
     ) -> Result<MachineIndex> {
-        ensure!(host.is_some() || self.is_on_loopback(), "a real machine needs --host");
+        ensure!(host.is_some() || self.cluster.is_on_loopback(), "a real machine needs --host");
         host.map_or(Ok(()), check_host)?;
         let add = |topology: &mut Topology| {
             let machine = self.choose_machine_index(topology);
@@ -82,9 +82,10 @@ impl Cluster {
                 .insert(machine, Machine { host: host.unwrap_or(LOOPBACK_HOST).into(), rack });
             Ok((machine, self.allocate_nodes(topology, machine, roles)?))
         };
-        let (machine, nodes) = change_topology(&CommandEnvironment::new(self, admin), add).await?;
+        let (machine, nodes) =
+            change_topology(&CommandEnvironment::new(self.cluster, admin), add).await?;
         if host.is_none() {
-            self.start_nodes(&nodes)?;
+            self.cluster.start_nodes(&nodes)?;
             self.wait_until_up(admin, &nodes).await?;
         }
         Ok(machine)
@@ -95,13 +96,13 @@ impl Cluster {
     /// leader revokes the indexes that are skipped.
     pub(super) fn choose_machine_index(&self, known: &Topology) -> MachineIndex {
         let first = known.machines.keys().max().map_or(0, |last| last + 1);
-        let revoked = self.credentials.get_trust().revoked_serials;
+        let revoked = self.cluster.credentials.get_trust().revoked_serials;
         let was_used = |index: &MachineIndex| {
             // A machine's store has the machine's index, unless a name has been reused before.
             let (name, store) = (format_machine(*index), NodeId::new(Role::Store, *index));
             revoked.contains_key(&name)
-                || self.has_issued_machine(&name)
-                || self.is_local(store) && !known.nodes.contains_key(&store)
+                || self.cluster.get_identity().has_issued_machine(&name)
+                || self.cluster.is_local(store) && !known.nodes.contains_key(&store)
         };
         (first..).find(|index| !was_used(index)).expect("it is unbounded")
     }
@@ -113,7 +114,8 @@ impl Cluster {
         machine: MachineIndex,
         roles: &[Role],
     ) -> Result<Vec<NodeId>> {
-        let mut ports = PortAllocator::new(&self.directory, self.config.get_settings());
+        let mut ports =
+            PortAllocator::new(&self.cluster.directory, self.cluster.config.get_settings());
         ports.exclude_topology(topology);
         let entry = topology.machines.get(&machine);
         let host =
@@ -123,7 +125,7 @@ impl Cluster {
             let next_index = topology.list_nodes(role).last().map_or(0, |last| last.index + 1);
             let mut node = NodeId::new(role, next_index);
             // The data directory of a removed node must not become that of a new one.
-            while self.is_local(node) {
+            while self.cluster.is_local(node) {
                 node.index += 1;
             }
             let public_port = ports.allocate_public_port(&host, role)?;
@@ -139,14 +141,14 @@ impl Cluster {
     pub async fn wait_until_up(&self, admin: &AdminClient, nodes: &[NodeId]) -> Result<()> {
         let start = Instant::now();
         loop {
-            self.supervisors.check_started_nodes()?;
+            self.cluster.supervisors.check_started_nodes()?;
             let status = admin.get_status().await?;
             let is_down = |node: &&NodeId| !status.nodes.get(node).is_some_and(|node| node.is_up);
             let down = Vec::from_iter(nodes.iter().filter(is_down));
             if down.is_empty() {
                 return Ok(());
             }
-            let is_local = down.iter().all(|node| self.is_local(**node));
+            let is_local = down.iter().all(|node| self.cluster.is_local(**node));
             let timeout = if is_local { LOCAL_JOIN_TIMEOUT } else { REMOTE_JOIN_TIMEOUT };
             ensure!(
                 start.elapsed() < timeout,
@@ -164,8 +166,8 @@ impl Cluster {
         object: ObjectId,
         server: NodeId,
     ) -> Result<Epoch> {
-        let placement = self.refresh_topology(admin).await?;
-        self.check_node_exists(server)?;
+        let placement = self.cluster.refresh_topology(admin).await?;
+        self.cluster.check_node_exists(server)?;
         let shards = placement.topology.map.list_shards();
         let shards = shards.filter(|shard| placement.shards[shard.to_index()].server == server);
         // In a split zone, the object could land in a cell on another server.
@@ -175,14 +177,7 @@ impl Cluster {
         ensure!(!shards.is_empty(), "{server} has no whole zone to which an object can migrate");
         let shard = shards[rand::random_range(0..shards.len())];
         let action = json!({"kind": "migrate_object", "object": object, "shard": shard});
-        let outcome = self.run_operator_action(action).await;
+        let outcome = self.cluster.run_operator_action(action).await;
         outcome.with_context(|| format!("cannot migrate object {object} to {server}"))
-    }
-
-    /// Runs `action` exactly once, and returns a snapshot in which it is durable. It disturbs no
-    /// client, and needs an operator's certificate.
-    pub async fn run_operator_action(&self, action: serde_json::Value) -> Result<Epoch> {
-        self.check_operator(action["kind"].as_str().unwrap_or_default())?;
-        self.connect_admin().await?.run_action(&action).await
     }
 }

@@ -1,7 +1,9 @@
 //! Creates a cluster directory, and starts, changes and stops the cluster that runs from it.
 //!
-//! [`Cluster`] is an operator's handle. `directory` has the layout of the files, `supervisor` starts
-//! and stops this host's processes, and `node` is the `main` of each.
+//! [`Cluster`] is an open directory: its configuration, topology, credentials and local processes. It
+//! lends one type for each further job, such as [`Certificates`], [`Membership`] and [`Operations`].
+//! `directory` has the layout of the files, `supervisor` starts and stops this host's processes, and
+//! `node` is the `main` of each.
 
 mod availability_zones;
 mod certificates;
@@ -45,21 +47,26 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use availability_zones::ZoneLossReport;
+pub use certificates::Certificates;
 pub use config::{Config, Shape};
 pub(crate) use environment::CommandEnvironment;
 pub use handlers::HandlerSummary;
+pub use identity::WorldIdentity;
 pub(crate) use lifecycle::Readiness;
+pub use lifecycle::Startup;
+pub use membership::Membership;
 pub(crate) use node::{NodeOptions, NodeProcess};
+pub use operations::Operations;
 pub(crate) use patch_executables::PatchExecutables;
 pub use rustix::process::Signal;
 pub use splits::{CellReport, SplitReport};
-pub use status::{NodeDetails, NodeReport, State, Status};
+pub use status::{NodeDetails, NodeReport, State, Status, StatusReader};
 pub use trace::{AwaitedStep, SlowSnapshot, TraceReport};
 use worldcut_client::ClientOptions;
 use worldcut_core::gateway::format_gateway_url;
 pub use worldcut_operations::format_machine;
 pub(crate) use worldcut_operations::membership::LOOPBACK_HOST;
-use worldcut_protocol::ids::{NodeId, ObjectId, Role};
+use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, Role};
 use worldcut_protocol::protocol::session::Principal;
 use worldcut_protocol::topology::{MachineIndex, Topology};
 
@@ -67,6 +74,7 @@ use self::directory::{
     CREDENTIALS_DIRECTORY, ClusterDirectory, DEMO_MARKER_FILE, FAULT_HOOKS_MARKER_FILE,
     TOPOLOGY_FILE, WORLD_MARKER_FILE,
 };
+use self::routing::RoutingRecord;
 use self::supervisor::SupervisorClient;
 use self::topology_sync::load_topology;
 use crate::admin::AdminClient;
@@ -243,7 +251,7 @@ impl Cluster {
         if principal != Principal::Operator {
             return Ok(self.token_key.issue_token(actor, principal, lifetime));
         }
-        self.check_operator("token --operator")?;
+        self.get_certificates().check_operator("token --operator")?;
         self.token_key.issue_operator_token(actor, lifetime, &self.credentials)
     }
 
@@ -272,6 +280,54 @@ impl Cluster {
     /// Returns a client of the managers, with this directory's credentials.
     pub async fn connect_admin(&self) -> Result<AdminClient> {
         Ok(AdminClient::new(self.get_topology(), &self.credentials))
+    }
+
+    /// Runs `action` exactly once, and returns a snapshot in which it is durable. It disturbs no
+    /// client, and needs an operator's certificate.
+    pub async fn run_operator_action(&self, action: serde_json::Value) -> Result<Epoch> {
+        self.get_certificates().check_operator(action["kind"].as_str().unwrap_or_default())?;
+        self.connect_admin().await?.run_action(&action).await
+    }
+
+    /// Returns the servers of `machine`.
+    pub fn list_servers(&self, machine: MachineIndex) -> Result<Vec<NodeId>> {
+        let nodes = self.list_nodes(Some(machine))?.into_iter();
+        Ok(nodes.filter(|node| node.role == Role::Server).collect())
+    }
+
+    /// See [`Certificates`].
+    pub fn get_certificates(&self) -> Certificates<'_> {
+        Certificates { cluster: self }
+    }
+
+    /// See [`WorldIdentity`].
+    pub fn get_identity(&self) -> WorldIdentity<'_> {
+        WorldIdentity { cluster: self }
+    }
+
+    /// See [`Startup`].
+    pub fn get_startup(&self) -> Startup<'_> {
+        Startup { cluster: self }
+    }
+
+    /// See [`Membership`].
+    pub fn get_membership(&self) -> Membership<'_> {
+        Membership { cluster: self }
+    }
+
+    /// See [`Operations`].
+    pub fn get_operations(&self) -> Operations<'_> {
+        Operations { cluster: self }
+    }
+
+    /// See [`RoutingRecord`].
+    fn get_routing_record(&self) -> RoutingRecord<'_> {
+        RoutingRecord { cluster: self }
+    }
+
+    /// See [`StatusReader`].
+    pub fn get_status_reader(&self) -> StatusReader<'_> {
+        StatusReader { cluster: self }
     }
 }
 

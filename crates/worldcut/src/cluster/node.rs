@@ -23,6 +23,7 @@ use worldcut_protocol::topology::Topology;
 use worldcut_store::Store;
 
 use super::identity::ExcludedNode;
+use super::node_configs::record_node_config;
 use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory, is_present};
 use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
@@ -88,7 +89,7 @@ impl NodeProcess {
         }
         create_directory(&cluster.get_data_directory(id))?;
         // A full disk must not keep the node from starting.
-        _ = cluster.record_node_config(id);
+        _ = record_node_config(&cluster.directory, id, &cluster.config);
         let hooks = match is_present(&cluster.directory.join(FAULT_HOOKS_MARKER_FILE))? {
             true => FaultHooks::watch_file(cluster.get_faults_path(id))?,
             false => FaultHooks::default(),
@@ -97,7 +98,7 @@ impl NodeProcess {
             id,
             incarnation: generate_incarnation(),
             topology: cluster.get_topology(),
-            settings: cluster.build_node_settings(),
+            settings: cluster.get_routing_record().build_node_settings(),
             defects: Defects::default(),
         };
         tracing::info!(node = %id, pid = std::process::id(), "starting");
@@ -155,7 +156,7 @@ impl NodeProcess {
     ) -> Result<()> {
         let Self { cluster, config, hooks } = self;
         let id = config.id;
-        let foreign_credentials = cluster.identify_data_directory(id)?;
+        let foreign_credentials = cluster.get_identity().identify_data_directory(id)?;
         let credentials = foreign_credentials.as_ref().unwrap_or(&cluster.credentials);
         match id.role {
             _ if foreign_credentials.is_some() => {
@@ -163,8 +164,8 @@ impl NodeProcess {
             }
             Role::Server => {
                 let mut server = Server::new(config.clone(), Arc::new(build_game()?));
-                if cluster.read_origin()?.is_some() {
-                    server.set_origin_reader(cluster.build_origin_reader());
+                if cluster.directory.read_origin()?.is_some() {
+                    server.set_origin_reader(cluster.directory.build_origin_reader());
                 }
                 self.watch_handlers(&mut server)?;
                 let process = self.clone();
@@ -175,7 +176,7 @@ impl NodeProcess {
             Role::Store => {
                 let store = Store::open(config.clone(), self.open_disk()?);
                 let store = store.context("cannot open the archive")?;
-                self.cluster.record_engine_version(config.id);
+                self.cluster.directory.record_engine_version(config.id);
                 self.run_store(store)?;
             }
             Role::Manager => {
@@ -230,7 +231,7 @@ impl NodeProcess {
             unix_time_ms: read_clock(),
             wall_clock: Some(Arc::new(read_clock)),
             forced_voters: options.forced_voters.map(FromIterator::from_iter),
-            origin: self.cluster.read_origin()?,
+            origin: self.cluster.directory.read_origin()?,
             node_allocator: Some(Arc::new(self.cluster.clone())),
             has_new_hosts: super::load_topology(&self.cluster.directory)?.has_new_hosts,
         };
@@ -259,7 +260,7 @@ impl NodeProcess {
         while !self.cluster.directory.is_world_id_recorded().unwrap_or(false) {
             tokio::time::sleep(CREATION_POLL_PERIOD).await;
             if admin.list_snapshots().await.is_ok_and(|snapshots| !snapshots.is_empty())
-                && let Err(error) = self.cluster.mark_world_created()
+                && let Err(error) = self.cluster.get_identity().mark_world_created()
             {
                 tracing::error!("{error:#}");
                 tokio::time::sleep(MARKER_RETRY_PERIOD).await;

@@ -13,7 +13,7 @@ use worldcut_protocol::topology::Topology;
 
 use super::directory::ClusterDirectory;
 use super::supervisor::get_supervisor_name;
-use super::{Cluster, is_present, read_file, remove_if_present, write_durably};
+use super::{Config, is_present, read_file, remove_if_present, write_durably};
 use crate::runtime::hash_executable;
 
 #[derive(Serialize, Deserialize)]
@@ -63,27 +63,21 @@ pub(super) fn list_node_configs(directory: &Path, topology: &Topology) -> Vec<St
     records.into_iter().map(|(.., record)| record.text).collect()
 }
 
-impl Cluster {
-    /// Records that this executable starts `node` with the current configuration.
-    pub(super) fn record_node_config(&self, node: NodeId) -> Result<()> {
-        let record =
-            NodeConfigRecord { executable_hash: hash_executable()?, text: self.config.to_toml() };
-        let (path, json) =
-            (get_record_path(&self.directory, node), serde_json::to_string(&record)?);
-        match read_file(&path).is_ok_and(|recorded| recorded == json) {
-            true => Ok(()),
-            false => write_durably(&path, &json),
-        }
+/// Records that this executable starts `node` with `config`.
+pub(super) fn record_node_config(directory: &Path, node: NodeId, config: &Config) -> Result<()> {
+    let record = NodeConfigRecord { executable_hash: hash_executable()?, text: config.to_toml() };
+    let (path, json) = (get_record_path(directory, node), serde_json::to_string(&record)?);
+    match read_file(&path).is_ok_and(|recorded| recorded == json) {
+        true => Ok(()),
+        false => write_durably(&path, &json),
     }
 }
 
+/// Leaves the files of a `node` that has started and crashed.
 #[cfg(test)]
-impl Cluster {
-    /// Leaves the files of a `node` that has started and crashed.
-    pub(super) fn simulate_node_start(&self, node: NodeId) -> Result<()> {
-        std::fs::write(&self.directory.get_lock(node).0, "")?;
-        self.record_node_config(node)
-    }
+pub(super) fn simulate_node_start(cluster: &super::Cluster, node: NodeId) -> Result<()> {
+    std::fs::write(&cluster.directory.get_lock(node).0, "")?;
+    record_node_config(&cluster.directory, node, &cluster.config)
 }
 
 #[cfg(test)]
@@ -92,7 +86,7 @@ mod tests {
     use std::time::SystemTime;
 
     use super::*;
-    use crate::cluster::Config;
+    use crate::cluster::Cluster;
 
     #[test]
     fn the_records_of_other_executables_and_of_removed_nodes_are_ignored() -> Result<()> {
@@ -100,8 +94,8 @@ mod tests {
         let config = Config::parse("[cluster]\nmachines = 1\nservers = 2\n")?;
         let cluster = Cluster::create(&directory, &config)?;
         let [current, removed] = ["server-0", "server-9"].map(|name| name.parse().unwrap());
-        cluster.simulate_node_start(current)?;
-        cluster.simulate_node_start(removed)?;
+        simulate_node_start(&cluster, current)?;
+        simulate_node_start(&cluster, removed)?;
         let list_texts = || list_node_configs(directory.path(), &cluster.get_topology());
         assert_eq!(list_texts(), [config.to_toml()]);
         let record =
@@ -118,7 +112,7 @@ mod tests {
         let config = Config::parse("[cluster]\nmachines = 1\nservers = 2\n")?;
         let cluster = Cluster::create(&directory, &config)?;
         let [crashed, patched] = ["server-0", "server-1"].map(|name| name.parse().unwrap());
-        cluster.simulate_node_start(crashed)?;
+        simulate_node_start(&cluster, crashed)?;
         File::open(get_record_path(directory.path(), crashed))?
             .set_modified(SystemTime::UNIX_EPOCH)?;
         let list_texts = || list_node_configs(directory.path(), &cluster.get_topology());

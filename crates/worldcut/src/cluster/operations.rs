@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use worldcut_operations::{membership, restart, shutdown};
-use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::admin::SnapshotInfo;
 use worldcut_protocol::topology::MachineIndex;
 
@@ -14,7 +13,13 @@ use crate::admin::AdminClient;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Cluster {
+/// Runs the operator's procedures from a cluster directory.
+#[derive(Clone, Copy)]
+pub struct Operations<'a> {
+    pub(super) cluster: &'a Cluster,
+}
+
+impl Operations<'_> {
     /// Saves every accepted action and stops all nodes, on every machine. Returns the final
     /// snapshot, or `None` if nothing was running.
     ///
@@ -35,28 +40,22 @@ impl Cluster {
         timeout: Duration,
         copy_snapshot: impl Future<Output = Result<()>>,
     ) -> Result<Option<SnapshotInfo>> {
-        if self.is_stopped()? {
-            return self.stop_all().map(|()| None);
+        if self.cluster.is_stopped()? {
+            return self.cluster.stop_all().map(|()| None);
         }
-        shutdown::shut_down(&CommandEnvironment::new(self, admin), timeout, copy_snapshot)
+        shutdown::shut_down(&CommandEnvironment::new(self.cluster, admin), timeout, copy_snapshot)
             .await
             .map(Some)
     }
 
     /// Stops the supervisor and the nodes of `machine`, without a final snapshot.
     pub async fn stop_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
-        shutdown::stop_machine(&CommandEnvironment::new(self, admin), machine).await
+        shutdown::stop_machine(&CommandEnvironment::new(self.cluster, admin), machine).await
     }
 
     /// Moves every shard off `machine`.
     pub async fn drain_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
-        restart::drain_machine(&CommandEnvironment::new(self, admin), machine).await
-    }
-
-    /// Returns the servers of `machine`.
-    pub fn list_servers(&self, machine: MachineIndex) -> Result<Vec<NodeId>> {
-        let nodes = self.list_nodes(Some(machine))?.into_iter();
-        Ok(nodes.filter(|node| node.role == Role::Server).collect())
+        restart::drain_machine(&CommandEnvironment::new(self.cluster, admin), machine).await
     }
 
     /// Drains `machine`, restarts its nodes with this executable, one role at a time, and undrains
@@ -67,17 +66,22 @@ impl Cluster {
         machine: MachineIndex,
         timeout: Duration,
     ) -> Result<()> {
-        self.config.check_misplaced_settings()?;
-        self.refresh_topology(admin).await?;
-        let local = RestartingMachine::connect(self, admin.progress.clone(), machine)?;
-        restart::restart_machine(&CommandEnvironment::new(self, admin), local, machine, timeout)
-            .await
+        self.cluster.config.check_misplaced_settings()?;
+        self.cluster.refresh_topology(admin).await?;
+        let local = RestartingMachine::connect(self.cluster, admin.progress.clone(), machine)?;
+        restart::restart_machine(
+            &CommandEnvironment::new(self.cluster, admin),
+            local,
+            machine,
+            timeout,
+        )
+        .await
     }
 
     /// Moves every shard, replica and vote off `machine`, stops its nodes, and revokes its
     /// certificates. The data directories stay. A repeat finishes what an interrupted call has left.
     pub async fn remove_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
-        membership::remove_machine(&CommandEnvironment::new(self, admin), machine).await
+        membership::remove_machine(&CommandEnvironment::new(self.cluster, admin), machine).await
     }
 
     /// Fails unless the local `machine` is back in service, so that another one may stop.
@@ -86,8 +90,8 @@ impl Cluster {
         admin: &AdminClient,
         machine: MachineIndex,
     ) -> Result<()> {
-        let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
-        let supervisor = self.supervisors.connect_to_machine(machine)?;
+        let (name, nodes) = (format_machine(machine), self.cluster.list_nodes(Some(machine))?);
+        let supervisor = self.cluster.supervisors.connect_to_machine(machine)?;
         let (_, state) =
             supervisor.with_context(|| format!("{name} has no supervisor in this directory"))?;
         ensure!(!state.is_terminating, "{name} is stopping");
@@ -95,7 +99,10 @@ impl Cluster {
         if let Some(reason) = restart::find_degradation(&status, |node| nodes.contains(&node)) {
             bail!("{name} is not ready: {reason}");
         }
-        ensure!(self.has_every_node_joined(&status)?, "{name} is not ready: a node has not joined");
+        ensure!(
+            self.cluster.get_startup().has_every_node_joined(&status)?,
+            "{name} is not ready: a node has not joined"
+        );
         Ok(())
     }
 }

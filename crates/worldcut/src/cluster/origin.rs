@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use worldcut_protocol::archive::Block;
 use worldcut_protocol::origin::{Origin, OriginReader};
 
+use super::directory::ClusterDirectory;
 use super::{CREDENTIALS_DIRECTORY, Cluster, Config, read_file};
 use crate::backup::{Location, Manifest};
 use crate::token::SECRET_FILE;
@@ -51,16 +52,18 @@ impl Cluster {
         files.extend(token_secret.map(|secret| (secret_path, secret)));
         Self::create_with_files(directory, config, hosts, server_count, Some(files))
     }
+}
 
+impl ClusterDirectory {
     /// Returns `None` if this cluster created its world.
     pub(crate) fn read_origin(&self) -> Result<Option<Origin>> {
-        let path = self.directory.join(ORIGIN_FILE);
+        let path = self.join(ORIGIN_FILE);
         path.try_exists()?.then(|| read_json(&path)).transpose()
     }
 
     /// The reader opens the source for each shard, so it costs nothing once the world exists.
     pub(super) fn build_origin_reader(&self) -> OriginReader {
-        let path = self.directory.join(CREDENTIALS_DIRECTORY).join(SOURCE_FILE);
+        let path = self.join(CREDENTIALS_DIRECTORY).join(SOURCE_FILE);
         Arc::new(move |shard, apply| {
             let mut read_shard = || {
                 let Source { location, manifest } = read_json(&path)?;

@@ -6,10 +6,10 @@ use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::topology::MachineIndex;
 
 use super::ports::PortAllocator;
-use super::{Cluster, CommandEnvironment, PatchExecutables, format_machine};
+use super::{CommandEnvironment, Operations, PatchExecutables, format_machine};
 use crate::admin::AdminClient;
 
-impl Cluster {
+impl Operations<'_> {
     /// Starts standby servers from this executable on `machine`, or on every machine that runs from this
     /// directory, and waits until they have checked the world. `program_hash` is that of the
     /// executable's game. Returns false if that build runs the world already.
@@ -21,18 +21,21 @@ impl Cluster {
         program_hash: u64,
         machine: Option<MachineIndex>,
     ) -> Result<bool> {
-        self.config.check_misplaced_settings()?;
-        let topology = self.refresh_topology(admin).await?.topology.clone();
+        self.cluster.config.check_misplaced_settings()?;
+        let topology = self.cluster.refresh_topology(admin).await?.topology.clone();
         let mut machines = Vec::from_iter(topology.machines.keys().copied());
-        machines.retain(|it| self.has_local_node(*it) && machine.is_none_or(|other| other == *it));
+        machines.retain(|it| {
+            self.cluster.has_local_node(*it) && machine.is_none_or(|other| other == *it)
+        });
         let name = machine.map_or("each machine".into(), format_machine);
         ensure!(!machines.is_empty(), "run this command on {name}, in the directory of its nodes");
-        PatchExecutables::write_record(self)?;
-        let environment = CommandEnvironment::new(self, admin);
+        PatchExecutables::write_record(self.cluster)?;
+        let environment = CommandEnvironment::new(self.cluster, admin);
         match patch::prepare_patch(&environment, program_hash, &machines).await {
             Err(error) if error.is::<Incompatibility>() => {
-                let is_aborted = self.check_operator("patch abort").is_ok()
-                    && patch::abort_patch(&environment).await.is_ok();
+                let is_aborted =
+                    self.cluster.get_certificates().check_operator("patch abort").is_ok()
+                        && patch::abort_patch(&environment).await.is_ok();
                 let advice = if is_aborted { "" } else { "; run `patch abort`" };
                 Err(error.context(format!("the patch is refused, and the old build runs{advice}")))
             }
@@ -43,14 +46,14 @@ impl Cluster {
     /// Moves the whole world to the prepared build at one cut. Without a patch in progress, it succeeds
     /// only if `own_program_hash` is active.
     pub async fn activate_patch(&self, admin: &AdminClient, own_program_hash: u64) -> Result<()> {
-        self.check_operator("patch activate")?;
-        patch::activate_patch(&CommandEnvironment::new(self, admin), own_program_hash).await
+        self.cluster.get_certificates().check_operator("patch activate")?;
+        patch::activate_patch(&CommandEnvironment::new(self.cluster, admin), own_program_hash).await
     }
 
     /// Removes the standbys of a patch that is not active. Returns false if none was in progress.
     pub async fn abort_patch(&self, admin: &AdminClient) -> Result<bool> {
-        self.check_operator("patch abort")?;
-        patch::abort_patch(&CommandEnvironment::new(self, admin)).await
+        self.cluster.get_certificates().check_operator("patch abort")?;
+        patch::abort_patch(&CommandEnvironment::new(self.cluster, admin)).await
     }
 }
 

@@ -52,7 +52,7 @@ impl<'a> PatchExecutables<'a> {
         let (refused_builds, started_builds) = Default::default();
         let mut executables = Self { cluster, candidates, refused_builds, started_builds };
         while !executables.candidates.is_empty() {
-            tokio::time::sleep(2 * cluster.compute_poll_period()).await;
+            tokio::time::sleep(2 * cluster.get_startup().compute_poll_period()).await;
             let Ok(status) = admin.get_status().await else { continue };
             for &node in nodes {
                 let result = executables.replace_if_refused(&status, node);

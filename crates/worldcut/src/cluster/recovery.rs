@@ -8,10 +8,10 @@ use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::admin::{AdminReply, ClusterStatus, RecoveryChoice};
 
-use super::Cluster;
+use super::{Cluster, Operations};
 use crate::admin::AdminClient;
 
-impl Cluster {
+impl Operations<'_> {
     /// Restarts the local ones of `survivors` as the only voters, after the quorum is lost for good.
     /// By default they are the running local managers. Without a `choice`, it changes nothing
     /// unless the stores prove that no durable action would be lost.
@@ -21,9 +21,10 @@ impl Cluster {
         survivors: &[NodeId],
         choice: Option<RecoveryChoice>,
     ) -> Result<()> {
-        let (topology, settings) = (self.get_topology(), self.config.get_settings());
-        let (poller, start) = (self.connect_admin().await?, Instant::now());
-        let mut environment = DirectoryEnvironment { cluster: self, admin, poller, start };
+        let (topology, settings) =
+            (self.cluster.get_topology(), self.cluster.config.get_settings());
+        let (poller, start) = (self.cluster.connect_admin().await?, Instant::now());
+        let mut environment = DirectoryEnvironment { cluster: self.cluster, admin, poller, start };
         Procedure { topology, settings, survivors, choice }.run(&mut environment).await
     }
 }
@@ -65,7 +66,7 @@ impl Environment for DirectoryEnvironment<'_> {
     }
 
     fn has_foreign_data(&self, node: NodeId) -> Result<bool> {
-        self.cluster.has_foreign_data(node)
+        self.cluster.get_identity().has_foreign_data(node)
     }
 
     async fn force_quorum(

@@ -84,7 +84,7 @@ impl LocalMachine for RestartingMachine<'_> {
                  {relay_count}; a change of those needs `down` and `up`, so nothing was restarted"
             );
         }
-        self.cluster.correct_routing(status)
+        self.cluster.get_routing_record().correct_routing(status)
     }
 
     /// In the supervisor's container, the executable's path may name another file.
@@ -94,7 +94,7 @@ impl LocalMachine for RestartingMachine<'_> {
         replaced: &[NodeId],
     ) -> Result<Option<String>> {
         self.cluster.supervisors.check_started_nodes()?;
-        if !self.cluster.has_every_node_joined(status)? {
+        if !self.cluster.get_startup().has_every_node_joined(status)? {
             return Ok(Some("a restarted node has not joined".into()));
         }
         let get_build = |node| status.nodes.get(node).and_then(|status| status.build);

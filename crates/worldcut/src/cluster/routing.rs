@@ -21,10 +21,16 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most hosts that such a start asks, since all hosts of a large cluster may start at once.
 const SAMPLE_SIZE: usize = 16;
 
-impl Cluster {
+/// The routing with which a directory's nodes start.
+#[derive(Clone, Copy)]
+pub(super) struct RoutingRecord<'a> {
+    pub(super) cluster: &'a Cluster,
+}
+
+impl RoutingRecord<'_> {
     /// Returns the configured settings, with the routing of the running cluster.
     pub(super) fn build_node_settings(&self) -> Settings {
-        let mut settings = self.config.get_settings().clone();
+        let mut settings = self.cluster.config.get_settings().clone();
         if let Some(routing @ (mode, relay_count)) = self.read_routing()
             && routing != self.get_configured_routing()
         {
@@ -40,14 +46,14 @@ impl Cluster {
     /// Records the configured routing for the nodes that start from now on, unless nodes run with another.
     pub(super) fn record_routing(&self, starting_nodes: &[NodeId]) -> Result<()> {
         let (configured, recorded) = (self.get_configured_routing(), self.read_routing());
-        let is_running = |node| self.directory.get_lock(node).is_held().unwrap_or(true);
+        let is_running = |node| self.cluster.directory.get_lock(node).is_held().unwrap_or(true);
         if recorded == Some(configured)
-            || recorded.is_some() && self.list_nodes(None)?.into_iter().any(is_running)
+            || recorded.is_some() && self.cluster.list_nodes(None)?.into_iter().any(is_running)
         {
             return Ok(());
         }
-        let mut stores = self.list_role(Role::Store);
-        stores.retain(|store| !self.is_local(*store) && !starting_nodes.contains(store));
+        let mut stores = self.cluster.list_role(Role::Store);
+        stores.retain(|store| !self.cluster.is_local(*store) && !starting_nodes.contains(store));
         self.write_routing(self.query_routing(stores, recorded.is_none()).unwrap_or(configured))
     }
 
@@ -63,7 +69,7 @@ impl Cluster {
 
     fn write_routing(&self, routing: Routing) -> Result<()> {
         // On a full disk, no record is better than an obsolete one.
-        let path = self.directory.join(ROUTING_FILE);
+        let path = self.cluster.directory.join(ROUTING_FILE);
         remove_if_present(&path)?;
         write_durably(&path, &serde_json::to_string(&routing)?)
     }
@@ -80,7 +86,12 @@ impl Cluster {
         stores.truncate(SAMPLE_SIZE);
         let probe_stores = async || {
             anyhow::Ok(
-                self.connect_admin().await?.with_timeout(QUERY_TIMEOUT).probe_nodes(stores).await,
+                self.cluster
+                    .connect_admin()
+                    .await?
+                    .with_timeout(QUERY_TIMEOUT)
+                    .probe_nodes(stores)
+                    .await,
             )
         };
         // The caller may be in a runtime.
@@ -96,7 +107,8 @@ impl Cluster {
 
     /// Returns the most common routing of other hosts' nodes.
     fn find_remote_routing(&self, status: &ClusterStatus) -> Option<Routing> {
-        let remote = status.nodes.iter().filter(|(id, node)| node.is_up && !self.is_local(**id));
+        let remote =
+            status.nodes.iter().filter(|(id, node)| node.is_up && !self.cluster.is_local(**id));
         self.find_most_common(remote.filter_map(|(_, node)| node.routing).collect())
     }
 
@@ -109,11 +121,11 @@ impl Cluster {
     }
 
     fn get_configured_routing(&self) -> Routing {
-        let transport = &self.config.get_settings().transport;
+        let transport = &self.cluster.config.get_settings().transport;
         (transport.mode, transport.relay_count)
     }
 
     fn read_routing(&self) -> Option<Routing> {
-        serde_json::from_str(&read_file(&self.directory.join(ROUTING_FILE)).ok()?).ok()
+        serde_json::from_str(&read_file(&self.cluster.directory.join(ROUTING_FILE)).ok()?).ok()
     }
 }

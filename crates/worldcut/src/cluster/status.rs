@@ -145,19 +145,26 @@ pub enum NodeDetails {
     },
 }
 
-impl Cluster {
+/// Combines the leader's status with what this host knows of its processes.
+#[derive(Clone, Copy)]
+pub struct StatusReader<'a> {
+    pub(super) cluster: &'a Cluster,
+}
+
+impl StatusReader<'_> {
     /// Answers within a few seconds, whichever nodes are down.
     pub async fn get_status(&self, admin: &AdminClient) -> Result<Status> {
         // When every host of a large cluster ends its `up` at once, the leader's queue is full.
-        let timeout = LEADER_TIMEOUT + compute_max_query_delay(self.get_topology().nodes.len());
-        let answer = match self.is_stopped()? {
+        let timeout =
+            LEADER_TIMEOUT + compute_max_query_delay(self.cluster.get_topology().nodes.len());
+        let answer = match self.cluster.is_stopped()? {
             true => Err(anyhow::anyhow!("no node is running; start them with `up`")),
             false => {
-                wait_for_manager_addresses(&self.get_topology()).await;
+                wait_for_manager_addresses(&self.cluster.get_topology()).await;
                 let answer = admin.with_timeout(timeout).get_status().await;
                 // The cluster's state is unknown if it refuses this directory.
                 if answer.is_err() {
-                    self.check_certificate_expiry()?;
+                    self.cluster.get_certificates().check_certificate_expiry()?;
                 }
                 match answer {
                     Err(error) if error.is::<CertificateRejection>() => {
@@ -173,16 +180,6 @@ impl Cluster {
         self.build_status(answer.as_ref())
     }
 
-    /// Returns whether every node is local and none is running.
-    pub(crate) fn is_stopped(&self) -> Result<bool> {
-        for node in self.list_nodes(None)? {
-            if !self.is_local(node) || self.directory.get_lock(node).is_held()? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     pub(crate) fn build_status(
         &self,
         answer: Result<&ClusterStatus, &anyhow::Error>,
@@ -190,7 +187,7 @@ impl Cluster {
         let status = answer.ok();
         let placement = status.and_then(|status| status.placement.as_ref());
         let topology =
-            placement.map_or(self.get_topology(), |placement| placement.topology.clone());
+            placement.map_or(self.cluster.get_topology(), |placement| placement.topology.clone());
         let nodes =
             topology.nodes.keys().map(|node| self.build_node_report(*node, &topology, status));
         let nodes = nodes.collect::<Result<Vec<_>>>()?;
@@ -217,13 +214,14 @@ impl Cluster {
         let dashboard =
             list_nodes(Role::Manager).next().map(|node| self.format_manager_url(&topology, node));
         let gateways =
-            list_nodes(Role::Gateway).map(|node| self.format_gateway_url(&topology, node));
+            list_nodes(Role::Gateway).map(|node| self.cluster.format_gateway_url(&topology, node));
         Ok(Status {
             state,
             saving: state == State::Running && stall.is_none(),
             stall_cause: stall.map(|stall| stall.cause.get_name()),
-            reason: reason.map(|reason| self.append_foreign_peers(&reason, status)),
-            world: self.get_world_id().map(|world| world.to_string()),
+            reason: reason
+                .map(|reason| self.cluster.get_identity().append_foreign_peers(&reason, status)),
+            world: self.cluster.get_identity().get_world_id().map(|world| world.to_string()),
             generation: placement.map_or(0, |placement| placement.generation),
             newest_complete_snapshot: status.map_or(0, |status| status.newest_complete_snapshot),
             milliseconds_since_snapshot: status.map(|status| status.milliseconds_since_snapshot),
@@ -243,7 +241,7 @@ impl Cluster {
     }
 
     fn format_manager_url(&self, topology: &Topology, manager: NodeId) -> String {
-        let has_tls = self.get_config().get_settings().manager.tls_certificate.is_some();
+        let has_tls = self.cluster.get_config().get_settings().manager.tls_certificate.is_some();
         topology.format_public_url(manager, if has_tls { "https" } else { "http" })
     }
 
@@ -254,8 +252,9 @@ impl Cluster {
         status: Option<&ClusterStatus>,
     ) -> Result<NodeReport> {
         let reported = status.and_then(|status| status.nodes.get(&node));
-        let pid = self.get_pid(node)?;
-        let up = pid.is_some() || !self.is_local(node) && reported.is_some_and(|node| node.is_up);
+        let pid = self.cluster.get_pid(node)?;
+        let up = pid.is_some()
+            || !self.cluster.is_local(node) && reported.is_some_and(|node| node.is_up);
         let NodeStatus { server, store, gateway, .. } =
             reported.filter(|_| up).cloned().unwrap_or_default();
         let details = match node.role {
@@ -269,7 +268,7 @@ impl Cluster {
                 NodeDetails::Store { disk_bytes: store.disk_bytes, disk_error: store.disk_error }
             }
             Role::Gateway => NodeDetails::Gateway {
-                url: self.format_gateway_url(topology, node),
+                url: self.cluster.format_gateway_url(topology, node),
                 connection_count: gateway.unwrap_or_default().connection_count,
             },
             Role::Server | Role::Tool => {
@@ -308,7 +307,7 @@ impl Cluster {
                 .filter(|node| up && node.is_up)
                 .and_then(|node| node.build)
                 .map(format_build),
-            data_directory: self.get_data_directory(node),
+            data_directory: self.cluster.get_data_directory(node),
             details,
         })
     }

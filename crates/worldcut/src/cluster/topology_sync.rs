@@ -7,10 +7,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use worldcut_protocol::placement::Placement;
 use worldcut_protocol::topology::Topology;
 
 use super::topology_file::{StoredTopology, decode_topology, encode_topology};
 use super::{Cluster, TOPOLOGY_FILE, check_host, read_file, write_durably};
+use crate::admin::{AdminClient, require_placement};
 
 impl Cluster {
     /// Records the `topology` that the leader has just reported.
@@ -61,6 +63,13 @@ impl Cluster {
         }
         *self.topology.lock().unwrap() = Arc::new(new.topology);
         Ok(())
+    }
+
+    /// Copies the managers' topology, which supersedes this directory's, into the directory.
+    pub async fn refresh_topology(&self, admin: &AdminClient) -> Result<Arc<Placement>> {
+        let placement = require_placement(&admin.get_status().await?)?;
+        self.save_topology(placement.topology.clone())?;
+        Ok(placement)
     }
 }
 

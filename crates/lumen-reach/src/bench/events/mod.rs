@@ -251,7 +251,10 @@ impl<'a> EventRunner<'a> {
                     }
                     (_, node) => node.and_then(|node| topology.get_machine(*node)),
                 };
-                cluster.add_server(admin, machine.context("the target has no machine")?).await?;
+                cluster
+                    .get_membership()
+                    .add_server(admin, machine.context("the target has no machine")?)
+                    .await?;
             }
             EventKind::Drain {} => {
                 let drains = join_all(servers.map(|server| admin.drain_server(*server))).await;

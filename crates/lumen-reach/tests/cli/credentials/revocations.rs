@@ -147,7 +147,7 @@ fn a_renewal_without_a_leader_keeps_the_role_manager() {
     issue_directory(&operator, "--machine machine-4 --manager");
     let renewed = issue_directory(&operator, "--machine machine-4");
     let cluster = worldcut::cluster::Cluster::open(renewed.get_directory()).unwrap();
-    assert_eq!(cluster.get_certificate().role.get_name(), "manager");
+    assert_eq!(cluster.get_certificates().get_certificate().role.get_name(), "manager");
 }
 
 #[test]

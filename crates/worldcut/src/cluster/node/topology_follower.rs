@@ -39,7 +39,8 @@ impl NodeProcess {
         let (sender, receiver) = watch::channel(None);
         spawn_local(self.clone().follow_topology(receiver));
         loop {
-            tokio::time::sleep(POLL_PERIOD.max(self.cluster.compute_poll_period())).await;
+            tokio::time::sleep(POLL_PERIOD.max(self.cluster.get_startup().compute_poll_period()))
+                .await;
             self.cluster.reload_topology().unwrap_or_else(|error| tracing::warn!("{error:#}"));
             let topology = self.cluster.get_topology();
             let manager = topology.list_nodes(Role::Manager).choose(&mut rand::rng());
@@ -80,7 +81,8 @@ impl NodeProcess {
             // Every store has the same announcement. Only a machine whose nodes change cannot wait.
             let id = self.config.id;
             if old.topology.list_host_nodes(id).eq(announced.list_host_nodes(id)) {
-                tokio::time::sleep(draw_delay(self.cluster.compute_poll_period())).await;
+                tokio::time::sleep(draw_delay(self.cluster.get_startup().compute_poll_period()))
+                    .await;
             }
             let addresses = Arc::new(merge_topology(&old, &announced).topology);
             let status =
