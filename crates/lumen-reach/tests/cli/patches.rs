@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use worldcut::cluster::Cluster;
+use worldcut::Game;
+use worldcut::cluster::{Cluster, Signal};
 use worldcut::runtime::Faults;
 
 use crate::hosts::Hosts;
@@ -116,4 +117,59 @@ fn a_server_that_is_cut_off_during_the_activation_exits() {
     expect_success(run_release(&release, &test_cluster, "patch activate"));
     let cluster = Cluster::open(test_cluster.get_directory()).unwrap();
     wait_until(|| cluster.get_pid("server-0".parse().unwrap()).unwrap().is_none());
+}
+
+#[test]
+fn sigterm_to_every_machine_lets_the_next_start_change_the_types() {
+    let hosts = Hosts::start(3, "");
+    let old_build = wait_for_common_build(&hosts.operator);
+    (0..3).for_each(|index| hosts.signal_supervisor(index, Signal::TERM));
+    hosts.wait_until_stopped();
+    wait_until(|| !(0..3).any(|index| hosts.is_supervised(index)));
+    let release = install_release(&hosts.operator);
+    for (index, machine) in hosts.machines.iter().enumerate() {
+        let arguments = format!("up --detach --no-wait --machine machine-{index}");
+        expect_success(run_release(&release, machine, &arguments));
+    }
+    assert_ne!(wait_for_common_build(&hosts.operator), old_build);
+}
+
+#[test]
+fn a_catalog_reconstruction_keeps_the_types_against_a_majority() {
+    let cluster = TestCluster::start("--no-restart");
+    let (old_build, release) = (wait_for_common_build(&cluster), install_release(&cluster));
+    // Its reply follows the stores' sync of the catalog's checkpoint.
+    cluster.run_command("snapshot create");
+    cluster.stop_nodes();
+    for manager in cluster.list_nodes().iter().filter(|node| node["role"] == "manager") {
+        std::fs::remove_dir_all(manager["data_directory"].as_str().unwrap()).unwrap();
+    }
+    cluster.run_command("up --detach --no-wait --machine machine-0");
+    expect_success(run_release(&release, &cluster, "up --detach --no-wait"));
+    cluster.run_command("manager recover");
+    let mut owners = cluster.list_nodes();
+    owners.retain(|node| node["shard_count"].as_u64() > Some(0));
+    assert!(!owners.is_empty() && owners.iter().all(|it| it["build"] == *old_build), "{owners:?}");
+}
+
+#[test]
+fn a_check_without_a_byte_budget_compares_types_and_reads_no_other_object() {
+    let test_cluster = TestCluster::start("");
+    let cluster = Cluster::open(test_cluster.get_directory()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let check_game = |register: fn(&mut Game), max_bytes| {
+        let mut game = Game::new(cluster.get_config().get_parameters());
+        register(&mut game);
+        game.set_build(1);
+        let check = async {
+            let reader = cluster.connect_admin().await?.open_snapshot(None).await?;
+            reader.check_game_within(game.into(), max_bytes).await
+        };
+        let (report, has_same_types) = runtime.block_on(check).unwrap();
+        (format!("{report:?}"), report.describe_failure().is_none(), has_same_types)
+    };
+    assert!(matches!(check_game(lumen_reach::game::register, 0), (_, true, true)));
+    // A game without types can read none of the objects' items and payloads.
+    let [partial, whole] = [0, u64::MAX].map(|max_bytes| check_game(|_| (), max_bytes));
+    assert!(!partial.2 && partial.0.len() < whole.0.len(), "{partial:?} {whole:?}");
 }

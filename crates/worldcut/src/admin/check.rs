@@ -27,7 +27,7 @@ impl SnapshotReader {
 
     /// Like [`Self::check_game`], but once it has read `max_bytes` of rows, it checks only the zone
     /// object of each further shard. That has the shard's type hash and layouts.
-    pub(crate) async fn check_game_within(
+    pub async fn check_game_within(
         &self,
         game: Arc<Game>,
         max_bytes: u64,
