@@ -9,7 +9,7 @@ use worldcut_protocol::archive::{FORMAT_VERSION, LayerId, ShardImage};
 use worldcut_protocol::disk::{Disk, MemoryDisk};
 
 use super::changes::{build_random_layer, merge_blocks};
-use super::cluster::SHARDS;
+use super::cluster::{Cluster, SHARDS};
 use super::{SECOND, build_cluster};
 use crate::file::parse_file_name;
 use crate::{ArchiveReader, Store};
@@ -51,6 +51,16 @@ fn copy_disk(
     Arc::new(copy)
 }
 
+/// Returns whether `disk` has a path to the newest snapshot of the first shard. Panics on wrong contents.
+fn has_newest_snapshot(cluster: &Cluster, disk: Arc<MemoryDisk>, iteration: usize) -> bool {
+    let mut reader = ArchiveReader::open(disk).unwrap();
+    let Some(blocks) = reader.read_path(SHARDS[0], 0, cluster.complete) else { return false };
+    let mut image = ShardImage::default();
+    blocks.iter().for_each(|block| image.apply_block(block).unwrap());
+    assert_eq!(image, cluster.snapshots[&cluster.complete][0], "iteration {iteration}");
+    true
+}
+
 #[test]
 fn a_mutated_file_yields_the_right_snapshot_or_none() {
     let mut cluster = build_cluster(1, 40);
@@ -63,15 +73,10 @@ fn a_mutated_file_yields_the_right_snapshot_or_none() {
             true => mutate_bytes(random, file),
             false => rewrite_first_frame(file, FORMAT_VERSION, |it| mutate_bytes(random, it)),
         });
-        let mut reader = ArchiveReader::open(disk).unwrap();
-        let Some(blocks) = reader.read_path(SHARDS[0], 0, cluster.complete) else {
-            missing_count += 1;
-            continue;
-        };
-        let mut image = ShardImage::default();
-        blocks.iter().for_each(|block| image.apply_block(block).unwrap());
-        assert_eq!(image, cluster.snapshots[&cluster.complete][0], "iteration {iteration}");
-        intact_count += 1;
+        match has_newest_snapshot(&cluster, disk, iteration) {
+            true => intact_count += 1,
+            false => missing_count += 1,
+        }
     }
     assert!(intact_count > 100 && missing_count > 100, "{intact_count}, {missing_count}");
 }
@@ -111,4 +116,34 @@ fn a_mutated_block_body_is_rejected_or_merges_as_it_applies() {
         applied_count += 1;
     }
     assert!(applied_count > 100 && rejected_count > 100, "{applied_count}, {rejected_count}");
+}
+
+/// Before version 5 a directory ends without a list of extensions, which is one byte if it is empty.
+#[test]
+fn a_mutated_directory_of_an_earlier_version_yields_the_right_snapshot_or_none() {
+    let mut cluster = Cluster::new(1);
+    cluster.has_paged_bases = false;
+    // Each frame is the first of its file, and no merge adds a paged layer.
+    (cluster.settings.segment_bytes, cluster.settings.merge_delay_ms) = (1, 600_000);
+    cluster.start_store(0);
+    cluster.complete_snapshots(6);
+    cluster.run_for(SECOND / 10);
+    let (mut intact_count, mut missing_count) = (0, 0);
+    for iteration in 0..5_000 {
+        let (version, is_mutated) = (cluster.random.random_range(1..5), iteration % 50 != 0);
+        let disk = copy_disk(&cluster.disks[0], iteration, |file| {
+            rewrite_first_frame(file, version, |directory| {
+                assert_eq!(directory.pop(), Some(0));
+                if is_mutated {
+                    mutate_bytes(&mut cluster.random, directory);
+                }
+            });
+        });
+        match has_newest_snapshot(&cluster, disk, iteration) {
+            true => intact_count += 1,
+            false if is_mutated => missing_count += 1,
+            false => panic!("an intact directory of version {version} is rejected"),
+        }
+    }
+    assert!(intact_count > 200 && missing_count > 200, "{intact_count}, {missing_count}");
 }

@@ -69,12 +69,10 @@ fn a_loading_server_defers_the_compaction_of_its_source_without_starving_it() {
     assert!((LOADING_DURATION..LOADING_DURATION + SECOND).contains(&source), "{source:?}");
 }
 
-/// Returns a cluster whose spare store has just been assigned about 50 MB.
+/// Returns a cluster whose spare store has just been assigned about 85 MiB.
 fn build_cluster_with_new_replica(repair_bytes_per_s: u64) -> Cluster {
-    let mut cluster = Cluster::new(1);
+    let mut cluster = Cluster::with_shard_count(1, 3);
     cluster.settings.repair_bytes_per_s = repair_bytes_per_s;
-    // A paged base would lack the overwritten rows.
-    cluster.has_paged_bases = false;
     cluster.start_store(SPARE);
     let max_row_bytes = std::mem::replace(&mut cluster.max_row_bytes, 1 << 20);
     cluster.complete_snapshot(true);
