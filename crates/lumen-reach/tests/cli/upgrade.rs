@@ -10,6 +10,8 @@ use serde_json::Value;
 
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
 
+/// It also has a ban and merged layers.
+const FORMAT_5_MERGED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-5-merged");
 const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-5");
 const FORMAT_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-4");
 const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-1");
@@ -115,6 +117,8 @@ fn check_golden_cluster(fixture: &str, cluster: &TestCluster) {
         assert_export_equals(fixture, cluster, &expected["id"], export_name);
     }
     assert_eq!(cluster.get_node("server-2")["drained"], true);
+    let bans = Vec::from_iter((fixture == FORMAT_5_MERGED).then_some("1638400"));
+    assert_eq!(cluster.run_json("player bans"), Value::from(bans));
     let handlers = cluster.run_json("status")["quarantined_handlers"].take();
     assert_eq!(handlers[0]["quarantined_by_operator"], true);
     // The leader learns the names of the handlers from the servers.
@@ -160,4 +164,14 @@ fn a_cluster_directory_of_format_5_opens_whole_and_takes_actions() {
 #[test]
 fn the_stores_of_format_5_suffice_to_reconstruct_the_catalog() {
     check_catalog_reconstruction(FORMAT_5);
+}
+
+#[test]
+fn a_cluster_directory_of_format_5_with_merged_layers_and_a_ban_opens_whole() {
+    check_cold_start(FORMAT_5_MERGED);
+}
+
+#[test]
+fn the_stores_of_format_5_with_merged_layers_and_a_ban_suffice_to_reconstruct_the_catalog() {
+    check_catalog_reconstruction(FORMAT_5_MERGED);
 }

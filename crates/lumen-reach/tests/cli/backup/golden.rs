@@ -1,20 +1,25 @@
 //! One backup of each format, from `scripts/write-golden-backup`. Never edit or remove one.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::{TestBackup, export_contents};
 use crate::support::{TestCluster, copy_directory};
 
 const NAMES: &[&str] = &["base", "delta", "restored"];
 
-/// The snapshots are a base, a delta, and a change after a restore of the base.
-fn check_golden_backup(name: &str, expected_names: &[&str]) {
+fn copy_golden_backup(name: &str) -> (PathBuf, TestBackup) {
     let source =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/cli/backup/golden/{name}"));
     let backup = TestBackup::new();
     copy_directory(&source.join("backup/."), backup.0.path());
+    (source, backup)
+}
+
+/// The snapshots are a base, a delta, and a change after a restore of the base.
+fn check_golden_backup(name: &str, expected_names: &[&str]) {
+    let (source, backup) = copy_golden_backup(name);
     let mut copies = backup.verify_all_copies();
     copies.retain(|copy| copy["name"].is_string());
     let names: Vec<_> = copies.iter().map(|copy| copy["name"].as_str().unwrap()).collect();
@@ -67,4 +72,16 @@ fn a_backup_with_blocks_of_format_4_restores_whole_and_takes_further_pushes() {
 #[test]
 fn a_backup_with_blocks_of_format_5_restores_whole_and_takes_further_pushes() {
     check_golden_backup("format-2-blocks-5", &["base", "delta", "before-restore-of-4", "restored"]);
+}
+
+#[test]
+fn the_segments_and_the_ban_of_a_backup_with_blocks_of_format_5_are_restored() {
+    let (source, backup) = copy_golden_backup("format-2-blocks-5-segments");
+    let cluster = TestCluster::new();
+    cluster.run_command(&format!("backup verify {backup}"));
+    cluster.run_command(&format!("backup restore {backup}"));
+    cluster.run_command("up --detach");
+    let expected = std::fs::read_to_string(source.join("followed.jsonl")).unwrap();
+    assert_eq!(export_contents(&cluster), expected);
+    assert_eq!(cluster.run_json("player bans"), json!(["1638400"]));
 }
