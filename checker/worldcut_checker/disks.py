@@ -9,6 +9,8 @@ from .history import Json
 
 # With fault hooks enabled, a node records here how much of a file it has synced.
 SYNCED_LENGTH_ATTRIBUTE = "user.worldcut.synced_length"
+# And here the offset and the old bytes of the first sector of its unsynced overwrites.
+OLD_SECTOR_ATTRIBUTE = "user.worldcut.old_sector"
 
 
 def list_files(nodes: list[Json]) -> list[Path]:
@@ -50,9 +52,15 @@ def corrupt_disks(nodes: list[Json], random: Random) -> None:
 
 
 def discard_unsynced(nodes: list[Json], random: Random) -> int:
-    """Drops each file's unsynced tail, or the end of it. Returns the number of dropped bytes."""
+    """Drops unsynced tails, or their ends, and undoes overwrites. Returns the number of bytes."""
     dropped_count = 0
     for path in list_files(nodes):
+        if OLD_SECTOR_ATTRIBUTE in os.listxattr(path):
+            value = os.getxattr(path, OLD_SECTOR_ATTRIBUTE)
+            with path.open("r+b") as file:
+                file.seek(int.from_bytes(value[:8], "little"))
+                dropped_count += file.write(value[8:])
+            os.removexattr(path, OLD_SECTOR_ATTRIBUTE)
         if SYNCED_LENGTH_ATTRIBUTE in os.listxattr(path):
             length = path.stat().st_size
             synced_length = int.from_bytes(os.getxattr(path, SYNCED_LENGTH_ATTRIBUTE), "little")

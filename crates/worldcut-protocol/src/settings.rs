@@ -172,6 +172,8 @@ define_section!(StoreSettings {
     segment_bytes: u64 = 128 << 20,
     /// The same for the age of a log file.
     segment_age_ms: u64 = 30_000,
+    /// Whether a busy log overwrites prepared files, which takes one sync for each commit instead of two.
+    prewrite_logs: bool = true,
     /// The size of a shard's merged deltas, relative to its base, at which they become a new base.
     /// A lower value shortens restores and writes more.
     fold_percent: u64 = 100,

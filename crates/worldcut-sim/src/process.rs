@@ -187,6 +187,18 @@ impl Disk for InterruptibleDisk {
         self.start_write()?.append(name, slices)
     }
 
+    fn overwrite(&self, name: &str, offset: u64, slices: &[&[u8]]) -> io::Result<()> {
+        let byte_count = slices.iter().map(|slice| slice.len() as u64).sum();
+        self.appended_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.start_write()?.overwrite(name, offset, slices)
+    }
+
+    fn recycle_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let disk = self.start_write()?;
+        self.log_removal(old_name);
+        disk.recycle_file(old_name, new_name)
+    }
+
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.accesses[0].store(true, Ordering::Relaxed);
         self.disk.read_at(name, offset, length)

@@ -8,6 +8,7 @@ use std::time::Duration;
 use foldhash::fast::{FixedState, FoldHasher};
 use worldcut_client::Outcome;
 use worldcut_protocol::codec;
+use worldcut_protocol::disk::Disk;
 use worldcut_protocol::disk::MemoryDisk;
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
 use worldcut_protocol::node::Time;
@@ -266,6 +267,11 @@ impl Simulation {
     /// Edits the settings of the nodes that start from now on.
     pub fn edit_settings(&mut self, edit: impl FnOnce(&mut Settings)) {
         edit(&mut Arc::make_mut(&mut self.cluster.plan).settings);
+    }
+
+    pub fn list_file_names(&self, node: NodeId) -> Vec<String> {
+        let files = self.cluster.get_disk(node).list_files().expect("no fault fails a listing");
+        files.into_iter().map(|(name, _)| name).collect()
     }
 
     pub fn get_plan(&self) -> &Plan {

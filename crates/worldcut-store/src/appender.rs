@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use worldcut_protocol::archive::LayerId;
 use worldcut_protocol::defect::Defects;
@@ -16,6 +16,7 @@ use worldcut_protocol::node::{Effects, JobClass, NodeConfig, Time};
 use super::file::{File, FileKind, FileTable, StoredBlock};
 use super::frame::{self, BULK_FRAME_BYTES, Entry, LayerKey, Record, Watermark, WriteError};
 use super::index::Index;
+use super::spare_logs::SpareLogs;
 use super::{Event, StoreEvent};
 
 /// Beyond this, a write is dropped; its sender retransmits it.
@@ -89,6 +90,8 @@ pub(super) struct Appender {
     defects: Defects,
     random: Pcg64Mcg,
     current: Option<CurrentFile>,
+    /// Only a log gets any.
+    pub spares: SpareLogs,
     queue: VecDeque<QueuedWrite>,
     queue_bytes: usize,
     /// The blocks that are queued or being written.
@@ -117,6 +120,7 @@ impl Appender {
             max_file_bytes: settings.segment_bytes,
             max_file_age: Duration::from_millis(settings.segment_age_ms),
             defects: config.defects,
+            spares: SpareLogs::new(&config.settings, Pcg64Mcg::from_rng(&mut random.clone())),
             random,
             current: None,
             queue: VecDeque::new(),
@@ -219,6 +223,15 @@ impl Appender {
         self.current.iter_mut().for_each(|current| current.deadline = Time::ZERO);
     }
 
+    /// Returns whether the current file is not prewritten, or has used half of its capacity or lifetime.
+    pub(super) fn needs_spare(&self, now: Time) -> bool {
+        self.current.as_ref().is_none_or(|CurrentFile { file, deadline, .. }| {
+            let length = file.synced_length.load(Relaxed);
+            file.layout.get().is_none_or(|layout| 2 * length > layout.capacity)
+                || now + self.max_file_age / 2 > *deadline
+        })
+    }
+
     /// Starts the next frame if none is being written.
     pub(super) fn poll(
         &mut self,
@@ -231,7 +244,13 @@ impl Appender {
             return;
         }
         let max_file_bytes = files.space.get_max_file_bytes();
-        self.close_finished_file(now, max_file_bytes, effects);
+        // A startup scan ignores all that follows a damaged frame, and compaction empties only closed files.
+        let finished = self.current.take_if(|CurrentFile { file, deadline, max_length }| {
+            now >= *deadline
+                || file.is_damaged()
+                || file.synced_length.load(Relaxed) >= max_file_bytes.min(*max_length)
+        });
+        close_file(finished, effects);
         if now < self.get_deadline() {
             return;
         }
@@ -248,12 +267,23 @@ impl Appender {
             self.due_time = Time::MAX;
         }
         (self.is_writing, self.write_start_time, self.frame_bytes) = (true, now, frame_bytes);
+        let estimated_bytes = frame::estimate_frame_bytes(&records);
+        self.spares.record_frame(estimated_bytes);
+        let unsuitable = self.current.take_if(|CurrentFile { file, .. }| match file.layout.get() {
+            Some(layout) => !layout.has_room(file.synced_length.load(Relaxed), estimated_bytes),
+            None => self.spares.has_spare(estimated_bytes),
+        });
+        close_file(unsuitable, effects);
+        let mut spare = None;
         let current = self.current.get_or_insert_with(|| {
+            let file = files.create_file(self.kind);
+            spare = self.spares.take_spare(estimated_bytes);
+            spare.iter().for_each(|spare| _ = file.layout.set(spare.get_layout()));
             // Closing a log starts a compaction. Replicas get the same writes, so without jitter
-            // they would all compact at once, and the quorum could not hide it.
-            let scale = self.random.random_range(0.5..=1.0);
+            // they would all compact at once, and the quorum could not hide it. A spare's size has it.
+            let scale = if spare.is_some() { 1.0 } else { self.random.random_range(0.5..=1.0) };
             CurrentFile {
-                file: files.create_file(self.kind),
+                file,
                 deadline: now + self.max_file_age.mul_f64(scale),
                 max_length: (self.max_file_bytes as f64 * scale) as u64,
             }
@@ -261,30 +291,11 @@ impl Appender {
         let (file, defects) = (current.file.clone(), self.defects);
         effects.spawn(self.class, move || {
             let byte_count = records.iter().map(|record| record.bytes.len()).sum();
-            let result = frame::write_frame(&file, watermark, records, defects);
+            let result = spare.map_or(Ok(()), |spare| spare.move_to(&file)).map_err(Into::into);
+            let result =
+                result.and_then(|()| frame::write_frame(&file, watermark, records, defects));
             StoreEvent(Event::Committed(Commit { file, watermark, byte_count, waiters, result }))
         });
-    }
-
-    fn close_finished_file(
-        &mut self,
-        now: Time,
-        max_length: u64,
-        effects: &mut Effects<StoreEvent>,
-    ) {
-        // A startup scan ignores all that follows a damaged frame, and compaction empties only closed files.
-        let finished = self.current.take_if(|current| {
-            now >= current.deadline
-                || current.file.is_damaged()
-                || current.file.length.load(Relaxed) >= current.max_length.min(max_length)
-        });
-        if let Some(CurrentFile { file, .. }) = finished {
-            file.is_open.store(false, Relaxed);
-            effects.spawn(JobClass::Background, move || {
-                frame::write_trailer(&file);
-                StoreEvent(Event::Finished)
-            });
-        }
     }
 
     /// Indexes the blocks of a frame that has been synced.
@@ -310,5 +321,15 @@ impl Appender {
         self.pending.clear();
         self.due_time = Time::MAX;
         (self.queue_bytes, self.is_writing, self.resume_time) = (0, false, now + RETRY_DELAY);
+    }
+}
+
+fn close_file(current: Option<CurrentFile>, effects: &mut Effects<StoreEvent>) {
+    if let Some(CurrentFile { file, .. }) = current {
+        file.is_open.store(false, Relaxed);
+        effects.spawn(JobClass::Background, move || {
+            frame::write_trailer(&file);
+            StoreEvent(Event::Finished)
+        });
     }
 }

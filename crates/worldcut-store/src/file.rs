@@ -9,7 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +19,9 @@ use worldcut_protocol::node::Time;
 
 use super::frame::{Entry, ReadFault};
 use super::holes::Holes;
+use super::prewritten::{FILLER, Layout, PAGE_BYTES};
 use super::space::Space;
+use super::spare_logs;
 
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Files that are mostly garbage stay until that garbage is this fraction of the archive. The rest
@@ -59,10 +61,14 @@ pub(super) struct File {
     pub number: u64,
     pub name: String,
     pub kind: FileKind,
-    /// The bytes on disk, a torn tail included.
+    /// The bytes on disk, including a torn tail and the unwritten part of a prewritten log.
     pub length: AtomicU64,
     /// The end of the last frame that is known to have been synced.
     pub synced_length: AtomicU64,
+    /// Set in a prewritten log, once its first frame has been started or read.
+    pub layout: OnceLock<Layout>,
+    /// This process has synced the trailer, so the page cache has no bytes that the disk lacks.
+    pub has_synced_trailer: AtomicBool,
     /// The highest `to` epoch of any block.
     pub max_epoch: AtomicU64,
     /// A job may still add frames or holes.
@@ -128,6 +134,37 @@ impl File {
         Ok(())
     }
 
+    /// Writes a frame after the synced ones, to the file under `name`. Returns the frame's end.
+    pub(super) fn write_slices(&self, name: &str, mut slices: Vec<&[u8]>) -> io::Result<u64> {
+        let Some(layout) = self.layout.get() else {
+            return self.append(name, &slices).map(|()| self.length.load(Relaxed));
+        };
+        let byte_count: u64 = slices.iter().map(|slice| slice.len() as u64).sum();
+        let (start, padded_bytes) =
+            (self.synced_length.load(Relaxed), byte_count.next_multiple_of(PAGE_BYTES));
+        if start + padded_bytes > layout.capacity {
+            return Err(io::Error::other(format!("a frame exceeds the capacity of {name}")));
+        }
+        // The frame takes no new space, but its compaction will.
+        self.space.check_append(&*self.disk, self.kind, 0)?;
+        slices.push(&FILLER[..(padded_bytes - byte_count) as usize]);
+        self.disk.overwrite(name, start, &slices)?;
+        self.shared.written_bytes.fetch_add(byte_count, Relaxed);
+        Ok(start + padded_bytes)
+    }
+
+    pub(super) fn get_spare_name(&self) -> String {
+        format!("{}{}", self.name, spare_logs::EXTENSION)
+    }
+
+    /// Returns whether the file can become a spare log once nothing refers to it.
+    pub(super) fn is_reusable(&self) -> bool {
+        self.kind == FileKind::Log
+            && self.has_synced_trailer.load(Relaxed)
+            && self.is_closed_and_intact()
+            && !self.lock_holes().has_record()
+    }
+
     pub(super) fn is_closed_and_intact(&self) -> bool {
         !self.is_open.load(Relaxed) && !self.is_damaged()
     }
@@ -167,17 +204,23 @@ impl File {
         ignore_not_found(self.disk.remove_file(name))
     }
 
+    /// A file without its sync marker, or a marker without its file, may count as damage. So a file first
+    /// gets its temporary name, and then loses its marker. A directory sync follows each step.
+    const REMOVAL_STEPS: [fn(&Self) -> io::Result<()>; 2] = [
+        |file| ignore_not_found(file.disk.rename_file(&file.name, &file.get_temporary_name())),
+        |file| file.remove_entry(&file.get_sync_marker_name()),
+    ];
+
+    /// Durably takes the file out of the archive, and leaves its bytes under its temporary name.
+    pub(super) fn remove_names(&self) -> io::Result<()> {
+        let mut steps = Self::REMOVAL_STEPS.into_iter();
+        steps.try_for_each(|step| step(self).and_then(|()| self.disk.sync_directory()))
+    }
+
     /// Removes `files`, and returns those that remain.
-    ///
-    /// A file without its sync marker, or a marker without its file, may count as damage. So each file
-    /// first gets its temporary name, then loses its marker, and is removed last.
     pub(super) fn remove_all(mut files: Vec<Arc<Self>>) -> Vec<Arc<Self>> {
-        let steps: [fn(&Self) -> io::Result<()>; 2] = [
-            |file| ignore_not_found(file.disk.rename_file(&file.name, &file.get_temporary_name())),
-            |file| file.remove_entry(&file.get_sync_marker_name()),
-        ];
         let mut failed_files = Vec::new();
-        for step in steps {
+        for step in Self::REMOVAL_STEPS {
             let has_failed = |file: &mut Arc<Self>| !may_continue_removal(&file.name, step(file));
             failed_files.extend(files.extract_if(.., has_failed));
             if files.first().is_some_and(|it| !may_continue_removal(".", it.disk.sync_directory()))
@@ -189,9 +232,14 @@ impl File {
         failed_files
     }
 
-    /// Removes the file under either name, and returns whether it is gone.
+    /// Removes the file under any of its names, and returns whether it is gone.
     fn remove(&self) -> bool {
-        let names = [self.get_sync_marker_name(), self.name.clone(), self.get_temporary_name()];
+        let names = [
+            self.get_sync_marker_name(),
+            self.name.clone(),
+            self.get_temporary_name(),
+            self.get_spare_name(),
+        ];
         let mut result = names.iter().try_for_each(|name| self.remove_entry(name));
         if self.is_damaged() || self.lock_holes().has_record() {
             // The file must not come back without its marker, or the record of its holes.
@@ -321,6 +369,8 @@ impl FileTable {
             kind,
             length: AtomicU64::default(),
             synced_length: AtomicU64::default(),
+            layout: OnceLock::new(),
+            has_synced_trailer: AtomicBool::default(),
             max_epoch: AtomicU64::default(),
             is_open: AtomicBool::default(),
             verified_length: File::INTACT.into(),

@@ -1,10 +1,10 @@
-//! The format of a store's files: a sequence of frames, each written with one append and one sync.
+//! The format of a store's files: a sequence of frames, each of which is written at once and then synced.
 //!
 //! A frame is a 12-byte header, a [`Directory`], and the blocks that the directory lists. The header
 //! is a CRC32C of the rest of the header and the directory, the magic `WCA`, the format version, and
 //! the directory's length. Blocks have their own checksums, so a restart reads only directories.
 //!
-//! A frame is appended only after the previous one was synced, so only a file's last frame can be
+//! A frame is written only after the previous one was synced, so only a file's last frame can be
 //! torn. A closed file ends with a frame that has no blocks.
 
 use std::io;
@@ -20,6 +20,7 @@ use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, Generation};
 
 use super::file::{File, FileKind, StoredBlock};
+use super::prewritten::{Layout, PAGE_BYTES};
 
 const HEADER_BYTES: usize = 12;
 const MAGIC: &[u8; 3] = b"WCA";
@@ -104,16 +105,41 @@ impl Record {
     }
 }
 
+/// Returns an upper bound of the size of a frame of `records`, without padding.
+pub(super) fn estimate_frame_bytes(records: &[Record]) -> u64 {
+    const MAX_FIXED_BYTES: usize = 128;
+    const MAX_ENTRY_BYTES: usize = 64;
+    const MAX_RANGE_BYTES: usize = 20;
+    let sizes = records.iter().map(|Record { entry, bytes }| {
+        let index_bytes = entry.pages.as_ref().map_or(0, |pages| codec::encode(pages).len());
+        bytes.len() + MAX_ENTRY_BYTES + entry.covers.len() * MAX_RANGE_BYTES + index_bytes
+    });
+    (MAX_FIXED_BYTES + sizes.sum::<usize>()) as u64
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct Directory {
     watermark: Watermark,
     entries: Vec<Entry>,
+    /// This and `is_closing` are stored as an [`Extension`].
+    #[serde(skip)]
+    layout: Option<Layout>,
+    #[serde(skip)]
+    is_closing: bool,
 }
 
 /// Since version 5, a list of these follows the directory. A new kind of record is a new variant.
 #[derive(Serialize, Deserialize)]
 enum Extension {
-    Pages { entry_index: u32, pages: Arc<PageIndex> },
+    Pages {
+        entry_index: u32,
+        pages: Arc<PageIndex>,
+    },
+    /// In each frame of a prewritten log, since version 6. Only the trailer `is_closing`.
+    Prewritten {
+        layout: Layout,
+        is_closing: bool,
+    },
 }
 
 impl Directory {
@@ -121,15 +147,24 @@ impl Directory {
         let extensions = (0..).zip(&self.entries).filter_map(|(entry_index, entry)| {
             Some(Extension::Pages { entry_index, pages: entry.pages.clone()? })
         });
-        codec::encode_into(&(self, Vec::from_iter(extensions)), buffer);
+        let is_closing = self.is_closing;
+        let prewritten = self.layout.map(|layout| Extension::Prewritten { layout, is_closing });
+        codec::encode_into(&(self, Vec::from_iter(extensions.chain(prewritten))), buffer);
     }
 
     /// Decodes a directory of format `version` from the start of `bytes`, and advances `bytes` past it.
     fn decode_next(bytes: &mut &[u8], version: u8) -> Option<Self> {
         let mut directory: Self = codec::decode_next(bytes).ok()?;
         let extensions = if version < 5 { Vec::new() } else { codec::decode_next(bytes).ok()? };
-        for Extension::Pages { entry_index, pages } in extensions {
-            directory.entries.get_mut(entry_index as usize)?.pages = Some(pages);
+        for extension in extensions {
+            match extension {
+                Extension::Pages { entry_index, pages } => {
+                    directory.entries.get_mut(entry_index as usize)?.pages = Some(pages);
+                }
+                Extension::Prewritten { layout, is_closing } => {
+                    (directory.layout, directory.is_closing) = (Some(layout), is_closing);
+                }
+            }
         }
         Some(directory)
     }
@@ -163,7 +198,7 @@ pub(super) fn verify_frame(file: &File, offset: u64, limit: u64) -> Result<u64, 
     Ok(frame.end)
 }
 
-/// Appends, syncs and counts one frame. After an error, nothing more may be appended to `file`.
+/// Writes, syncs and counts one frame. After an error, nothing more may be written to `file`.
 ///
 /// The frame is also read back if it has repaired blocks, or if the store has a damaged file.
 /// Otherwise a disk whose reads fail would keep replacing its layers, and count as a replica.
@@ -176,12 +211,13 @@ pub(super) fn write_frame(
     let has_repaired_blocks = file.kind == FileKind::Bulk
         && records.iter().any(|record| record.entry.key.variant != LayerKey::SERVER_VARIANT);
     let (entries, blocks): (_, Vec<_>) = records.into_iter().map(|r| (r.entry, r.bytes)).unzip();
-    let directory = Directory { watermark, entries };
+    let directory =
+        Directory { watermark, entries, layout: file.layout.get().copied(), is_closing: false };
     let prefix = encode_prefix(&directory);
-    let start = file.length.load(Relaxed);
+    let start = file.synced_length.load(Relaxed);
     let slices = std::iter::once(&prefix[..]).chain(blocks.iter().map(|bytes| &bytes[..]));
     let name = if start == 0 { &file.get_temporary_name() } else { &file.name };
-    file.append(name, &slices.collect::<Vec<_>>())?;
+    let end = file.write_slices(name, slices.collect())?;
     if !defects.contains(Defect::SkipFsync) {
         file.disk.sync_file(name)?;
     }
@@ -190,7 +226,7 @@ pub(super) fn write_frame(
     }
     if has_repaired_blocks || file.shared.must_read_back.load(Relaxed) {
         file.disk.release_cache(&file.name);
-        verify_frame(file, start, file.length.load(Relaxed))
+        verify_frame(file, start, end)
             .map_err(|fault| WriteError::ReadBack { file_name: file.name.clone(), fault })?;
     }
     file.mark_frame_synced(start)?;
@@ -202,15 +238,18 @@ pub(super) fn write_frame(
 /// Marks a file whose frames were all synced as closed. The mark only saves work at a restart, so
 /// it may fail. It is synced because a disk keeps the descriptor of a file with unsynced bytes.
 pub(super) fn write_trailer(file: &File) {
-    let result = file.append(&file.name, &[&encode_prefix(&Directory::default())]);
-    let result = result.and_then(|()| file.disk.sync_file(&file.name));
-    if let Err(error) = result.and(file.finish_sync_marker()) {
-        tracing::debug!(file = file.name, %error, "cannot append a trailer");
+    let trailer =
+        Directory { layout: file.layout.get().copied(), is_closing: true, ..Directory::default() };
+    let result = file.write_slices(&file.name, vec![&encode_prefix(&trailer)]);
+    let result = result.and_then(|_| file.disk.sync_file(&file.name));
+    match result.and(file.finish_sync_marker()) {
+        Ok(()) => file.has_synced_trailer.store(true, Relaxed),
+        Err(error) => tracing::debug!(file = file.name, %error, "cannot write a trailer"),
     }
 }
 
 /// Returns whether the invalid `range` of the frame at `frame_offset` can be the result of a power
-/// loss: whether it overlaps a sector whose bytes of that frame are all zero.
+/// loss in a file that is not prewritten: whether it overlaps a sector whose bytes of that frame are all zero.
 pub(super) fn has_torn_sector(
     file: &File,
     frame_offset: u64,
@@ -224,6 +263,20 @@ pub(super) fn has_torn_sector(
     let (first, rest) = bytes.split_at(first_length);
     let mut sectors = std::iter::once(first).chain(rest.chunks(sector_bytes as usize));
     Ok(sectors.any(|sector| sector.iter().all(|byte| *byte == 0)))
+}
+
+/// Returns whether `bytes` start like a frame.
+pub(super) fn has_magic(bytes: &[u8]) -> bool {
+    bytes.get(4..).is_some_and(|rest| rest.starts_with(MAGIC))
+}
+
+/// Returns whether `bytes` are a frame's header and only a part of its directory. A damaged length
+/// does not make them so, since the directory still decodes.
+pub(super) fn is_prefix_cut_short(bytes: &[u8]) -> bool {
+    let Some((header, mut rest)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return false };
+    has_magic(header)
+        && u32::from_le_bytes(header.as_chunks().0[2]) as usize > rest.len()
+        && Directory::decode_next(&mut rest, header[7]).is_none()
 }
 
 /// Returns the size of the header and directory with which `bytes` start, if they hold all of both.
@@ -252,7 +305,7 @@ pub(super) fn is_frame_corrupt(file: &File, offset: u64, limit: u64) -> io::Resu
         return Ok(true);
     }
     let headers = (offset..).zip(bytes.windows(HEADER_BYTES));
-    for (start, _) in headers.filter(|(_, header)| header[4..].starts_with(MAGIC)) {
+    for (start, _) in headers.filter(|(_, header)| has_magic(header)) {
         match Frame::read(file, start, limit) {
             Ok(_) => return Ok(true),
             Err(ReadFault::Io(error)) => return Err(error),
@@ -269,6 +322,8 @@ pub(super) struct Frame {
     pub entries: Vec<(u64, Entry)>,
     /// The offset of the next frame.
     pub end: u64,
+    /// It is the trailer of a prewritten log, so the bytes from `end` on are no frames.
+    pub is_closing: bool,
 }
 
 /// Why a frame directory or a block could not be read. The bytes on disk may still be intact.
@@ -278,8 +333,8 @@ pub(super) enum ReadFault {
     UnsupportedVersion(u8),
     #[error("the bytes are missing or fail their checksum")]
     Corrupt,
-    /// Like `Corrupt`, for a last frame that a power loss can have left and that `FILE.synced` does not
-    /// count. It was never acknowledged, unless both the read and the marker are wrong.
+    /// Like `Corrupt`, for a last frame that a power loss can have left: one that `FILE.synced` does not
+    /// count, or that has an unwritten sector. It was never acknowledged, unless that evidence is wrong.
     #[error("the last frame is torn")]
     Torn,
     #[error(transparent)]
@@ -314,7 +369,9 @@ impl Frame {
             (offset, entry)
         };
         let entries = directory.entries.into_iter().map(locate_entry).collect();
-        Self { watermark: directory.watermark, entries, end }
+        let Directory { watermark, layout, is_closing, .. } = directory;
+        let end = end.next_multiple_of(if layout.is_some() { PAGE_BYTES } else { 1 });
+        Self { watermark, entries, end, is_closing }
     }
 
     /// Reads the directory of the frame at `offset`, which must end at or before `limit`, in up to two
@@ -349,6 +406,12 @@ impl Frame {
         let mut rest = &directory[..];
         let directory = Directory::decode_next(&mut rest, header[7]).filter(|_| rest.is_empty());
         let directory = directory.ok_or(ReadFault::Corrupt)?;
+        if let (0, Some(layout)) = (offset, directory.layout) {
+            _ = file.layout.set(layout);
+        }
+        if directory.layout != file.layout.get().copied() {
+            return Err(ReadFault::Corrupt);
+        }
         let frame = Self::new(directory, directory_offset + u64::from(length));
         let is_valid =
             frame.end <= limit && frame.entries.iter().all(|(_, entry)| entry.is_valid());

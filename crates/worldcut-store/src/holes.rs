@@ -14,10 +14,9 @@ use worldcut_protocol::disk::{RecordFile, decode_record};
 use super::file::{File, FileTable};
 use super::frame::{Frame, ReadFault};
 use super::index::Index;
+use super::prewritten::PAGE_BYTES;
 
 pub(super) const EXTENSION: &str = ".holes";
-/// A file system frees only whole pages.
-const PAGE_BYTES: u64 = 4 << 10;
 
 #[derive(Default)]
 pub(super) struct Holes {
@@ -40,7 +39,7 @@ impl Holes {
     }
 }
 
-/// Returns the whole pages of `range`.
+/// Returns the whole pages of `range`. A file system frees only those.
 fn get_pages(range: &Range<u64>) -> Range<u64> {
     range.start.next_multiple_of(PAGE_BYTES)..range.end - range.end % PAGE_BYTES
 }

@@ -41,6 +41,7 @@ mod migration;
 mod patches;
 mod policy;
 mod prefetch;
+mod prewritten;
 mod reader;
 mod record_retry;
 mod recovery_file;
@@ -51,6 +52,7 @@ mod row_reads;
 mod scan;
 mod scrub;
 mod space;
+mod spare_logs;
 mod startup_scan;
 mod status;
 mod streams;
@@ -93,6 +95,7 @@ use self::record_retry::{RecordReads, RecordRetry};
 use self::repair::Repairer;
 use self::scan::FileScan;
 use self::scrub::ScrubStep;
+use self::spare_logs::Spare;
 use self::startup_scan::StartupScan;
 use self::streams::{ChunkRead, FetchContext, ReadClass, Streams};
 use self::urgency::{Pacer, classify_fetch};
@@ -110,6 +113,7 @@ enum Event {
     ChunkRead(ChunkRead),
     Compacted(Outcome),
     Scrubbed(ScrubStep),
+    SparePrepared(io::Result<Spare>),
     Verified(FileScan),
     CatalogWritten(io::Result<u64>),
     RecoveryFileWritten(io::Result<()>),
@@ -330,6 +334,7 @@ impl Store {
         self.start_background_work(now, effects);
         self.update_disk_error(now);
         self.view.catalog.poll(effects);
+        self.prepare_spare_log(now, effects);
         self.maintenance.remove_unused_files(now, &mut self.archive.files, &self.view, effects);
     }
 
@@ -414,6 +419,7 @@ impl Node for Store {
                     self.check_disk_after_damage();
                 }
             }
+            Event::SparePrepared(result) => self.writer.log.spares.finish_step(result),
             Event::Verified(scan) => self.handle_verification(now, scan),
             Event::CatalogWritten(result) => {
                 self.view.is_status_due |= result.is_ok();

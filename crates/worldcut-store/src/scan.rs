@@ -63,8 +63,10 @@ impl FileScan {
         let synced_length = file.synced_length.load(Relaxed);
         let length = file.length.load(Relaxed);
         let (mut frame_count, mut last_entries, mut result) = (0, Vec::new(), Ok(()));
-        while self.end < length && result.is_ok() {
+        let mut is_closed = false;
+        while self.end < length && result.is_ok() && !is_closed {
             result = Frame::read(file, self.end, length).map(|frame| {
+                is_closed = frame.is_closing;
                 let entries = std::mem::replace(&mut last_entries, frame.entries);
                 self.add_synced_blocks(entries, must_verify);
                 self.watermark = self.watermark.max(Some(frame.watermark));
@@ -72,19 +74,33 @@ impl FileScan {
                 frame_count += 1;
             });
         }
-        // Only the sync marker can prove that a frame was never acknowledged.
+        let layout = file.layout.get();
+        if let (Some(layout), false, Ok(()) | Err(ReadFault::Corrupt)) =
+            (layout, is_closed, &result)
+        {
+            result = layout.check_end(file, self.end);
+        }
+        // Only the sync marker or an unwritten sector can prove that a frame was never acknowledged.
         let may_be_torn = |frame_count| (1..frame_count).contains(&marked_frame_count);
+        let may_last_be_torn = match layout {
+            Some(_) => frame_count > marked_frame_count.max(1) && result.is_ok(),
+            None => may_be_torn(frame_count),
+        };
         match self.last_offset < synced_length {
             true => self.add_synced_blocks(last_entries, must_verify),
-            false => self.add_unconfirmed_blocks(last_entries, may_be_torn(frame_count)),
+            false => self.add_unconfirmed_blocks(last_entries, may_last_be_torn),
         }
         // A file gets its name only after the sync of its first frame.
         let lacks_synced_frames =
             frame_count < marked_frame_count.max(1) || self.end < synced_length;
         match result {
-            Ok(()) | Err(ReadFault::Corrupt) if lacks_synced_frames => Err(ReadFault::Corrupt),
+            Ok(()) | Err(ReadFault::Corrupt | ReadFault::Torn) if lacks_synced_frames => {
+                Err(ReadFault::Corrupt)
+            }
             Err(ReadFault::Corrupt)
-                if may_be_torn(frame_count + 1) && !is_frame_corrupt(file, self.end, length)? =>
+                if layout.is_none()
+                    && may_be_torn(frame_count + 1)
+                    && !is_frame_corrupt(file, self.end, length)? =>
             {
                 Err(ReadFault::Torn)
             }
@@ -104,7 +120,7 @@ impl FileScan {
         }
     }
 
-    /// Adds the `entries` of the last frame. It `may_be_torn` if the sync marker does not count it.
+    /// Adds the `entries` of the last frame. It `may_be_torn` unless something proves its sync.
     fn add_unconfirmed_blocks(&mut self, entries: Vec<(u64, Entry)>, may_be_torn: bool) {
         for (offset, entry, result) in read_blocks(&self.file, entries) {
             let fault = match result {
@@ -114,10 +130,15 @@ impl FileScan {
                 }
                 Err(ReadFault::Corrupt) if may_be_torn => {
                     let range = offset..offset + u64::from(entry.length);
-                    match has_torn_sector(&self.file, self.last_offset, range) {
+                    let file = &self.file;
+                    let is_torn = match file.layout.get() {
+                        Some(it) => it.find_unwritten_sector(file, range).map(|it| it.is_some()),
+                        None => has_torn_sector(file, self.last_offset, range).map_err(Into::into),
+                    };
+                    match is_torn {
                         Ok(true) => ReadFault::Torn,
                         Ok(false) => ReadFault::Corrupt,
-                        Err(error) => ReadFault::Io(error),
+                        Err(fault) => fault,
                     }
                 }
                 Err(fault) => fault,

@@ -75,6 +75,13 @@ impl Space {
         is_low_on_space(self.free_bytes.load(Relaxed), self.archive_bytes.load(Relaxed))
     }
 
+    /// Returns whether `byte_count` more bytes would neither make space low nor stop any copy.
+    pub(super) fn has_surplus(&self, byte_count: u64) -> bool {
+        let free_bytes = self.free_bytes.load(Relaxed).saturating_sub(byte_count);
+        !is_low_on_space(free_bytes, self.archive_bytes.load(Relaxed) + byte_count)
+            && self.admits_copy(CopyClass::Redundancy, byte_count)
+    }
+
     /// Returns whether the writes that a full store has missed could fill it again at once.
     pub(super) fn is_nearly_full(&self) -> bool {
         self.get_unreserved_bytes() == 0

@@ -14,7 +14,7 @@ use super::frame::{ReadFault, Record, Watermark};
 use super::index::Index;
 use super::scan::FileScan;
 use super::void_epochs::VoidEpochs;
-use super::{holes, sync_marker};
+use super::{holes, spare_logs, sync_marker};
 
 /// What a store finds on its disk when it starts.
 pub(super) struct StartupScan {
@@ -66,7 +66,8 @@ impl StartupScan {
         if let Some((number, _)) = name.strip_suffix(holes::EXTENSION).and_then(parse_file_name) {
             self.files.reserve_numbers(number);
         }
-        if let Some(file_name) = name.strip_suffix(sync_marker::TEMPORARY_EXTENSION) {
+        let extensions = [sync_marker::TEMPORARY_EXTENSION, spare_logs::EXTENSION];
+        if let Some(file_name) = extensions.into_iter().find_map(|it| name.strip_suffix(it)) {
             let (number, kind) = parse_file_name(file_name)?;
             // The removal would take a `FILE` with it, which a copy of a live directory can have too.
             if !lengths.contains_key(file_name) {

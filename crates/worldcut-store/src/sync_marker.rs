@@ -2,6 +2,8 @@
 //!
 //! `FILE.synced` grows by one byte for each frame, after the frame's sync and before anything relies
 //! on it. Only its length counts, which no read can get wrong. An empty one counts the first frame.
+//! A [prewritten](crate::prewritten) log has that evidence in itself, so its marker stops at two frames,
+//! and only proves that the file has existed.
 //!
 //! No marker exists before the first frame is synced, or late in a removal. The file is named
 //! `FILE.tmp` during those times, so an invalid `FILE` without a marker is damaged, and not torn.
@@ -26,6 +28,9 @@ impl File {
     /// Durably counts the synced frame at `offset`. For the first one, that also makes the file's
     /// name durable.
     pub(super) fn mark_frame_synced(&self, offset: u64) -> io::Result<()> {
+        if self.layout.get().is_some() && self.marked_frame_count.load(Relaxed) >= 2 {
+            return Ok(());
+        }
         let name = self.get_sync_marker_name();
         if offset == 0 {
             self.disk.append(&name, &[])?;

@@ -24,9 +24,9 @@ use crate::rows::{Envelope, Holding};
 use crate::transfers::SectionHeader;
 use crate::varint::{push_slice, take_slice};
 
-/// Version 1 has no columns, 2 and 3 lack some of the engine's rows and messages, and 4 has no sections.
-/// All are still read.
-pub const FORMAT_VERSION: u8 = 5;
+/// Version 1 has no columns, 2 and 3 lack some of the engine's rows and messages, 4 has no sections, and 5
+/// has no prewritten logs and no tail changes. All are still read.
+pub const FORMAT_VERSION: u8 = 6;
 
 /// The flags in byte 5.
 const IS_COMPRESSED: u8 = 1;
@@ -474,7 +474,7 @@ mod tests {
         let gold = b"\x0f\x90\x03\xac\x02\xff\xff\xff\xff\xff\xff\xff\x03\xff\x7f\x00";
         let positions =
             b"\x14\x90\x03\0\0\x80\x3f\0\0\0\xc0\x90\x03\xff\xff\xff\xff\xff\xff\xff\xff";
-        let expected_bytes = [&[5, 0][..], gold, positions].concat();
+        let expected_bytes = [&[6, 0][..], gold, positions].concat();
         assert_eq!(block.bytes[4..][..expected_bytes.len()], expected_bytes);
 
         let (balance, position) = (codec::encode(&300u64), codec::encode(&position));

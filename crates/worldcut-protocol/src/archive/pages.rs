@@ -233,7 +233,7 @@ mod tests {
         let page = b"\x80\x80\x01\x10\x02\x00\x02ab";
         let table = b"\x03\x0e\x01\x01\x80\x80\x01\x80\x80\x01\x09";
         let checksum = crc32c::crc32c(page).to_le_bytes();
-        let parts = [&b"\x05\x02\x03\x00\x02\x01\x11"[..], table, &checksum, b"\0\x01\x09", page];
+        let parts = [&b"\x06\x02\x03\x00\x02\x01\x11"[..], table, &checksum, b"\0\x01\x09", page];
         assert_eq!(blocks[0].bytes[4..], [&parts.concat()[..], &[0, 0, 0]].concat());
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use super::Disk;
+use super::{Disk, SECTOR_BYTES};
 
 /// A seeded disk in memory. A clone is an independent copy, such as a stale backup.
 pub struct MemoryDisk(Mutex<State>);
@@ -53,6 +53,12 @@ struct Inode {
     corrupted_offsets: Vec<usize>,
     /// The indices of the pages that take no space.
     punched_pages: BTreeSet<u64>,
+    /// In a recycled file, the end of the durable overwrites. The bytes after it are no data.
+    overwritten_length: Option<usize>,
+    /// The old bytes of each sector whose overwrite is unsynced, by offset.
+    unsynced_sectors: BTreeMap<usize, Vec<u8>>,
+    /// The same for overwrites whose sync failed. The next power loss undoes them.
+    failed_sectors: BTreeMap<usize, Vec<u8>>,
 }
 
 /// One atomic change to the directory: a creation, a renaming or a removal.
@@ -75,6 +81,33 @@ impl Link {
 }
 
 impl Inode {
+    fn get_durable_length(&self) -> usize {
+        self.overwritten_length.unwrap_or(self.synced_length)
+    }
+
+    fn replace_sector(&mut self, offset: usize, bytes: &[u8]) -> Vec<u8> {
+        let range = offset..offset + bytes.len();
+        self.corrupted_offsets.retain(|offset| !range.contains(offset));
+        self.bytes.splice(range, bytes.iter().copied()).collect()
+    }
+
+    /// Takes `unsynced_sectors`, and extends `overwritten_length` over them.
+    fn take_unsynced_sectors(&mut self) -> BTreeMap<usize, Vec<u8>> {
+        let end = self.unsynced_sectors.last_key_value().map(|(offset, old)| offset + old.len());
+        self.overwritten_length = self.overwritten_length.max(end);
+        std::mem::take(&mut self.unsynced_sectors)
+    }
+
+    fn lose_unsynced_overwrites(&mut self, random: &mut Pcg64Mcg) {
+        let mut sectors = self.take_unsynced_sectors();
+        if !sectors.is_empty() {
+            let loss_probability = [0.0, 0.1, 0.5, 1.0][random.random_range(0..4_u32) as usize];
+            sectors.retain(|_, _| random.random_bool(loss_probability));
+        }
+        sectors.append(&mut self.failed_sectors);
+        sectors.iter().for_each(|(offset, old)| drop(self.replace_sector(*offset, old)));
+    }
+
     fn lose_unsynced_bytes(&mut self, random: &mut Pcg64Mcg, sector_bytes: usize) {
         let length = match random.random_range(0..3) {
             0 => self.synced_length,
@@ -251,6 +284,7 @@ impl MemoryDisk {
         }
         state.commit_directory();
         for inode in state.inodes.values_mut() {
+            inode.lose_unsynced_overwrites(&mut state.random);
             inode.lose_unsynced_bytes(&mut state.random, state.sector_bytes);
         }
     }
@@ -270,6 +304,10 @@ impl MemoryDisk {
     /// Returns `None` if the disk holds no bytes.
     pub fn corrupt_random_byte(&self) -> Option<(String, u64)> {
         let mut files = self.list_files().ok()?;
+        for (name, length) in &mut files {
+            let end = self.lock_state().find_inode(name).ok()?.overwritten_length;
+            *length = end.map_or(*length, |end| end as u64);
+        }
         // Nothing reads the bytes of a sync marker.
         files.retain(|(name, length)| *length > 0 && !name.ends_with(".synced"));
         let last_index = files.len().checked_sub(1)?;
@@ -284,7 +322,7 @@ impl MemoryDisk {
         let state = self.lock_state();
         let is_linked = |number: &&u64| state.directory.values().any(|other| other == *number);
         let numbers = state.synced_directory.values().filter(is_linked);
-        numbers.map(|number| (*number, state.inodes[number].synced_length)).collect()
+        numbers.map(|number| (*number, state.inodes[number].get_durable_length())).collect()
     }
 
     pub fn find_inode_number(&self, name: &str) -> Option<u64> {
@@ -298,8 +336,11 @@ impl MemoryDisk {
     pub fn read_durable_bytes(&self, inode: u64, offset: usize) -> Vec<u8> {
         let state = self.lock_state();
         let inode = &state.inodes[&inode];
-        let mut bytes = inode.bytes[offset..inode.synced_length].to_vec();
-        for range in &inode.failed_ranges {
+        let mut bytes = inode.bytes[offset..inode.get_durable_length()].to_vec();
+        for (start, old) in inode.failed_sectors.range(offset..) {
+            bytes[start - offset..][..old.len()].copy_from_slice(old);
+        }
+        for range in inode.failed_ranges.iter().filter(|_| inode.overwritten_length.is_none()) {
             bytes[range.start.saturating_sub(offset)..range.end.saturating_sub(offset)].fill(0);
         }
         bytes
@@ -373,6 +414,39 @@ impl Disk for MemoryDisk {
         result
     }
 
+    fn overwrite(&self, name: &str, offset: u64, slices: &[&[u8]]) -> io::Result<()> {
+        let (mut state, mut bytes) = (self.lock_state(), slices.concat());
+        let sector_bytes = SECTOR_BYTES as usize;
+        let result = match bytes.len() > state.max_append_bytes {
+            true => Err(io::ErrorKind::QuotaExceeded.into()),
+            false => state.inject_error(),
+        };
+        if result.is_err() {
+            let sector_count = state.random.random_range(0..=bytes.len() / sector_bytes);
+            bytes.truncate(sector_count * sector_bytes);
+        }
+        let inode = state.find_inode(name)?;
+        let offsets = (offset as usize..).step_by(sector_bytes);
+        for (offset, sector) in offsets.zip(bytes.chunks(sector_bytes)) {
+            let old = inode.replace_sector(offset, sector);
+            inode.unsynced_sectors.entry(offset).or_insert(old);
+        }
+        result
+    }
+
+    /// The file gets a new inode, so that it counts as removed in [`Self::list_durable_files`].
+    fn recycle_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let (old_number, number) = (state.find_inode_number(old_name)?, state.next_inode);
+        let old = state.find_inode(old_name)?.clone();
+        let inode = Inode { overwritten_length: Some(0), corrupted_offsets: Vec::new(), ..old };
+        state.next_inode += 1;
+        state.inodes.insert(number, inode);
+        state.change_directory(old_number, Some(old_name), None);
+        state.change_directory(number, None, Some(new_name));
+        Ok(())
+    }
+
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut state = self.lock_state();
         let offsets = offset..offset + length as u64;
@@ -397,8 +471,10 @@ impl Disk for MemoryDisk {
         let mut state = self.lock_state();
         let result = state.inject_error();
         let inode = state.find_inode(name)?;
+        let sectors = inode.take_unsynced_sectors();
         if result.is_err() {
             inode.failed_ranges.push(inode.synced_length..inode.bytes.len());
+            inode.failed_sectors.extend(sectors);
         }
         inode.synced_length = inode.bytes.len();
         state.sync_count += u64::from(result.is_ok());
@@ -456,6 +532,21 @@ mod tests {
         let (contents, presence): (BTreeSet<_>, BTreeSet<_>) = (0..200).map(list_outcomes).unzip();
         assert_eq!(contents, BTreeSet::from([vec![1], vec![1, 0], vec![1, 2]]));
         assert_eq!(presence.len(), 2);
+    }
+
+    #[test]
+    fn a_power_loss_keeps_or_undoes_each_unsynced_sector_of_an_overwrite() {
+        let list_first_bytes = |seed| {
+            let disk = MemoryDisk::new(seed);
+            disk.append("old", &[&[1; 1536]]).and_then(|()| disk.sync_file("old")).unwrap();
+            disk.recycle_file("old", "log").and_then(|()| disk.sync_directory()).unwrap();
+            disk.overwrite("log", 0, &[&[2; 512]]).and_then(|()| disk.sync_file("log")).unwrap();
+            disk.overwrite("log", 512, &[&[3; 1024]]).unwrap();
+            disk.lose_power();
+            Vec::from_iter(read_file(&disk, "log").unwrap().into_iter().step_by(512))
+        };
+        let expected = [[2, 1, 1], [2, 1, 3], [2, 3, 1], [2, 3, 3]].map(Vec::from);
+        assert_eq!(BTreeSet::from_iter((0..200).map(list_first_bytes)), expected.into());
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The file operations that stores and managers use: one flat directory of append-only files.
+//! The file operations that stores and managers use: one flat directory of files.
 
 mod memory;
 mod records;
@@ -8,6 +8,9 @@ use std::ops::Range;
 
 pub use memory::MemoryDisk;
 pub use records::{RecordFile, decode_format_version, decode_record, encode_record};
+
+/// The unit in which a power loss keeps or undoes a [`Disk::overwrite`]: the smallest sector of any disk.
+pub const SECTOR_BYTES: u64 = 512;
 
 /// A node's data directory. Calls block, so state machines make them in jobs or constructors.
 ///
@@ -31,6 +34,16 @@ pub trait Disk: Send + Sync + 'static {
     /// Appends `slices` in order, creating the file if needed. After an error, any prefix of them
     /// may have been written.
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()>;
+
+    /// Replaces synced bytes of a [recycled](Self::recycle_file) file with `slices`. `offset` and their
+    /// total length are multiples of [`SECTOR_BYTES`]. After an error, or a power loss before the next
+    /// sync, each sector has either its old or its new bytes.
+    fn overwrite(&self, name: &str, offset: u64, slices: &[&[u8]]) -> io::Result<()>;
+
+    /// Renames a file whose contents are no longer needed, so that they can be overwritten from offset 0 on.
+    fn recycle_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.rename_file(old_name, new_name)
+    }
 
     /// Reads exactly `length` bytes at `offset`.
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use worldcut_protocol::archive::{Block, LayerId, ShardImage};
+use worldcut_protocol::archive::{Block, LayerId, PageIndex, ShardImage};
 use worldcut_protocol::codec;
 use worldcut_protocol::disk::MemoryDisk;
 use worldcut_protocol::ids::{Epoch, Generation, ShardId};
@@ -15,6 +15,8 @@ use super::{Check, Violation};
 
 /// A frame starts with a checksum, a magic number with the version, and the directory's length.
 const FRAME_HEADER_BYTES: usize = 12;
+/// The frames of a prewritten log start at multiples of this.
+const PAGE_BYTES: usize = 4096;
 
 /// A shard as of a snapshot.
 pub(super) type Vertex = (ShardId, Epoch);
@@ -29,6 +31,13 @@ pub(super) enum Corruption {
 struct FrameDirectory {
     _watermark: (Generation, Epoch, u64),
     entries: Vec<FrameEntry>,
+    extensions: Vec<FrameExtension>,
+}
+
+#[derive(Deserialize)]
+enum FrameExtension {
+    Pages { _entry_index: u32, _pages: PageIndex },
+    Prewritten { nonce: u64, _capacity: u64, _is_closing: bool },
 }
 
 #[derive(Deserialize)]
@@ -63,6 +72,8 @@ struct StoredBlock {
 pub(super) struct DiskIndex {
     /// The end of the last frame that was read from each inode.
     offsets: BTreeMap<u64, usize>,
+    /// The nonce of each inode's first frame. A later frame with another one is of an earlier file.
+    nonces: BTreeMap<u64, Option<u64>>,
     blocks: BTreeMap<BlockKey, StoredBlock>,
     /// Vertices that are known to have a path from epoch 0.
     reachable: BTreeSet<Vertex>,
@@ -142,7 +153,8 @@ impl DiskIndex {
 
     /// Adds the new blocks of `shards` as they were written. Their frames still count as unread.
     pub fn add_shard_blocks(&mut self, disk: &MemoryDisk, shards: &BTreeSet<ShardId>) {
-        let mut unread = Self { offsets: self.offsets.clone(), ..Self::default() };
+        let (offsets, nonces) = (self.offsets.clone(), self.nonces.clone());
+        let mut unread = Self { offsets, nonces, ..Self::default() };
         unread.add_frames(disk, Corruption::Undone);
         unread.blocks.retain(|key, _| shards.contains(&key.vertex.0));
         self.blocks.extend(unread.blocks);
@@ -157,6 +169,13 @@ impl DiskIndex {
         }
         let directory: FrameDirectory = codec::decode_next(&mut &bytes[FRAME_HEADER_BYTES..end])
             .expect("the store's frame format is the one that this reader knows");
+        let nonce = directory.extensions.iter().find_map(|extension| match extension {
+            FrameExtension::Prewritten { nonce, .. } => Some(*nonce),
+            FrameExtension::Pages { .. } => None,
+        });
+        if *self.nonces.entry(inode).or_insert(nonce) != nonce {
+            return None;
+        }
         for FrameEntry { layer, variant, index, is_last, length, covers } in directory.entries {
             let bytes = bytes.slice_ref(bytes.get(end..end + length as usize)?);
             end += bytes.len();
@@ -167,7 +186,8 @@ impl DiskIndex {
                 self.blocks.insert(key, StoredBlock { block, covers });
             }
         }
-        Some(end)
+        Some(if nonce.is_some() { end.next_multiple_of(PAGE_BYTES) } else { end })
+            .filter(|end| *end <= bytes.len())
     }
 
     /// Lists each epoch from which a whole layer leads to `vertex`, with that layer's blocks.

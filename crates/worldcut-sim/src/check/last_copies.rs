@@ -31,8 +31,8 @@ impl Checker {
         }
         let mut joined = DiskIndex::join_disks(disks.values());
         missing.retain(|vertex| !joined.has_chain(*vertex));
-        for RemovedFile { node, name, bytes } in files {
-            joined.read_frames(u64::MAX, bytes.into());
+        for (index, RemovedFile { node, name, bytes }) in (0..).zip(files) {
+            joined.read_frames(u64::MAX - index, bytes.into());
             for &(shard, epoch) in &missing {
                 ensure!(
                     !joined.has_chain((shard, epoch)),

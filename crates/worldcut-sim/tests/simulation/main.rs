@@ -17,6 +17,7 @@ mod origins;
 mod outages;
 mod partitions;
 mod patches;
+mod prewritten_logs;
 mod procedures;
 mod quarantines;
 mod reads;

@@ -84,9 +84,9 @@ fn a_mutated_file_yields_the_right_snapshot_or_none() {
 #[test]
 fn a_file_of_another_format_version_stops_the_store_from_opening() {
     let mut cluster = build_cluster(1, 0);
-    let disk = copy_disk(&cluster.disks[0], 0, |file| rewrite_first_frame(file, 6, |_| {}));
+    let disk = copy_disk(&cluster.disks[0], 0, |file| rewrite_first_frame(file, 7, |_| {}));
     let error = Store::open(cluster.build_config(0), disk).err().unwrap();
-    assert!(error.to_string().contains("archive format version 6 is not supported"), "{error}");
+    assert!(error.to_string().contains("archive format version 7 is not supported"), "{error}");
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod histories;
 mod last_copies;
 mod misreads;
 mod pacing;
+mod prewritten;
 mod read_errors;
 mod retention;
 mod selections;

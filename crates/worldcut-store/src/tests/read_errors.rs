@@ -286,7 +286,7 @@ fn write_last_frame(cluster: &mut Cluster) -> (String, Range<u64>) {
     (name, start..find_log(cluster).1)
 }
 
-fn has_scanned_corruption(disk: MemoryDisk) -> bool {
+pub(super) fn has_scanned_corruption(disk: MemoryDisk) -> bool {
     let scan = StartupScan::read(Arc::new(disk)).unwrap();
     scan.damage.describe_loss(&Default::default(), 0).is_some()
 }
@@ -328,7 +328,7 @@ fn no_power_loss_during_a_write_is_reported_as_corruption() {
 }
 
 /// Replaces the contents of store 0's file `name` with what `edit` makes of them.
-fn edit_file(cluster: &Cluster, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+pub(super) fn edit_file(cluster: &Cluster, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
     let disk = &cluster.disks[0];
     let (_, length) = disk.list_files().unwrap().into_iter().find(|file| file.0 == name).unwrap();
     let mut bytes = disk.read_at(name, 0, length as usize).unwrap();

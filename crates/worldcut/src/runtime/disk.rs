@@ -5,22 +5,26 @@ mod reserve;
 use std::collections::HashMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, Write};
+use std::mem::replace;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Once};
 
 use rustix::fs::{
-    Access, AtFlags, Dir, FileType, Mode, OFlags, XattrFlags, access, fgetxattr, fsetxattr, openat,
-    renameat, statat, unlinkat,
+    Access, AtFlags, Dir, FileType, Mode, OFlags, XattrFlags, access, fgetxattr, fremovexattr,
+    fsetxattr, openat, renameat, statat, unlinkat,
 };
 use rustix::io::Errno;
-use worldcut_protocol::disk::Disk;
+use worldcut_protocol::disk::{Disk, SECTOR_BYTES};
 
 use self::reserve::Reserve;
 use super::faults::{FaultHooks, convert_delay};
 
 /// With fault hooks enabled, this extended attribute holds the durable length of its file.
 const SYNCED_LENGTH_ATTRIBUTE: &str = "user.worldcut.synced_length";
+/// With fault hooks enabled, a file with unsynced overwrites has this one: the little-endian 8-byte
+/// offset of the first overwritten sector, and that sector's old bytes.
+const OLD_SECTOR_ATTRIBUTE: &str = "user.worldcut.old_sector";
 
 /// The number of cached descriptors above which those without unsynced data are closed.
 const MAX_OPEN_FILE_COUNT: usize = 256;
@@ -40,6 +44,7 @@ pub struct FileDisk {
 /// Reads need no write access, so they work on a read-only file system.
 const READ: OFlags = OFlags::RDONLY;
 const APPEND: OFlags = OFlags::RDWR.union(OFlags::APPEND).union(OFlags::CREATE);
+const OVERWRITE: OFlags = OFlags::RDWR;
 
 struct OpenFile {
     file: File,
@@ -54,13 +59,16 @@ struct SyncState {
     has_failed: bool,
     /// The length that this descriptor found at first, or has made durable since.
     length: u64,
+    has_unsynced_overwrites: bool,
 }
 
 impl OpenFile {
     /// Returns whether closing the descriptor cannot hide a write-back error.
     fn is_clean(&self) -> bool {
         self.sync_state.try_lock().is_ok_and(|state| {
-            !state.has_failed && self.file.metadata().is_ok_and(|file| file.len() == state.length)
+            !state.has_failed
+                && !state.has_unsynced_overwrites
+                && self.file.metadata().is_ok_and(|file| file.len() == state.length)
         })
     }
 }
@@ -109,11 +117,18 @@ impl FileDisk {
     }
 
     /// Simulates a power loss after a node with fault hooks was killed: truncates each file in
-    /// the directory at `path` to its length at its last `fsync`.
+    /// the directory at `path` to its length at its last `fsync`, and undoes the first sector of
+    /// its unsynced overwrites.
     pub fn discard_unsynced(path: &Path) -> io::Result<()> {
         let disk = Self::open(path, &FaultHooks::default())?;
         for (name, length) in disk.list_files()? {
-            let file = &disk.get_file(&name, APPEND)?.file;
+            let file = &disk.get_file(&name, OVERWRITE)?.file;
+            let (mut offset, mut value) = ([0; 8], [0; 8 + SECTOR_BYTES as usize]);
+            if fgetxattr(file, OLD_SECTOR_ATTRIBUTE, &mut value[..]).is_ok() {
+                offset.copy_from_slice(&value[..8]);
+                file.write_all_at(&value[8..], u64::from_le_bytes(offset))?;
+                fremovexattr(file, OLD_SECTOR_ATTRIBUTE)?;
+            }
             if let Some(synced_length) = read_synced_length(file) {
                 file.set_len(synced_length.min(length))?;
             }
@@ -123,7 +138,7 @@ impl FileDisk {
 
     fn get_file(&self, name: &str, flags: OFlags) -> io::Result<Arc<OpenFile>> {
         let mut files = self.files.lock().unwrap();
-        if let Some(file) = files.get(name).filter(|file| file.flags.contains(flags)) {
+        if let Some(file) = files.get(name).filter(|file| flags == READ || file.flags == flags) {
             return Ok(file.clone());
         }
         if files.len() >= MAX_OPEN_FILE_COUNT {
@@ -134,7 +149,7 @@ impl FileDisk {
         if flags == APPEND && self.hooks.is_enabled() && read_synced_length(&file).is_none() {
             write_synced_length(&file, length)?;
         }
-        let sync_state = Mutex::new(SyncState { has_failed: false, length });
+        let sync_state = Mutex::new(SyncState { length, ..SyncState::default() });
         let file = Arc::new(OpenFile { file, flags, readahead_advice: Once::new(), sync_state });
         files.insert(name.to_owned(), file.clone());
         Ok(file)
@@ -173,7 +188,7 @@ impl Disk for FileDisk {
     /// The smallest sector of any disk. A file system that leaves stale data instead of zeros makes
     /// a torn write count as corrupt, which loses nothing.
     fn get_sector_bytes(&self) -> u64 {
-        512
+        SECTOR_BYTES
     }
 
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
@@ -181,17 +196,26 @@ impl Disk for FileDisk {
             return Err(Errno::NOSPC.into());
         }
         let mut file = &self.write_with_reserve(0, || self.get_file(name, APPEND))?.file;
-        let slices = slices.iter().filter(|slice| !slice.is_empty());
-        let mut slices: Vec<_> = slices.map(|slice| IoSlice::new(slice)).collect();
-        let mut remaining = slices.as_mut_slice();
-        while !remaining.is_empty() {
+        write_all_slices(slices, |remaining, _| {
             let remaining_bytes = remaining.iter().map(|slice| slice.len()).sum();
-            match self.write_with_reserve(remaining_bytes, || file.write_vectored(remaining))? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                byte_count => IoSlice::advance_slices(&mut remaining, byte_count),
-            }
+            self.write_with_reserve(remaining_bytes, || file.write_vectored(remaining))
+        })
+    }
+
+    fn overwrite(&self, name: &str, offset: u64, slices: &[&[u8]]) -> io::Result<()> {
+        if self.hooks.read_faults(|faults| faults.fill_disk) {
+            return Err(Errno::NOSPC.into());
         }
-        Ok(())
+        let OpenFile { file, sync_state, .. } = &*self.get_file(name, OVERWRITE)?;
+        let is_first = !replace(&mut sync_state.lock().unwrap().has_unsynced_overwrites, true);
+        if is_first && self.hooks.is_enabled() {
+            let mut value = [&offset.to_le_bytes()[..], &[0; SECTOR_BYTES as usize]].concat();
+            file.read_exact_at(&mut value[8..], offset)?;
+            fsetxattr(file, OLD_SECTOR_ATTRIBUTE, &value, XattrFlags::empty())?;
+        }
+        write_all_slices(slices, |remaining, written_bytes| {
+            Ok(rustix::io::pwritev(file, remaining, offset + written_bytes)?)
+        })
     }
 
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -212,8 +236,12 @@ impl Disk for FileDisk {
         self.delay_sync();
         file.sync_data().inspect_err(|_| state.has_failed = true)?;
         state.length = length;
+        let had_overwrites = replace(&mut state.has_unsynced_overwrites, false);
         if self.hooks.is_enabled() {
             write_synced_length(file, length)?;
+            if had_overwrites {
+                fremovexattr(file, OLD_SECTOR_ATTRIBUTE)?;
+            }
         }
         Ok(())
     }
@@ -268,6 +296,25 @@ impl Disk for FileDisk {
         drop(removed);
         Ok(())
     }
+}
+
+/// Calls `write` with the unwritten part of `slices` and the number of written bytes, until it has taken all.
+fn write_all_slices(
+    slices: &[&[u8]],
+    mut write: impl FnMut(&[IoSlice], u64) -> io::Result<usize>,
+) -> io::Result<()> {
+    let slices = slices.iter().filter(|slice| !slice.is_empty());
+    let mut slices: Vec<_> = slices.map(|slice| IoSlice::new(slice)).collect();
+    let (mut remaining, mut written_bytes) = (slices.as_mut_slice(), 0);
+    while !remaining.is_empty() {
+        let byte_count = write(remaining, written_bytes)?;
+        if byte_count == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut remaining, byte_count);
+        written_bytes += byte_count as u64;
+    }
+    Ok(())
 }
 
 fn open_file(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
@@ -397,6 +444,21 @@ mod tests {
         let open_disk = || FileDisk::open(directory.path(), &FaultHooks::default());
         let _disk = open_disk().unwrap();
         assert_eq!(open_disk().err().unwrap().kind(), io::ErrorKind::ResourceBusy);
+    }
+
+    #[test]
+    fn overwrites_keep_the_length_and_a_simulated_power_loss_undoes_an_unsynced_sector() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(directory.path(), &FaultHooks::new(Faults::default())).unwrap();
+        disk.append("old", &[&[1; 4096]]).and_then(|()| disk.sync_file("old")).unwrap();
+        disk.recycle_file("old", "log").unwrap();
+        // More slices than one `pwritev` takes.
+        disk.overwrite("log", 0, &[&[2][..]; 2048]).and_then(|()| disk.sync_file("log")).unwrap();
+        disk.overwrite("log", 2048, &[&[3; 1024]]).unwrap();
+        drop(disk);
+        FileDisk::discard_unsynced(directory.path()).unwrap();
+        let expected = [2, 2, 2, 2, 1, 3, 1, 1].map(|byte| [byte; 512]).concat();
+        assert!(fs::read(directory.path().join("log")).unwrap() == expected);
     }
 
     #[test]
