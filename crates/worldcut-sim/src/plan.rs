@@ -181,7 +181,7 @@ impl Plan {
             hashes_messages: false,
         };
         let plan = if random.draw_bool(0.3) { plan.draw_routers(random) } else { plan };
-        plan.draw_storage_faults().draw_stream_delay()
+        plan.draw_storage_faults().draw_stream_delay().draw_resident_limit()
     }
 
     fn draw_stream_delay(self) -> Self {
