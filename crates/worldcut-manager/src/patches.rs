@@ -22,6 +22,7 @@ use super::catalog::{Change, KeptSnapshot, RetentionReason, edit_placement};
 use super::failover::{Targets, assign_lost_shards};
 use super::generations::{MemberPlan, advance_generation, start_generation};
 use super::observations::LeaderContext;
+use super::residency::has_retained_copies;
 
 /// The shortest time between two changes of [`Patch::preload`]. Each is a new placement for every node.
 const FOLLOW_PERIOD: Duration = Duration::from_secs(5);
@@ -31,7 +32,7 @@ const FOLLOW_PERIOD: Duration = Duration::from_secs(5);
 const PAUSE_TIMEOUTS: u32 = 2;
 /// The time that the new build has for its first snapshot.
 const START_TIMEOUTS: u32 = 5;
-/// The time that standbys have to exit.
+/// The time that standbys have to exit, once they retain no shard.
 const RETIREMENT_TIMEOUTS: u32 = 2;
 
 #[derive(Default)]
@@ -148,6 +149,12 @@ impl Patches {
             return Some(vec![edit_patch(placement, |it| {
                 it.standbys.retain(|_, it| is_present(it))
             })]);
+        }
+        // An old server supplies the cold rows that the stores lose before its successor has them.
+        if patch.stage == PatchStage::Retiring
+            && patch.standbys.values().any(|it| has_retained_copies(context, *it))
+        {
+            self.start_time = health.clock;
         }
         let has_newer_snapshot = catalog.newest.id > patch.preload;
         match patch.stage {

@@ -268,6 +268,11 @@ fn list_node_warnings(
         if let Some(error) = server.filter(|s| s.is_loaded).and_then(|s| s.load_error.as_ref()) {
             warnings.push(format!("{node} cannot take shards: {error}"));
         }
+        if status.server.as_ref().is_some_and(|load| load.residency.exceeds_limit) {
+            warnings.push(format!(
+                "{node} exceeds server.max_resident_bytes with rows that it cannot evict"
+            ));
+        }
         let Some(store) = &status.store else { continue };
         if let Some(error) = &store.disk_error {
             warnings.push(format!("the disk of {node} is failing: {error}"));

@@ -36,6 +36,12 @@ impl Game {
         self.visible_tags.iter().map(|type_tag| tag::FIRST_COMPONENT + type_tag).collect()
     }
 
+    /// Returns whether this build accepts any bytes under `type_tag`: it is that of a blob, and not of an index.
+    pub(crate) fn is_opaque_type(&self, type_tag: u32) -> bool {
+        self.types.get(&type_tag).is_some_and(|entry| entry.is_blob())
+            && !self.indexes.values().flatten().any(|index| index.tag == type_tag)
+    }
+
     #[inline]
     pub(crate) fn is_hot_handler(&self, handler_tag: u32) -> bool {
         self.hot_handler_tags.contains(&handler_tag)

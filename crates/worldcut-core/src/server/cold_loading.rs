@@ -13,6 +13,7 @@ use worldcut_protocol::archive::{Fetch, ObjectSet, RowFilter, RowQuery, Selectio
 use worldcut_protocol::defect::Defect;
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, ShardId};
 use worldcut_protocol::node::{JobClass, Time};
+use worldcut_protocol::patch::PatchStage;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::residency::ResidencyLoad;
 use worldcut_protocol::protocol::storage::{FetchReply, FetchReplyBody};
@@ -31,6 +32,9 @@ const STEP_ROW_COUNT: usize = 2_048;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The same, if only some stores have answered that they lack its snapshot.
 const STALL_DELAY: Duration = Duration::from_millis(500);
+/// After a patch, the old servers on the same machine free each shard when it is resident here. With
+/// this many streams at a time, only so many shards are in memory twice.
+const PATCH_STREAM_COUNT: usize = 2;
 /// Longer misses are counted as this long, which bounds the histogram.
 const MAX_LATENCY_MS: u32 = 5_000;
 
@@ -91,6 +95,8 @@ pub(super) struct ColdLoaders {
     pub has_installed: bool,
     /// Since when a running shard has had nonresident objects.
     partial_since: Option<Time>,
+    /// How many further streams may start in this poll.
+    free_stream_count: usize,
 }
 
 #[derive(Default)]
@@ -117,6 +123,13 @@ impl ColdLoader {
         self.has_unread_requests |= request.miss_time.is_none() || priority < request.priority;
         request.priority = request.priority.min(priority);
         request
+    }
+
+    fn has_stream(&self) -> bool {
+        self.slots
+            .iter()
+            .zip(READ_KINDS)
+            .any(|(slot, kind)| kind == ReadKind::Stream && slot.read.is_some())
     }
 
     fn list_reads(&mut self) -> impl Iterator<Item = &mut ColdRead> {
@@ -299,6 +312,16 @@ impl Server {
             return Time::MAX;
         }
         let (mut deadline, mut loaders) = (Time::MAX, std::mem::take(&mut self.run.cold.loaders));
+        let has_old_servers = matches!(
+            placement.get_patch_stage(),
+            Some(PatchStage::Starting { .. } | PatchStage::Retiring)
+        );
+        let stream_count = loaders.values().filter(|loader| loader.has_stream()).count();
+        self.run.cold.free_stream_count = if has_old_servers {
+            PATCH_STREAM_COUNT.saturating_sub(stream_count)
+        } else {
+            usize::MAX
+        };
         let (mut meter, mut row_budget) =
             (std::mem::take(&mut self.residency_meter), STEP_ROW_COUNT);
         for (index, kind) in READ_KINDS.into_iter().enumerate() {
@@ -375,6 +398,12 @@ impl Server {
             }
             if now < start_time {
                 return start_time;
+            }
+            if kind == ReadKind::Stream && !is_rewrite_waiting {
+                let Some(count) = self.run.cold.free_stream_count.checked_sub(1) else {
+                    return Time::MAX;
+                };
+                self.run.cold.free_stream_count = count;
             }
             loader.slots[index].read = self.start_read(now, shard, loader, (index, kind));
         }
@@ -458,7 +487,7 @@ impl Server {
 
     /// Lists the shards in memory whose cold rows have yet to be streamed.
     pub(super) fn list_partial_shards(&self) -> Vec<ShardId> {
-        if self.run.evictor.is_full {
+        if self.run.evictor.is_full || self.run.is_standby {
             return Vec::new();
         }
         let owned = self.shards.iter().filter(|(_, owned)| !owned.shard.residency.is_complete());
@@ -474,6 +503,7 @@ impl Server {
             miss_latencies_ms: meter.miss_latencies_ms.clone().into_iter().collect(),
             refusal_count: meter.refusal_count,
             partial_ms: meter.partial_time.as_micros().div_ceil(1_000) as u32,
+            loads_lazily: self.may_load_lazily(),
             max_resident_bytes: self.get_resident_limit().unwrap_or(0) as u64,
             eviction_count: meter.eviction_count,
             exceeds_limit: self.run.is_running && self.run.evictor.exceeds_limit(now),

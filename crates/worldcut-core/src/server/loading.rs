@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_protocol::archive::{BlockError, Fetch, Selection, Tail, TailParts};
+use worldcut_protocol::archive::{
+    BlockError, Fetch, ObjectSet, RowFilter, RowQuery, Selection, Tail, TailParts,
+};
 use worldcut_protocol::defect::Defects;
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, ShardId};
 use worldcut_protocol::lineage::{Cause, SnapshotRef};
@@ -17,6 +19,7 @@ use worldcut_protocol::protocol::control::LoadFailure;
 use worldcut_protocol::protocol::storage::FetchReply;
 use worldcut_protocol::rows::RowKey;
 
+use super::cold_check::{UncheckedRows, check_blocks};
 use super::cut::OwnedShard;
 use super::decoding::{DecodeQueue, DecodedStep, LoadStep};
 use super::{Effects, Event, JobResult, Server, free_value};
@@ -45,7 +48,7 @@ pub(super) struct Loader {
     was_partial: bool,
     /// The image is the table with which this server ran the shard, at this snapshot.
     spare_snapshot: Option<SnapshotRef>,
-    /// Another build wrote the shard, so its cold rows must be checked before it runs.
+    /// Another build wrote the shard, and this server keeps the cold rows that it must check.
     needs_cold_rows: bool,
     download: Option<Download>,
     failure_count: usize,
@@ -58,6 +61,8 @@ struct Download {
     fetch: Fetch,
     goal: Epoch,
     queue: DecodeQueue,
+    /// The fetch has the rows of these objects, which are only checked.
+    checked_objects: Option<ObjectSet>,
 }
 
 struct Image {
@@ -70,6 +75,9 @@ struct Image {
     is_lazy: bool,
     /// The objects whose values have changed since the last compatibility check, if there was one.
     unchecked_objects: Option<BTreeSet<ObjectId>>,
+    unchecked_cold_rows: UncheckedRows,
+    /// The shard cannot run until `unchecked_cold_rows` is empty.
+    needs_cold_check: bool,
 }
 
 impl Image {
@@ -82,18 +90,22 @@ impl Image {
             epoch: None,
             is_lazy: false,
             unchecked_objects: None,
+            unchecked_cold_rows: UncheckedRows::All,
+            needs_cold_check: false,
         })
     }
 
     fn apply_blocks(
         &mut self,
         blocks: Result<Vec<DecodedBlock>, BlockError>,
+        game: &Game,
     ) -> Result<(), String> {
         for block in blocks.map_err(|error| error.to_string())? {
             if block.starts_base {
                 (self.shard, self.is_lazy) = (Shard::new(self.shard.id), block.is_hot_only);
                 self.unchecked_objects = None;
             }
+            self.unchecked_cold_rows.add_block(&block, game);
             if let Some(objects) = &mut self.unchecked_objects {
                 objects.extend(block.list_changed_objects());
             }
@@ -124,12 +136,17 @@ impl Image {
 
     /// Checks that `game` can read every stored value, unless its own build wrote the shard. A world
     /// waits for the last check of a patch's standby, so no check repeats the objects of an earlier one.
-    fn check_compatibility(&mut self, game: &Game) -> Result<(), LoadError> {
+    fn check_compatibility(&mut self, context: &LoadContext) -> Result<(), LoadError> {
+        let game = &*context.game;
+        self.needs_cold_check = false;
         if self.shard.find_new_build(game).is_none() {
             return Ok(());
         }
         if !self.shard.residency.is_complete() {
-            return Err(LoadError::NeedsColdRows);
+            if !context.saves_memory {
+                return Err(LoadError::NeedsColdRows);
+            }
+            self.needs_cold_check = self.unchecked_cold_rows.choose_objects().is_some();
         }
         let (table, in_flight) = (&self.shard.table, &self.tail.in_flight);
         let report = match self.unchecked_objects.replace(BTreeSet::new()) {
@@ -148,9 +165,13 @@ impl Image {
                 CompatibilityReport::check_shard(game, rows, in_flight)
             }
         };
-        let failure = report.map_err(|error| error.to_string())?.describe_failure();
-        failure.map_or(Ok(()), |cause| Err(LoadError::Incompatible(cause)))
+        require_compatibility(report)
     }
+}
+
+fn require_compatibility(report: crate::api::Result<CompatibilityReport>) -> Result<(), LoadError> {
+    let failure = report.map_err(|error| error.to_string())?.describe_failure();
+    failure.map_or(Ok(()), |cause| Err(LoadError::Incompatible(cause)))
 }
 
 /// What a job needs to finish an image.
@@ -160,6 +181,8 @@ struct LoadContext {
     defects: Defects,
     /// The server has a limit for its rows.
     may_evict: bool,
+    /// It has a limit or is a standby, so a lazy load keeps no cold row, whatever it must read.
+    saves_memory: bool,
 }
 
 enum LoadError {
@@ -205,7 +228,11 @@ impl Loader {
 
     /// Returns whether the loader could run `origin` or a later snapshot, and is fetching no other.
     pub(super) fn is_ready(&self) -> bool {
-        self.download.is_none() && self.get_epoch() >= Some(self.origin)
+        self.download.is_none() && self.get_epoch() >= Some(self.origin) && !self.needs_cold_check()
+    }
+
+    fn needs_cold_check(&self) -> bool {
+        self.image.as_ref().is_some_and(|image| image.needs_cold_check)
     }
 
     /// Returns whether the loader needs no store to supply the hot rows of snapshot `epoch`.
@@ -282,22 +309,40 @@ impl Loader {
         batch_count: usize,
         effects: &mut Effects,
     ) -> Time {
-        let Some(Download { fetch, goal, queue }) = &mut self.download else { return Time::MAX };
+        let Some(Download { fetch, goal, queue, checked_objects }) = &mut self.download else {
+            return Time::MAX;
+        };
         let (loader_id, step) = (self.id, self.image.as_ref().and_then(|_| queue.pop_step()));
-        // A base that has both classes of rows in its blocks may not fit within the limit.
-        let omits_cold_rows = fetch.omits_cold_rows() || context.may_evict;
+        let omits_cold_rows = fetch.omits_cold_rows() || context.saves_memory;
         for decode in queue.start_jobs(batch_count, omits_cold_rows, &mut || fetch.take_event()) {
             effects.spawn(class, move || Event(JobResult::Decoded { loader_id, step: decode() }));
         }
         // A new step that needs no decoding causes no further poll.
         let step = step.or_else(|| self.image.as_ref().and_then(|_| queue.pop_step()));
         let (deadline, goal) = (fetch.poll(now, &mut effects.sends), *goal);
-        match step {
-            None => {}
-            Some(LoadStep::Blocks(blocks)) => {
-                self.spawn_job(class, effects, move |image| Ok(image.apply_blocks(blocks)?));
+        let Some(step) = step else { return deadline };
+        let context = context.clone();
+        match (step, checked_objects.clone()) {
+            (LoadStep::Blocks(blocks), Some(_)) => self.spawn_job(class, effects, move |_| {
+                let blocks = blocks.map_err(|error| error.to_string())?;
+                require_compatibility(check_blocks(&context.game, &blocks))
+            }),
+            // Another store repeats the rows.
+            (LoadStep::Restart, Some(_)) => return now,
+            (LoadStep::Done, Some(objects)) => {
+                self.download = None;
+                self.spawn_job(class, effects, move |image| {
+                    image.unchecked_cold_rows.remove_objects(&objects);
+                    image.needs_cold_check = image.unchecked_cold_rows.choose_objects().is_some();
+                    Ok(())
+                });
             }
-            Some(LoadStep::Restart) => {
+            (LoadStep::Blocks(blocks), None) => {
+                self.spawn_job(class, effects, move |image| {
+                    Ok(image.apply_blocks(blocks, &context.game)?)
+                });
+            }
+            (LoadStep::Restart, None) => {
                 // Rows of an earlier snapshot have been overwritten too, so their fetch is void.
                 if self.get_epoch().is_some() {
                     self.download = None;
@@ -307,16 +352,15 @@ impl Loader {
                     Ok(())
                 });
             }
-            Some(LoadStep::Done) => {
+            (LoadStep::Done, None) => {
                 self.download = None;
-                let context = context.clone();
                 self.spawn_job(class, effects, move |image| {
                     image.verify(goal)?;
                     if image.is_lazy {
                         image.shard.mark_nonresident(goal, context.defects);
                     }
                     image.allow_eviction(goal, &context);
-                    image.check_compatibility(&context.game)
+                    image.check_compatibility(&context)
                 });
             }
         }
@@ -436,7 +480,11 @@ impl Server {
             let goal = last.unwrap_or(loader.origin);
 
             let is_idle = loader.download.is_none() && loader.image.is_some();
-            if is_idle && loader.get_epoch() == Some(goal) {
+            if is_idle && loader.get_epoch() == Some(goal) && loader.needs_cold_check() {
+                if fetch_count < MAX_CONCURRENT_FETCHES {
+                    self.start_cold_check(&mut loader, shard, goal, placement);
+                }
+            } else if is_idle && loader.get_epoch() == Some(goal) {
                 if let Some(image) = loader.image.take_if(|_| last.is_some()) {
                     self.include_in_rewrite(shard);
                     self.activate_shard(OwnedShard::new(image.shard, goal, image.tail), goal);
@@ -450,7 +498,9 @@ impl Server {
                 self.start_loading(&mut loader, shard, goal, placement, effects);
             }
             fetch_count += usize::from(loader.download.is_some());
-            if let Some(Download { fetch, .. }) = &mut loader.download {
+            let is_awaited = is_owned || self.run.is_paused;
+            if let Some(Download { fetch, checked_objects, .. }) = &mut loader.download {
+                fetch.set_urgent(is_awaited && checked_objects.is_some());
                 fetch.add_stores(placement.get_group(shard).list_holders());
                 // Only during a handoff's preload do snapshots complete, and so need short queues.
                 let is_following = self.run.is_standby && !self.run.is_paused;
@@ -458,7 +508,6 @@ impl Server {
                     fetch.share_max_window(download_count);
                 }
             }
-            let is_awaited = is_owned || self.run.is_paused;
             let class = if is_awaited { JobClass::Urgent } else { JobClass::Background };
             deadline = deadline.min(loader.poll_fetch(now, &context, class, batch_count, effects));
             // A handoff's target would have to fetch the rows again after the source's last cut.
@@ -473,7 +522,12 @@ impl Server {
 
     fn get_load_context(&self) -> LoadContext {
         let may_evict = self.get_resident_limit().is_some();
-        LoadContext { game: self.game.clone(), defects: self.config.defects, may_evict }
+        LoadContext {
+            game: self.game.clone(),
+            defects: self.config.defects,
+            may_evict,
+            saves_memory: may_evict || self.run.is_standby,
+        }
     }
 
     pub(super) fn may_load_lazily(&self) -> bool {
@@ -486,6 +540,25 @@ impl Server {
         let is_busy = |loader: &Loader| loader.image.as_ref().is_none_or(|it| it.epoch.is_some());
         self.get_resident_limit().is_none()
             || !self.loaders.values().any(is_busy) && !self.needs_early_base()
+    }
+
+    fn start_cold_check(
+        &mut self,
+        loader: &mut Loader,
+        shard: ShardId,
+        goal: Epoch,
+        placement: &Placement,
+    ) {
+        let image = loader.image.as_ref().expect("the loader is idle");
+        let Some(objects) = image.unchecked_cold_rows.choose_objects() else { return };
+        loader.id = self.generate_id();
+        let stores = rank_stores(self.config.id, shard, loader.failure_count, placement);
+        // An index is cold, and is checked against its component, which may be hot.
+        let query = RowQuery { objects: objects.clone(), filter: RowFilter::All, min_epoch: goal };
+        let fetch = Fetch::new(loader.id, shard, 0, placement.lineage.locate(goal), stores);
+        let (fetch, queue) =
+            (fetch.with_selection(Selection::Rows(query)), DecodeQueue::new(0, None));
+        loader.download = Some(Download { fetch, goal, queue, checked_objects: Some(objects) });
     }
 
     fn start_loading(
@@ -511,10 +584,16 @@ impl Server {
                 stores,
             );
             let hot_tags = is_lazy.then(|| self.game.get_hot_tags());
-            let fetch =
-                fetch.with_selection(hot_tags.clone().map_or(Selection::All, Selection::Hot));
-            loader.download =
-                Some(Download { fetch, goal, queue: DecodeQueue::new(goal, hot_tags) });
+            let image = loader.image.as_ref().expect("the loader is idle");
+            let selected_tags =
+                hot_tags.clone().filter(|_| !image.unchecked_cold_rows.tracks_changes());
+            let fetch = fetch.with_selection(selected_tags.map_or(Selection::All, Selection::Hot));
+            loader.download = Some(Download {
+                fetch,
+                goal,
+                queue: DecodeQueue::new(goal, hot_tags),
+                checked_objects: None,
+            });
             return;
         }
         let (context, owners) = (self.get_load_context(), self.executor.owners.clone());
@@ -529,11 +608,13 @@ impl Server {
             return loader.spawn_job(JobClass::Background, effects, move |image| {
                 let read = read_origin(shard, &mut |blocks| {
                     let mut blocks = blocks.iter().map(|block| DecodedBlock::decode(block, true));
-                    blocks.try_for_each(|block| image.apply_blocks(block.map(|it| vec![it])))
+                    blocks.try_for_each(|block| {
+                        image.apply_blocks(block.map(|it| vec![it]), &context.game)
+                    })
                 });
                 read.and_then(|()| image.verify(0)).map_err(LoadError::Origin)?;
                 image.allow_eviction(1, &context);
-                image.check_compatibility(&context.game)
+                image.check_compatibility(&context)
             });
         }
         let executor =
@@ -570,9 +651,8 @@ impl Server {
         }
         // A move that only balances has the time to spare its players every miss.
         let is_urgent = placement.find_move(shard).is_none_or(|(it, _)| it.is_evacuation);
-        (is_urgent || self.get_resident_limit().is_some())
+        (is_urgent || self.get_load_context().saves_memory)
             && !loader.needs_cold_rows
-            && !self.run.is_standby
             && self.may_load_lazily()
     }
 

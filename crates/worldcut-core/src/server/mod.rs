@@ -8,6 +8,7 @@ mod admission;
 mod base_encoder;
 mod batch_list;
 mod channel;
+mod cold_check;
 mod cold_loading;
 mod cold_read;
 mod counter;
@@ -124,6 +125,8 @@ pub struct Server {
     fatal_handler: Option<HandlerId>,
     origin_reader: Option<OriginReader>,
     retirement_hook: Option<Box<dyn FnOnce() + Send>>,
+    /// A placement has named this server as a standby that its patch no longer needs.
+    is_retiring: bool,
     /// The last id given to a run, a loader, a fetch or a rewrite.
     last_id: u64,
 }
@@ -190,6 +193,7 @@ impl Server {
             fatal_handler: None,
             origin_reader: None,
             retirement_hook: None,
+            is_retiring: false,
             last_id: incarnation >> 1,
         }
     }
@@ -422,6 +426,7 @@ impl Node for Server {
         } else if let Some(placement) = self.get_standby_placement() {
             deadline = self.poll_loaders(now, &placement, effects);
         }
+        self.retire_if_unused();
         if self.is_superseded() {
             effects.sends.retain(|(_, message)| !matches!(message, Message::Traffic(_)));
         }

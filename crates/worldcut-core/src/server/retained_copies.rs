@@ -48,8 +48,11 @@ impl Server {
         snapshot: SnapshotRef,
         effects: &mut Effects,
     ) {
-        let is_needed =
-            self.game.allows_lazy_loading() && !self.config.defects.contains(Defect::FreeOldCopy);
+        // After a patch, the new owner has another game. A full server's table lacks rows in any case, and
+        // its successor needs the memory.
+        let is_needed = (self.game.allows_lazy_loading() || self.run.is_standby)
+            && (self.get_resident_limit().is_none() || shard.residency.is_complete())
+            && !self.config.defects.contains(Defect::FreeOldCopy);
         let copy = RetainedCopy { snapshot, shard };
         let unneeded = match is_needed {
             true => self.retained_copies.insert(copy.shard.id, copy),

@@ -18,17 +18,23 @@ impl Server {
         self.placement.clone().filter(|_| self.run.is_standby)
     }
 
-    /// Pauses or resumes a member. A standby loads the patch's snapshot, or retires.
+    /// Pauses or resumes a member. A standby loads the patch's snapshot, or starts to retire.
     pub(super) fn follow_patch(&mut self, placement: &Placement, effects: &mut Effects) {
         self.run.is_paused = placement.is_paused();
         self.run.is_standby = placement.is_standby(self.config.id);
         if !self.run.is_standby {
             return;
         }
-        if placement.get_patch_stage() == Some(PatchStage::Retiring) {
-            self.retirement_hook.take().into_iter().for_each(|retire| retire());
-        }
+        self.is_retiring |= placement.get_patch_stage() == Some(PatchStage::Retiring);
         self.update_owners();
         self.reconcile_shards(placement, effects);
+    }
+
+    /// Ends a retiring standby once its successor has every row that it retains, or the patch has ended.
+    pub(super) fn retire_if_unused(&mut self) {
+        let has_copies = !self.retained_copies.is_empty() || !self.loaders.is_empty();
+        if self.is_retiring && !(self.run.is_standby && has_copies) {
+            self.retirement_hook.take().into_iter().for_each(|retire| retire());
+        }
     }
 }

@@ -16,6 +16,8 @@ pub(crate) struct DecodedBlock {
     pub is_last: bool,
     /// The changes to cold rows were left out.
     pub is_hot_only: bool,
+    /// The object and the row tag of each of those, unless the block is part of a base.
+    pub dropped_changes: Vec<(ObjectId, u32)>,
     pub(super) changes: Vec<(ObjectId, RowKey, OwnedOperation)>,
     pub(super) tail: Option<Tail>,
 }
@@ -46,10 +48,13 @@ impl DecodedBlock {
             true => block.open()?,
             false => block.verify().and_then(|()| block.open_changes())?,
         };
-        let mut changes = Vec::new();
+        let (mut changes, mut dropped_changes) = (Vec::new(), Vec::new());
         for change in contents.list_changes() {
             let Change { object, key, operation } = change?;
             if hot_tags.is_some_and(|hot_tags| !hot_tags.is_hot(object, key.tag)) {
+                if block.layer.from != 0 && dropped_changes.last() != Some(&(object, key.tag)) {
+                    dropped_changes.push((object, key.tag));
+                }
                 continue;
             }
             let operation = match operation {
@@ -63,7 +68,22 @@ impl DecodedBlock {
         }
         let starts_base = (block.layer.from, block.index) == (0, 0);
         let (is_last, is_hot_only) = (block.is_last, hot_tags.is_some());
-        Ok(Self { starts_base, is_last, is_hot_only, changes, tail: contents.tail })
+        Ok(Self {
+            starts_base,
+            is_last,
+            is_hot_only,
+            dropped_changes,
+            changes,
+            tail: contents.tail,
+        })
+    }
+
+    /// Lists the rows that the block sets whole.
+    pub(crate) fn list_written_rows(&self) -> impl Iterator<Item = (ObjectId, RowKey, &[u8])> {
+        self.changes.iter().filter_map(|(object, key, operation)| match operation {
+            OwnedOperation::Write(Some(value)) => Some((*object, *key, &value[..])),
+            _ => None,
+        })
     }
 
     /// Lists the object of each change to a row that is not in a column.

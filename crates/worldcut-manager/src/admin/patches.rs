@@ -89,10 +89,10 @@ impl<'a> Evaluator<'a> {
         servers
     }
 
-    /// Fails unless `machine` has the memory for a second copy of the shards of `servers`.
+    /// Fails unless `machine` has the memory for the standbys of `servers`.
     fn check_memory(&self, machine: MachineIndex, servers: &[NodeId]) -> Result<(), String> {
         let LeaderContext { placement, health, .. } = self.context;
-        let mut memory = MemoryPlan::new(&placement.topology, health);
+        let mut memory = MemoryPlan::for_standbys(&placement.topology, health);
         let owners =
             || placement.topology.map.list_shards().map(|it| (it, placement.get_owner(it, 0)));
         // The machines of one host share its memory, and their standbys may still be loading.
@@ -109,7 +109,7 @@ impl<'a> Evaluator<'a> {
         match shards.all(|(shard, owner)| memory.place_shard(shard, [((), owner)]).is_some()) {
             true => Ok(()),
             false => Err(format!(
-                "machine-{machine} lacks the memory for a second copy of its shards; free memory, \
+                "machine-{machine} lacks the memory for the standbys of its servers; free memory, \
                  add a machine, or patch with `down` and `up`"
             )),
         }

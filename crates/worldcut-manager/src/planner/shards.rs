@@ -16,11 +16,17 @@ use crate::health::Health;
 const OBJECT_OVERHEAD_BYTES: u64 = 1 << 10;
 const LIVE_BYTES_PER_OVERHEAD_BYTE: u64 = 4;
 
+/// A standby that loads lazily needs about this share of a shard: its hot rows, and the few shards that
+/// are in memory twice after the activation.
+const STANDBY_DIVISOR: u64 = 4;
+
 /// The memory that each shard needs, by its last load report. It outlasts the shard's server.
 #[derive(Default)]
 pub(crate) struct ShardSizes {
     byte_counts: BTreeMap<ShardId, u64>,
     total_bytes: u128,
+    /// What a patch's standby needs, for the shards that load lazily.
+    standby_byte_counts: BTreeMap<ShardId, u64>,
 }
 
 impl ShardSizes {
@@ -34,6 +40,13 @@ impl ShardSizes {
                 byte_count = u64::from(shard.object_count) * OBJECT_OVERHEAD_BYTES;
             } else if load.residency.nonresident_count > 0 {
                 byte_count = byte_count.max(self.get_memory_bytes(shard.shard));
+            }
+            if load.residency.loads_lazily {
+                let hot_bytes = u64::from(shard.object_count) * OBJECT_OVERHEAD_BYTES;
+                self.standby_byte_counts
+                    .insert(shard.shard, byte_count.min(hot_bytes + byte_count / STANDBY_DIVISOR));
+            } else {
+                self.standby_byte_counts.remove(&shard.shard);
             }
             let old_count = self.byte_counts.insert(shard.shard, byte_count).unwrap_or(0);
             self.total_bytes = self.total_bytes + u128::from(byte_count) - u128::from(old_count);
@@ -57,6 +70,7 @@ pub(crate) struct MemoryPlan<'a> {
     available_bytes: BTreeMap<MachineIndex, u64>,
     /// By host, because the machines of one host may share its memory.
     reserved_bytes: BTreeMap<&'a str, u64>,
+    is_for_standbys: bool,
 }
 
 impl<'a> MemoryPlan<'a> {
@@ -66,7 +80,13 @@ impl<'a> MemoryPlan<'a> {
             topology.get_machine(*gateway).zip(status.available_memory_bytes)
         });
         let available_bytes = available_bytes.collect();
-        let mut plan = Self { topology, health, available_bytes, reserved_bytes: BTreeMap::new() };
+        let mut plan = Self {
+            topology,
+            health,
+            available_bytes,
+            reserved_bytes: BTreeMap::new(),
+            is_for_standbys: false,
+        };
         // The measured memory lacks the cold rows that are still to arrive.
         for (server, record) in health.servers.iter().filter(|(it, _)| health.is_up(**it)) {
             for shard in &record.status.residency.partial_shards {
@@ -74,6 +94,11 @@ impl<'a> MemoryPlan<'a> {
             }
         }
         plan
+    }
+
+    /// Returns a plan in which each shard is a copy for a patch's standby.
+    pub(crate) fn for_standbys(topology: &'a Topology, health: &'a Health) -> Self {
+        Self { is_for_standbys: true, ..Self::new(topology, health) }
     }
 
     /// Returns a plan with the moves that are under way in `placement`.
@@ -121,9 +146,11 @@ impl<'a> MemoryPlan<'a> {
 
     /// A finished preload is part of the measured memory. An unfinished one counts in full.
     fn get_missing_bytes(&self, shard: ShardId, server: NodeId) -> u64 {
+        let sizes = &self.health.shard_sizes;
+        let standby_bytes = sizes.standby_byte_counts.get(&shard).filter(|_| self.is_for_standbys);
         match self.health.servers.get(&server) {
             Some(record) if record.status.preloaded_shards.contains(&shard) => 0,
-            _ => self.health.shard_sizes.get_memory_bytes(shard),
+            _ => standby_bytes.copied().unwrap_or_else(|| sizes.get_memory_bytes(shard)),
         }
     }
 }

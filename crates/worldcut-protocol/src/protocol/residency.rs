@@ -13,7 +13,7 @@ use crate::rows::RowKey;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResidencyStatus {
     /// The shards that the server runs or has preloaded, and that have a nonresident object. It is empty
-    /// while the server is at `server.max_resident_bytes`, since that waits for no further row.
+    /// while the server is at `server.max_resident_bytes`, or is a standby, since neither fetches further rows.
     pub partial_shards: Vec<ShardId>,
     /// Each shard that the server retains, and the snapshot at which it stopped running it.
     pub retained_shards: Vec<(ShardId, Epoch)>,
@@ -34,6 +34,8 @@ pub struct ResidencyLoad {
     pub refusal_count: u64,
     /// The length of the current or last period in which the server ran with nonresident objects.
     pub partial_ms: u32,
+    /// The game and the settings let a shard run before it is resident.
+    pub loads_lazily: bool,
     /// `server.max_resident_bytes`, or 0 if the server cannot evict.
     pub max_resident_bytes: u64,
     /// The objects whose cold rows the server has evicted.

@@ -235,6 +235,7 @@ fn start_action(
         }
         Operation::Work(work) => run_work(cx, work, clock)?,
         Operation::UseFeature(feature) => return super::features::use_feature(cx, stage, feature),
+        Operation::WriteMark => cx.set((), super::builds::PatchMark(1)),
         Operation::RewriteRow => {
             let mut canvas = cx.get_blob::<Canvas>(0).unwrap_or_default().to_vec();
             for chunk in canvas.chunks_mut(8) {

@@ -63,6 +63,8 @@ pub enum Operation {
     Work(Work),
     /// Replaces the player's large row with bytes that do not compress.
     RewriteRow,
+    /// Writes a cold component that [`Build::Original`] cannot read.
+    WriteMark,
     /// Needs [`crate::Plan::uses_features`].
     UseFeature(Feature),
 }

@@ -1,5 +1,7 @@
 //! Live patches under load, with a fault at each stage.
 
+mod lazy_standbys;
+
 use std::ops::Range;
 
 use futures_util::future::join;
@@ -167,8 +169,10 @@ const FAULTS: [fn(&Simulation, [NodeId; 3]) -> Fault; 9] = [
 
 /// Injects each of [`FAULTS`] in the stage for which `is_reached` holds, early and later in it.
 fn inject_each_fault(is_reached: fn(PatchStage) -> bool) -> Result {
-    for (seed, build_fault) in (0..).zip(FAULTS.into_iter().flat_map(|fault| [fault; 2])) {
-        let operator = Operator::start_cluster(build_plan(seed / 2))?;
+    let cases = (0..).zip(FAULTS.into_iter().flat_map(|fault| [fault; 2]));
+    let lazy_cases = cases.clone().step_by(3).map(|case| (case, Some(milliseconds(500))));
+    for ((seed, build_fault), stream_delay) in cases.map(|case| (case, None)).chain(lazy_cases) {
+        let operator = Operator::start_cluster(Plan { stream_delay, ..build_plan(seed / 2) })?;
         assert_eq!(operator.prepare_patch(Build::Extended)?, Ok(()));
         let leader = operator.0.use_simulation(Simulation::get_status)?.leader;
         let standby = operator.0.use_simulation(|it| it.get_placement().list_standbys().nth(1));

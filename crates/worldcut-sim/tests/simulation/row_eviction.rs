@@ -211,6 +211,18 @@ fn the_first_action_in_a_new_world_waits_for_its_evicted_actor() -> Result {
 }
 
 #[test]
+fn status_warns_of_a_limit_that_the_pinned_rows_exceed() -> Result {
+    for (limit, warning_count) in [(1, 3), (1 << 20, 0)] {
+        let mut simulation = start_cluster(build_manual_plan().with_resident_limit(limit))?;
+        simulation.run_for(Duration::from_secs(12))?;
+        let warnings = simulation.get_status()?.warnings;
+        let actual = warnings.iter().filter(|it| it.contains("exceeds server.max_resident_bytes"));
+        assert_eq!(actual.count(), warning_count, "{warnings:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_split_migrates_evicted_objects() -> Result {
     let mut plan = Plan { player_count: 3, ..Plan::without_faults(1) };
     plan.settings.manager.balance = false;

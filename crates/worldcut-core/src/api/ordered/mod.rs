@@ -50,7 +50,7 @@ type RowKeyOf<I> = <<I as OrderedIndex>::Component as Component>::Key;
 /// An [`OrderedIndex`] without its types.
 #[derive(Clone, Copy)]
 pub(super) struct IndexType {
-    tag: u32,
+    pub(super) tag: u32,
     component_tag: u32,
     /// Those of the index and of the component.
     versions: [u16; 2],
