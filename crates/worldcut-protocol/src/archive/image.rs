@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{Block, BlockError, Change, HotTags, Operation, Tail, TailParts};
 use crate::codec::{self, DecodeError};
 use crate::ids::{ObjectId, ShardId};
-use crate::rows::{Location, RowKey};
+use crate::rows::{Body, Envelope, Location, RowKey};
 
 /// One shard as of the last layer that was applied.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -69,8 +69,50 @@ impl ShardImage {
     }
 
     /// In the home of an absent `object`, returns the shard at which it last reported its arrival.
+    /// That report may still be in flight.
     pub fn find_location(&self, object: ObjectId) -> Result<Option<ShardId>, DecodeError> {
         let row = self.rows.get(&(object, RowKey::LOCATION));
-        row.map(|row| codec::decode::<Location>(row).map(|location| location.shard)).transpose()
+        let Some(mut last) = row.map(|row| codec::decode::<Location>(row)).transpose()? else {
+            return Ok(None);
+        };
+        for message in &self.tail.in_flight {
+            if let Envelope { to, body: Body::Arrival { shard, migration_count }, .. } =
+                codec::decode(message)?
+                && to == object
+                && migration_count > last.migration_count
+            {
+                last = Location { shard, migration_count };
+            }
+        }
+        Ok(Some(last.shard))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_newest_arrival_in_flight_overrides_the_recorded_location() {
+        let (id, mut home) = (ObjectId(7), ShardImage::default());
+        assert_eq!(home.find_location(id).unwrap(), None);
+        let row = codec::encode(&Location { shard: ShardId(1), migration_count: 2 });
+        home.rows.insert((id, RowKey::LOCATION), row);
+        for (to, shard, migration_count, expected) in
+            [(id, 2, 1, 1), (ObjectId(8), 3, 9, 1), (id, 4, 4, 4), (id, 5, 3, 4)]
+        {
+            let (attached, body) =
+                (Default::default(), Body::Arrival { shard: ShardId(shard), migration_count });
+            let envelope = Envelope {
+                shard: ShardId(0),
+                to,
+                forwarded_migration_count: None,
+                trace: Default::default(),
+                attached,
+                body,
+            };
+            home.tail.in_flight.push_message(&codec::encode(&envelope));
+            assert_eq!(home.find_location(id).unwrap(), Some(ShardId(expected)));
+        }
     }
 }

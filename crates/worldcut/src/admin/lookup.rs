@@ -1,6 +1,7 @@
 //! Finds one object in a snapshot, usually by asking for it in one or two shards.
 
 use anyhow::{Result, ensure};
+use futures_util::StreamExt;
 use worldcut_protocol::ids::{ObjectId, ShardId};
 
 use super::{ObjectRecord, SnapshotReader};
@@ -14,17 +15,28 @@ impl SnapshotReader {
             (None, Some(location)) => location,
             (found, _) => return Ok(found),
         };
-        let mut found = self.search_shard(location, id).await?.0;
-        if found.is_none() {
-            // The object was migrating at the cut, or its home had not learned of its arrival.
-            let search = |reader: Self, shard| async move { reader.search_shard(shard, id).await };
-            self.map_shards(search, |(record, _)| {
-                found = found.take().or(record);
-                Ok(())
-            })
-            .await?;
+        if location != home
+            && let (found @ Some(_), _) = self.search_shard(location, id).await?
+        {
+            return Ok(found);
         }
-        Ok(found)
+        // The object was migrating at the cut, and only its target's in-flight log has it. The newest
+        // snapshot usually names that target.
+        let newest = self.admin.open_snapshot(None).await?;
+        if let (_, Some(target)) = newest.search_shard(home, id).await?
+            && ![home, location].contains(&target)
+            && let (found @ Some(_), _) = self.search_shard(target, id).await?
+        {
+            return Ok(found);
+        }
+        let search = |reader: Self, shard| async move { reader.search_shard(shard, id).await };
+        let mut results = std::pin::pin!(self.stream_shards(search)?);
+        while let Some(result) = results.next().await {
+            if let (found @ Some(_), _) = result? {
+                return Ok(found);
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the object if `shard` holds it, and its location if `shard` is its home.
