@@ -1,5 +1,5 @@
-//! Times a large ordered index, a market over keyed objects, and a tick among empty spaces. Each
-//! figure is one whole handler or tick, with its journal.
+//! Times a large ordered index, a market over keyed objects, and the ticks of empty spaces and of a
+//! continent. Each figure is one whole handler or tick, with its journal.
 //!
 //! `cargo bench -p worldcut-core --bench collections`
 
@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use worldcut_core::api::{
-    Component, Context, Game, Message, ObjectId, ObjectKey, OrderedIndex, Result, ShardId,
-    SpaceOptions,
+    Component, Context, Game, Message, ObjectId, ObjectKey, OrderedIndex, Position, Result,
+    ShardId, SpaceOptions,
 };
 use worldcut_core::testing::TestWorld;
 
@@ -20,6 +20,8 @@ const ROW_COUNT: u64 = 100_000;
 const BOOK_COUNT: u64 = 1_000;
 const LISTING_COUNT: u64 = 1_000_000;
 const HOUSE_COUNT: u64 = 1_000_000;
+const WALKER_COUNT: u64 = 40_000;
+const CONTINENT_SIZE: f32 = 2_000.0;
 const SAMPLE_COUNT: usize = 20_000;
 const MAX_PRICE: u64 = 1_000_000;
 const PAGE_LENGTH: usize = 20;
@@ -54,6 +56,12 @@ fn register(game: &mut Game) {
     game.add_index::<ByPrice>();
     game.add_keyed_kind("book", |_| Ok(()));
     game.add_tick_handler("house", |_| Ok(()));
+    game.add_tick_handler("walker", |cx| {
+        let Position { x, y } = cx.get_position(cx.get_id()).expect("it is in the continent");
+        let random = cx.generate_random();
+        let [step_x, step_y] = [0, 8].map(|shift| f32::from((random >> shift) as i8) / 256.0);
+        cx.set_position(Position { x: x + step_x, y: y + step_y })
+    });
     game.add_handler("book", |cx, request| {
         match request {
             Request::Sell(key) => write_listing(cx, key)?,
@@ -77,14 +85,18 @@ fn read_page(cx: &mut Context) -> Result<()> {
     Ok(())
 }
 
-fn print_durations(name: &str, mut operation: impl FnMut(u64)) {
-    let mut durations: Vec<Duration> = Vec::from_iter((0..SAMPLE_COUNT as u64).map(|index| {
+fn print_durations(name: &str, operation: impl FnMut(u64)) {
+    print_samples(name, SAMPLE_COUNT, operation);
+}
+
+fn print_samples(name: &str, sample_count: usize, mut operation: impl FnMut(u64)) {
+    let mut durations: Vec<Duration> = Vec::from_iter((0..sample_count as u64).map(|index| {
         let start = Instant::now();
         operation(index);
         start.elapsed()
     }));
     durations.sort_unstable();
-    let [median, p99] = [50, 99].map(|percent| durations[SAMPLE_COUNT * percent / 100]);
+    let [median, p99] = [50, 99].map(|percent| durations[sample_count * percent / 100]);
     println!("{name:<52} median {median:>9.1?}   p99 {p99:>9.1?}");
 }
 
@@ -140,8 +152,31 @@ fn measure_houses(house_count: u64) {
     });
 }
 
+/// A sample is two ticks, since mirrors are refreshed in every second one.
+fn measure_continent(cell_count: usize) {
+    let mut world = TestWorld::new(register);
+    let options = SpaceOptions::new(CONTINENT_SIZE, CONTINENT_SIZE).with_view_radius(40.0);
+    let continent =
+        world.create_space("land", options.with_cells(cell_count, u32::MAX), |_| Ok(()));
+    let create_walker = |cx: &mut Context| {
+        let [x, y] = [(); 2].map(|()| (cx.generate_random() % CONTINENT_SIZE as u64) as f32);
+        cx.create_member("walker", Position { x, y }, |walker| {
+            walker.set_ticking(true);
+            Ok(())
+        })
+    };
+    for _ in 0..WALKER_COUNT {
+        world.run_handler(continent, create_walker).expect("it is within every limit");
+    }
+    world.run_ticks(20);
+    world.take_snapshot();
+    let name = format!("two ticks of {WALKER_COUNT} walkers in {cell_count} cells");
+    print_samples(&name, 100, |_| world.run_ticks(2));
+}
+
 fn main() {
     measure_index();
     measure_market();
     [0, HOUSE_COUNT].into_iter().for_each(measure_houses);
+    [1, 16].into_iter().for_each(measure_continent);
 }
