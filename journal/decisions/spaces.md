@@ -27,4 +27,4 @@ continuation repeats it. A random test fails without that.
 
 ## Placement
 
-Servers know each other's pressure, but not their load. A new space takes a random shard without pressure or a split, and the balancer corrects the rest by moving shards.
+At first a new space took a random shard without pressure or a split. It now [prefers a lightly loaded server](continents.md#placement), and the balancer corrects the rest by moving shards.
