@@ -1,4 +1,4 @@
-//! A saved timer whose handler ends its server must not end one server after another.
+//! A saved timer or job that ends its server must not end one server after another.
 //!
 //! This binary is both the test and, when a cluster starts it as a node, the faulty game.
 
@@ -38,8 +38,32 @@ struct Schedule {
     mode: String,
 }
 
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 3)]
+struct FailInJob(String);
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 4)]
+struct FinishJob;
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 5)]
+struct StartJob {
+    mode: String,
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 6)]
+struct ScheduleJob {
+    mode: String,
+}
+
 fn fail(_: &mut Context, Fail { mode }: Fail) -> Outcome<Fail> {
-    match mode.as_str() {
+    cause_failure(&mode)
+}
+
+fn cause_failure(mode: &str) -> ! {
+    match mode {
         "abort" => std::process::abort(),
         "exit" => std::process::exit(3),
         "immediate_exit" => signal_hook::low_level::exit(3),
@@ -93,6 +117,18 @@ fn register_game(game: &mut Game) {
         context.reply(())
     });
     game.add_default_handler(schedule);
+    game.add_job(|FailInJob(mode)| cause_failure(&mode));
+    game.add_continuation(|context, FinishJob, reply| reply.and_then(|()| context.reply(())));
+    game.add_default_handler(|context, StartJob { mode }| {
+        context.start_job(FailInJob(mode), FinishJob)
+    });
+    game.add_action("start_job", |context, job: StartJob| {
+        context.call(ObjectId::from_zone(ShardId(1)), job, &[])
+    });
+    game.add_action("schedule_job", |context, ScheduleJob { mode }| {
+        context.start_timer(40, StartJob { mode });
+        context.reply(())
+    });
 }
 
 /// Returns the error code of the action's durable result, or "ok".
@@ -159,6 +195,33 @@ async fn check_saved_timer(
     ensure!(rollbacks.len() == rollback_count, "expected {rollback_count}, found {rollbacks:?}");
     let path = cluster.get_data_directory(wait_for_exit(cluster).await?).join("fatal-handler");
     ensure!(std::fs::read(path)?.is_empty(), "a patched build would report the handler again");
+    Ok(())
+}
+
+/// After the quarantine, the job of another object still runs, and a panic is its result.
+async fn check_saved_job(
+    Fixture { cluster, admin, client }: Fixture<'_>,
+    mode: &str,
+) -> Result<()> {
+    ensure!(perform_action(&client, "schedule_job", mode).await? == "ok");
+    wait_for_warning(&admin, "quarantined").await;
+    // The quarantine precedes the end of the process.
+    while !admin.get_status().await.is_ok_and(|status| !status.rollbacks.is_empty()) {
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+    ensure!(perform_action(&client, "start_job", "panic").await? == "internal");
+    // This timer follows the one that the rollback has restored.
+    ensure!(perform_action(&client, "schedule", "panic").await? == "ok");
+    let has_failed =
+        |handler: &serde_json::Value| handler["name"] == "Fail" && handler["error_count"] == 1;
+    while !run_command(cluster, "handler list")?
+        .as_array()
+        .is_some_and(|it| it.iter().any(has_failed))
+    {
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+    let rollbacks = admin.get_status().await?.rollbacks;
+    ensure!(rollbacks.len() == 1, "{SECOND_ROLLBACK_ERROR}: {rollbacks:?}");
     Ok(())
 }
 
@@ -304,6 +367,11 @@ fn main() -> ExitCode {
     let mut trials = Vec::from(cases.map(|(mode, count)| {
         Trial::test(format!("a_saved_{mode}_is_quarantined_by_rollback_{count}"), move || {
             run_test(LONG_FAILURE_TIMEOUT_MS, async |it| check_saved_timer(it, mode, count).await)
+        })
+    }));
+    trials.extend(["abort", "exit", "overflow", "segfault"].map(|mode| {
+        Trial::test(format!("a_job_that_ends_in_{mode}_is_quarantined_by_rollback_1"), move || {
+            run_test(LONG_FAILURE_TIMEOUT_MS, async |it| check_saved_job(it, mode).await)
         })
     }));
     trials.push(Trial::test("without_a_leader_the_restarted_server_reports_the_handler", || {

@@ -5,11 +5,14 @@
 //! caller like any other, and a new owner of the shard, or a rollback, runs the job again.
 
 use std::any::type_name;
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use worldcut_protocol::codec::{self, Slice};
 use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::{AttachedAssets, Body, Envelope, RowKey, Typed, tag};
 use worldcut_protocol::transfers::{Cause, Trace};
 
@@ -32,6 +35,11 @@ pub const JOB_TIMEOUT: Duration = Duration::from_secs(30);
 /// The tag, the version and the encoding of a job's result.
 pub(crate) type JobOutput = (u32, u16, Vec<u8>);
 pub(crate) type JobFunction = Box<dyn Fn(&Game, Typed) -> Result<JobOutput> + Send + Sync>;
+
+thread_local! {
+    /// It has no destructor, so it can be read in a signal handler and during `exit`.
+    static RUNNING_JOB: Cell<Option<HandlerId>> = const { Cell::new(None) };
+}
 
 impl Game {
     /// Registers the function that computes the reply to [`Context::start_job`] with an input `J`.
@@ -61,13 +69,22 @@ impl Game {
 
     /// Runs the job of a [`tag::JOB`] row.
     pub(crate) fn run_job(&self, row: &[u8]) -> Result<JobOutput> {
-        let (.., input) = decode_job(row);
+        let (caller, _, input) = decode_job(row);
         let job = self.jobs.get(&input.tag).ok_or_else(|| {
             Error::new(Error::UNSUPPORTED, format!("no job has the tag {}", input.tag))
         })?;
-        catch_unwind(AssertUnwindSafe(|| job(self, input)))
-            .unwrap_or_else(|_| Err(Error::new(Error::INTERNAL, "a job panicked")))
+        RUNNING_JOB.set(Some(HandlerId { object: caller, tag: input.tag }));
+        let result = catch_unwind(AssertUnwindSafe(|| job(self, input)));
+        RUNNING_JOB.set(None);
+        result.unwrap_or_else(|_| Err(Error::new(Error::INTERNAL, "a job panicked")))
     }
+}
+
+/// Returns the caller and the input's tag of the job that this thread is running, for the quarantine of
+/// one that ends the process. It is async-signal-safe.
+#[doc(hidden)]
+pub fn get_running_job() -> Option<HandlerId> {
+    RUNNING_JOB.get()
 }
 
 /// Returns the caller, the call's id and the input of a [`tag::JOB`] row.
@@ -124,13 +141,20 @@ impl Context<'_> {
 }
 
 impl Shard {
-    /// Lists the id, the input's tag and the row of each unfinished job, oldest first.
-    pub(crate) fn list_jobs(&self) -> impl Iterator<Item = (u64, u32, &Value)> {
+    /// Lists the id and the row of each unfinished job that is not in `quarantined`, oldest first.
+    pub(crate) fn list_jobs(
+        &self,
+        quarantined: &BTreeSet<HandlerId>,
+    ) -> impl Iterator<Item = (u64, &Value)> {
         let has_jobs = self.table.indexes.job_count > 0;
         let zone = has_jobs.then(|| self.table.get_object(ObjectId::from_zone(self.id))).flatten();
         let rows = zone.into_iter().flat_map(|zone| zone.list_rows(RowKey::new(tag::JOB, 0)));
         rows.take_while(|(key, _)| key.tag == tag::JOB)
-            .map(|(key, row)| (key.key, decode_job(row).2.tag, row))
+            .filter(|(_, row)| {
+                let (object, _, input) = decode_job(row);
+                !HandlerId { object, tag: input.tag }.is_quarantined(quarantined)
+            })
+            .map(|(key, row)| (key.key, row))
     }
 }
 

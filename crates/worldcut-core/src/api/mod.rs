@@ -43,7 +43,7 @@ pub(crate) use error::check_size;
 pub use error::{Error, GameError, Result};
 pub use game::{Game, ZONE_KIND};
 pub(crate) use jobs::JobOutput;
-pub use jobs::{JOB_TIMEOUT, MAX_PENDING_JOB_BYTES, MAX_PENDING_JOBS};
+pub use jobs::{JOB_TIMEOUT, MAX_PENDING_JOB_BYTES, MAX_PENDING_JOBS, get_running_job};
 pub use keys::{Address, MAX_KEY_BYTES, ObjectKey};
 pub use lifecycle::FirstMessageFailed;
 pub(crate) use messages::{CallRow, Origin, TimerRow};

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use worldcut_protocol::ids::ShardId;
 use worldcut_protocol::node::{GAME_JOB_THREAD_COUNT, JobClass, Time};
-use worldcut_protocol::quarantine::HandlerId;
 
 use super::{Effects, Event, JobResult, Server};
 use crate::api::{Error, JOB_TIMEOUT, JobOutput, Result};
@@ -64,12 +63,12 @@ impl Server {
             let index = self.game_jobs.next_shard_index % self.shards.len();
             self.game_jobs.next_shard_index = index + 1;
             let (&shard, owned) = self.shards.get_index(index)?;
-            let mut jobs = self.executor.owns_shard(shard).then(|| owned.shard.list_jobs())?;
-            jobs.find_map(|(key, tag, row)| {
+            let quarantined = &self.executor.quarantined;
+            let mut jobs =
+                self.executor.owns_shard(shard).then(|| owned.shard.list_jobs(quarantined))?;
+            jobs.find_map(|(key, row)| {
                 let id = JobId { run_id: self.run.id, shard, key };
-                let handler = HandlerId { object: HandlerId::ALL_OBJECTS, tag };
-                let is_waiting = self.game_jobs.deadlines.iter().all(|(other, _)| *other != id)
-                    && !handler.is_quarantined(&self.executor.quarantined);
+                let is_waiting = self.game_jobs.deadlines.iter().all(|(other, _)| *other != id);
                 is_waiting.then(|| (id, row.clone()))
             })
         })

@@ -246,10 +246,7 @@ impl TestWorld {
     /// Runs one unfinished job, and returns whether there was one. Its reply stays in flight.
     pub fn run_job(&mut self) -> bool {
         let job = self.shards.iter().find_map(|shard| {
-            let (key, _, row) = shard.list_jobs().find(|(_, tag, _)| {
-                let handler = HandlerId { object: HandlerId::ALL_OBJECTS, tag: *tag };
-                !handler.is_quarantined(&self.executor.quarantined)
-            })?;
+            let (key, row) = shard.list_jobs(&self.executor.quarantined).next()?;
             Some((shard.id, key, self.game.run_job(row)))
         });
         let Some((shard, key, result)) = job else { return false };

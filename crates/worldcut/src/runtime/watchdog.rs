@@ -1,4 +1,5 @@
-//! Ends a server whose handler hangs, and reports a handler that hung or ended the process.
+//! Ends a server whose handler hangs, and reports a handler that hung, or a handler or job that ended
+//! the process.
 
 mod fault_signals;
 
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use signal_hook_registry::register_sigaction;
+use worldcut_core::api::get_running_job;
 use worldcut_core::compatibility::is_tracing_layout;
 use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerTracker};
 
@@ -53,9 +55,17 @@ impl Drop for ExitGuard {
     }
 }
 
+/// Returns the handler or the job that the calling thread is running. It is async-signal-safe.
+fn find_own_handler(tracker: &HandlerTracker) -> Option<HandlerId> {
+    match IS_TICK_THREAD.get() {
+        true => tracker.get_running_handler().map(|(_, handler)| handler),
+        false => get_running_job(),
+    }
+}
+
 /// Watches the handlers that the calling thread runs. If one exits, aborts, faults or runs for `timeout`,
 /// the process ends after `send_report` has returned, or after another `timeout`. `send_report`
-/// succeeds if the handler is quarantined.
+/// succeeds if the handler is quarantined. A job that exits, aborts or faults is reported too.
 ///
 /// Returns the handler that the previous process with this `path` could not have quarantined.
 pub(crate) fn start_watchdog(
@@ -78,15 +88,14 @@ pub(crate) fn start_watchdog(
     let (signal_tracker, signal_reporter) = (tracker.clone(), reporter.clone());
     let handle_abort = move |signal_code| {
         if signal_code == SI_TKILL
-            && IS_TICK_THREAD.get()
-            && let Some((_, handler)) = signal_tracker.get_running_handler()
+            && let Some(handler) = find_own_handler(&signal_tracker)
         {
             signal_reporter.report_handler(handler);
         }
         _ = signal_hook::low_level::emulate_default_handler(Signal::ABORT.as_raw());
     };
-    // SAFETY: the action is async-signal-safe. It loads atomics and a constant-initialized
-    // thread-local without a destructor, and calls `pwrite`, `send`, `recv`, `sigaction`,
+    // SAFETY: the action is async-signal-safe. It loads atomics and constant-initialized
+    // thread-locals without a destructor, and calls `pwrite`, `send`, `recv`, `sigaction`,
     // `sigprocmask`, `raise` and `abort`.
     #[expect(unsafe_code, reason = "a signal handler is the only code that runs after an abort")]
     unsafe { register_sigaction(Signal::ABORT.as_raw(), move |info| handle_abort(info.si_code)) }?;

@@ -1,4 +1,5 @@
-//! Reports the handler that causes a segmentation fault, or another fault of the processor.
+//! Reports the handler or job that causes a segmentation fault, or another fault of the processor, and
+//! a job that calls `exit`.
 //!
 //! `signal_hook` cannot serve here: its handlers do not run on the alternate stack, on which the
 //! standard library detects a stack overflow.
@@ -11,9 +12,10 @@ use std::ptr::{null, null_mut};
 use std::sync::{Arc, OnceLock};
 
 use libc::{SA_ONSTACK, SA_SIGINFO, SIG_DFL, sigaction, siginfo_t};
+use worldcut_core::api::get_running_job;
 use worldcut_protocol::quarantine::HandlerTracker;
 
-use super::{FatalReporter, IS_TICK_THREAD};
+use super::{FatalReporter, find_own_handler};
 
 const SIGNALS: [c_int; 4] = [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE];
 
@@ -47,7 +49,18 @@ pub(super) fn install_handlers(
             }
         }
     }
-    Ok(())
+    // SAFETY: `report_exiting_job` does not unwind, and uses no thread-local with a destructor.
+    match unsafe { libc::atexit(report_exiting_job) } {
+        0 => Ok(()),
+        _ => Err(io::Error::other("cannot register an exit handler")),
+    }
+}
+
+/// `exit` runs this on its caller's thread.
+extern "C" fn report_exiting_job() {
+    if let (Some(state), Some(job)) = (STATE.get(), get_running_job()) {
+        state.reporter.report_handler(job);
+    }
 }
 
 fn read_action(signal: c_int) -> sigaction {
@@ -83,9 +96,8 @@ extern "C" fn handle_fault(signal: c_int, info: *mut siginfo_t, context: *mut c_
 #[inline(never)]
 fn report_fault(state: &State, signal: c_int, signal_code: c_int) {
     if signal_code > 0
-        && IS_TICK_THREAD.get()
         && read_action(signal).sa_sigaction == SIG_DFL
-        && let Some((_, handler)) = state.tracker.get_running_handler()
+        && let Some(handler) = find_own_handler(&state.tracker)
     {
         state.reporter.report_handler(handler);
     }
