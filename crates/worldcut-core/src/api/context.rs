@@ -209,11 +209,14 @@ impl<'a> Context<'a> {
     ) -> Result<T> {
         self.executor.enter_handler(HandlerId { object: self.id, tag })?;
         self.executor.staging.transfers.handler_tag = Some(tag);
-        let result = match self.game.is_hot_handler(tag) {
-            true => self.restrict_to_hot_rows(handler),
-            false => handler(self),
-        };
-        self.executor.leave_handler(self.game, result.as_ref().err());
+        let result = self.trace_handler(tag, |context| match context.game.is_hot_handler(tag) {
+            true => context.restrict_to_hot_rows(handler),
+            false => handler(context),
+        });
+        match &result {
+            Ok(_) => self.executor.leave_handler(self.game, None),
+            Err(error) => self.leave_failed_handler(error),
+        }
         result
     }
 

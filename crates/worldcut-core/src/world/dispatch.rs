@@ -419,7 +419,7 @@ impl Context<'_> {
                     let executor = &mut *self.executor;
                     executor.process.handler_meter.record_error(self.game, executor.tick, &error);
                 }
-                _ => self.executor.leave_handler(self.game, Some(&error)),
+                _ => self.leave_failed_handler(&error),
             }
             Err(error)
         })

@@ -3,6 +3,7 @@
 //! This module knows nothing of cuts, stores or other servers. It applies one message or handler
 //! at a time, journals each changed row, and leaves what it sends in the [`Executor`].
 
+mod action_log;
 mod arrivals;
 mod bucket;
 mod cells;
