@@ -34,6 +34,9 @@ cells are removed only when the continent's own count is zero.
 Writes to members are not logged, which would slow every dungeon. A round compares the members near a border with what it last reported. A shard can have mirrors of one object on two maps for a few ticks,
 so the key of a view's record includes the space.
 
+With 40,000 members that all move in each tick, two ticks took 36 to 45 ms in one cell, and 68 to 83 ms summed over 16 cells (`cargo bench -p worldcut-core --bench collections`). The borders thus nearly double
+the work of members that do nothing else, and a server has an eighth to a ninth of the single cell's. Nothing was tuned.
+
 ## Placement
 
 `spaces.md` chose random shards because servers knew only each other's pressure. Each packet between servers now has one byte with the sender's share of time in handlers. A broadcast by the leader was not built: it would be a list of all servers in each directive.
