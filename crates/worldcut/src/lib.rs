@@ -36,6 +36,8 @@ pub mod cluster;
 mod gateway;
 pub mod runtime;
 pub mod token;
+#[doc(hidden)]
+pub mod websocket;
 
 pub use cli::{Cli, run_cli};
 pub use worldcut_core::api::*;

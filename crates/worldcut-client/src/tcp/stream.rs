@@ -14,6 +14,13 @@ use tokio::net::TcpStream;
 #[derive(Debug)]
 pub struct GatewayStream(pub(super) TcpStream);
 
+impl GatewayStream {
+    /// Returns the socket.
+    pub fn into_inner(self) -> TcpStream {
+        self.0
+    }
+}
+
 impl AsyncRead for GatewayStream {
     fn poll_read(
         mut self: Pin<&mut Self>,

@@ -44,11 +44,11 @@ pub(crate) use memory::MemoryMeter;
 pub(crate) use priority::run_server;
 pub(crate) use public_listener::{ConnectionPermit, PublicListener};
 pub use threads::block_on;
-pub(crate) use threads::{block_on_with_idle_hook, count_cores};
+pub(crate) use threads::{abort_task_on_panic, block_on_with_idle_hook, count_cores};
 pub use tool::ToolClient;
 pub use transport::{CertificateRejection, Delivery};
 pub(crate) use transport::{
-    Destination, RetransmissionMeter, bind_public_listener, set_stop_hook,
+    Destination, RetransmissionMeter, bind_public_listener, register_descriptor, set_stop_hook,
     wait_for_manager_addresses,
 };
 pub(crate) use watchdog::start_watchdog;

@@ -103,6 +103,11 @@ pub(super) fn abort_on_panic<T>(work: impl FnOnce() -> T) -> T {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::abort())
 }
 
+pub(crate) fn abort_task_on_panic<F: Future>(future: F) -> impl Future<Output = F::Output> {
+    let mut future = Box::pin(future);
+    poll_fn(move |context| abort_on_panic(|| future.as_mut().poll(context)))
+}
+
 /// Returns the first result of [`read_core_count`].
 pub(crate) fn count_cores() -> usize {
     static COUNT: LazyLock<usize> = LazyLock::new(read_core_count);
@@ -122,10 +127,7 @@ impl Task {
         runtime: &Handle,
         future: impl Future<Output = ()> + Send + 'static,
     ) -> Self {
-        let mut future = Box::pin(future);
-        Self(
-            runtime.spawn(poll_fn(move |context| abort_on_panic(|| future.as_mut().poll(context)))),
-        )
+        Self(runtime.spawn(abort_task_on_panic(future)))
     }
 
     pub(super) fn is_finished(&self) -> bool {

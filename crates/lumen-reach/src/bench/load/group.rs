@@ -1,6 +1,7 @@
 //! The players of one worker, and their connections.
 
 mod moves;
+mod sockets;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -19,6 +20,7 @@ use super::live::LiveSchedule;
 use super::player::{FollowUp, Player, Purpose, Request};
 use super::recorder::Recorder;
 use super::schedule::{Arrival, ArrivalKind};
+use super::socket::append_text;
 use crate::bench::recording::{Disruption, Rate};
 use crate::game::actions::{Action, Loot};
 use crate::workload::{Layout, Load, MixedAction};
@@ -58,6 +60,8 @@ pub struct PlayerGroup {
     timers: BTreeMap<(Instant, usize), Timer>,
     generator: Pcg64Mcg,
     maintained_at: Instant,
+    /// Reused for the frames of one write.
+    frames: Vec<u8>,
 }
 
 impl PlayerGroup {
@@ -85,6 +89,7 @@ impl PlayerGroup {
             ),
             layout,
             maintained_at: now,
+            frames: Vec::new(),
         }
     }
 
@@ -186,17 +191,16 @@ impl PlayerGroup {
     }
 
     fn send_frames(&mut self, index: usize) {
-        while let PlayerSlot { player, link: Some(link), .. } = &mut self.slots[index]
-            && let Some(frame) = player.poll_frame(&self.recorder)
-        {
-            let resend = self.generator.random_bool(self.chooser.load.resend_fraction);
-            let resend = resend.then(|| frame.clone());
-            let sync_count = player.sync_count;
-            link.send_frame(frame);
-            if let Some(frame) = resend {
-                self.start_timer(index, MAX_RESEND_DELAY, Timer::Resend { frame, sync_count });
+        let PlayerSlot { player, link: Some(link), .. } = &mut self.slots[index] else { return };
+        let mut resends = Vec::new();
+        while let Some(frame) = player.poll_frame(&self.recorder) {
+            append_text(&mut self.frames, &frame);
+            if self.generator.random_bool(self.chooser.load.resend_fraction) {
+                resends.push(Timer::Resend { frame, sync_count: player.sync_count });
             }
         }
+        link.socket.send_frames(self.frames.drain(..).as_slice());
+        resends.into_iter().for_each(|timer| self.start_timer(index, MAX_RESEND_DELAY, timer));
     }
 
     fn draw_deadline(&mut self, max_delay: Duration) -> Instant {
@@ -223,7 +227,7 @@ impl PlayerGroup {
                 (Timer::Resend { frame, sync_count }, Some(link))
                     if player.is_synced() && player.sync_count == sync_count =>
                 {
-                    link.send_frame(frame);
+                    link.send_frame(&frame);
                 }
                 (Timer::Resend { .. }, _) => {}
             }
@@ -254,6 +258,7 @@ impl PlayerGroup {
             self.follow_hint(index, hint);
             return Ok(());
         }
+        let is_view = matches!(frame, GatewayFrame::View(_));
         self.recorder.gateway = Some(self.gateways.get_node(link));
         let mut follow_ups = Vec::new();
         player.handle_frame(frame, &mut self.recorder, &mut follow_ups).with_context(describe)?;
@@ -276,7 +281,9 @@ impl PlayerGroup {
                 FollowUp::Reconnect => self.handle_failure(index, now),
             }
         }
-        self.send_frames(index);
+        if !is_view {
+            self.send_frames(index);
+        }
         Ok(())
     }
 
@@ -294,9 +301,9 @@ impl PlayerGroup {
     }
 
     fn connect(&mut self, index: usize) {
-        let link = self.gateways.open_link(index, &mut self.generator);
+        let mut link = self.gateways.open_link(index, &mut self.generator);
         let slot = &mut self.slots[index];
-        link.send_frame(slot.player.start_connection());
+        link.send_frame(&slot.player.start_connection());
         (slot.link, slot.pending_move) = (Some(link), None);
     }
 
@@ -329,7 +336,7 @@ impl PlayerGroup {
                         self.handle_failure(index, now);
                     }
                     gateway_action @ GatewayAction::Ping if player.is_synced() => {
-                        link.send_frame(ClientFrame::Ping.encode());
+                        link.send_frame(&ClientFrame::Ping.encode());
                         *gateway_action = GatewayAction::Stay;
                     }
                     _ => {}

@@ -3,26 +3,24 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
 use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt};
 use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tokio_tungstenite::Connector;
-use tokio_tungstenite::tungstenite::Message;
+use worldcut::websocket::{Registry, Stream};
 use worldcut_client::protocol::{AffinityHint, GatewayFrame};
-use worldcut_client::tcp::connect_websocket;
 use worldcut_protocol::ids::NodeId;
 
-/// The library's default of 128 KiB would be cleared before every read of every connection.
-const READ_BUFFER_BYTES: usize = 2048;
-/// More than a session's window of actions, with a resend of each.
-const MAX_QUEUED_FRAMES: usize = 1 << 15;
+use super::socket::{Socket, append_text, connect_stream};
+
 /// For each gateway, so that a mass login does not overflow its listen queue.
 const MAX_HANDSHAKES: usize = 64;
 const PING_AFTER: Duration = Duration::from_millis(200);
+/// A gateway that sends views or results counts as silent this much later than one that sends nothing.
+/// It is then pinged after a second without a proof of liveness, as by the SDKs.
+const ACTIVITY_GRACE: Duration = Duration::from_millis(800);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAJORITY_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const AVOID_AFTER_SILENCE: Duration = Duration::from_secs(10);
@@ -41,20 +39,27 @@ pub struct Delivery {
     pub event: LinkEvent,
 }
 
+/// The end of a link's handshakes. `stream` is `None` if they have failed.
+pub struct Handshake {
+    pub player_index: usize,
+    pub link_id: u64,
+    pub stream: Option<Stream>,
+}
+
 /// One connection. Dropping it closes the socket.
 pub struct Link {
     pub id: u64,
     pub gateway_index: usize,
     pub opened_at: Instant,
-    outbox: mpsc::Sender<String>,
+    pub socket: Socket,
     task: JoinHandle<()>,
 }
 
 impl Link {
-    pub fn send_frame(&self, frame: String) {
-        // A full queue means that the gateway stopped reading, and a closed one that the socket
-        // failed. Either ends the connection, and the next `sync` tells which actions were lost.
-        _ = self.outbox.try_send(frame);
+    pub fn send_frame(&mut self, frame: &str) {
+        let mut frames = Vec::new();
+        append_text(&mut frames, frame);
+        self.socket.send_frames(&frames);
     }
 }
 
@@ -69,8 +74,16 @@ struct Gateway {
     url: String,
     handshakes: Arc<Semaphore>,
     /// Its last sign of contact with the leader, or the last time that it had no connection.
+    liveness_time: Instant,
+    /// The same for any frame.
     last_frame_time: Instant,
     avoided_until: Instant,
+}
+
+impl Gateway {
+    fn measure_silence(&self, now: Instant) -> Duration {
+        (now - self.last_frame_time).max((now - self.liveness_time).saturating_sub(ACTIVITY_GRACE))
+    }
 }
 
 /// What to do about a gateway that has connections.
@@ -86,7 +99,10 @@ pub enum GatewayAction {
 pub struct Gateways {
     gateways: Vec<Gateway>,
     connector: Option<Connector>,
-    inbox: mpsc::Sender<Delivery>,
+    /// Each handshake's task holds a clone.
+    inbox: mpsc::Sender<Handshake>,
+    /// The key of a stream is the index of its player.
+    pub registry: Registry,
     link_count: u64,
 }
 
@@ -94,14 +110,32 @@ impl Gateways {
     pub fn new(
         urls: impl Iterator<Item = (NodeId, String)>,
         connector: Option<Connector>,
-        inbox: mpsc::Sender<Delivery>,
+        inbox: mpsc::Sender<Handshake>,
+        registry: Registry,
     ) -> Self {
         let now = Instant::now();
         let create_gateway = |(node, url)| {
             let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-            Gateway { node, url, handshakes, last_frame_time: now, avoided_until: now }
+            Gateway {
+                node,
+                url,
+                handshakes,
+                liveness_time: now,
+                last_frame_time: now,
+                avoided_until: now,
+            }
         };
-        Self { gateways: urls.map(create_gateway).collect(), connector, inbox, link_count: 0 }
+        Self {
+            gateways: urls.map(create_gateway).collect(),
+            connector,
+            inbox,
+            registry,
+            link_count: 0,
+        }
+    }
+
+    pub fn has_handshakes(&self) -> bool {
+        self.inbox.strong_count() > 1
     }
 
     /// Connects to a random gateway that has not failed recently, or else to any.
@@ -125,14 +159,13 @@ impl Gateways {
         let (url, handshakes, inbox) = (url.clone(), handshakes.clone(), self.inbox.clone());
         self.link_count += 1;
         let (link_id, connector) = (self.link_count, self.connector.clone());
-        let (outbox, frames) = mpsc::channel(MAX_QUEUED_FRAMES);
         let task = tokio::spawn(async move {
-            let deliver = |event| inbox.send(Delivery { player_index, link_id, event });
+            let _permit = handshakes.acquire().await;
             // Every failure is handled by reconnecting.
-            _ = exchange_frames(&url, connector, &handshakes, frames, deliver).await;
-            _ = deliver(LinkEvent::Closed).await;
+            let stream = connect_stream(&url, connector).await.ok();
+            _ = inbox.send(Handshake { player_index, link_id, stream }).await;
         });
-        Link { id: link_id, gateway_index, opened_at: Instant::now(), outbox, task }
+        Link { id: link_id, gateway_index, opened_at: Instant::now(), socket: Socket::new(), task }
     }
 
     pub fn get_node(&self, link: &Link) -> NodeId {
@@ -140,8 +173,10 @@ impl Gateways {
     }
 
     pub fn record_frame(&mut self, link: &Link, frame: &GatewayFrame, now: Instant) {
+        let gateway = &mut self.gateways[link.gateway_index];
+        gateway.last_frame_time = now;
         if frame.proves_liveness() {
-            self.gateways[link.gateway_index].last_frame_time = now;
+            gateway.liveness_time = now;
         }
     }
 
@@ -161,8 +196,12 @@ impl Gateways {
         let mut is_used = vec![false; self.gateways.len()];
         links.for_each(|link| is_used[link.gateway_index] = true);
         let gateways = self.gateways.iter().zip(&is_used);
+        // An unanswered ping may lead to a move, which needs recent proofs from the other gateways.
+        let has_unanswered_ping = gateways
+            .clone()
+            .any(|(gateway, is_used)| *is_used && gateway.measure_silence(now) >= 2 * PING_AFTER);
         let alternatives = gateways.filter(|(gateway, is_used)| match is_used {
-            true => now - gateway.last_frame_time < SILENCE_TIMEOUT / 2,
+            true => now - gateway.liveness_time < SILENCE_TIMEOUT / 2,
             false => gateway.avoided_until <= now,
         });
         let timeout = match alternatives.count() {
@@ -171,44 +210,16 @@ impl Gateways {
             _ => SILENCE_TIMEOUT,
         };
         let assess_gateway = |(gateway, is_used): (&mut Gateway, bool)| {
-            let silence = now - gateway.last_frame_time;
+            let silence = gateway.measure_silence(now);
             if !is_used {
-                gateway.last_frame_time = now;
+                (gateway.liveness_time, gateway.last_frame_time) = (now, now);
             } else if silence >= timeout {
                 gateway.avoided_until = now + AVOID_AFTER_SILENCE;
                 return GatewayAction::Leave;
             }
+            let silence = if has_unanswered_ping { now - gateway.liveness_time } else { silence };
             if silence >= PING_AFTER { GatewayAction::Ping } else { GatewayAction::Stay }
         };
         self.gateways.iter_mut().zip(is_used).map(assess_gateway).collect()
-    }
-}
-
-async fn exchange_frames<F: Future>(
-    url: &str,
-    connector: Option<Connector>,
-    handshakes: &Semaphore,
-    mut frames: mpsc::Receiver<String>,
-    deliver: impl Fn(LinkEvent) -> F,
-) -> Result<()> {
-    let permit = handshakes.acquire().await?;
-    let mut socket = connect_websocket(url, READ_BUFFER_BYTES, connector).await?;
-    drop(permit);
-    deliver(LinkEvent::Opened).await;
-    loop {
-        tokio::select! {
-            message = socket.next() => match message.transpose()? {
-                Some(Message::Text(text)) => drop(deliver(LinkEvent::Frame(text.into())).await),
-                Some(Message::Binary(bytes)) => drop(deliver(LinkEvent::Frame(bytes)).await),
-                Some(_) => {}
-                None => return Ok(()),
-            },
-            Some(frame) = frames.recv() => {
-                socket.feed(Message::text(frame)).await?;
-                if frames.is_empty() {
-                    socket.flush().await?;
-                }
-            }
-        }
     }
 }

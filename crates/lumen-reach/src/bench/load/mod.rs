@@ -11,6 +11,7 @@ mod player;
 mod pool;
 mod recorder;
 mod schedule;
+mod socket;
 mod steps;
 mod worker;
 

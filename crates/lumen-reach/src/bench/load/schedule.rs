@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
+use super::Share;
 use crate::workload::{Load, Workload, ZipfRanks};
 
 /// The load is constant within a slice, and its arrivals fall at random times in it.
@@ -29,7 +30,10 @@ pub enum ArrivalKind {
 
 pub struct Schedule {
     workload: Workload,
+    share: Share,
     load: Load,
+    /// The distribution of the actors under `load`, by [`ArrivalKind`].
+    ranks: [ZipfRanks; 2],
     has_load_changed: bool,
     generator: Pcg64Mcg,
     slice_count: u64,
@@ -39,8 +43,10 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(workload: &Workload) -> Self {
+    pub fn new(workload: &Workload, share: Share) -> Self {
         Self {
+            share,
+            ranks: [workload.load.actor_zipf, 0.0].map(ZipfRanks::new),
             workload: workload.clone(),
             load: workload.load.clone(),
             has_load_changed: false,
@@ -74,20 +80,25 @@ impl Schedule {
         let start_s = self.get_slice_start_s();
         self.slice_count += 1;
         let load = self.workload.get_load(start_s + SLICE_S / 2.0);
+        if load.actor_zipf != self.load.actor_zipf {
+            self.ranks[ArrivalKind::Action as usize] = ZipfRanks::new(load.actor_zipf);
+        }
         self.has_load_changed |= std::mem::replace(&mut self.load, load) != self.load;
-        let Load { players, actions_per_s, reconnects_per_s, actor_zipf, burst, .. } = self.load;
+        let Load { players, actions_per_s, reconnects_per_s, burst, .. } = self.load;
         let burst_s = burst.integrate_factor(start_s + SLICE_S) - burst.integrate_factor(start_s);
-        for (kind, expected_count, exponent) in [
-            (ArrivalKind::Action, actions_per_s * burst_s, actor_zipf),
-            (ArrivalKind::Reconnect, reconnects_per_s * SLICE_S, 0.0),
+        for (kind, expected_count) in [
+            (ArrivalKind::Action, actions_per_s * burst_s),
+            (ArrivalKind::Reconnect, reconnects_per_s * SLICE_S),
         ] {
-            let ranks = ZipfRanks::new(exponent);
+            let ranks = &self.ranks[kind as usize];
             let count = self.remainders[kind as usize] + expected_count;
             self.remainders[kind as usize] = count.fract();
             for _ in 0..count as u64 {
                 let time_s = start_s + self.generator.random_range(0.0..SLICE_S);
                 let Some(rank) = ranks.choose_rank(players, &mut self.generator) else { return };
-                self.arrivals.push_back(Arrival { time_s, rank: rank - 1, kind });
+                if self.share.find_index(rank - 1).is_some() {
+                    self.arrivals.push_back(Arrival { time_s, rank: rank - 1, kind });
+                }
             }
         }
         self.arrivals
@@ -105,7 +116,7 @@ mod tests {
     #[test]
     fn arrivals_follow_the_phases_ramps_and_bursts() {
         let workload = Workload::from_toml(include_str!("../../../workloads/format.toml"));
-        let mut schedule = Schedule::new(&workload.unwrap());
+        let mut schedule = Schedule::new(&workload.unwrap(), Share::WHOLE);
         let arrivals: Vec<_> = std::iter::from_fn(|| schedule.pop_arrival(1e9)).collect();
         assert!(arrivals.is_sorted_by_key(|arrival| arrival.time_s));
         let count_arrivals = |kind, times_s: Range<f64>| {

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use tokio::time::MissedTickBehavior;
+use tokio::sync::mpsc::error::TryRecvError;
 use tokio_tungstenite::Connector;
 use worldcut::cluster::Cluster;
+use worldcut::websocket::Poller;
 use worldcut_client::{Session, SessionOptions};
 use worldcut_protocol::ids::{NodeId, ObjectId, Role};
 use worldcut_protocol::protocol::session::Principal;
@@ -16,7 +17,7 @@ use worldcut_protocol::protocol::session::Principal;
 use super::Share;
 use super::bot::Character;
 use super::group::PlayerGroup;
-use super::link::{Delivery, Gateways};
+use super::link::{Delivery, Gateways, Handshake};
 use super::live::{LivePlayer, LiveSchedule};
 use super::player::Player;
 use super::recorder::Recorder;
@@ -29,6 +30,10 @@ use crate::workload::{EventKind, Layout, Workload};
 
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(50);
 const INBOX_CAPACITY: usize = 4096;
+const READ_BUFFER_BYTES: usize = 16 << 10;
+/// This many players' sockets are read before their frames are handled, so that neither step evicts the
+/// other's code from the caches. The frames count as having arrived after the last of those reads.
+const READ_BATCH_PLAYER_COUNT: usize = 32;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The first line of a worker's standard input.
@@ -63,7 +68,9 @@ pub fn serve_standard_input() -> Result<()> {
         orders.try_for_each(|order| sender.blocking_send(order).ok())
     });
     let assignment: Assignment = serde_json::from_str(&first_line)?;
-    let steps = Steps::choose(&Workload::parse(&assignment.parameters)?, assignment.share);
+    let is_remote = !Cluster::open(&assignment.cluster_directory)?.is_on_loopback();
+    let steps =
+        Steps::choose(&Workload::parse(&assignment.parameters)?, assignment.share, is_remote);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(run_worker(assignment, steps, orders, || println!("ready")))
 }
@@ -77,41 +84,36 @@ pub async fn run_worker(
 ) -> Result<()> {
     let (mut worker, mut inbox) = Worker::new(&assignment)?;
     let mut report_login = Some(report_login);
-    let mut deliveries = Vec::new();
-    let mut maintenance = tokio::time::interval(MAINTENANCE_PERIOD);
-    maintenance.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut next_maintenance = Instant::now();
     let login_deadline = Instant::now() + LOGIN_TIMEOUT;
     loop {
-        tokio::select! {
-            _ = inbox.recv_many(&mut deliveries, INBOX_CAPACITY) => {
-                let now = worker.update_time();
-                deliveries.drain(..).try_for_each(|it| worker.group.handle_delivery(it, now))?;
-                worker.run_step();
-            }
-            () = steps.wait_for_step() => {
-                if inbox.is_empty() {
-                    steps.finish_step();
-                }
-                worker.run_step();
-            }
-            order = orders.recv() => match order {
-                Some(order) => worker.handle_order(order),
-                None => return Ok(()),
-            },
-            _ = maintenance.tick() => {
-                worker.run_step();
-                worker.group.recorder.record_thread_usage();
-                worker.group.maintain_connections(Instant::now());
-                if let Some(report_login) = report_login.take_if(|_| worker.group.is_logged_in()) {
-                    report_login();
-                } else if report_login.is_some() && Instant::now() > login_deadline {
-                    let error = worker.group.recorder.last_error.map(|error| error.to_string());
-                    let cause = error.unwrap_or("no gateway answered".to_owned());
-                    bail!("the players could not log in within {LOGIN_TIMEOUT:?}: {cause}");
-                } else if worker.check_end() {
-                    return worker.group.finish_recording();
-                }
-            }
+        steps.wait_for_step(&worker.poller, worker.group.has_handshakes()).await;
+        while let Ok(handshake) = inbox.try_recv() {
+            let now = worker.update_time();
+            worker.group.finish_handshake(handshake, now)?;
+        }
+        worker.read_sockets()?;
+        worker.run_step();
+        match orders.try_recv() {
+            Ok(order) => worker.handle_order(order),
+            Err(TryRecvError::Empty) => {}
+            Err(TryRecvError::Disconnected) => return Ok(()),
+        }
+        let now = Instant::now();
+        if now < next_maintenance {
+            continue;
+        }
+        next_maintenance = now + MAINTENANCE_PERIOD;
+        worker.group.recorder.record_thread_usage();
+        worker.group.maintain_connections(now);
+        if let Some(report_login) = report_login.take_if(|_| worker.group.is_logged_in()) {
+            report_login();
+        } else if report_login.is_some() && now > login_deadline {
+            let error = worker.group.recorder.last_error.map(|error| error.to_string());
+            let cause = error.unwrap_or("no gateway answered".to_owned());
+            bail!("the players could not log in within {LOGIN_TIMEOUT:?}: {cause}");
+        } else if worker.check_end() {
+            return worker.group.finish_recording();
         }
     }
 }
@@ -123,10 +125,13 @@ struct Worker {
     group: PlayerGroup,
     clock: Option<RunClock>,
     drain_timeout_s: f64,
+    poller: Poller,
+    read_buffer: Vec<u8>,
+    deliveries: Vec<Delivery>,
 }
 
 impl Worker {
-    fn new(assignment: &Assignment) -> Result<(Self, mpsc::Receiver<Delivery>)> {
+    fn new(assignment: &Assignment) -> Result<(Self, mpsc::Receiver<Handshake>)> {
         let Assignment { cluster_directory, parameters, share, output_path, drain_timeout } =
             assignment;
         let workload = Workload::parse(parameters)?;
@@ -154,11 +159,41 @@ impl Worker {
         let (sender, inbox) = mpsc::channel(INBOX_CAPACITY);
         let urls = topology.list_nodes(Role::Gateway).zip(cluster.list_gateway_urls());
         let tls_config = cluster.build_client_options(String::new())?.tls_config;
-        let gateways = Gateways::new(urls, tls_config.map(Connector::Rustls), sender);
+        let (poller, registry) = Poller::new()?;
+        let gateways = Gateways::new(urls, tls_config.map(Connector::Rustls), sender, registry);
         let recorder = Recorder::new(RecordingWriter::create(output_path)?, workload.duration_s);
         let group = PlayerGroup::new(players, *share, layout, &workload.load, gateways, recorder);
-        let (schedule, drain_timeout_s) = (Schedule::new(&workload), drain_timeout.as_secs_f64());
-        Ok((Self { schedule, live_schedule, workload, group, clock: None, drain_timeout_s }, inbox))
+        let (schedule, drain_timeout_s) =
+            (Schedule::new(&workload, *share), drain_timeout.as_secs_f64());
+        Ok((
+            Self {
+                schedule,
+                live_schedule,
+                workload,
+                group,
+                clock: None,
+                drain_timeout_s,
+                poller,
+                read_buffer: vec![0; READ_BUFFER_BYTES],
+                deliveries: Vec::new(),
+            },
+            inbox,
+        ))
+    }
+
+    fn read_sockets(&mut self) -> Result<()> {
+        let mut events = Vec::new();
+        self.poller
+            .take_events(|key, may_have_closed| events.push((key as usize, may_have_closed)));
+        for events in events.chunks(READ_BATCH_PLAYER_COUNT) {
+            for event in events {
+                self.group.read_links(*event, &mut self.read_buffer, &mut self.deliveries);
+            }
+            let now = self.update_time();
+            self.deliveries.drain(..).try_for_each(|it| self.group.handle_delivery(it, now))?;
+            self.run_step();
+        }
+        Ok(())
     }
 
     fn update_time(&mut self) -> Instant {

@@ -112,7 +112,7 @@ pub(super) struct LocalStream {
     full_socket: Option<AsyncFd<UnixStream>>,
 }
 
-pub(super) fn register_descriptor<T: AsRawFd + Into<OwnedFd>>(
+pub(crate) fn register_descriptor<T: AsRawFd + Into<OwnedFd>>(
     owner: T,
     interest: Interest,
 ) -> io::Result<AsyncFd<T>> {

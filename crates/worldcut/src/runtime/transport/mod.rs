@@ -44,6 +44,7 @@ use worldcut_protocol::topology::Topology;
 
 pub(crate) use self::dialer::wait_for_manager_addresses;
 use self::link::{Endpoint, Input, Links};
+pub(crate) use self::local::register_descriptor;
 use self::read_schedule::schedule_read;
 pub use self::rejection::CertificateRejection;
 pub(crate) use self::retransmissions::RetransmissionMeter;

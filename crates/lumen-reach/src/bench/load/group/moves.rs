@@ -36,9 +36,9 @@ impl PlayerGroup {
             return Ok(Some(delivery));
         };
         match *step {
-            Move::Connecting { target, hint } if target.id == delivery.link_id => {
+            Move::Connecting { mut target, hint } if target.id == delivery.link_id => {
                 if let LinkEvent::Opened = delivery.event {
-                    target.send_frame(player.start_move(&hint));
+                    target.send_frame(&player.start_move(&hint));
                     let (source, deferred) = (std::mem::replace(link, target), Vec::new());
                     *pending_move = Some(Box::new(Move::Attaching { source, deferred }));
                 }
