@@ -17,40 +17,35 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
-use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
-use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+use tokio_util::either::Either;
 use worldcut_client::tcp::shorten_retransmission_timeout;
 use worldcut_core::gateway::{Input, SocketId};
 
 use super::Shared;
 use super::mailbox::Mailbox;
-use super::stream::Stream;
 use crate::runtime::ConnectionPermit;
+use crate::websocket::{MessageReader, Stream};
 
 /// For the admission and the ticket together: longer than an election, and shorter than the timeout of the whole handshake.
 const TICKET_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_REQUEST_BYTES: usize = 64 << 10;
-/// The library's default of 128 KiB would take 5 GB for 40,000 sockets.
-const READ_BUFFER_BYTES: usize = 2 << 10;
 
-pub(super) type WebSocket<'a> = WebSocketStream<&'a Mailbox>;
-
-/// Answers one request. Returns `None` if the response was not an upgrade.
-pub(super) async fn accept_websocket<'a>(
+/// Answers one request. Returns whether the response was an upgrade, which gives `mailbox` its stream.
+pub(super) async fn accept_websocket(
     socket: SocketId,
     tcp: TcpStream,
     permit: &ConnectionPermit,
-    mailbox: &'a Mailbox,
+    mailbox: &Mailbox,
     shared: &Shared,
-) -> Result<Option<WebSocket<'a>>> {
+) -> Result<bool> {
     shorten_retransmission_timeout(&tcp);
     let is_peer_allowed = shared.tls.is_some()
         || shared.settings.allow_plain_ws
         || is_private_peer(tcp.peer_addr()?.ip(), tcp.local_addr()?.ip());
     let stream = match &shared.tls {
-        Some(acceptor) => Stream::Right(Box::new(acceptor.accept(tcp).await?)),
-        None => Stream::Left(tcp),
+        Some(acceptor) => Either::Right(acceptor.accept(tcp).await?),
+        None => Either::Left(tcp),
     };
     let handshake = &Handshake { socket, permit, mailbox, shared, is_peer_allowed };
     let is_upgraded = &Cell::new(false);
@@ -69,20 +64,24 @@ pub(super) async fn accept_websocket<'a>(
     let http1::Parts { io, read_buf, .. } = connection.into_parts();
     let stream = io.into_inner();
     if result.is_err() || !is_upgraded.get() {
-        return close_stream(stream).await.map(|()| None);
+        return close_stream(stream).await.map(|()| false);
     }
-    let config = WebSocketConfig::default()
-        .read_buffer_size(READ_BUFFER_BYTES)
-        .max_frame_size(Some(shared.settings.max_frame_bytes))
-        .max_message_size(Some(shared.settings.max_frame_bytes));
-    let unread = read_buf.to_vec();
+    let mut stream = match stream {
+        Either::Left(tcp) => Stream::new(tcp, None)?,
+        Either::Right(stream) => {
+            let (tcp, tls) = stream.into_inner();
+            Stream::new(tcp, Some(tls.into()))?
+        }
+    };
+    shared.registry.add_stream(socket.0, &mut stream)?;
+    mailbox.input.borrow_mut().messages = MessageReader::new(read_buf.to_vec());
     mailbox.set_stream(stream);
-    Ok(Some(WebSocket::from_partially_read(mailbox, unread, Role::Server, Some(config)).await))
+    Ok(true)
 }
 
 /// Discards input until the client closes: closing with unread input would reset the connection,
 /// and the client might never see the last output.
-pub(super) async fn close_stream(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
+async fn close_stream(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
     stream.shutdown().await?;
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
     Ok(())

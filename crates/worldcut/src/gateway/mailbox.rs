@@ -5,21 +5,21 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::io;
-use std::pin::Pin;
+use std::io::{self, Write};
+use std::ops::Range;
 use std::rc::Rc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use futures_util::task::AtomicWaker;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
-use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data, OpCode};
+use tokio_tungstenite::tungstenite::protocol::Role;
 use worldcut_client::protocol::{ErrorCode, GatewayError, GatewayFrame};
 use worldcut_client::view::{FRAGMENT_TYPE, LAST_FRAGMENT_TYPE, is_keyframe};
 use worldcut_core::gateway::{Output, SocketId};
 
-use super::stream::{BufferedStream, Stream};
+use super::parallel::run_writes;
+use super::reader::InputState;
 use crate::runtime::Destination;
+use crate::websocket::{BufferedStream, MessageKind, Stream, append_frame};
 
 /// A socket with this many unsent bytes is lagging, and its updates are dropped.
 const LAGGING_BYTES: usize = 256 << 10;
@@ -35,6 +35,9 @@ const MIN_EVICTED_BYTES: usize = 16 << 10;
 const MAX_TOTAL_BYTES_FOR_UPDATES: usize = MAX_TOTAL_BYTES / 2;
 /// A larger view is sent in parts of this size to a client that accepts them.
 const FRAGMENT_BYTES: usize = 16 << 10;
+/// The frames for many sockets are encoded before the first is written, up to this size. The limits on
+/// unsent bytes do not count them meanwhile.
+const MAX_BATCH_BYTES: usize = 256 << 10;
 
 pub(super) struct Mailboxes<S = Stream> {
     by_socket: RefCell<HashMap<SocketId, Rc<Mailbox<S>>, foldhash::fast::RandomState>>,
@@ -42,11 +45,13 @@ pub(super) struct Mailboxes<S = Stream> {
     delivery_count: Cell<u64>,
     /// Shared by all sockets, so that it stays in the cache.
     encoder: RefCell<Encoder>,
+    writer_thread_count: usize,
 }
 
-impl<S: AsyncWrite + Unpin> Mailboxes<S> {
-    pub(super) fn new() -> Self {
+impl<S: Write + Send> Mailboxes<S> {
+    pub(super) fn new(writer_thread_count: usize) -> Self {
         Self {
+            writer_thread_count,
             by_socket: RefCell::default(),
             total_byte_count: Rc::default(),
             delivery_count: Cell::new(0),
@@ -56,13 +61,18 @@ impl<S: AsyncWrite + Unpin> Mailboxes<S> {
 
     pub(super) fn add_mailbox(&self, socket: SocketId) -> Rc<Mailbox<S>> {
         let mailbox = Rc::new(Mailbox {
-            stream: RefCell::new(BufferedStream::new()),
+            stream: RefCell::new(BufferedStream::new(None)),
+            input: RefCell::default(),
             state: RefCell::default(),
             waker: AtomicWaker::new(),
             total_byte_count: Rc::clone(&self.total_byte_count),
         });
         self.by_socket.borrow_mut().insert(socket, Rc::clone(&mailbox));
         mailbox
+    }
+
+    pub(super) fn find_mailbox(&self, socket: SocketId) -> Option<Rc<Mailbox<S>>> {
+        self.by_socket.borrow().get(&socket).cloned()
     }
 
     pub(super) fn remove_mailbox(&self, socket: SocketId) {
@@ -84,19 +94,52 @@ impl<S: AsyncWrite + Unpin> Mailboxes<S> {
         let old_total = self.total_byte_count.get();
         outputs.sort_by_key(|(socket, _)| *socket);
         let (by_socket, encoder) = (self.by_socket.borrow(), &mut *self.encoder.borrow_mut());
-        for outputs in outputs.chunk_by(|a, b| a.0 == b.0) {
-            let Some(mailbox) = by_socket.get(&outputs[0].0) else { continue };
-            if mailbox.stream.borrow().count_unsent_bytes() == 0 {
-                mailbox.state.borrow_mut().backlog_start = self.delivery_count.get();
-            }
+        // The cache misses of this short loop overlap.
+        let deliveries =
+            Vec::from_iter(outputs.chunk_by(|a, b| a.0 == b.0).filter_map(|outputs| {
+                let mailbox = &**by_socket.get(&outputs[0].0)?;
+                if mailbox.count_unsent_bytes() == 0 {
+                    mailbox.state.borrow_mut().backlog_start = self.delivery_count.get();
+                }
+                Some((mailbox, outputs))
+            }));
+        let mut batch = Vec::with_capacity(deliveries.len());
+        for (mailbox, outputs) in deliveries {
+            encoder.socket_start = encoder.frames.len();
             for (socket, output) in outputs {
                 mailbox.handle_output(output, encoder, || request_keyframe(*socket));
             }
-            mailbox.write_bytes(encoder.frames.drain(..).as_slice());
+            let range = encoder.socket_start..encoder.frames.len();
+            batch.extend((!range.is_empty()).then_some((mailbox, range)));
+            if encoder.frames.len() >= MAX_BATCH_BYTES {
+                self.write_batch(&mut batch, &mut encoder.frames);
+            }
         }
+        self.write_batch(&mut batch, &mut encoder.frames);
         if self.total_byte_count.get() > old_total.max(MAX_TOTAL_BYTES - 1) {
             self.close_oldest_backlogs();
         }
+    }
+
+    /// Writes each mailbox's range of `frames`, and leaves both lists empty.
+    fn write_batch(&self, batch: &mut Vec<(&Mailbox<S>, Range<usize>)>, frames: &mut Vec<u8>) {
+        let mut streams =
+            Vec::from_iter(batch.iter().map(|(mailbox, _)| mailbox.stream.borrow_mut()));
+        let mut writes = Vec::from_iter(
+            (streams.iter_mut().zip(&*batch))
+                .map(|(it, (_, range))| (&mut **it, &frames[range.clone()], 0)),
+        );
+        run_writes(&mut writes, self.writer_thread_count, |(stream, frames, sent_count)| {
+            *sent_count = write_frames(stream, frames);
+        });
+        for ((mailbox, _), (stream, frames, sent_count)) in batch.iter().zip(writes) {
+            mailbox.record_write(frames.len(), sent_count);
+            if stream.has_backlog() {
+                mailbox.waker.wake();
+            }
+        }
+        batch.clear();
+        frames.clear();
     }
 
     /// Closes sockets until the open ones have fewer than [`MAX_TOTAL_BYTES`] unsent bytes.
@@ -127,11 +170,17 @@ impl<S: AsyncWrite + Unpin> Mailboxes<S> {
 #[derive(Default)]
 struct Encoder {
     frames: Vec<u8>,
+    /// The offset in `frames` of those for the current socket.
+    socket_start: usize,
     json: Vec<u8>,
     is_ready: bool,
 }
 
 impl Encoder {
+    fn count_socket_bytes(&self) -> usize {
+        self.frames.len() - self.socket_start
+    }
+
     /// The answer to the client's `ping` would wait behind the whole view, so each part brings a `pong`.
     ///
     /// It brings no WebSocket ping. A library answers that within a read, which fails on a closed
@@ -141,7 +190,7 @@ impl Encoder {
         while let Some(part) = parts.next() {
             let part_type = if parts.len() == 0 { LAST_FRAGMENT_TYPE } else { FRAGMENT_TYPE };
             let payload = [&[part_type], part].concat();
-            append_frame(&mut self.frames, OpCode::Data(Data::Binary), &payload);
+            append_frame(&mut self.frames, Role::Server, MessageKind::Binary, &payload);
             if self.is_ready {
                 self.encode_frame(&GatewayFrame::Pong);
             }
@@ -150,22 +199,24 @@ impl Encoder {
 
     fn encode_frame(&mut self, frame: &GatewayFrame) {
         let (kind, payload) = match frame {
-            GatewayFrame::View(bytes) => (Data::Binary, &bytes[..]),
-            GatewayFrame::Update(json) => (Data::Text, &json[..]),
+            GatewayFrame::View(bytes) => (MessageKind::Binary, &bytes[..]),
+            GatewayFrame::Update(json) => (MessageKind::Text, &json[..]),
             _ => {
                 self.json.clear();
                 serde_json::to_writer(&mut self.json, frame).expect("a frame is valid JSON");
-                (Data::Text, &self.json[..])
+                (MessageKind::Text, &self.json[..])
             }
         };
-        append_frame(&mut self.frames, OpCode::Data(kind), payload);
+        append_frame(&mut self.frames, Role::Server, kind, payload);
     }
 }
 
-fn append_frame(frames: &mut Vec<u8>, opcode: OpCode, payload: &[u8]) {
-    let header = FrameHeader { opcode, ..FrameHeader::default() };
-    header.format(payload.len() as u64, frames).expect("a Vec takes every write");
-    frames.extend_from_slice(payload);
+/// Returns how many bytes the socket has taken. `frames` must be whole, since the state machine, the
+/// reader and the socket's task all write.
+fn write_frames(stream: &mut BufferedStream<impl Write>, frames: &[u8]) -> usize {
+    let old_count = stream.count_unsent_bytes();
+    stream.write_bytes(frames);
+    old_count + frames.len() - stream.count_unsent_bytes()
 }
 
 #[derive(Default)]
@@ -194,11 +245,12 @@ struct State {
 pub(super) struct Mailbox<S = Stream> {
     stream: RefCell<BufferedStream<S>>,
     state: RefCell<State>,
+    pub input: RefCell<InputState>,
     waker: AtomicWaker,
     total_byte_count: Rc<Cell<usize>>,
 }
 
-impl<S: AsyncWrite + Unpin> Mailbox<S> {
+impl<S: Write> Mailbox<S> {
     /// `encoder` has the socket's earlier frames of this poll.
     fn handle_output(
         &self,
@@ -206,7 +258,7 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         encoder: &mut Encoder,
         request_keyframe: impl FnOnce(),
     ) {
-        let byte_count = self.stream.borrow().count_unsent_bytes() + encoder.frames.len();
+        let byte_count = self.stream.borrow().count_unsent_bytes() + encoder.count_socket_bytes();
         let update = match output {
             Output::Frame(GatewayFrame::View(frame)) => {
                 Some((self.record_view_size(frame), is_keyframe(frame)))
@@ -252,13 +304,13 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
             GatewayFrame::View(view) if state.accepts_fragments && view.len() > min_bytes => {
                 encoder.encode_fragments(view);
                 if is_keyframe(view) {
-                    state.fragmented_byte_count = unsent_count + encoder.frames.len();
+                    state.fragmented_byte_count = unsent_count + encoder.count_socket_bytes();
                 }
             }
             _ => encoder.encode_frame(frame),
         }
         if let GatewayFrame::View(_) | GatewayFrame::Update(_) = frame {
-            state.update_byte_count = unsent_count + encoder.frames.len();
+            state.update_byte_count = unsent_count + encoder.count_socket_bytes();
         }
     }
 
@@ -298,7 +350,15 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         self.set_error(GatewayError::new(ErrorCode::Overloaded, message));
     }
 
-    fn set_error(&self, error: GatewayError) {
+    pub(super) fn has_error(&self) -> bool {
+        self.state.borrow().error.is_some()
+    }
+
+    pub(super) fn wake_task(&self) {
+        self.waker.wake();
+    }
+
+    pub(super) fn set_error(&self, error: GatewayError) {
         self.update_state(|state| _ = state.error.get_or_insert(Box::new(error)));
     }
 
@@ -307,25 +367,8 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         self.waker.wake();
     }
 
-    /// Takes whole frames only, since the state machine and the socket's task both write.
-    fn write_bytes(&self, frames: &[u8]) {
-        if !frames.is_empty()
-            && !self.count_write(frames.len(), |stream| stream.write_bytes(frames))
-        {
-            self.waker.wake();
-        }
-    }
-
-    /// Runs `write`, which adds `new_count` bytes, and updates the counts of unsent bytes.
-    fn count_write<T>(
-        &self,
-        new_count: usize,
-        write: impl FnOnce(&mut BufferedStream<S>) -> T,
-    ) -> T {
-        let mut stream = self.stream.borrow_mut();
-        let old_count = stream.count_unsent_bytes();
-        let result = write(&mut stream);
-        let sent_count = old_count + new_count - stream.count_unsent_bytes();
+    /// Updates the counts of unsent bytes, after `new_count` were added and `sent_count` were sent.
+    fn record_write(&self, new_count: usize, sent_count: usize) {
         self.total_byte_count.update(|total| total + new_count - sent_count);
         Destination::Client.add_bytes(sent_count);
         let state = &mut *self.state.borrow_mut();
@@ -333,7 +376,6 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         for count in state.unflushed_byte_count.iter_mut().chain(update_counts) {
             *count = count.saturating_sub(sent_count);
         }
-        result
     }
 
     pub(super) fn count_unsent_bytes(&self) -> usize {
@@ -344,10 +386,14 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         self.state.borrow_mut().accepts_fragments = is_accepted;
     }
 
-    pub(super) fn send_ping(&self) {
+    /// Sends a message that is no output of the state machine.
+    pub(super) fn send_message(&self, kind: MessageKind, payload: &[u8]) {
         let mut frame = Vec::new();
-        append_frame(&mut frame, OpCode::Control(Control::Ping), &[]);
-        self.write_bytes(&frame);
+        append_frame(&mut frame, Role::Server, kind, payload);
+        let sent_count = write_frames(&mut self.stream.borrow_mut(), &frame);
+        self.record_write(frame.len(), sent_count);
+        self.enforce_limits(self.count_unsent_bytes());
+        self.waker.wake();
     }
 
     /// Sets the stream, once its handshake has finished.
@@ -357,7 +403,10 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
 
     /// Sends the bytes that the stream did not take at once.
     pub(super) fn poll_backlog(&self, context: &mut Context) -> Poll<io::Result<()>> {
-        self.count_write(0, |stream| stream.poll_backlog(context))
+        let old_count = self.count_unsent_bytes();
+        let result = self.stream.borrow_mut().send_backlog();
+        self.record_write(0, old_count - self.count_unsent_bytes());
+        self.convert_to_poll(context, result)
     }
 
     /// Is ready once the handshake may finish.
@@ -381,41 +430,43 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         self.state.borrow().error.as_deref().cloned().map_or(Poll::Pending, Poll::Ready)
     }
 
-    fn poll_stream(
+    fn convert_to_poll<T>(
         &self,
-        poll: impl FnOnce(Pin<&mut S>) -> Poll<io::Result<()>>,
-    ) -> Poll<io::Result<()>> {
-        poll(Pin::new(self.stream.borrow_mut().stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
-    }
-}
-
-impl AsyncRead for &Mailbox {
-    fn poll_read(
-        self: Pin<&mut Self>,
         context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        self.poll_stream(|stream| stream.poll_read(context, buffer))
+        result: io::Result<T>,
+    ) -> Poll<io::Result<T>> {
+        self.waker.register(context.waker());
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
+            result => Poll::Ready(result),
+        }
+    }
+
+    pub(super) fn use_stream<T>(
+        &self,
+        call: impl FnOnce(&mut S) -> io::Result<T>,
+    ) -> io::Result<T> {
+        call(self.stream.borrow_mut().stream.as_mut().ok_or(io::ErrorKind::NotConnected)?)
+    }
+
+    /// For a connection that has its error. If `call` would block, the stream's next event wakes the task.
+    pub(super) fn poll_stream<T>(
+        &self,
+        context: &mut Context,
+        call: impl FnOnce(&mut S) -> io::Result<T>,
+    ) -> Poll<io::Result<T>> {
+        self.convert_to_poll(context, self.use_stream(call))
     }
 }
 
-/// For the frames that the WebSocket library sends: pongs and the closing ones. It passes its whole
-/// buffer, and so whole frames.
-impl AsyncWrite for &Mailbox {
-    fn poll_write(self: Pin<&mut Self>, _: &mut Context, frames: &[u8]) -> Poll<io::Result<usize>> {
-        self.write_bytes(frames);
-        self.enforce_limits(self.stream.borrow().count_unsent_bytes());
-        Poll::Ready(Ok(frames.len()))
-    }
-
-    /// The socket's task sends the backlog in any case, and so does the shutdown.
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        ready!(self.poll_backlog(context))?;
-        self.poll_stream(|stream| stream.poll_shutdown(context))
+impl Mailbox {
+    /// Records an event of the stream, and wakes the task if that waits for one.
+    pub(super) fn set_stream_ready(&self, has_peer_closed: bool) {
+        let stream = &mut *self.stream.borrow_mut();
+        stream.stream.iter_mut().for_each(|stream| stream.set_ready(has_peer_closed));
+        if stream.has_backlog() || self.has_error() {
+            self.waker.wake();
+        }
     }
 }
 
@@ -430,6 +481,7 @@ impl<S> Drop for Mailbox<S> {
 mod tests {
     use std::task::Waker;
 
+    use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
     use worldcut_client::protocol::Durable;
     use worldcut_client::view::Fragments;
 
@@ -454,7 +506,7 @@ mod tests {
 
     #[test]
     fn after_a_dropped_view_a_socket_takes_no_difference_until_a_keyframe() {
-        let mailboxes = Mailboxes::new();
+        let mailboxes = Mailboxes::new(1);
         let mailbox = mailboxes.add_mailbox(SocketId(0));
         let deliver_view =
             |frame: Vec<u8>| deliver_frame(&mailboxes, GatewayFrame::View(frame.into()));
@@ -469,7 +521,7 @@ mod tests {
     #[test]
     fn a_flush_is_answered_once_the_earlier_frames_of_its_poll_are_sent() {
         for has_space in [false, true] {
-            let mailboxes = Mailboxes::new();
+            let mailboxes = Mailboxes::new(1);
             let mailbox = mailboxes.add_mailbox(SocketId(0));
             let is_flushed =
                 || mailbox.poll_flushed(&mut Context::from_waker(Waker::noop())).is_ready();
@@ -484,7 +536,7 @@ mod tests {
 
     #[test]
     fn a_lagging_socket_loses_updates_first_and_is_closed_when_full() {
-        let mailboxes = Mailboxes::new();
+        let mailboxes = Mailboxes::new(1);
         let mailbox = mailboxes.add_mailbox(SocketId(0));
         let get_error = || mailbox.poll_error(&mut Context::from_waker(Waker::noop()));
 
@@ -507,7 +559,7 @@ mod tests {
 
     #[test]
     fn a_full_gateway_closes_the_stalled_sockets_and_not_one_that_reads() {
-        let mailboxes = Mailboxes::<Vec<u8>>::new();
+        let mailboxes = Mailboxes::<Vec<u8>>::new(1);
         let durable = GatewayFrame::Durable(Durable { snapshot: 1, seqs: vec![u64::MAX; 50_000] });
         let is_closed = |mailbox: &Mailbox<Vec<u8>>| {
             mailbox.poll_error(&mut Context::from_waker(Waker::noop())).is_ready()
@@ -526,7 +578,7 @@ mod tests {
 
     #[test]
     fn a_gateway_full_of_unread_updates_closes_no_socket_that_reads() {
-        let mailboxes = Mailboxes::<Vec<u8>>::new();
+        let mailboxes = Mailboxes::<Vec<u8>>::new(1);
         let update = GatewayFrame::View(vec![0; LAGGING_BYTES - 1].into());
         let (reader, mut stalled) = (mailboxes.add_mailbox(SocketId(0)), Vec::new());
         while mailboxes.total_byte_count.get() < MAX_TOTAL_BYTES {
@@ -551,6 +603,25 @@ mod tests {
         std::iter::from_fn(read_message).collect()
     }
 
+    #[test]
+    fn each_socket_of_a_broadcast_on_several_threads_gets_its_own_frames_in_order() {
+        let (mailboxes, indices) = (Mailboxes::<Vec<u8>>::new(4), 0..5_000);
+        let sockets = Vec::from_iter(indices.clone().map(|it| mailboxes.add_mailbox(SocketId(it))));
+        sockets.iter().step_by(2).for_each(|mailbox| mailbox.set_stream(Vec::new()));
+        let build_frame =
+            |snapshot, seq| GatewayFrame::Durable(Durable { snapshot, seqs: vec![seq] });
+        let mut outputs = Vec::from_iter((0..2).flat_map(|snapshot| {
+            indices.clone().map(move |it| (SocketId(it), Output::Frame(build_frame(snapshot, it))))
+        }));
+        mailboxes.deliver_outputs(&mut outputs, |_| {});
+        for (mailbox, index) in sockets.iter().zip(indices) {
+            let written = mailbox.stream.borrow_mut().stream.take();
+            let messages = split_messages(written.unwrap_or_else(|| read_backlog(mailbox)));
+            assert_eq!(messages, [0, 1].map(|snapshot| build_frame(snapshot, index).encode()));
+        }
+        assert_eq!(mailboxes.total_byte_count.get(), 0);
+    }
+
     /// A client reconnects after 2 s without a whole frame that shows liveness.
     #[test]
     fn each_frame_of_a_large_view_arrives_within_the_silence_timeout() {
@@ -558,7 +629,7 @@ mod tests {
         const MAX_FRAME_BYTES: usize = 25_000;
         let keyframe = Vec::from_iter((0..8u32 << 20).map(|index| (index % 251) as u8));
         for is_ready in [true, false] {
-            let mailboxes = Mailboxes::new();
+            let mailboxes = Mailboxes::new(1);
             let mailbox = mailboxes.add_mailbox(SocketId(0));
             mailbox.set_fragments_accepted(true);
             mailboxes.set_ready(is_ready);
@@ -587,7 +658,7 @@ mod tests {
 
     #[test]
     fn a_pong_follows_each_difference_of_a_large_view_after_a_notification() {
-        let mailboxes = Mailboxes::new();
+        let mailboxes = Mailboxes::new(1);
         let mailbox = mailboxes.add_mailbox(SocketId(0));
         mailbox.set_fragments_accepted(true);
         mailboxes.set_ready(true);
@@ -601,7 +672,7 @@ mod tests {
 
     #[test]
     fn a_pong_follows_each_difference_of_a_view_that_has_grown_since_its_keyframe() {
-        let mailboxes = Mailboxes::new();
+        let mailboxes = Mailboxes::new(1);
         mailboxes.set_ready(true);
         let mailbox = mailboxes.add_mailbox(SocketId(0));
         mailbox.set_fragments_accepted(true);
@@ -621,7 +692,7 @@ mod tests {
 
     #[test]
     fn a_view_above_the_limit_of_a_socket_closes_none() {
-        let mailboxes = Mailboxes::<Vec<u8>>::new();
+        let mailboxes = Mailboxes::<Vec<u8>>::new(1);
         let view = GatewayFrame::View(vec![0; MAX_SOCKET_BYTES + 1].into());
         let sockets =
             (0..20).map(|index| (SocketId(index), mailboxes.add_mailbox(SocketId(index))));

@@ -1,11 +1,13 @@
-//! Runs a gateway: its state machine, and one task for each client socket, all on one thread.
+//! Runs a gateway: its state machine, one reader of all client sockets, and a task for the rare events
+//! of each socket. They share one thread, and only long series of writes use others.
 
 mod handshake;
 mod linger;
 mod mailbox;
 mod pacer;
+mod parallel;
+mod reader;
 mod socket;
-mod stream;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -23,14 +25,17 @@ use worldcut_protocol::settings::GatewaySettings;
 use self::linger::LingerBudget;
 use self::mailbox::Mailboxes;
 use self::pacer::Pacer;
+use self::parallel::count_writer_threads;
+use self::reader::Reader;
 use crate::runtime::tls::load_acceptor;
 use crate::runtime::{
     Credentials, Driver, FaultHooks, MemoryMeter, PublicListener, RetransmissionMeter,
-    bind_public_listener, block_on_with_idle_hook,
+    abort_task_on_panic, bind_public_listener, block_on_with_idle_hook,
 };
 use crate::token::TokenKey;
+use crate::websocket::{Poller, Registry};
 
-/// What the socket tasks share.
+/// What the reader and the socket tasks share.
 struct Shared {
     settings: GatewaySettings,
     token_key: TokenKey,
@@ -39,6 +44,7 @@ struct Shared {
     tls: Option<TlsAcceptor>,
     inputs: mpsc::Sender<(SocketId, Input)>,
     mailboxes: Mailboxes,
+    registry: Registry,
     linger_budget: LingerBudget,
     /// See [`Gateway::is_ready`].
     is_ready: Cell<bool>,
@@ -60,6 +66,7 @@ pub(crate) fn run_gateway(
         let listener = bind_public_listener(config).await?;
         let listener = PublicListener::new(listener, settings.max_connections as usize);
         let driver = Driver::bind(Gateway::new(config.clone()), config, credentials, hooks).await?;
+        let (poller, registry) = Poller::new()?;
         let shared = Rc::new(Shared {
             settings,
             token_key,
@@ -67,10 +74,12 @@ pub(crate) fn run_gateway(
             hooks: hooks.clone(),
             tls,
             inputs: driver.get_event_sender(),
-            mailboxes: Mailboxes::new(),
+            mailboxes: Mailboxes::new(count_writer_threads(config)),
+            registry,
             linger_budget: LingerBudget::new(),
             is_ready: Cell::new(false),
         });
+        spawn_local(abort_task_on_panic(Reader::new(Rc::clone(&shared)).run(poller)));
         spawn_local(accept_sockets(listener, Rc::clone(&shared)));
         let mut retransmissions = RetransmissionMeter::default();
         let mut memory = MemoryMeter::default();
