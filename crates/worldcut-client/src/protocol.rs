@@ -394,10 +394,21 @@ fn decode_type(frame: &[u8]) -> serde_json::Result<Cow<'_, str>> {
         #[serde(borrow)]
         r#type: Cow<'a, str>,
     }
+    // The caller parses all of a frame with one of these types, and so finds any error in the rest.
+    let name =
+        frame.strip_prefix(br#"{"type":""#).and_then(|it| it.split(|byte| *byte == b'"').next());
+    let frequent_types = ["action", "result", "durable", "input", "changes"];
+    if let Some(name) = frequent_types.into_iter().find(|it| Some(it.as_bytes()) == name) {
+        return Ok(name.into());
+    }
     serde_json::from_slice::<Header>(frame).map(|header| header.r#type)
 }
 
 fn exceeds_nesting_depth(text: &str) -> bool {
+    // The compiler vectorizes this count, and nearly every frame has few brackets.
+    if text.bytes().filter(|byte| matches!(byte, b'[' | b'{')).count() <= MAX_NESTING_DEPTH {
+        return false;
+    }
     let (mut depth, mut is_in_string) = (0, false);
     let mut bytes = text.bytes();
     while let Some(byte) = bytes.next() {

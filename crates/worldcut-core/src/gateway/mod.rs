@@ -22,6 +22,7 @@ mod held_results;
 mod inputs;
 mod notices;
 mod outbox;
+mod prefetch;
 mod rate_meter;
 mod resume;
 mod retry;
@@ -48,7 +49,8 @@ use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, Suspension};
 use worldcut_protocol::protocol::control::GatewayStatus;
 use worldcut_protocol::protocol::session::{
-    ConnectionId, EventKind, Principal, RequestKind, SessionEvents, SessionRequest, Ticket,
+    ConnectionId, EventKind, Principal, RequestKind, SessionEvent, SessionEvents, SessionRequest,
+    Ticket,
 };
 use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 
@@ -65,6 +67,7 @@ use self::retry::AnswerDelay;
 use self::session::{MAX_GATEWAY_ACTION_BYTES, Session, build_malformed_error};
 use self::subscriptions::Feeds;
 use self::tickets::TicketQueue;
+use crate::world::PREFETCH_COUNT;
 
 /// The most results that one poll reports as durable.
 const MAX_DURABLE_PER_POLL: usize = 16_384;
@@ -374,7 +377,16 @@ impl Gateway {
         }
         self.cluster.observe_epoch(batch.generation, batch.color);
         let old_result_bytes = self.result_byte_count;
-        for event in batch.events {
+        let mut events = batch.events.into_iter();
+        for index in 0.. {
+            if index % PREFETCH_COUNT == 0 {
+                let find_socket =
+                    |it: &SessionEvent| self.sockets_by_connection.get(&it.connection).copied();
+                self.prefetch_connections(
+                    events.as_slice().iter().take(PREFETCH_COUNT).filter_map(find_socket),
+                );
+            }
+            let Some(event) = events.next() else { break };
             if let EventKind::CheckConnection { .. } = event.kind {
                 self.outbox.answer_check(from);
             }
@@ -472,10 +484,12 @@ impl Gateway {
 
     /// Returns whether durable results remain for the next poll.
     fn send_durable_notices(&mut self, now: Time) -> bool {
-        let mut result_count = 0;
-        while let Some((socket, durable)) =
-            self.outbox.pop_durable(self.cluster.get_durable_epoch())
-        {
+        let (durable_epoch, mut result_count) = (self.cluster.get_durable_epoch(), 0);
+        for index in 0.. {
+            if index % PREFETCH_COUNT == 0 {
+                self.prefetch_connections(self.outbox.list_durable_sockets(durable_epoch));
+            }
+            let Some((socket, durable)) = self.outbox.pop_durable(durable_epoch) else { break };
             result_count += durable.seqs.len();
             self.update_connection(now, socket, |connection, context| {
                 connection.send_durable(durable, context);

@@ -64,6 +64,14 @@ impl Outbox {
         }
     }
 
+    /// Lists the socket of each result up to `durable_epoch`, in the order of [`Self::pop_durable`].
+    pub(super) fn list_durable_sockets(
+        &self,
+        durable_epoch: Epoch,
+    ) -> impl Iterator<Item = SocketId> {
+        self.provisional.iter().take_while(move |key| key.0 <= durable_epoch).map(|key| key.1)
+    }
+
     /// Takes one socket's results of one epoch up to `durable_epoch`.
     pub(super) fn pop_durable(&mut self, durable_epoch: Epoch) -> Option<(SocketId, Durable)> {
         let &(epoch, socket, _) = self.provisional.first().filter(|key| key.0 <= durable_epoch)?;

@@ -9,6 +9,7 @@ use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::session::RequestKind;
 
 use super::session::estimate_frame_bytes;
+use crate::world::prefetch_value;
 
 /// The most unanswered requests on their way to a server. It bounds the cost of a repeat.
 const MAX_IN_FLIGHT_COUNT: usize = 1_024;
@@ -40,10 +41,8 @@ impl Slot {
 /// A go-back-N send window.
 pub(super) struct Window {
     ack_seq: u64,
-    /// The actions from `ack_seq + 1` on.
-    slots: VecDeque<Slot>,
-    /// For each of `slots`, when the action arrived, unless it started before the last `sync`.
-    arrival_times: VecDeque<Option<Time>>,
+    /// The actions from `ack_seq + 1` on, each with its arrival time, unless it started before the last `sync`.
+    slots: VecDeque<(Slot, Option<Time>)>,
     /// The oldest action without a result, or [`Window::get_next_seq`].
     unanswered_seq: u64,
     /// The next action to send; at least `unanswered_seq`.
@@ -65,8 +64,7 @@ impl Window {
     pub(super) fn new(ack_seq: u64, next_seq: u64) -> Self {
         Self {
             ack_seq,
-            slots: (ack_seq + 1..next_seq).map(|_| Slot::Started).collect(),
-            arrival_times: (ack_seq + 1..next_seq).map(|_| None).collect(),
+            slots: (ack_seq + 1..next_seq).map(|_| (Slot::Started, None)).collect(),
             unanswered_seq: ack_seq + 1,
             send_seq: ack_seq + 1,
             in_flight_count: 0,
@@ -94,7 +92,12 @@ impl Window {
     }
 
     pub(super) fn get_slot(&self, seq: u64) -> Option<&Slot> {
-        self.slots.get(self.get_index(seq)?)
+        Some(&self.slots.get(self.get_index(seq)?)?.0)
+    }
+
+    /// Requests the cache lines that the next action, result or notice of a typical window touches.
+    pub(super) fn prefetch_slots(&self) {
+        self.slots.front().into_iter().chain(self.slots.back()).for_each(prefetch_value);
     }
 
     fn get_index(&self, seq: u64) -> Option<usize> {
@@ -103,7 +106,7 @@ impl Window {
 
     /// Returns the epoch and `seq` of each provisional result.
     pub(super) fn list_provisional(&self) -> impl Iterator<Item = (Epoch, u64)> + '_ {
-        self.slots.iter().zip(self.ack_seq + 1..).filter_map(|(slot, seq)| match slot {
+        self.slots.iter().zip(self.ack_seq + 1..).filter_map(|((slot, _), seq)| match slot {
             Slot::Provisional(result) => Some((result.epoch, seq)),
             _ => None,
         })
@@ -116,7 +119,7 @@ impl Window {
 
     /// Returns the `seq` and result of each durable action. No rollback changes those.
     pub(super) fn into_durable_results(self) -> Vec<(u64, ActionResult)> {
-        let get_result = |(slot, seq)| match slot {
+        let get_result = |((slot, _), seq)| match slot {
             Slot::Durable(result) => Some((seq, result)),
             _ => None,
         };
@@ -127,25 +130,27 @@ impl Window {
     /// forgets an acknowledged result.
     pub(super) fn acknowledge(&mut self, ack_seq: u64) {
         while self.ack_seq < ack_seq
-            && let Some(Slot::Durable(result)) =
-                self.slots.pop_front_if(|slot| matches!(slot, Slot::Durable(_)))
+            && let Some((Slot::Durable(result), _)) =
+                self.slots.pop_front_if(|(slot, _)| matches!(slot, Slot::Durable(_)))
         {
             self.result_byte_count -= estimate_frame_bytes(&result);
-            self.arrival_times.pop_front();
             self.ack_seq += 1;
         }
     }
 
     pub(super) fn push_action(&mut self, now: Time, json: Bytes) {
-        self.arrival_times.push_back(Some(now));
+        // A player has one or two actions at a time, which then reuse the same cache lines.
+        if self.slots.is_empty() {
+            self.slots.clear();
+        }
         self.byte_count += json.len();
-        self.slots.push_back(Slot::Submitted(json));
+        self.slots.push_back((Slot::Submitted(json), Some(now)));
     }
 
     /// Stores the first result of action `seq`, and returns the slot that it replaces.
     pub(super) fn set_result(&mut self, seq: u64, result: ActionResult) -> Option<Slot> {
         let index = self.get_index(seq)?;
-        let slot = self.slots.get_mut(index).filter(|slot| !slot.is_answered())?;
+        let (slot, _) = self.slots.get_mut(index).filter(|(slot, _)| !slot.is_answered())?;
         self.result_byte_count += estimate_frame_bytes(&result);
         let replaced = std::mem::replace(slot, Slot::Unsent(result));
         self.unsent_seqs.push_back(seq);
@@ -162,7 +167,7 @@ impl Window {
     /// Returns the next result for the client, which is provisional from now on.
     pub(super) fn pop_unsent_result(&mut self) -> Option<ResultFrame> {
         let seq = self.unsent_seqs.pop_front()?;
-        let slot = self.slots.get_mut(self.get_index(seq)?)?;
+        let (slot, _) = self.slots.get_mut(self.get_index(seq)?)?;
         let Slot::Unsent(result) = std::mem::replace(slot, Slot::Started) else {
             unreachable!("unsent_seqs has {seq}, whose slot is not unsent");
         };
@@ -173,12 +178,12 @@ impl Window {
     /// Returns the arrival time of action `seq`, if that is known and has not been returned before.
     pub(super) fn set_durable(&mut self, seq: u64) -> Option<Time> {
         let index = self.get_index(seq)?;
-        let slot = self.slots.get_mut(index)?;
+        let (slot, arrival_time) = self.slots.get_mut(index)?;
         *slot = match std::mem::replace(slot, Slot::Started) {
             Slot::Provisional(result) => Slot::Durable(result),
             other => other,
         };
-        self.arrival_times[index].take()
+        arrival_time.take()
     }
 
     /// A migration rejects every request behind the one that caused it, and the next action may
