@@ -2,6 +2,8 @@
 //!
 //! A router sums the counts of its host, and sends each column's share along its row. There the
 //! row's shares are summed and sent along the column, where the sum of all rows goes to the servers.
+//! If the row has no owner in that column, each receiver's share goes there unsummed, column first.
+//! Either way a marker follows the route of its sender's batches, which therefore wait for no linger.
 //! Every step is optional: if a sum never completes, the servers get their totals from the leader.
 
 use std::collections::BTreeMap;
@@ -151,21 +153,25 @@ impl Combiner {
     fn divide_sum(&self, grid: &Grid, stage: Stage, sum: &Marker) -> Vec<Output> {
         let owners = self.get_owners(sum.epoch);
         let has_owners = |router: &RouterIndex| !owners.0[*router].is_empty();
+        let divide_column = |column| {
+            Vec::from_iter(grid.list_column(column).filter_map(|router| {
+                let share = sum.select_receivers(owners.0[router].iter().copied())?;
+                Some(Output::Router(router, Stage::Grid, share))
+            }))
+        };
         match stage {
-            Stage::Host => Vec::from_iter((0..grid.get_width()).filter_map(|column| {
-                let share = sum.select_receivers(owners.list_servers(grid.list_column(column)))?;
+            Stage::Host => Vec::from_iter((0..grid.get_width()).flat_map(|column| {
                 // A host without shards may be slow or gone, so the round must not depend on it.
-                let row = Vec::from_iter(grid.list_row(self.own_index).filter(has_owners));
-                let crossing = grid.find_crossing(self.own_index, column).filter(has_owners);
-                let router = crossing.or_else(|| Some(row[column.checked_rem(row.len())?]))?;
-                Some(Output::Router(router, Stage::Row { column }, share))
+                let Some(router) = grid.find_crossing(self.own_index, column).filter(has_owners)
+                else {
+                    return divide_column(column);
+                };
+                let share = sum.select_receivers(owners.list_servers(grid.list_column(column)));
+                Vec::from_iter(
+                    share.map(|share| Output::Router(router, Stage::Row { column }, share)),
+                )
             })),
-            Stage::Row { column } => {
-                Vec::from_iter(grid.list_column(column).filter_map(|router| {
-                    let share = sum.select_receivers(owners.0[router].iter().copied())?;
-                    Some(Output::Router(router, Stage::Grid, share))
-                }))
-            }
+            Stage::Row { column } => divide_column(column),
             Stage::Grid => Vec::from_iter(owners.0[self.own_index].iter().filter_map(|index| {
                 let server = NodeId::new(Role::Server, *index);
                 Some(Output::Server(server, sum.select_receivers([*index].into_iter())?))

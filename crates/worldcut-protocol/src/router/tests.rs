@@ -541,3 +541,36 @@ fn periods_and_router_counts_follow_each_hosts_cores_links_and_nodes() {
     assert_eq!(describe(64, 64, 250, 4), Some((64, 3, 1)));
     assert_eq!(describe(250, 250, 250, 2), Some((250, 14, 1)));
 }
+
+/// The grid of 18 hosts has a short last row.
+#[test]
+fn the_batches_of_an_epoch_arrive_with_its_markers_on_every_route() {
+    let mut network = Network::new(18);
+    let settings = TransportSettings { linger_us: Some(40_000), ..TransportSettings::default() };
+    for (id, router) in &mut network.routers {
+        *router = Router::new(*id, 4, &network.topology, &settings).unwrap();
+    }
+    let owners = network.vacate_host(1);
+    let servers = Vec::from_iter(owners.list_indices().map(to_server));
+    let events =
+        SessionEvents { history: Default::default(), generation: 1, color: 1, events: Vec::new() };
+    // The first messages and the pings start each link's linger.
+    for is_cut in [false, true] {
+        network.deliveries.clear();
+        for from in &servers {
+            let sends = servers.iter().filter(|to| *to != from);
+            let sends = sends.map(|to| (*to, Message::SessionEvents(events.clone())));
+            network.route_messages(*from, sends.collect());
+            if is_cut {
+                let counts = BatchCounts::new(9, &[1; 36]);
+                network.ports.get_mut(from).unwrap().send_counts(network.now, &(1, counts));
+            }
+        }
+        network.run_for(if is_cut { 25 * STEP } else { 6 * STEP });
+    }
+    let markers = network.deliveries.iter().filter(|(_, it)| matches!(it, Message::Marker(_)));
+    assert_eq!(markers.count(), servers.len());
+    network.deliveries.clear();
+    network.run_for(SECOND);
+    assert_eq!(network.deliveries.len(), 0, "messages have waited for a linger");
+}
