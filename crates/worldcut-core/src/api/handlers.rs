@@ -1,19 +1,21 @@
 //! The registration of a game's handlers, and their lookup for an action, a message or a tick.
 
+mod action_fields;
 mod rate_limits;
 
 use std::any::type_name;
 
-use serde_json::Value as Json;
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::Typed;
 
+use self::action_fields::Fields;
+pub(super) use self::action_fields::split_kind;
 use super::{Context, Error, Game, Message, Outcome, Result, Sender, Stored, TypedExt};
 
 pub(super) type MessageHandler = Box<dyn Fn(&mut Context, Typed) -> Result<()> + Send + Sync>;
 pub(super) type Continuation =
     Box<dyn Fn(&mut Context, Typed, Result<Typed>) -> Result<()> + Send + Sync>;
-pub(super) type ActionHandler = Box<dyn Fn(&mut Context, Json) -> Result<()> + Send + Sync>;
+pub(super) type ActionHandler = Box<dyn Fn(&mut Context, Fields) -> Result<()> + Send + Sync>;
 pub(crate) type TickHandler = Box<dyn Fn(&mut Context) -> Result<()> + Send + Sync>;
 
 impl Game {
@@ -30,7 +32,7 @@ impl Game {
         self.add_type::<M::Reply>();
         let handler: ActionHandler = Box::new(move |context, fields| {
             context.call_game(M::TAG, |context| {
-                let action = parse_action(&fields).map_err(|error| {
+                let action = fields.parse_action().map_err(|error| {
                     Error::new(Error::INVALID_ACTION, format!("invalid {name} action: {error}"))
                 })?;
                 handler(context, action).map(drop)
@@ -225,29 +227,4 @@ impl Game {
             format!("object {id} is a {kind}, and does not handle {name}"),
         )
     }
-}
-
-/// Returns the handler for the `kind` of an action or an input, which `subject` names, and the other fields.
-pub(super) fn split_kind<'a>(
-    handlers: &'a super::game::Map<&'static str, ActionHandler>,
-    subject: &str,
-    json: &[u8],
-) -> Result<(&'a ActionHandler, Json)> {
-    let reject = |message: String| Error::new(Error::INVALID_ACTION, message);
-    let mut fields: serde_json::Map<String, Json> = serde_json::from_slice(json)
-        .map_err(|error| reject(format!("an {subject} must be a JSON object: {error}")))?;
-    let kind = fields.remove("kind").unwrap_or_default();
-    let handler = kind.as_str().and_then(|kind| handlers.get(kind));
-    Ok((handler.ok_or_else(|| reject(format!("unknown {subject} kind {kind}")))?, fields.into()))
-}
-
-/// Parses an action's `fields`. The error names the field at fault.
-pub(super) fn parse_action<M: serde::de::DeserializeOwned>(
-    fields: &Json,
-) -> Result<M, serde_path_to_error::Error<serde_json::Error>> {
-    // A unit struct deserializes from null, not from an object.
-    let unit = (size_of::<M>() == 0).then(|| M::deserialize(Json::Null).ok()).flatten();
-    // Tracking the path allocates, so only a failed parse is repeated with it.
-    let action = unit.or_else(|| M::deserialize(fields).ok());
-    action.map_or_else(|| serde_path_to_error::deserialize(fields), Ok)
 }

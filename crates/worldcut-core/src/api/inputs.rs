@@ -3,7 +3,7 @@
 use serde::de::DeserializeOwned;
 use worldcut_protocol::quarantine::HandlerId;
 
-use super::handlers::{ActionHandler, parse_action, split_kind};
+use super::handlers::{ActionHandler, split_kind};
 use super::{Context, Error, Game, Result};
 
 impl Game {
@@ -24,7 +24,7 @@ impl Game {
                 Error::new(error.code, format!("the {name} input of {} is quarantined", context.id))
             })?;
             context.call_game(tag, |context| {
-                let input = parse_action(&fields).map_err(|error| {
+                let input = fields.parse_action().map_err(|error| {
                     Error::new(Error::INVALID_ACTION, format!("invalid {name} input: {error}"))
                 })?;
                 handler(context, input)?;
