@@ -14,6 +14,7 @@ use worldcut_protocol::settings::{FailureSettings, HEARTBEAT_PERIOD};
 use worldcut_protocol::timeouts::{MAX_CONTROL_SILENCE, MIN_TAKEOVER_TIMEOUT};
 use worldcut_protocol::topology::Topology;
 
+use super::node_table::NodeTable;
 use super::planner::shards::ShardSizes;
 use super::starvation::{MIN_STALL_DURATION, Stalls};
 use super::tick_rate::TickRate;
@@ -75,7 +76,7 @@ pub(super) struct Health {
     pub timeout: Duration,
     /// The silence after which a node has had the time to answer a direct copy.
     direct_path_timeout: Duration,
-    contacts: BTreeMap<NodeId, Contact>,
+    contacts: NodeTable<Contact>,
     /// The last incarnation of each removed server. A later patch uses its name again.
     removed_incarnations: BTreeMap<NodeId, Incarnation>,
     /// The silence that counts against some nodes from the start, until they report.
@@ -106,7 +107,7 @@ impl Health {
             settings: settings.clone(),
             timeout: settings.get_timeout(),
             direct_path_timeout: Duration::ZERO,
-            contacts: BTreeMap::new(),
+            contacts: NodeTable::default(),
             removed_incarnations: BTreeMap::new(),
             inherited_silences: BTreeMap::new(),
             last_new_server_time: Duration::ZERO,
@@ -153,7 +154,8 @@ impl Health {
     /// Silent nodes take turns for direct copies. If hundreds of the `node_count` nodes are silent,
     /// the turn of a live one may come after the failure timeout.
     pub(super) fn adapt_direct_path_timeout(&mut self, node_count: usize) {
-        let responsive_count = self.contacts.keys().filter(|it| self.is_responsive(**it)).count();
+        let responsive_count =
+            self.contacts.iter().filter(|(it, _)| self.is_responsive(*it)).count();
         let turn_delay = Port::compute_max_turn_delay(node_count.saturating_sub(responsive_count));
         // The answer gets as much time as the silence that starts the copies.
         let exchange_delay = (2 * MAX_CONTROL_SILENCE).min(self.settings.get_timeout() / 2);
@@ -176,7 +178,7 @@ impl Health {
         let max_silence = self.settings.get_heartbeat_period() + MIN_STALL_DURATION;
         let has_stalled = self.get_silence(server) > max_silence;
         let record = self.servers.entry(server).or_default();
-        let known = self.contacts.get(&server).and_then(|contact| contact.incarnation);
+        let known = self.contacts.get(server).and_then(|contact| contact.incarnation);
         let is_retired = record.retired.contains(&status.incarnation)
             || self.removed_incarnations.get(&server) == Some(&status.incarnation);
         match known {
@@ -230,7 +232,7 @@ impl Health {
         if node.role != Role::Gateway {
             self.discount_contact_gap();
         }
-        let contact = self.contacts.entry(node).or_default();
+        let contact = self.contacts.get_or_insert_default(node);
         if contact.incarnation != incarnation {
             *contact = Contact { incarnation, first_status_time: clock, ..Contact::default() };
         }
@@ -242,7 +244,7 @@ impl Health {
         let gap = self.clock - std::mem::replace(&mut self.last_contact_time, self.clock);
         if gap > self.settings.get_heartbeat_period() * MAX_CONTACT_GAP_HEARTBEATS {
             self.isolation_duration += gap;
-            for contact in self.contacts.values_mut() {
+            for (_, contact) in self.contacts.iter_mut() {
                 contact.last_status_time = (contact.last_status_time + gap).min(self.clock);
             }
         }
@@ -250,7 +252,7 @@ impl Health {
 
     /// Returns whether the refusal shows the exit of a node that was not known to be lost.
     pub(super) fn record_refusal(&mut self, node: NodeId) -> bool {
-        let contact = self.contacts.entry(node).or_default();
+        let contact = self.contacts.get_or_insert_default(node);
         let is_current = contact.incarnation.is_none()
             || self.clock > contact.first_status_time + REORDERING_WINDOW;
         let is_new = is_current && contact.refusal_time.is_none();
@@ -261,7 +263,7 @@ impl Health {
     }
 
     pub(super) fn forget_removed_nodes(&mut self, topology: &Topology) {
-        self.contacts.retain(|node, _| topology.nodes.contains_key(node));
+        self.contacts.retain(|node| topology.nodes.contains_key(&node));
         let removed = self.servers.extract_if(.., |node, _| !topology.nodes.contains_key(node));
         self.removed_incarnations.extend(removed.map(|(node, it)| (node, it.status.incarnation)));
         self.stores.retain(|node, _| topology.nodes.contains_key(node));
@@ -270,7 +272,7 @@ impl Health {
 
     fn get_contact(&self, node: NodeId) -> Contact {
         let unheard = Contact { last_status_time: self.isolation_duration, ..Contact::default() };
-        self.contacts.get(&node).copied().unwrap_or(unheard)
+        self.contacts.get(node).copied().unwrap_or(unheard)
     }
 
     pub(super) fn get_incarnation(&self, node: NodeId) -> Option<Incarnation> {
@@ -371,10 +373,9 @@ impl Health {
     /// Returns whether most of the nodes that have reported to this leader are now silent. The
     /// fault is then more likely in the leader's own connectivity than in theirs.
     pub(super) fn is_isolated(&self) -> bool {
-        let reported =
-            || self.contacts.keys().filter(|node| self.get_incarnation(**node).is_some());
+        let reported = || self.contacts.iter().filter(|(_, contact)| contact.incarnation.is_some());
         let silent =
-            reported().filter(|node| self.is_nearly_lost(**node) && !self.has_exited(**node));
+            reported().filter(|(node, _)| self.is_nearly_lost(*node) && !self.has_exited(*node));
         2 * silent.count() > reported().count()
     }
 }

@@ -16,11 +16,14 @@ use worldcut_protocol::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, TICK_PERIOD
 use worldcut_protocol::topology::Topology;
 
 use super::health::Health;
+use super::node_table::NodeTable;
 
 /// A server is late while its lag exceeds twice the median by this much.
 pub(super) const TOLERANCE: Duration = TICK_PERIOD;
 
-const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
+const MIN_SAMPLE_PERIOD: Duration = Duration::from_millis(20);
+/// A sample visits every server. A large cluster takes fewer, but one in each heartbeat period.
+const SAMPLE_PERIOD_PER_SERVER: Duration = Duration::from_micros(40);
 
 /// A status that is missing for this long was lost, and not just overtaken.
 const REORDERING_TIME: Duration = Duration::from_millis(30);
@@ -69,7 +72,7 @@ struct ServerLag {
 
 #[derive(Default)]
 pub(super) struct Lateness {
-    servers: BTreeMap<NodeId, ServerLag>,
+    servers: NodeTable<ServerLag>,
     /// A machine is late while any of its servers is.
     machines: BTreeMap<u32, LateShare>,
     any_owner: LateShare,
@@ -81,7 +84,7 @@ pub(super) struct Lateness {
 impl Lateness {
     /// `status` has this leader's term.
     pub(super) fn record_status(&mut self, now: Time, server: NodeId, status: &ServerStatus) {
-        let lag = self.servers.entry(server).or_default();
+        let lag = self.servers.get_or_insert_default(server);
         match lag.last_status.filter(|(incarnation, _)| *incarnation == status.incarnation) {
             Some((_, sequence)) if status.sequence <= sequence => {
                 lag.gap.take_if(|(gap, _)| gap.contains(&status.sequence));
@@ -105,18 +108,19 @@ impl Lateness {
         health: &Health,
         is_owner: impl Fn(NodeId) -> bool,
     ) {
-        if health.clock < self.sample_time + SAMPLE_PERIOD {
+        let period = SAMPLE_PERIOD_PER_SERVER * placement.members.len() as u32;
+        if health.clock < self.sample_time + period.clamp(MIN_SAMPLE_PERIOD, HEARTBEAT_PERIOD) {
             return;
         }
         let duration = health.clock - std::mem::replace(&mut self.sample_time, health.clock);
         let duration = duration.min(HEARTBEAT_PERIOD);
-        self.servers.retain(|server, _| placement.topology.nodes.contains_key(server));
+        self.servers.retain(|server| placement.topology.nodes.contains_key(&server));
         let lags = Vec::from_iter(self.servers.iter_mut().filter_map(|(server, lag)| {
-            let stall = health.get_silence(*server).saturating_sub(HEARTBEAT_GAP);
+            let stall = health.get_silence(server).saturating_sub(HEARTBEAT_GAP);
             let has_loss = lag.gap.take_if(|(_, time)| now >= *time + REORDERING_TIME).is_some();
-            let machine = placement.topology.get_machine(*server)?;
-            let sample = (lag.round_trip.max(stall), has_loss, *server, machine, lag);
-            (stall < MAX_STALL && !health.has_exited(*server)).then_some(sample)
+            let machine = placement.topology.get_machine(server)?;
+            let sample = (lag.round_trip.max(stall), has_loss, server, machine, lag);
+            (stall < MAX_STALL && !health.has_exited(server)).then_some(sample)
         }));
         self.median_lag = find_median(lags.iter().map(|(lag, ..)| *lag), Ord::cmp);
         let lossy_machines = list_lossy_machines(&placement.topology, health);
@@ -151,9 +155,9 @@ impl Lateness {
 
     /// Lists the servers that make `machine` slow: all, unless most of them are far less late.
     pub(super) fn list_slow_servers(&self, machine: u32, placement: &Placement) -> Vec<NodeId> {
-        let mut servers = Vec::from_iter(self.servers.keys().copied());
+        let mut servers = Vec::from_iter(self.servers.iter().map(|(server, _)| server));
         servers.retain(|server| placement.topology.get_machine(*server) == Some(machine));
-        let get_share = |server: &NodeId| self.servers[server].share.0;
+        let get_share = |server: &NodeId| self.servers.get(*server).map_or(0.0, |it| it.share.0);
         let highest = servers.iter().map(get_share).fold(0.0, f64::max);
         let late =
             Vec::from_iter(servers.iter().copied().filter(|it| get_share(it) >= highest / 8.0));
@@ -172,12 +176,12 @@ impl Lateness {
 
     /// `time` is on [`Health::clock`].
     pub(super) fn was_late_after(&self, server: NodeId, time: Duration) -> bool {
-        self.servers.get(&server).is_some_and(|lag| lag.late_until > time)
+        self.servers.get(server).is_some_and(|lag| lag.late_until > time)
     }
 
     /// Returns whether `server` has rarely been late in the last seconds.
     pub(super) fn is_on_time(&self, server: NodeId) -> bool {
-        self.servers.get(&server).is_none_or(|lag| lag.share.0 < SHARE_TOLERANCE)
+        self.servers.get(server).is_none_or(|lag| lag.share.0 < SHARE_TOLERANCE)
     }
 }
 

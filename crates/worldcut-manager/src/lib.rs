@@ -65,6 +65,7 @@ mod links;
 mod logins;
 mod lost_chains;
 mod migration;
+mod node_table;
 mod observations;
 mod open_snapshot;
 mod orders;

@@ -5,11 +5,13 @@
 //! straggler, which fewer snapshots would not help. Nor would they help against a constant delay, so
 //! one that lasts becomes part of the [`Baseline`] (`journal/decisions/round-latency.md`).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::node::Time;
+
+use super::node_table::NodeTable;
 
 /// Only a delay that lasts for this many cuts, and for this long, counts. A leader whose own machine
 /// is the cause has resigned by then.
@@ -87,21 +89,22 @@ pub(super) struct Pacer {
     queue_delay: Duration,
     baseline: Option<Baseline>,
     /// See [`worldcut_protocol::router::compute_cut_interval`].
-    host_intervals: BTreeMap<NodeId, Duration>,
+    host_intervals: NodeTable<Duration>,
     max_host_interval: Duration,
 }
 
 impl Pacer {
     pub(super) fn record_host_interval(&mut self, server: NodeId, interval: Duration) {
-        match self.host_intervals.insert(server, interval) {
-            Some(previous) if previous > interval => self.retain_servers(|_| true),
+        match std::mem::replace(self.host_intervals.get_or_insert_default(server), interval) {
+            previous if previous > interval => self.retain_servers(|_| true),
             _ => self.max_host_interval = self.max_host_interval.max(interval),
         }
     }
 
     pub(super) fn retain_servers(&mut self, is_member: impl Fn(&NodeId) -> bool) {
-        self.host_intervals.retain(|server, _| is_member(server));
-        self.max_host_interval = self.host_intervals.values().copied().max().unwrap_or_default();
+        self.host_intervals.retain(|server| is_member(&server));
+        self.max_host_interval =
+            self.host_intervals.iter().map(|(_, it)| *it).max().unwrap_or_default();
     }
 
     pub(super) fn record_round_trip(&mut self, now: Time, round_trip: Duration) {

@@ -4,6 +4,7 @@
 //! of `get_serial_offset` and a saved counter of the shard. A rollback or a restore lowers the
 //! counter, and raises the offset by more, so a shard's serials only increase.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -200,7 +201,7 @@ impl Role {
 }
 
 /// Names a node, as in `server-3`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeId {
     pub role: Role,
     pub index: u32,
@@ -209,6 +210,22 @@ pub struct NodeId {
 impl NodeId {
     pub const fn new(role: Role, index: u32) -> Self {
         Self { role, index }
+    }
+}
+
+/// By role and then by index, in one comparison: a search of a `BTreeMap` makes dozens.
+impl Ord for NodeId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let pack_id = |id: &Self| (id.role as u64) << u32::BITS | u64::from(id.index);
+        pack_id(self).cmp(&pack_id(other))
+    }
+}
+
+impl PartialOrd for NodeId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

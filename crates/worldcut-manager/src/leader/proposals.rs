@@ -16,7 +16,10 @@ use crate::splitter::{self};
 use crate::{Event, builds, orders, topology_change};
 
 /// The time between two reconciliations: the decisions that look at every node.
-const RECONCILIATION_PERIOD: Duration = Duration::from_millis(50);
+const MIN_RECONCILIATION_PERIOD: Duration = Duration::from_millis(50);
+/// From 1,250 nodes on it grows with them. An exit or a timeout causes a reconciliation at once.
+const RECONCILIATION_PERIOD_PER_NODE: Duration = Duration::from_micros(40);
+const MAX_RECONCILIATION_PERIOD: Duration = Duration::from_millis(200);
 
 /// How long a leader on a slow machine waits after a transfer of its role has failed.
 const RESIGNATION_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -35,7 +38,7 @@ impl Leader {
         }
         let is_reconciliation_due = now >= self.next_reconciliation_time;
         if is_reconciliation_due {
-            self.next_reconciliation_time = now + RECONCILIATION_PERIOD;
+            self.next_reconciliation_time = now + self.compute_reconciliation_period();
             self.admin.needs_evaluation = true;
             self.observed.health.adapt_timeout();
             let node_count = self.observed.get_topology().nodes.len();
@@ -81,6 +84,11 @@ impl Leader {
             self.is_placement_pending = changes.iter().any(is_placement);
             raft_node.propose_changes(&changes);
         }
+    }
+
+    fn compute_reconciliation_period(&self) -> Duration {
+        (RECONCILIATION_PERIOD_PER_NODE * self.observed.get_topology().nodes.len() as u32)
+            .clamp(MIN_RECONCILIATION_PERIOD, MAX_RECONCILIATION_PERIOD)
     }
 
     fn reconcile_managers(&mut self, now: Time, raft_node: &mut RaftNode) {
@@ -134,7 +142,7 @@ impl Leader {
         // The command repeats its choice while it runs. One that has ended must decide nothing.
         self.recovery.choice = None;
         let delay = self.recovery.get_reconciliation_delay(&self.observed.health);
-        self.next_reconciliation_time = now + delay.min(RECONCILIATION_PERIOD);
+        self.next_reconciliation_time = now + delay.min(self.compute_reconciliation_period());
         changes
     }
 
