@@ -15,6 +15,10 @@ const QUANTUM_NS: u64 = 250_000;
 /// A handler below this cost is not worth tracking, and lowers its flow's load.
 pub(super) const MIN_TRACKED_COST: Duration = Duration::from_micros(20);
 
+/// The most empty queues that are kept for new flows, and their largest capacity.
+const MAX_SPARE_QUEUE_COUNT: usize = 256;
+const MAX_SPARE_QUEUE_CAPACITY: usize = 4;
+
 struct FlowState<T> {
     items: VecDeque<T>,
     /// The virtual time up to which the flow has been served.
@@ -35,12 +39,14 @@ pub(super) struct FairQueue<K, T> {
     round: u64,
     last_order: u64,
     expensive: BTreeSet<K>,
+    /// Most flows have one item at a time. The queue that was emptied last is still in the cache.
+    spare_queues: Vec<VecDeque<T>>,
 }
 
 impl<K, T> Default for FairQueue<K, T> {
     fn default() -> Self {
-        let (flows, ready, expensive) = Default::default();
-        Self { flows, ready, round: 0, last_order: 0, expensive }
+        let (flows, ready, expensive, spare_queues) = Default::default();
+        Self { flows, ready, round: 0, last_order: 0, expensive, spare_queues }
     }
 }
 
@@ -142,7 +148,16 @@ impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
         });
         flow.finish_ns = flow.finish_ns.max(start_ns);
         let old_round = flow.finish_ns / QUANTUM_NS;
+        if flow.items.capacity() == 0 {
+            flow.items = self.spare_queues.pop().unwrap_or_default();
+        }
         let result = update(flow);
+        if flow.items.is_empty()
+            && (1..=MAX_SPARE_QUEUE_CAPACITY).contains(&flow.items.capacity())
+            && self.spare_queues.len() < MAX_SPARE_QUEUE_COUNT
+        {
+            self.spare_queues.push(std::mem::take(&mut flow.items));
+        }
         let round = flow.finish_ns / QUANTUM_NS;
         let is_ready = !flow.items.is_empty() && !flow.is_suspended;
         if let Some(rank) = flow.rank.take_if(|_| round != old_round || !is_ready) {

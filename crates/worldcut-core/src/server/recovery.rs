@@ -24,7 +24,9 @@ impl Server {
             return;
         }
         effects.topology = Some(placement.topology.clone());
-        self.reporter.set_topology(self.config.id, &placement.topology, &self.config.settings);
+        if self.placement.as_ref().is_none_or(|old| old.topology != placement.topology) {
+            self.reporter.set_topology(self.config.id, &placement.topology, &self.config.settings);
+        }
         self.executor.process.tracker.set_topology(placement.topology.clone());
         let previous = self.placement.replace(placement.clone());
         let membership = self.find_membership(&placement);

@@ -179,6 +179,16 @@ pub(super) struct Uploader {
     last_write_id: u64,
     /// A part of the last completion was late, so the next ones are expected to be late too.
     is_behind: bool,
+    /// Present until an input changes `parts`.
+    last_poll: Option<LastPoll>,
+}
+
+/// A server polls dozens of times in a tick, and nearly always the uploads have nothing to do.
+struct LastPoll {
+    placement_version: u64,
+    deadline: Time,
+    /// `deadline`, or an earlier time at which a part has become durable or will be late.
+    expiry_time: Time,
 }
 
 impl Uploader {
@@ -239,6 +249,7 @@ impl Uploader {
     pub(super) fn add_part(&mut self, part: EncodedPart, placement: &Placement) {
         let groups = self.build_group_uploads(part.blocks, placement);
         if !groups.is_empty() {
+            self.last_poll = None;
             self.parts.push_back(PartUpload {
                 report: part.report,
                 groups,
@@ -256,6 +267,7 @@ impl Uploader {
     }
 
     pub(super) fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
+        self.last_poll = None;
         let groups = self.parts.iter_mut().flat_map(|part| part.groups.values_mut());
         let mut uploads = groups.filter_map(|group| group.uploads.get_mut(&store));
         if uploads.any(|upload| upload.handle_written(now, written))
@@ -269,6 +281,7 @@ impl Uploader {
 
     /// Drops the parts up to `complete`. A store that still lacks one gets it from its peers.
     pub(super) fn forget_parts(&mut self, complete: Epoch) {
+        self.last_poll = None;
         let completed = self.parts.iter().filter(|part| part.report.epoch <= complete);
         self.is_behind = completed.map(|part| part.was_late).max().unwrap_or(self.is_behind);
         self.parts.retain(|part| part.report.epoch > complete);
@@ -309,6 +322,7 @@ impl Uploader {
 
     /// Forgets the gaps that stores have reported, which a finished base may have closed.
     pub(super) fn forget_gaps(&mut self) {
+        self.last_poll = None;
         let groups = self.parts.iter_mut().flat_map(|part| part.groups.values_mut());
         for group in groups {
             group.gap_stores.clear();
@@ -340,14 +354,23 @@ impl Server {
         placement: &Placement,
         effects: &mut Effects,
     ) -> Time {
+        if let Some(last) = &self.run.uploader.last_poll
+            && last.placement_version == placement.version
+            && now < last.expiry_time
+        {
+            return last.deadline;
+        }
         self.run.uploader.follow_group_splits(placement);
-        let mut deadline = Time::MAX;
+        let (mut deadline, mut expiry_time) = (Time::MAX, Time::MAX);
         // A delta that overtakes its parent is a gap, so a part waits until older ones are sent.
         // It also waits for the acknowledgement of a large write, which a full queue would drop.
         let mut blocked_replicas = BTreeSet::new();
         for part in &mut self.run.uploader.parts {
             let start_time = *part.start_time.get_or_insert(now);
             part.was_late |= !part.report.is_durable && now > start_time + LATE_PART_AGE;
+            if !part.was_late && !part.report.is_durable {
+                expiry_time = expiry_time.min(start_time + LATE_PART_AGE);
+            }
             let mut is_durable = true;
             for (index, GroupUpload { writes, uploads, gap_stores }) in &mut part.groups {
                 let group = &placement.groups[*index as usize];
@@ -375,8 +398,12 @@ impl Server {
             if is_durable && !part.report.is_durable {
                 (part.report.is_durable, part.last_report) = (true, None);
                 self.reporter.request_status();
+                // `deadline` may be that of a retry, which a durable part does not need.
+                expiry_time = now;
             }
         }
+        let (placement_version, expiry_time) = (placement.version, deadline.min(expiry_time));
+        self.run.uploader.last_poll = Some(LastPoll { placement_version, deadline, expiry_time });
         deadline
     }
 }

@@ -40,6 +40,8 @@ const CROWDED_HOST_SHARE: f32 = 0.02;
 const CROWDED_BOOST_DELAY: Duration = Duration::from_millis(10);
 /// Counting the cores reads the control group's files, at real-time priority and outside any budget.
 const CROWDING_CACHE_TIME: Duration = Duration::from_secs(5);
+/// The same on a host that is not crowded, where an outdated count would allow too many boosts.
+const CORE_COUNT_CACHE_TIME: Duration = Duration::from_millis(500);
 
 /// The thread id that stands for the calling thread.
 const CURRENT_THREAD: i32 = 0;
@@ -150,23 +152,26 @@ impl Booster {
         server_count: usize,
         set_priority: impl Fn(libc::c_int) -> io::Result<()>,
     ) -> io::Result<Infallible> {
-        let (mut budget, mut crowding) = (CrowdedBudget::default(), None);
+        let (mut budget, mut crowding) = (CrowdedBudget::default(), (0.0, Time::ZERO));
         loop {
             let slack = self.get_slack(Duration::ZERO);
             if !slack.is_zero() {
                 self.timer.sleep(slack.min(TICK_PERIOD));
                 continue;
             }
-            if let Some((servers_per_core, expiry_time)) = crowding
-                && self.origin.elapsed() < expiry_time
-            {
-                self.boost_within_budget(&mut budget, servers_per_core, &set_priority)?;
+            // With a budget for cores that the host has lost, boosts would starve its other nodes.
+            let (servers_per_core, expiry_time) = crowding;
+            if self.origin.elapsed() >= expiry_time {
+                let servers_per_core = server_count as f32 / read_core_count() as f32;
+                let cache_time = match servers_per_core > MAX_SERVERS_PER_CORE {
+                    true => CROWDING_CACHE_TIME,
+                    false => CORE_COUNT_CACHE_TIME,
+                };
+                crowding = (servers_per_core, self.origin.elapsed() + cache_time);
                 continue;
             }
-            // With a budget for cores that the host has lost, boosts would starve its other nodes.
-            let servers_per_core = server_count as f32 / read_core_count() as f32;
             if servers_per_core > MAX_SERVERS_PER_CORE {
-                crowding = Some((servers_per_core, self.origin.elapsed() + CROWDING_CACHE_TIME));
+                self.boost_within_budget(&mut budget, servers_per_core, &set_priority)?;
                 continue;
             }
             set_priority(1)?;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use worldcut_protocol::protocol::tick_gap::ThreadUsage;
 
-use super::thread_monitor::{ThreadMonitor, read_text};
+use super::thread_monitor::read_text;
 
 /// The timer of one thread, whose delays another thread reads.
 pub(super) struct MeasuredTimer {
@@ -49,7 +49,6 @@ impl MeasuredTimer {
 }
 
 pub(super) struct StallMonitor {
-    thread: ThreadMonitor,
     schedstat: File,
     timer: Arc<MeasuredTimer>,
     /// The nanoseconds on a core and in a run queue, and the minor and major page faults.
@@ -59,14 +58,14 @@ pub(super) struct StallMonitor {
 impl StallMonitor {
     pub(super) fn for_current_thread(timer: Arc<MeasuredTimer>) -> io::Result<Self> {
         let schedstat = File::open("/proc/thread-self/schedstat")?;
-        Ok(Self { thread: ThreadMonitor::for_current_thread()?, schedstat, timer, totals: [0; 4] })
+        Ok(Self { schedstat, timer, totals: [0; 4] })
     }
 
-    /// Returns the usage since the last call.
+    /// Returns the usage since the last call. Only the monitored thread may call it.
     pub(super) fn take_usage(&mut self) -> Option<ThreadUsage> {
         let schedstat = read_text(&self.schedstat)?;
         let mut times_ns = schedstat.split(' ').map_while(|field| field.parse().ok());
-        let (minor_total, major_total) = self.thread.read_fault_counts()?;
+        let (minor_total, major_total) = read_fault_counts()?;
         let totals = [times_ns.next()?, times_ns.next()?, minor_total, major_total];
         let previous = std::mem::replace(&mut self.totals, totals);
         let [cpu_ns, run_queue_ns, minor_fault_count, major_fault_count] =
@@ -82,9 +81,29 @@ impl StallMonitor {
     }
 }
 
+/// Returns the calling thread's numbers of minor and of major page faults. Each tick reads them, and
+/// `/proc/thread-self/stat` would format fifty other fields too.
+fn read_fault_counts() -> Option<(u64, u64)> {
+    let mut usage = std::mem::MaybeUninit::<libc::rusage>::uninit();
+    // SAFETY: the pointer is valid for a write, and a successful call initializes the whole value.
+    #[expect(unsafe_code, reason = "rustix has no getrusage")]
+    let usage = unsafe {
+        (libc::getrusage(libc::RUSAGE_THREAD, usage.as_mut_ptr()) == 0).then(|| usage.assume_init())
+    }?;
+    Some((usage.ru_minflt as u64, usage.ru_majflt as u64))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_first_writes_to_fresh_memory_count_as_minor_faults() {
+        let mut monitor = StallMonitor::for_current_thread(MeasuredTimer::new().into()).unwrap();
+        monitor.take_usage();
+        std::hint::black_box(vec![1u8; 64 << 20]);
+        assert!(monitor.take_usage().unwrap().minor_fault_count > 0);
+    }
 
     #[test]
     fn a_timer_delay_is_reported_before_and_after_its_thread_runs_again() {

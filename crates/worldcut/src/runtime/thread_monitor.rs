@@ -31,13 +31,6 @@ impl ThreadMonitor {
         let ticks = parse_stat_field(&stat, 14)? + parse_stat_field(&stat, 15)?;
         Some((state, Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32))
     }
-
-    /// Returns the numbers of minor and of major page faults.
-    #[cfg(target_os = "linux")]
-    pub(super) fn read_fault_counts(&self) -> Option<(u64, u64)> {
-        let stat = read_text(&self.0)?;
-        parse_stat_field(&stat, 10).zip(parse_stat_field(&stat, 12))
-    }
 }
 
 /// Reads the current contents of a short file in `/proc` with one system call.

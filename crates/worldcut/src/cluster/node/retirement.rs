@@ -1,6 +1,7 @@
 //! Ends the process of a server that a patch has replaced, or of a standby that it no longer needs.
 
-use std::time::Duration;
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use worldcut_protocol::node::NodeConfig;
@@ -8,6 +9,7 @@ use worldcut_protocol::protocol::admin::ClusterState;
 use worldcut_protocol::topology::Topology;
 
 use super::NodeProcess;
+use crate::cluster::TOPOLOGY_FILE;
 use crate::runtime::block_on;
 
 const CHECK_PERIOD: Duration = Duration::from_secs(2);
@@ -29,9 +31,10 @@ impl NodeProcess {
     pub(super) fn spawn_retirement_watcher(&self) -> Result<()> {
         let process = self.clone();
         std::thread::Builder::new().name("retirement".into()).spawn(move || {
+            let mut file_version = None;
             loop {
                 std::thread::sleep(CHECK_PERIOD);
-                if process.cluster.reload_topology().is_ok()
+                if process.reload_changed_topology(&mut file_version).is_ok()
                     && process.is_retired_in(&process.cluster.get_topology())
                     && block_on(process.confirm_retirement()).unwrap_or(false)
                 {
@@ -43,6 +46,18 @@ impl NodeProcess {
                 }
             }
         })?;
+        Ok(())
+    }
+
+    /// Reads the topology unless its file still has the inode and modification time in `file_version`.
+    /// With 1,000 servers, parsing it at each check took a twentieth of their CPU time.
+    fn reload_changed_topology(&self, file_version: &mut Option<(u64, SystemTime)>) -> Result<()> {
+        let metadata = self.cluster.directory.join(TOPOLOGY_FILE).metadata()?;
+        let new_version = Some((metadata.ino(), metadata.modified()?));
+        if new_version != *file_version {
+            self.cluster.reload_topology()?;
+            *file_version = new_version;
+        }
         Ok(())
     }
 
