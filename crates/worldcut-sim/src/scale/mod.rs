@@ -188,12 +188,19 @@ impl ScaleRun {
             NodeEvent::Process(_, ProcessEvent::Router(_)) => Endpoint::Router(node),
             _ => Endpoint::Node(node),
         };
-        match &event {
-            NodeEvent::Packet(packet) => self.open_connection(packet.from, thread, Lane::World),
+        let machine = self.find_machine(node).expect("a core has admitted the event");
+        let link = match &event {
+            NodeEvent::Packet(packet) => Some((packet.from, Lane::World)),
             NodeEvent::Message { from, message, .. } => {
-                self.open_connection(Endpoint::Node(*from), thread, message.get_lane());
+                Some((Endpoint::Node(*from), message.get_lane()))
             }
-            _ => {}
+            _ => None,
+        };
+        if let Some((from, lane)) = link {
+            self.open_connection(from, thread, lane);
+            if self.find_machine(from.get_node()) != Some(machine) {
+                self.measurement.record_packet(machine, matches!(event, NodeEvent::Message { .. }));
+            }
         }
         let is_poll = matches!(event, NodeEvent::Process(_, ProcessEvent::Poll));
         let (mut outputs, paid_time) = (Outputs::default(), self.cluster.get_cpu_time(thread));
@@ -216,7 +223,6 @@ impl ScaleRun {
         }
         self.cluster.spend_cpu_time(thread, real_time.mul_f64(self.cpu_factor));
         let cost = self.cluster.get_cpu_time(thread) - paid_time;
-        let machine = self.find_machine(node).expect("a core has admitted the event");
         self.cores.finish_event(now, machine, cost);
         self.measurement.record_step(thread, machine, cost);
     }

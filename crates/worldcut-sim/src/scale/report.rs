@@ -1,6 +1,7 @@
 //! Collects the durations, CPU times and message volumes of a measurement.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -23,6 +24,9 @@ pub struct ScaleReport {
     pub median_round_ms: f64,
     /// The median of the time from a server's cut until it reports its part: the trace's `seal`.
     pub median_seal_ms: f64,
+    /// The medians of the times from the announcement of a cut until the last server has cut, until
+    /// it has reported its part, and until the leader announces the completion.
+    pub median_step_ends_ms: [f64; 3],
     /// The same as `median_round_ms` from the cut before, which is the longest that a result waits
     /// for `durable`: its median and its maximum.
     pub median_wait_ms: f64,
@@ -36,6 +40,10 @@ pub struct ScaleReport {
     /// The connections that the median and the busiest machine have opened or accepted since they
     /// started.
     pub connection_counts: [f64; 2],
+    /// The packets from other machines that the median and the busiest machine received for each snapshot,
+    /// over routers and directly. TCP's own acknowledgements are not simulated.
+    pub routed_packet_counts: [f64; 2],
+    pub direct_packet_counts: [f64; 2],
     /// What the managers sent and received.
     pub manager: Volume,
     /// What all nodes sent, divided by the number of servers.
@@ -78,6 +86,10 @@ pub(super) struct Measurement {
     completion_times: BTreeMap<Epoch, [Time; 2]>,
     /// When each server first reported each part, counted from its own cut.
     part_ages: HashMap<(NodeId, Epoch), Duration>,
+    /// See [`ScaleReport::median_step_ends_ms`].
+    step_end_times: BTreeMap<Epoch, [Time; 3]>,
+    /// For each machine, the routed and the direct packets.
+    packet_counts: BTreeMap<usize, [u32; 2]>,
     gateway_epochs: HashMap<NodeId, Epoch>,
     threads: HashMap<Endpoint, ThreadUsage>,
     manager: Volume,
@@ -92,6 +104,10 @@ impl Measurement {
             ThreadUsage { machine, total: usage.total + cost, max_step: usage.max_step.max(cost) };
     }
 
+    pub(super) fn record_packet(&mut self, machine: usize, is_direct: bool) {
+        self.packet_counts.entry(machine).or_default()[usize::from(is_direct)] += 1;
+    }
+
     pub(super) fn record_message(
         &mut self,
         now: Time,
@@ -103,12 +119,19 @@ impl Measurement {
             Message::Placement(_) => return,
             Message::Directive(directive) => {
                 self.first_directive.get_or_insert(*directive);
+                if directive.complete > self.last_directive.complete {
+                    self.step_end_times.entry(directive.complete).or_default()[2] = now;
+                }
                 self.last_directive = *directive;
                 self.cut_times.entry(directive.cut).or_insert(now);
             }
             Message::ServerStatus(status) => {
                 for part in &status.parts {
-                    self.part_ages.entry((from, part.epoch)).or_insert(part.age);
+                    if let Entry::Vacant(entry) = self.part_ages.entry((from, part.epoch)) {
+                        let [cut, seal, _] = self.step_end_times.entry(part.epoch).or_default();
+                        (*cut, *seal) =
+                            (now.saturating_sub(*entry.insert(part.age)).max(*cut), now);
+                    }
                 }
             }
             _ => {}
@@ -168,7 +191,21 @@ impl Measurement {
         let (first, last) = (self.first_directive?, self.last_directive);
         let snapshot_count = self.completion_times.len();
         let divisor = snapshot_count as f64 * f64::from(server_count);
+        let measure_step = |index: usize| {
+            let ends = self.step_end_times.iter().filter(|(_, times)| !times.contains(&Time::ZERO));
+            let delays = ends
+                .filter_map(|(epoch, times)| times[index].checked_sub(*self.cut_times.get(epoch)?));
+            summarize_values(delays.map(convert_to_ms)).map_or(0.0, |[median, _]| median)
+        };
+        let count_packets = |index: usize| {
+            summarize_values(
+                self.packet_counts.values().map(|it| f64::from(it[index]) / snapshot_count as f64),
+            )
+        };
         Some(ScaleReport {
+            median_step_ends_ms: [0, 1, 2].map(measure_step),
+            routed_packet_counts: count_packets(0)?,
+            direct_packet_counts: count_packets(1)?,
             snapshot_count,
             rollback_count: u64::from(last.generation - first.generation),
             placement_count: last.placement_version - first.placement_version,
