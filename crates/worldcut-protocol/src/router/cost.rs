@@ -16,6 +16,8 @@ pub(super) const WRITE_COST: Duration = Duration::from_micros(120);
 const CORES_PER_TRANSPORT_CORE: u32 = 8;
 /// Polling more often costs CPU time, and timers are not more precise.
 const MIN_STEP: Duration = Duration::from_micros(500);
+/// A snapshot passes twelve routers in series, and waits up to a step in each.
+const STEPS_PER_LINGER: u32 = 16;
 /// Up to here, the longer linger of a full mesh of routers costs less time than a second hop.
 const MAX_ROW_ROUTER_COUNT: usize = 12;
 /// Up to here, a full mesh on one host takes about a core at one write for each link and tick.
@@ -100,14 +102,14 @@ impl Periods {
         if let Some(linger) = settings.linger_us.map(Duration::from_micros) {
             *(if topology.count_hosts() == 1 { &mut server } else { &mut remote }) = linger;
         }
-        Self { remote, server, step: MIN_STEP.max(server.max(remote) / 8) }
+        Self { remote, server, step: MIN_STEP.max(server / 8).max(remote / STEPS_PER_LINGER) }
     }
 
     /// Returns the shortest time between two wake-ups of a node with `role` by its host's router.
     pub fn get_local_period(&self, role: Role) -> Duration {
         match role {
             Role::Server | Role::Store => self.server,
-            _ => self.step.max(self.server / 4),
+            _ => self.step.max(self.server / 4).max(self.remote / 8),
         }
     }
 }

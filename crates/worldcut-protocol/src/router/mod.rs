@@ -131,7 +131,7 @@ impl Router {
             is_shared: machines.any(|machine| machine != topology.get_machine(id)),
             stalls: Stalls::default(),
             own_index,
-            routes: Routes::new(&grid, own_index),
+            routes: Routes::new(&grid, own_index, periods.remote),
             queues: Queues::new(periods, topology.list_host_nodes(id).collect()),
             defects: Defects::default(),
             combiner: None,

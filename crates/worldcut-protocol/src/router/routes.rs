@@ -18,6 +18,9 @@ use crate::settings::HEARTBEAT_PERIOD;
 
 /// The preferred route spreads the load evenly, so it stays until another is this much faster.
 const SWITCH_FACTOR: u32 = 2;
+/// It must also gain this many lingers, since pings and pongs wait for them. Markers do not flush the
+/// batches on another route, so one needless switch among all pairs of hosts delays every snapshot.
+const SWITCH_LINGER_COUNT: u32 = 2;
 
 #[derive(Clone, Default)]
 struct Link {
@@ -49,6 +52,7 @@ impl Link {
 
 pub(super) struct Routes {
     own_index: RouterIndex,
+    linger: Duration,
     /// Indexed by router.
     links: Vec<Link>,
     /// See [`Pong::unreachable`].
@@ -56,9 +60,9 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub(super) fn new(grid: &Grid, own_index: RouterIndex) -> Self {
+    pub(super) fn new(grid: &Grid, own_index: RouterIndex, linger: Duration) -> Self {
         let links = vec![Link::default(); grid.list_routers().len()];
-        let mut routes = Self { own_index, links, unreachable: Vec::new() };
+        let mut routes = Self { own_index, linger, links, unreachable: Vec::new() };
         grid.list_neighbors(own_index).for_each(|it| routes.links[it].is_neighbor = true);
         routes.choose_next_hops(grid);
         routes
@@ -194,7 +198,13 @@ impl Routes {
             let measure = |it: &RouterIndex| Some((*it, self.measure_route(grid, *it, target)?));
             let routes =
                 direct.into_iter().chain(forwarders.iter().filter_map(measure)).enumerate();
-            let weigh = |rank, delay| if rank == 0 { delay } else { delay * SWITCH_FACTOR };
+            let weigh = |rank, delay| {
+                if rank == 0 {
+                    delay
+                } else {
+                    delay * SWITCH_FACTOR + self.linger * SWITCH_LINGER_COUNT
+                }
+            };
             let best = routes
                 .min_by_key(|(rank, (router, delay))| (is_avoided(*router), weigh(*rank, *delay)));
             let mut first_hop = best.map(|(_, (router, _))| router);

@@ -374,6 +374,32 @@ fn a_slow_forwarder_delays_nobody_else() {
     network.assert_connected((0..16).filter(|index| *index != 5));
 }
 
+/// With a linger of 14 ms, the round trips of equal links differ by 28 ms.
+#[test]
+fn a_delay_that_lingers_can_explain_changes_no_route() {
+    let grid = Grid::new(&build_topology(16, 16, 16), &TransportSettings::default()).unwrap();
+    let [preferred, other] = grid.list_forwarders(0, 5)[..] else {
+        panic!("expected two forwarders")
+    };
+    for (round_trip_ms, expected) in [(30, preferred), (60, other)] {
+        let mut routes = Routes::new(&grid, 0, 14 * STEP);
+        for (router, round_trip_ms) in [(preferred, round_trip_ms), (other, 2)] {
+            let pong = Pong {
+                ping_time: Time::ZERO,
+                queue_delay: Duration::ZERO,
+                has_recent_stall: false,
+                has_repeated_stalls: false,
+                round_trips_us: vec![(grid.list_routers()[5].index, 2_000)],
+                unreachable: Vec::new(),
+                unroutable_nodes: Vec::new(),
+            };
+            routes.handle_pong(round_trip_ms * STEP, router, pong);
+        }
+        routes.start_period(&grid);
+        assert_eq!(routes.find_next_hop(5, 0), Some(expected), "{round_trip_ms} ms");
+    }
+}
+
 #[test]
 fn a_host_without_shards_forwards_only_what_has_no_other_route() {
     let mut network = Network::new(16);
