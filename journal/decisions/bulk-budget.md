@@ -64,7 +64,7 @@ The kinds of work that are under way share it by weight.
 
 | Work | Weight | At least | At most | Not paced |
 |---|---|---|---|---|
-| Repair, at the source and at the target | 8 | 4 MiB/s | `store.repair_bytes_per_s` | If it restores a quorum. Others only while no snapshot completes, and neither a load nor a quorum waits for the store. |
+| Repair, at the source and at the target | 8 | 4 MiB/s, or what its [deadline](replica-layout.md#a-deadline) needs | `store.repair_bytes_per_s` | If it restores a quorum. Others only while no snapshot completes, and neither a load nor a quorum waits for the store. |
 | Reading the [cold rows](../../docs/loading.md) of a shard that runs | 8 | 32 MiB/s | | For a miss, for the rewrite of a lost shard, or in an idle world |
 | Reading a shard that is about to move | 4 | 8 MiB/s | | Off a slow or silent machine, when a cut waits for it, or in an idle world |
 | Backups, `export`, `verify`, `diff` | 2 | 8 MiB/s, where 32 bytes that they read count as one | | In an idle world |

@@ -64,7 +64,7 @@ Existing worlds, and clusters above 128 machines, kept the ring and its three ta
 | Option | Verdict |
 |---|---|
 | Scatter such a world after its upgrade | Not built. It moves two thirds of all replicas, and 1,000 groups cost the leader time in every snapshot. |
-| Raise the rate of repair to meet the deadline | Not built. The budget is what keeps the time to `durable` low meanwhile. |
+| Raise the rate of repair to meet the deadline | [Added later](#a-deadline). The budget is what keeps the time to `durable` low meanwhile. |
 | **Split a group half a timeout before its store is replaced** | Chosen. It moves nothing, and adds nine groups for each loss. |
 
 The parts have the members of the whole, and the first keeps its index. So an older report is still true, and only two places had to change. The leader ignores
@@ -90,6 +90,21 @@ neighbors, which had more groups but no more data. A move must now also even out
 With 250 simulated servers on 63 machines, half-full disks and three zones (`zones/large_cluster.rs`), each loss of a machine or a zone cost one rollback and 1.9 to 2.2 s
 without a snapshot, and their return cost none. A shard has 100 kB there, so those times say nothing about loading. The run with a ring found that a group could stay in
 two zones for good: the emptiest store of the third had many small groups, the limit on groups rejected it, and no other store was tried.
+
+## A deadline
+
+The 54 s for a ring of 250 machines assumed 20 MB/s, but only 4 MiB/s was guaranteed. A rollback resets the bulk rate to that, and a busy machine can
+keep it there: the busiest source would then need 220 s. I had rejected a higher rate above, to protect the time to `durable`. That left the
+target to chance.
+
+| Option | Verdict |
+|---|---|
+| A higher minimum for all repair | Not built. After the loss of a zone every machine repairs for minutes, and each snapshot waits for the slowest. |
+| Start sooner than 5 `T` | Not built. It gains under 10 s, and a reboot would cause copies. |
+| **The leader sends each target and source the rate that ends the copy within 30 s** | Built, for up to two lost stores. |
+
+By calculation a target then writes at least 8 MB/s with 250 machines, and 33 MB/s with 63, and both end 40 s after the loss. A copy that is ahead
+needs no minimum, so the budget alone decides on a machine with spare capacity.
 
 ## The layout of groups
 

@@ -60,12 +60,15 @@ pub struct GroupUsage {
     pub max_epoch: Epoch,
 }
 
-/// The copies that a store makes or supplies, and whose class is above [`CopyClass::Redundancy`]. It
-/// replaces the previous plan, and expires after the failure timeout.
+/// The copies that a store makes or supplies, and that are above [`CopyClass::Redundancy`] or have
+/// a deadline. It replaces the previous plan, and expires after the failure timeout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepairPlan {
     /// By the group's index and the store that copies it.
     pub classes: BTreeMap<(u32, NodeId), CopyClass>,
+    /// The rates at which the store must write and supply copies to meet their deadlines.
+    pub min_write_bytes_per_s: u64,
+    pub min_read_bytes_per_s: u64,
 }
 
 impl RepairPlan {

@@ -125,9 +125,19 @@ impl Pacer {
         });
         // Loads and the repair of a quorum end the stall, so other copies must not compete with them.
         let has_awaited_work = now < self.loading_until || repairer.is_restoring_quorum();
+        let plan = repairer.get_plan();
+        for (work, min_bytes_per_s) in [
+            (Work::Repair, plan.min_write_bytes_per_s),
+            (Work::RepairRead, plan.min_read_bytes_per_s),
+        ] {
+            let urgency = match (has_awaited_work, is_stalled) {
+                (true, _) => 1.0,
+                (false, true) => UNPACED,
+                (false, false) => work.compute_urgency(min_bytes_per_s),
+            };
+            self.budget.set_urgency(work, urgency);
+        }
         for (work, is_unpaced) in [
-            (Work::Repair, is_stalled && !has_awaited_work),
-            (Work::RepairRead, is_stalled && !has_awaited_work),
             (Work::Preload, !has_play || view.get_directive().is_some_and(|it| it.is_evacuating)),
             (Work::ColdRead, !has_play),
             (Work::ToolRead, !has_play),

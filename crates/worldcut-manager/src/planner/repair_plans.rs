@@ -1,23 +1,69 @@
-//! Tells the sources and targets of urgent copies their classes.
+//! Tells the sources and targets of urgent copies their classes, and the rates that their deadline needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use worldcut_protocol::capacity::{CopyClass, RepairPlan};
 use worldcut_protocol::ids::NodeId;
 
 use super::ReplicaPlanner;
+use crate::groups::REPLACEMENT_TIMEOUTS;
+
+/// The successors of a lost store should finish within this time. At the default failure timeout that is
+/// 40 s after the loss (`journal/decisions/replica-layout.md`).
+const COPY_DURATION: Duration = Duration::from_secs(30);
+/// Near and after its deadline, a copy is paced as if this much time remained.
+const MIN_REMAINING_DURATION: Duration = Duration::from_secs(3);
+/// A copy that is this late is not limited by its rate, and loses its deadline.
+const MAX_LATENESS: Duration = Duration::from_secs(40);
+/// No deadline raises the rate at which a store writes copies above this. It reads up to twice as fast.
+const MAX_DEADLINE_BYTES_PER_S: u64 = 40 << 20;
+/// The repair of more stores, as of a zone, has no deadline. It involves nearly every machine, so each
+/// snapshot would wait for the one that it delays most.
+const MAX_LOST_STORE_COUNT: usize = 2;
 
 impl ReplicaPlanner<'_> {
-    /// Returns a plan for each running store that holds a group with a copy above the lowest class.
+    /// Returns a plan for each running store that holds a group with a copy that is above the lowest
+    /// class or has a deadline.
     pub(crate) fn build_repair_plans(&self) -> BTreeMap<NodeId, RepairPlan> {
         let mut plans = BTreeMap::<NodeId, RepairPlan>::new();
-        let copies = self.usage.copies.iter().filter(|(_, it)| **it != CopyClass::Redundancy);
-        for (&(index, target), class) in copies {
+        let has_deadlines = self.count_lost_stores() <= MAX_LOST_STORE_COUNT;
+        for (&(index, target), &class) in &self.usage.copies {
+            let rate = has_deadlines.then(|| self.compute_deadline_rate(index, target)).flatten();
+            if class == CopyClass::Redundancy && rate.is_none() {
+                continue;
+            }
             let holders = self.groups[index].list_holders();
             for store in holders.filter(|store| self.context.health.is_up(*store)) {
-                plans.entry(store).or_default().classes.insert((index as u32, target), *class);
+                let plan = plans.entry(store).or_default();
+                plan.classes.insert((index as u32, target), class);
+                // The target chooses its sources, so each one must be able to supply all of the copy.
+                let (sum, max_sum) = match store == target {
+                    true => (&mut plan.min_write_bytes_per_s, MAX_DEADLINE_BYTES_PER_S),
+                    false => (&mut plan.min_read_bytes_per_s, 2 * MAX_DEADLINE_BYTES_PER_S),
+                };
+                *sum = sum.saturating_add(rate.unwrap_or(0)).min(max_sum);
             }
         }
         plans
+    }
+
+    /// Counts the stores that are down or failing, and whose groups still list them.
+    fn count_lost_stores(&self) -> usize {
+        let holders = self.groups.iter().flat_map(|group| group.list_holders());
+        BTreeSet::from_iter(holders.filter(|store| !self.context.health.is_writable(*store))).len()
+    }
+
+    /// Returns the bytes per second at which `target` meets the deadline for the group at `index`, if
+    /// its copy replaces a lost store.
+    fn compute_deadline_rate(&self, index: usize, target: NodeId) -> Option<u64> {
+        let health = self.context.health;
+        let lost = self.groups[index].retiring.iter().filter(|store| !health.is_writable(**store));
+        let outage = lost.map(|store| health.get_store_outage(*store)).min()?;
+        let deadline = health.timeout * REPLACEMENT_TIMEOUTS + COPY_DURATION;
+        let remaining = deadline.saturating_sub(outage).max(MIN_REMAINING_DURATION);
+        let byte_count = self.usage.get_missing_bytes(index, target);
+        (outage < deadline + MAX_LATENESS)
+            .then(|| (byte_count as f64 / remaining.as_secs_f64()) as u64)
     }
 }

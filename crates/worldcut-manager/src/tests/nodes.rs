@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use worldcut_protocol::audit::Audit;
+use worldcut_protocol::capacity::RepairPlan;
 use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId, Role, ShardId};
 use worldcut_protocol::inventory::{CatalogCopy, Checkpoint, Inventory};
 use worldcut_protocol::placement::Placement;
@@ -30,6 +31,7 @@ pub(super) struct FakeNode {
     pub split_orders: Vec<SplitOrder>,
     pub chain_verdict: Option<Arc<ChainVerdict>>,
     pub deletion_proofs: Vec<DeletionProof>,
+    pub repair_plan: RepairPlan,
     checkpoint: Arc<Checkpoint>,
     /// A store keeps this across restarts.
     pub newest_known: (Generation, Epoch),
@@ -46,6 +48,7 @@ impl FakeNode {
             split_orders: Vec::new(),
             chain_verdict: None,
             deletion_proofs: Vec::new(),
+            repair_plan: RepairPlan::default(),
             checkpoint: Arc::default(),
             id,
             incarnation,
@@ -88,6 +91,7 @@ impl FakeNode {
                 }
             }
             Message::DeletionProof(proof) => self.deletion_proofs.push(*proof),
+            Message::RepairPlan(plan) => self.repair_plan = plan,
             Message::ChainVerdict(verdict) => self.chain_verdict = Some(verdict),
             Message::SplitOrder(fenced) => self.split_orders.push(fenced.order),
             Message::Checkpoint(checkpoint)

@@ -43,6 +43,11 @@ impl Work {
         }
     }
 
+    /// Returns the [urgency](Budget::set_urgency) at which the work gets at least `bytes_per_s`.
+    pub fn compute_urgency(self, bytes_per_s: u64) -> f64 {
+        (bytes_per_s as f64 / self.get_min_rate()).max(1.0)
+    }
+
     /// Returns the bytes per second that the work gets whatever the delays are.
     fn get_min_rate(self) -> f64 {
         match self {

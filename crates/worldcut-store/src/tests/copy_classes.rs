@@ -22,8 +22,13 @@ fn build_cluster_with_bases() -> (Cluster, u64) {
 
 /// Makes [`TARGET`] copy the group for `duration`, and returns whether it has every shard then.
 fn run_copy(cluster: &mut Cluster, class: CopyClass, duration: Duration) -> bool {
+    let classes = [((0, get_store_id(TARGET)), class)].into();
+    run_plan(cluster, &RepairPlan { classes, ..RepairPlan::default() }, duration)
+}
+
+/// The same, with `plan` on every store.
+fn run_plan(cluster: &mut Cluster, plan: &RepairPlan, duration: Duration) -> bool {
     cluster.change_placement(|placement| placement.groups[0].stores[0] = get_store_id(TARGET));
-    let plan = RepairPlan { classes: [((0, get_store_id(TARGET)), class)].into() };
     let end_time = cluster.now + duration;
     while cluster.now < end_time {
         (1..=TARGET).for_each(|it| cluster.post_message(it, Message::RepairPlan(plan.clone())));
@@ -59,6 +64,23 @@ fn only_a_copy_for_a_quorum_exceeds_the_configured_rate() {
         cluster.cut = Some(cluster.complete);
         cluster.start_store(TARGET);
         assert_eq!(run_copy(&mut cluster, class, SECOND), class == CopyClass::Quorum, "{class:?}");
+    }
+}
+
+#[test]
+fn a_deadline_raises_the_rate_of_a_copy_at_its_target_and_its_sources() {
+    const RATE: u64 = 40 << 20;
+    for (min_write_bytes_per_s, min_read_bytes_per_s) in [(RATE, RATE), (RATE, 0), (0, RATE)] {
+        let mut cluster = Cluster::with_shard_count(1, 48);
+        cluster.max_row_bytes = 15_000;
+        cluster.complete_snapshot(true);
+        cluster.cut = Some(cluster.complete);
+        cluster.run_for(SECOND);
+        let replica_bytes = cluster.get_status(0).disk_bytes;
+        assert!((16 << 20..32 << 20).contains(&replica_bytes), "{replica_bytes}");
+        let plan = RepairPlan { min_write_bytes_per_s, min_read_bytes_per_s, ..Default::default() };
+        let expected = min_write_bytes_per_s == min_read_bytes_per_s;
+        assert_eq!(run_plan(&mut cluster, &plan, SECOND), expected, "{plan:?}");
     }
 }
 
