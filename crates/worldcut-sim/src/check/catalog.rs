@@ -11,6 +11,17 @@ use worldcut_protocol::placement::Placement;
 
 use super::{Check, Snapshot, Violation, ensure};
 
+/// The pins that a forgotten placement had released. Stores may have begun to remove their layers, so
+/// they are not required until every store has reported them again.
+#[derive(Clone, Default)]
+struct ReleasedPins {
+    epochs: BTreeSet<Epoch>,
+    /// That of the forgotten placement. Its version may be used again within it.
+    generation: Generation,
+    /// The stores that have had all pins of a later generation.
+    confirming_stores: BTreeSet<NodeId>,
+}
+
 /// The branch of the world that the cluster follows.
 #[derive(Clone, Default)]
 pub(crate) struct Catalog {
@@ -26,8 +37,7 @@ pub(crate) struct Catalog {
     /// For pinned snapshots of other branches, the shards of which a scenario has taken away every
     /// disk. A recovery keeps their pins, since those disks could return.
     pub(super) destroyed_pins: BTreeMap<Epoch, BTreeSet<ShardId>>,
-    /// The pins that a forgotten placement had released. Stores may have begun to remove their layers.
-    released_pins: BTreeSet<Epoch>,
+    released_pins: ReleasedPins,
     /// The epochs that the generations of other branches had skipped, and that never completed there.
     abandoned_epochs: Vec<Range<Epoch>>,
     /// The snapshot of another cluster from which this one starts, or 0.
@@ -61,7 +71,24 @@ impl Catalog {
         let forgotten = self.placements.split_off(&(version.max(first_version) + 1));
         let pins = self.get_placement().map(|it| it.pinned.clone()).unwrap_or_default();
         let is_released = |pin: &Epoch| forgotten.values().any(|it| !it.pinned.contains(pin));
-        self.released_pins.extend(pins.into_iter().filter(is_released));
+        let mut epochs = std::mem::take(&mut self.released_pins.epochs);
+        epochs.extend(pins.into_iter().filter(is_released));
+        let generation = self.get_generation();
+        self.released_pins = ReleasedPins { epochs, generation, ..ReleasedPins::default() };
+    }
+
+    /// Records that `store` has reported every pin of the current placement, for all of its groups.
+    pub(super) fn record_held_pins(&mut self, store: NodeId) {
+        let released = &mut self.released_pins;
+        let placement = self.placements.values().next_back();
+        let Some(placement) = placement.filter(|it| it.generation > released.generation) else {
+            return;
+        };
+        released.confirming_stores.insert(store);
+        let mut members = placement.groups.iter().flat_map(|group| &group.stores);
+        if !released.epochs.is_empty() && members.all(|it| released.confirming_stores.contains(it)) {
+            released.epochs.clear();
+        }
     }
 
     pub fn get_recovery_count(&self) -> u64 {
@@ -148,7 +175,7 @@ impl Catalog {
     /// Returns the snapshots that stores must keep.
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|it| self.list_pins(it));
-        let pinned = pinned.filter(|pin| !self.released_pins.contains(pin));
+        let pinned = pinned.filter(|pin| !self.released_pins.epochs.contains(pin));
         let newest = self.snapshots.keys().next_back().max(self.recovered_cuts.last()).copied();
         let head = newest.map(|newest| match self.find_given_up_epochs() {
             Some(given_up) if given_up.contains(&newest) => given_up.start - 1,

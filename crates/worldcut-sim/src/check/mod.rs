@@ -33,7 +33,7 @@ use worldcut_protocol::lineage::Cause;
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState, ClusterStatus};
 use worldcut_protocol::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS};
 use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::replicas::Requirement;
@@ -213,7 +213,10 @@ impl Checker {
             Message::Placement(placement) => self.check_placement(placement, cluster)?,
             Message::AdminReply { reply, .. } => match reply {
                 AdminReply::Snapshot(snapshot) => self.check_snapshot(snapshot.id, cluster)?,
-                AdminReply::Status(status) => self.causes.check_rollbacks(&status.rollbacks)?,
+                AdminReply::Status(status) => {
+                    self.causes.check_rollbacks(&status.rollbacks)?;
+                    self.record_unannounced_snapshot(status, cluster);
+                }
                 _ => {}
             },
             Message::Checkpoint(checkpoint) => {
@@ -371,6 +374,22 @@ impl Checker {
         self.catalog.add_snapshot(snapshot)
     }
 
+    /// A leader that finds a fork announces nothing more, but its last proposal may still commit.
+    /// Only its status then shows that the snapshot is complete.
+    fn record_unannounced_snapshot(&mut self, status: &ClusterStatus, cluster: &Cluster) {
+        let epoch = status.newest_complete_snapshot;
+        if matches!(status.state, ClusterState::Blocked { .. })
+            && !self.completed_epochs.contains(&epoch)
+            && status.recent_snapshots.last().is_some_and(|it| it.id == epoch)
+        {
+            self.replicas.read_disks(cluster);
+            let mut shards = self.plan.get_map().list_shards();
+            if shards.all(|it| self.replicas.check_quorum(it, epoch, &cluster.topology).is_ok()) {
+                self.completed_epochs.insert(epoch);
+            }
+        }
+    }
+
     /// Checks an epoch that a recovery has adopted. It may have only one copy, so no action may be
     /// reported as durable because of it. After a fork, it may be of any branch.
     fn check_recovered_cut(
@@ -467,6 +486,9 @@ impl Checker {
                 (0..).zip(&placement.groups).filter(|(_, it)| it.stores.contains(&store));
             groups.all(|(index, _)| status.has_replica(placement, index, requirement))
         });
+        if is_repaired && !status.replicas.is_empty() {
+            self.catalog.record_held_pins(store);
+        }
         match status.corrupt_block_count > 0 && is_repaired {
             true => self.repaired_stores.insert(store),
             false => self.repaired_stores.remove(&store),

@@ -356,16 +356,25 @@ fn a_lost_file_damages_its_store_only_until_the_repair() {
 }
 
 #[test]
-fn a_pin_that_a_forgotten_placement_had_released_is_not_kept_again() {
+fn a_pin_that_a_forgotten_placement_had_released_is_kept_again_once_every_store_has_it() {
     let mut catalog = run_payment().checker.catalog;
     let current = Placement::clone(catalog.get_placement().unwrap());
     let (pin, version) = (*current.pinned.first().unwrap(), current.version);
     catalog.forget_placements_after(version);
     assert!(pin < catalog.get_newest_epoch() && catalog.list_kept_epochs().contains(&pin));
-    let next = Placement { version: version + 1, pinned: BTreeSet::new(), ..current };
+    let next = Placement { version: version + 1, pinned: BTreeSet::new(), ..current.clone() };
     catalog.add_placement(&Arc::new(next)).unwrap();
     catalog.forget_placements_after(version);
-    assert!(!catalog.list_kept_epochs().contains(&pin));
+    STORES.into_iter().for_each(|store| catalog.record_held_pins(store));
+    let (generation, base) = (current.generation + 1, catalog.get_newest_epoch());
+    let first_epoch = base + 100;
+    let next = Placement { version: version + 1, generation, base, first_epoch, ..current };
+    catalog.add_placement(&Arc::new(next)).unwrap();
+    for store in STORES {
+        assert!(!catalog.list_kept_epochs().contains(&pin));
+        catalog.record_held_pins(store);
+    }
+    assert!(catalog.list_kept_epochs().contains(&pin));
 }
 
 /// Returns whether `inject_fault` explains a series of rollbacks for a rewrite. `open_counts` has the
