@@ -24,6 +24,10 @@ A copy could use the same space as a delta. A store that filled was then replace
 - **With every disk full, every copy had the quorum's class,** since no member could write, and so none was cancelled. A copy is now optional whenever two other members have the data.
 - **Growth after a repair.** Third replicas that fitted can leave too little space an hour later. Above 83%, a store gives up those beyond its share.
 - **The first simulator disks wrote 1 MB/s,** below the bulk budget's minimum, so the scenarios failed before any fault. That exposed [duplicate bases](../bugs/store/repair-duplicates-first-bases.md).
+- **A cold start knew no sizes,** since only running servers report them. The stores' sizes are compressed and include old snapshots, so they bound nothing.
+  The catalog now has each shard's memory, updated when one drifts by an eighth. The estimate is about 12% high, so it never keeps a shard from its last owner.
+- **Groups stayed in two zones for ten minutes** if every store of the third had been full, although their disks had been enlarged. One of 16 simulated seeds showed it.
+- **`status` briefly reported a missing replica after any change of groups,** if a third store trailed by one snapshot. That failed another seed.
 
 ## Results
 

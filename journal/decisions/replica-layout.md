@@ -131,7 +131,7 @@ then the store with the fewest copies, then the emptiest. The store enforces the
 | A store with more than its share of groups passes 83% | It gives up replicas of groups that have two others. |
 | A replaced store returns before its successor has finished | It takes its groups back, and fetches what it has missed. |
 | A store is added, or returns later | It takes replicas from the stores with the most groups, one at a time, unless its disk has filled within ten minutes. |
-| Two stores of a group share a rack | A store of another rack replaces one after it has copied the data, unless it has a third more groups than the mean. |
+| Two stores of a group share a rack | A store of another rack replaces one after it has copied the data, unless it has a third more groups than the mean, or has just been full and would be low on space. |
 | Two stores of a group are on machines that are on [probation](../../docs/manager.md#probation) for slowness | A fourth joins, and one of the two leaves once it has copied the data. |
 | A machine is removed | Each successor joins as a fourth member and copies the data before the old store leaves. A dead or failing one leaves once a quorum has the data, even if the third store is dead or failing too. A working one waits for a failed store if fewer than three others work; the command and `status` name it. |
 

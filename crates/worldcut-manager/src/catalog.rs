@@ -197,6 +197,8 @@ pub(super) enum Change {
     ExpireResults {
         end_sequence: u64,
     },
+    /// Sets [`Catalog::shard_memory_mib`].
+    SetShardMemory(Vec<u32>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -256,6 +258,8 @@ pub(super) struct Catalog {
     pub type_hash: Option<u64>,
     pub type_lock: TypeLock,
     pub bans: Arc<BanList>,
+    /// About the memory that each shard needs. It is empty while all of them are small.
+    pub shard_memory_mib: Vec<u32>,
 }
 
 /// Also reads the optional machine that earlier releases stored.
@@ -346,6 +350,7 @@ impl Catalog {
             Change::ApplySanction { actor, sanction, version } => {
                 Arc::make_mut(&mut self.bans).apply_sanction(actor, sanction, version)
             }
+            Change::SetShardMemory(sizes) => self.shard_memory_mib = sizes,
             Change::SetBans(bans) => self.bans = bans,
             Change::SetTypeHash(hash) => self.type_hash = hash,
             Change::RecordRemoval(removed) => {

@@ -21,6 +21,7 @@ impl Catalog {
             owners: self.owners,
             operations: self.operations,
             last_rewrite_id: self.last_rewrite_id,
+            shard_memory_mib: self.shard_memory_mib,
             ..checkpoint
         }
     }
@@ -34,6 +35,7 @@ impl Catalog {
             Change::Complete(_)
             | Change::SetPlacement(_)
             | Change::SetOperation(..)
+            | Change::SetShardMemory(_)
             | Change::ExpireResults { .. } => false,
             _ => true,
         }

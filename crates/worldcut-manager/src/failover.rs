@@ -178,7 +178,10 @@ pub(super) fn assign_lost_shards(
             );
             (rank, *server)
         });
-        let Some(server) = memory.place_shard(id, candidates) else {
+        // A stored size has a margin, which must not stop a world that has run on these machines.
+        let last_owner = Some(shard.server)
+            .filter(|owner| !health.shard_sizes.has_report && members.contains_key(owner));
+        let Some(server) = memory.place_shard(id, candidates).or(last_owner) else {
             unplaced.push(id);
             continue;
         };

@@ -1,4 +1,4 @@
-//! Commits the planner's changes of the replica groups.
+//! Commits the planner's changes of the replica groups, and the sizes of the shards.
 //!
 //! A failed store is replaced at once, since it holds up nothing by leaving. A working store leaves
 //! only after its successor, added as a further member, holds all the data.
@@ -14,7 +14,7 @@ use super::Event;
 use super::catalog::{Change, edit_placement};
 use super::handoff_links::HandoffLinks;
 use super::observations::LeaderContext;
-use super::planner::{ReplicaPlanner, StoreHistory, may_release_for_space};
+use super::planner::{ReplicaPlanner, StoreHistory, may_release_for_space, plan_stored_sizes};
 use super::retirement::Retirement;
 
 pub(super) const REPLICA_COUNT: usize = 3;
@@ -68,7 +68,9 @@ impl GroupMaintenance {
         let groups = planner.groups;
         let changed = groups.iter().zip(&context.placement.groups).enumerate();
         let mut changed = changed.filter(|(_, (new, old))| new != old).peekable();
-        changed.peek()?;
+        if changed.peek().is_none() {
+            return plan_stored_sizes(context).map(|change| vec![change]);
+        }
         changed.for_each(|(index, (group, _))| tracing::info!("group {index} becomes {group:?}"));
         (self.last_change_time, self.last_affected_epoch) = (health.clock, None);
         Some(vec![edit_placement(context.placement, |next| next.groups = groups)])

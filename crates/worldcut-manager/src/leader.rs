@@ -31,6 +31,8 @@ use super::logins::Logins;
 use super::observations::{LeaderContext, Observations};
 use super::patches::Patches;
 use super::planned_stops::PlannedStops;
+use super::planner::list_stored_sizes;
+use super::planner::shards::ShardSizes;
 use super::probation::Probations;
 use super::queries::Queries;
 use super::recovery::Recovery;
@@ -96,6 +98,10 @@ impl Leader {
         options: ManagerOptions,
     ) -> Self {
         let mut health = Health::new(now, &config.settings.failure);
+        // The stored sizes may predate a limit on resident rows.
+        if config.settings.server.max_resident_bytes == 0 {
+            health.shard_sizes = ShardSizes::from_stored(list_stored_sizes(&raft_node.catalog));
+        }
         if let (Some(previous), Some(placement)) =
             (raft_node.get_previous_leader(), &raft_node.catalog.placement)
         {

@@ -8,7 +8,6 @@ use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::ReplicaGroup;
 use worldcut_protocol::protocol::admin::{BlockedCause, ClusterState, ClusterStatus, NodeStatus};
 use worldcut_protocol::protocol::control::LoadFailure;
-use worldcut_protocol::replicas::Requirement;
 
 use super::catalog::Catalog;
 use super::consensus::RaftNode;
@@ -334,11 +333,7 @@ fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
     for (index, group) in (0..).zip(&placement.groups) {
         if !replicas.has_write_quorum(index) {
             unwritable.push(index);
-        } else if !group
-            .stores
-            .iter()
-            .all(|it| replicas.has_replica(*it, index, Requirement::InSync))
-        {
+        } else if group.stores.iter().any(|it| planner::is_replica_missing(context, index, *it)) {
             degraded.push(index);
         }
     }

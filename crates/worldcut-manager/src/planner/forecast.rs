@@ -6,12 +6,33 @@ use worldcut_protocol::capacity::CopyClass;
 use worldcut_protocol::failure_domains::has_racks;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::admin::ZoneLossForecast;
+use worldcut_protocol::replicas::Requirement;
+use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
 
 use super::stores::get_group_size;
 use super::usage::{DiskUsage, get_copy_class};
 use crate::groups::REPLICA_COUNT;
 use crate::join_names;
 use crate::observations::LeaderContext;
+
+/// Returns whether operators are told that `store` is no replica of the group at `index`.
+///
+/// Just after any change of the groups, a store is in sync only with the very newest snapshot. Here it
+/// may trail that as much as at other times.
+pub(crate) fn is_replica_missing(context: LeaderContext, index: u32, store: NodeId) -> bool {
+    let LeaderContext { catalog, health, unix_time_ms, .. } = context;
+    let is_only_trailing = || {
+        let state = health.stores.get(&store)?.status.replicas.get(&index)?;
+        let lag_ms = MAX_REPLICA_LAG.as_millis() as u64;
+        let mut snapshots = catalog.recent_snapshots.iter();
+        let required = snapshots.rfind(|it| it.unix_time_ms + lag_ms <= unix_time_ms)?;
+        Some(
+            health.is_up(store) && state.is_repair_finished() && state.newest_epoch? >= required.id,
+        )
+    };
+    !context.get_replicas().has_replica(store, index, Requirement::InSync)
+        && is_only_trailing() != Some(true)
+}
 
 /// Returns a warning if some groups lack a replica for which no working store has the space.
 pub(crate) fn describe_space_shortage(context: LeaderContext) -> Option<String> {

@@ -11,10 +11,12 @@ mod repair_plans;
 pub(crate) mod shards;
 mod splits;
 mod store_history;
+mod stored_sizes;
 mod stores;
 mod usage;
 
-pub(crate) use self::forecast::{describe_space_shortage, forecast_zone_loss};
+pub(crate) use self::forecast::{describe_space_shortage, forecast_zone_loss, is_replica_missing};
 pub(crate) use self::release::may_release_for_space;
 pub(crate) use self::store_history::StoreHistory;
+pub(crate) use self::stored_sizes::{list_stored_sizes, plan_stored_sizes};
 pub(crate) use self::stores::ReplicaPlanner;

@@ -8,6 +8,7 @@ use worldcut_protocol::ids::NodeId;
 
 use super::ReplicaPlanner;
 use super::layout::get_max_group_count;
+use super::stores::StoreInfo;
 use super::usage::{LOW_SPACE_PERCENT, is_in_sync};
 
 const CLASS: CopyClass = CopyClass::Redundancy;
@@ -131,10 +132,14 @@ impl ReplicaPlanner<'_> {
     /// Returns whether `store` can take the group at `index` without becoming low on space, which
     /// would cost every store periodic snapshots.
     fn has_ample_space(&self, index: usize, store: NodeId) -> bool {
-        let byte_count = self.usage.get_missing_bytes(index, store);
         !self.stores[&store].is_avoided
             && !self.history.error_times.contains_key(&store)
-            && self.usage.stores[&store].get_projected_percent(byte_count) < LOW_SPACE_PERCENT
+            && !self.would_be_low_on_space(index, store)
+    }
+
+    fn would_be_low_on_space(&self, index: usize, store: NodeId) -> bool {
+        let byte_count = self.usage.get_missing_bytes(index, store);
+        self.usage.stores[&store].get_projected_percent(byte_count) >= LOW_SPACE_PERCENT
     }
 
     /// Returns the store that would leave the group at `index` after `successor` has joined it.
@@ -153,15 +158,18 @@ impl ReplicaPlanner<'_> {
         let health = self.context.health;
         // The emptiest store may have the most groups, if those are the parts of a split.
         let max_count = get_max_group_count(mean_count);
-        self.choose_store_among(index, members, CLASS, |it| it.group_count < max_count).filter(
-            |store| {
-                !self.shares_rack(*store, members)
-                    && !self.stores[store].is_avoided
-                    && !self.history.error_times.contains_key(store)
-                    && move_counts.get_count(*store) < MAX_RACK_COPY_COUNT
-                    && health.get_uptime(*store) >= health.timeout
-            },
-        )
+        let is_eligible = |info: &StoreInfo| {
+            info.group_count < max_count
+                && !info.is_unsuitable
+                && members.iter().all(|member| self.stores[member].rack != info.rack)
+        };
+        self.choose_store_among(index, members, CLASS, is_eligible).filter(|store| {
+            // Until it spans the racks, the loss of one stops the group. That outweighs a recent overflow.
+            !(self.stores[store].is_avoided && self.would_be_low_on_space(index, *store))
+                && !self.history.error_times.contains_key(store)
+                && move_counts.get_count(*store) < MAX_RACK_COPY_COUNT
+                && health.get_uptime(*store) >= health.timeout
+        })
     }
 
     /// Lists the members of a group whose disks are clearly worse than another member's. If all are

@@ -27,11 +27,20 @@ pub(crate) struct ShardSizes {
     total_bytes: u128,
     /// What a patch's standby needs, for the shards that load lazily.
     standby_byte_counts: BTreeMap<ShardId, u64>,
+    /// False while every size is from the catalog, as in a cold start.
+    pub has_report: bool,
 }
 
 impl ShardSizes {
+    pub(crate) fn from_stored(sizes: impl Iterator<Item = (ShardId, u64)>) -> Self {
+        let byte_counts = BTreeMap::from_iter(sizes);
+        let total_bytes = byte_counts.values().copied().map(u128::from).sum();
+        Self { byte_counts, total_bytes, ..Self::default() }
+    }
+
     pub(crate) fn record_load(&mut self, load: &ServerLoad) {
         for shard in &load.shards {
+            self.has_report = true;
             let overhead_bytes = shard.live_bytes / LIVE_BYTES_PER_OVERHEAD_BYTE
                 + u64::from(shard.object_count) * OBJECT_OVERHEAD_BYTES;
             let mut byte_count = shard.live_bytes.saturating_add(overhead_bytes);
@@ -53,7 +62,7 @@ impl ShardSizes {
         }
     }
 
-    /// A shard that has not been reported to this leader counts as one of the mean size.
+    /// A shard without a report or a stored size counts as one of the mean size.
     pub(crate) fn get_memory_bytes(&self, shard: ShardId) -> u64 {
         let compute_mean = || (self.total_bytes / self.byte_counts.len().max(1) as u128) as u64;
         self.byte_counts.get(&shard).copied().unwrap_or_else(compute_mean)

@@ -18,12 +18,14 @@ use crate::probation::is_on_slow_machine;
 #[derive(Clone, Copy)]
 pub(super) struct StoreInfo {
     machine: MachineIndex,
-    rack: u32,
+    pub rack: u32,
     has_manager: bool,
     /// It is writable, and stays in the topology.
     pub is_candidate: bool,
     /// Its disk has recently been full or has been slow for long, or its machine is drained.
     pub is_avoided: bool,
+    /// It is avoided for one of the last two reasons, which free space does not remove.
+    pub is_unsuitable: bool,
     has_recent_error: bool,
     is_drained: bool,
     pub is_on_slow_machine: bool,
@@ -60,14 +62,15 @@ impl<'a> ReplicaPlanner<'a> {
         let mut stores = BTreeMap::from_iter(topology.list_nodes(Role::Store).map(|store| {
             let machine = topology.nodes[&store].machine;
             let status = health.stores.get(&store).map(|record| &record.status);
+            let is_unsuitable =
+                history.disk_scores.is_degraded(store) || usage.drained_stores.contains(store);
             let info = StoreInfo {
                 machine,
                 rack: topology.machines[&machine].rack,
                 has_manager: manager_machines.contains(&machine),
                 is_candidate: health.is_writable(store) && !catalog.is_departing(store),
-                is_avoided: history.full_times.contains_key(&store)
-                    || history.disk_scores.is_degraded(store)
-                    || usage.drained_stores.contains(store),
+                is_avoided: history.full_times.contains_key(&store) || is_unsuitable,
+                is_unsuitable,
                 is_drained: usage.drained_stores.contains(store),
                 has_recent_error: history.error_times.contains_key(&store),
                 is_on_slow_machine: is_on_slow_machine(catalog, store),

@@ -325,6 +325,47 @@ fn every_group_spans_three_racks_again_after_the_outage_of_a_rack() {
 }
 
 #[test]
+fn groups_span_racks_again_with_stores_that_were_full_once_those_have_ample_space() {
+    for (free_bytes, expected_rack_count) in [(1 << 30, 2), (8 << 30, 3)] {
+        let mut cluster = launch_with_racks(9, 3);
+        let set_space = |cluster: &mut Cluster, free_bytes: u64| {
+            for store in (6..9).map(to_store) {
+                cluster.edit_store_status(store, move |status| {
+                    status.disk_error = (free_bytes == 0).then(|| "no space".into());
+                    (status.disk_bytes, status.free_bytes) = (3 << 30, Some(free_bytes));
+                });
+            }
+        };
+        set_space(&mut cluster, 0);
+        cluster.run_for(150 * SECOND);
+        set_space(&mut cluster, free_bytes);
+        cluster.run_for(100 * SECOND);
+        let placement = cluster.get_placement();
+        let rack_counts = placement.groups.iter().map(|group| {
+            BTreeSet::from_iter(group.stores.iter().map(|store| store.index / 3)).len()
+        });
+        assert_eq!(rack_counts.min(), Some(expected_rack_count), "free_bytes = {free_bytes}");
+    }
+}
+
+#[test]
+fn a_store_that_trails_just_after_a_change_of_groups_is_no_missing_replica() {
+    for (lag, expected) in [(1, false), (100, true)] {
+        let mut cluster = Cluster::launch(3, 3);
+        cluster.run_for(10 * SECOND);
+        cluster.edit_store_status(to_store(0), move |status| {
+            for state in status.replicas.values_mut() {
+                status.recent_epoch = state.newest_epoch.unwrap_or(0);
+                state.newest_epoch = Some(status.recent_epoch.saturating_sub(lag));
+            }
+        });
+        cluster.run_for(SECOND);
+        let warnings = cluster.get_status().warnings;
+        assert_eq!(warnings.iter().any(|it| it.contains("a replica is missing")), expected);
+    }
+}
+
+#[test]
 fn the_only_store_of_a_rack_takes_at_most_a_third_more_groups_than_the_mean() {
     let mut cluster = launch_with_racks(11, 5);
     cluster.run_for(100 * SECOND);

@@ -94,14 +94,26 @@ fn a_drain_and_a_refill_wait_for_memory() {
     cluster.run_until(30 * SECOND, |cluster| list_shard_counts(cluster) == [4; 4]);
 }
 
-/// The leader of a cold start has had no load report, so it takes every shard for empty.
 #[test]
-#[should_panic(expected = "shards went to machines without memory")]
-fn known_issue_a_cold_start_ignores_the_memory_limit() {
+fn a_cold_start_without_a_server_waits_for_the_memory_of_its_shards() {
     let mut cluster = launch_with_spare_memory([4; 4]);
     cluster.kill_all();
     cluster.start_all();
     cluster.kill_node(to_server(3));
     cluster.run_for(10 * SECOND);
     assert_eq!(list_shard_counts(&cluster), [4; 4], "shards went to machines without memory");
+    cluster.expect_blocked("no server has the memory for shards 12, 13, 14, 15");
+    set_spare_memory(&mut cluster, 1, 8);
+    cluster.expect_progress(2 * SECOND);
+    assert_eq!(list_shard_counts(&cluster), [4, 8, 4, 0]);
+}
+
+/// The estimate has a margin, so a world that has run on its machines may seem not to fit on them.
+#[test]
+fn a_cold_start_gives_a_shard_that_fits_nowhere_to_its_last_owner() {
+    let mut cluster = launch_with_spare_memory([3; 4]);
+    cluster.kill_all();
+    cluster.start_all();
+    cluster.expect_progress(10 * SECOND);
+    assert_eq!(list_shard_counts(&cluster), [4; 4]);
 }

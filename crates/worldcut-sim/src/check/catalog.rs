@@ -86,7 +86,8 @@ impl Catalog {
         };
         released.confirming_stores.insert(store);
         let mut members = placement.groups.iter().flat_map(|group| &group.stores);
-        if !released.epochs.is_empty() && members.all(|it| released.confirming_stores.contains(it)) {
+        if !released.epochs.is_empty() && members.all(|it| released.confirming_stores.contains(it))
+        {
             released.epochs.clear();
         }
     }
