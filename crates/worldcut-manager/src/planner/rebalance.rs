@@ -165,7 +165,9 @@ impl ReplicaPlanner<'_> {
         };
         self.choose_store_among(index, members, CLASS, is_eligible).filter(|store| {
             // Until it spans the racks, the loss of one stops the group. That outweighs a recent overflow.
-            !(self.stores[store].is_avoided && self.would_be_low_on_space(index, *store))
+            let has_space =
+                !self.stores[store].is_avoided || !self.would_be_low_on_space(index, *store);
+            has_space
                 && !self.history.error_times.contains_key(store)
                 && move_counts.get_count(*store) < MAX_RACK_COPY_COUNT
                 && health.get_uptime(*store) >= health.timeout

@@ -97,7 +97,8 @@ impl Membership<'_> {
         let is_labelled = !self.cluster.get_config().get_settings().manager.zone_names.is_empty();
         if !is_labelled && !has_racks(&topology.machines) {
             return (topology.count_hosts() > MIN_ZONE_COUNT).then(|| {
-                "the hosts have no availability zones, so hosts that fail together may hold two                  replicas of a shard, or most of the managers; name each host's zone with --zones"
+                "the hosts have no availability zones, so hosts that fail together may hold two \
+                 replicas of a shard, or most of the managers; name each host's zone with --zones"
                     .into()
             });
         }
@@ -105,7 +106,8 @@ impl Membership<'_> {
         let smaller_count: usize = sizes.iter().rev().skip(MIN_ZONE_COUNT - 1).sum();
         (4 * smaller_count < racks.len() || 2 * sizes.last()? > racks.len()).then(|| {
             format!(
-                "the zones have {} hosts, so the loss of one can stop the world; use three or more                  zones of about equal size",
+                "the zones have {} hosts, so the loss of one can stop the world; use three or more \
+                 zones of about equal size",
                 join_names(sizes)
             )
         })
@@ -127,7 +129,8 @@ impl Membership<'_> {
         };
         let index = names.iter().position(|name| name == zone).with_context(|| {
             format!(
-                "--zone is {zone:?}, but manager.zone_names is {names:?}; append a new zone to that                  setting first"
+                "--zone is {zone:?}, but manager.zone_names is {names:?}; append a new zone to that \
+                 setting first"
             )
         })?;
         Ok(Some(index as u32))
