@@ -169,6 +169,24 @@ fn timers_keep_their_order_if_the_rows_arrive_between_two_of_them() {
 }
 
 #[test]
+fn a_timer_fires_although_an_undone_one_with_its_id_has_waited() {
+    let (mut world, object) = create_world();
+    let rows = unload_object(&mut world, object);
+    let start_timer = |world: &mut TestWorld, delay_ticks| {
+        let handler =
+            |context: &mut Context| Ok(context.start_timer(delay_ticks, Append(delay_ticks)));
+        world.run_system(SHARD, |zone| zone.run_hot_handler(object, handler)).unwrap()
+    };
+    let undone_id = start_timer(&mut world, 1);
+    world.run_ticks(2);
+    world.roll_back();
+    assert_eq!(start_timer(&mut world, 5), undone_id);
+    world.shards[0].install_cold_rows(object, rows, 1);
+    world.run_ticks(6);
+    assert_eq!(read_log(&mut world, object), [5]);
+}
+
+#[test]
 fn a_rollback_keeps_installed_rows_and_undoes_later_changes() {
     let (mut world, object) = create_world();
     world.run_handler(object, |context| append_entry(context, 1)).unwrap();

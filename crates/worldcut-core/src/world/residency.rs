@@ -14,7 +14,7 @@ use worldcut_protocol::archive::ObjectSet;
 use worldcut_protocol::codec;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
-use worldcut_protocol::rows::{Body, Envelope, RowKey, tag};
+use worldcut_protocol::rows::{Body, Envelope, RowKey};
 
 use self::resident_set::ResidentSet;
 use super::{Dispatcher, Shard, Value};
@@ -247,8 +247,8 @@ impl Shard {
             return false;
         }
         let Some(&first) = residency.waiting_timers.get(&object) else { return true };
-        let is_first_pending =
-            self.table.get_row(object, RowKey::new(tag::TIMER, first.1)).is_some();
+        // After a rollback, another timer can have the id of `first`.
+        let is_first_pending = self.table.indexes.timers.contains(&(first.0, object, first.1));
         if first < timer && is_first_pending {
             return false;
         }
