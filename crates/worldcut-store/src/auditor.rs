@@ -37,13 +37,14 @@ impl Auditor {
         if std::mem::replace(&mut self.is_busy, true) {
             return;
         }
-        let layers = Vec::from_iter(shards.into_iter().filter_map(|shard| {
-            let layer = index.get_graph(shard).list_layers().rfind(|it| it.key.id.to == epoch)?;
-            Some((shard, layer.blocks.to_vec()))
+        let paths = Vec::from_iter(shards.into_iter().filter_map(|shard| {
+            let path = index.get_graph(shard).find_kept_paths().build_path(epoch);
+            let blocks = Vec::from_iter(path.iter().flat_map(|step| &step.layer.blocks).cloned());
+            (!blocks.is_empty()).then_some((shard, blocks))
         }));
         effects.spawn(JobClass::Urgent, move || {
-            let audits = layers.into_iter().map(|(shard, blocks)| {
-                let result = audit_layer(&blocks)?;
+            let audits = paths.into_iter().map(|(shard, blocks)| {
+                let result = audit_path(&blocks)?;
                 let tick = result.as_ref().map_or(0, |(_, tick)| *tick);
                 Ok(ShardAudit { request_id, shard, tick, audit: result.map(|(audit, _)| audit) })
             });
@@ -70,11 +71,11 @@ impl Auditor {
     }
 }
 
-/// Audits the tail of the layer that consists of `blocks`. The inner error says why intact blocks
+/// Audits the tail of the path that consists of `blocks`. The inner error says why intact blocks
 /// cannot be decoded.
-fn audit_layer(blocks: &[Arc<StoredBlock>]) -> Result<Result<(Audit, Tick), String>, ReadError> {
+fn audit_path(blocks: &[Arc<StoredBlock>]) -> Result<Result<(Audit, Tick), String>, ReadError> {
     let tail = match read_tail(blocks, &Prefetch::default()) {
-        Ok(tail) => tail,
+        Ok(tail) => tail.fields,
         Err(MergeError::Read(error)) => return Err(error),
         Err(error) => return Ok(Err(error.to_string())),
     };

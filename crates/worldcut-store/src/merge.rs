@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use worldcut_protocol::archive::{
     Block, BlockError, Change, HotTags, ImageError, LayerId, Operation, PageIndex, PagedWriter,
-    Tail, TailParts,
+    Tail, TailPart, TailParts, TailScope,
 };
 use worldcut_protocol::codec::DecodeError;
 use worldcut_protocol::ids::ObjectId;
@@ -77,7 +77,7 @@ pub(super) struct MergeInputs {
 }
 
 /// Splits the blocks of a path into those of each layer.
-pub(super) fn split_layers(
+fn split_layers(
     blocks: &[Arc<StoredBlock>],
 ) -> impl DoubleEndedIterator<Item = &[Arc<StoredBlock>]> {
     blocks.split_inclusive(|block| block.entry.is_last)
@@ -90,13 +90,37 @@ pub(super) fn get_paged_tags(blocks: &[Arc<StoredBlock>]) -> Option<&HotTags> {
     blocks.iter().all(|it| it.entry.pages.as_ref().is_some_and(has_same_tags)).then_some(hot_tags)
 }
 
-/// Returns the tail of the layer that consists of `blocks`. Only its last blocks are read.
+/// Returns the merged tail of the layers that consist of `blocks`. It reads only the last blocks of the
+/// layers from the newest whole tail on.
 pub(super) fn read_tail(
     blocks: &[Arc<StoredBlock>],
     prefetch: &Prefetch,
-) -> Result<Tail, MergeError> {
+) -> Result<TailPart, MergeError> {
+    let mut tails = Vec::new();
+    for layer in split_layers(blocks).rev() {
+        let mut tail = read_layer_tail(layer, tails.is_empty(), prefetch)?;
+        if !tails.is_empty() {
+            tail.fields.in_flight = Default::default();
+        }
+        let is_whole = tail.scope == TailScope::Whole;
+        tails.push(tail);
+        if is_whole {
+            break;
+        }
+    }
+    let mut merged = tails.pop().ok_or_else(|| DecodeError::new::<Tail>("there is no layer"))?;
+    tails.into_iter().rev().for_each(|tail| merged.merge_next(tail));
+    Ok(merged)
+}
+
+/// Returns the tail of the layer that consists of `blocks`. It may lack messages unless it `needs_messages`.
+fn read_layer_tail(
+    blocks: &[Arc<StoredBlock>],
+    needs_messages: bool,
+    prefetch: &Prefetch,
+) -> Result<TailPart, MergeError> {
     let mut parts = Vec::new();
-    for stored in blocks.iter().rev() {
+    for stored in blocks.iter().rev().take(if needs_messages { usize::MAX } else { 1 }) {
         if stored.entry.pages.as_ref().is_some_and(|index| index.is_cold) {
             break;
         }
@@ -277,7 +301,7 @@ pub(super) fn merge_layers(
     prefetch: &Prefetch,
     mut write: impl FnMut(Block) -> Result<(), WriteError>,
 ) -> Result<(), MergeError> {
-    let tail = read_tail(split_layers(blocks).next_back().unwrap_or_default(), prefetch)?;
+    let tail = read_tail(blocks, prefetch)?;
     let inputs = MergeInputs::read(blocks, prefetch, |_, _| true)?;
     let hot_tags = inputs.hot_tags.as_ref().unwrap_or(default_tags);
     let mut writer = PagedWriter::new(output, hot_tags.clone());
@@ -286,6 +310,6 @@ pub(super) fn merge_layers(
     };
     inputs.merge_rows(&[ALL_OBJECTS], |_| true, |_, _| true, push_change)?;
     let mut last_blocks = Vec::new();
-    writer.finish(&tail, &mut last_blocks);
+    writer.finish_in_scope(tail.scope, &tail.fields, &mut last_blocks);
     last_blocks.into_iter().try_for_each(write).map_err(MergeError::Write)
 }

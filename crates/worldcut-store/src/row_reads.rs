@@ -17,7 +17,7 @@ use worldcut_protocol::node::Time;
 
 use super::file::StoredBlock;
 use super::index::Graph;
-use super::merge::{ALL_OBJECTS, MergeError, MergeInputs, overlaps, read_tail, split_layers};
+use super::merge::{ALL_OBJECTS, MergeError, MergeInputs, overlaps, read_tail};
 use super::prefetch::Prefetch;
 use super::streams::TARGET_CHUNK_BYTES;
 
@@ -221,12 +221,10 @@ impl RowStream {
                 Ok(())
             },
         )?;
-        let tail = match split_layers(&view.blocks).next_back() {
+        let tail = match view.filter {
             _ if index + 1 < self.chunk_count => None,
-            Some(layer) if view.filter == RowFilter::All => {
-                Some(read_tail(layer, &Prefetch::default())?)
-            }
-            _ => Some(Tail::default()),
+            RowFilter::All => Some(read_tail(&view.blocks, &Prefetch::default())?.fields),
+            RowFilter::Cold(_) => Some(Tail::default()),
         };
         Ok(Block::from_changes(self.layer, index, changes, tail.as_ref()))
     }

@@ -28,7 +28,7 @@ pub(super) struct DecodedStep {
 }
 
 pub(super) struct DecodeQueue {
-    /// The snapshot to which the fetch leads. Only its tail is decoded.
+    /// The snapshot to which the fetch leads. Only its messages are decoded.
     goal: Epoch,
     /// Those of a fetch with [`worldcut_protocol::archive::Selection::Hot`].
     hot_tags: Option<HotTags>,
@@ -166,6 +166,7 @@ mod tests {
             tails.extend(blocks.into_iter().filter_map(|block| shard.apply_block(block)));
         }
         assert_eq!(block_counts, [9, 9, 9, 9, 4]);
-        assert!(tails == [tail], "{} tails were decoded", tails.len());
+        tails.retain(|it| it.fields.in_flight.get_byte_count() > 0);
+        assert!(tails == [tail.into()], "{} tails were decoded", tails.len());
     }
 }

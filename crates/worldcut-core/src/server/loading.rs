@@ -110,8 +110,8 @@ impl Image {
                 objects.extend(block.list_changed_objects());
             }
             let (is_last, part) = (block.is_last, self.shard.apply_block(block));
-            if let Some(tail) = part.and_then(|part| self.tail_parts.add_part(part, is_last)) {
-                self.tail = tail;
+            if let Some(part) = part.and_then(|part| self.tail_parts.add_part(part, is_last)) {
+                part.apply_to(&mut self.tail);
             }
         }
         Ok(())

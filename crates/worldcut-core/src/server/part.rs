@@ -57,13 +57,13 @@ pub(super) struct EncodedPart {
 impl OpenPart {
     /// A message costs as much as a change, and every part repeats the inbox's whole backlog. A tick
     /// thread that encoded those would have no time left to apply them (`journal/decisions/bursts.md`).
-    /// Each layer also repeats the ledger and the totals of its shard's tail in `parents`.
+    /// Each layer also audits the ledger and the totals of its shard's tail in `parents`.
     pub(super) fn choose_job_class(&self, parents: &[Arc<Tail>]) -> JobClass {
         let journals = self.shards.iter().map(|cut| &cut.journal);
         let byte_count = journals.clone().map(|journal| journal.byte_count).sum::<usize>()
             + self.in_flight.get_byte_count();
         let change_count = journals.map(|journal| weigh_changes(journal)).sum::<usize>()
-            + parents.iter().map(|parent| count_tail_entries(parent)).sum::<usize>()
+            + parents.iter().map(|parent| parent.count_entries()).sum::<usize>()
             + self.shards.iter().map(|cut| cut.ledger_changes.flows.len()).sum::<usize>()
             + self.in_flight.list_messages().take(MAX_INLINE_CHANGES + 1).count();
         match byte_count <= MAX_INLINE_BYTES && change_count <= MAX_INLINE_CHANGES {
@@ -151,7 +151,7 @@ impl EncodedPart {
             _ => {
                 let transfers = &cut.journal.transfers;
                 writer.push_transfers(transfers.header, &transfers.bytes, &mut self.blocks);
-                writer.finish_in_parts(&tail, &mut self.blocks);
+                writer.finish_delta(&tail, parent, &mut self.blocks);
             }
         }
         self.tails.push((cut.shard, Arc::new(tail)));
@@ -168,12 +168,8 @@ impl EncodedPart {
     }
 }
 
-fn count_tail_entries(Tail { summary, held, .. }: &Tail) -> usize {
-    summary.ledger.flows.len() + summary.ledger.net.currencies.len() + held.currencies.len()
-}
-
 pub(super) fn estimate_tail_bytes(tail: &Tail) -> usize {
-    tail.in_flight.get_byte_count() + count_tail_entries(tail) * TAIL_ENTRY_BYTES
+    tail.in_flight.get_byte_count() + tail.count_entries() * TAIL_ENTRY_BYTES
 }
 
 /// Returns the number of changes to ordinary rows that take as long to encode as `journal`.
@@ -250,8 +246,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the layer repeats the ledger")]
-    fn known_issue_a_layer_omits_a_ledger_that_has_not_changed() {
+    fn a_layer_omits_a_ledger_that_has_not_changed() {
         let mut parent = Tail::default();
         let ledger = Arc::make_mut(&mut parent.summary.ledger);
         (0..10_000).for_each(|id| ledger.record_mint(Holding::Amount(Currency(id), 1), 0));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use worldcut_protocol::archive::{Block, BlockError, Change, HotTags, Operation, Tail};
+use worldcut_protocol::archive::{Block, BlockError, Change, HotTags, Operation, TailPart};
 use worldcut_protocol::columns::Column;
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::rows::RowKey;
@@ -19,7 +19,7 @@ pub(crate) struct DecodedBlock {
     /// The object and the row tag of each of those, unless the block is part of a base.
     pub dropped_changes: Vec<(ObjectId, u32)>,
     pub(super) changes: Vec<(ObjectId, RowKey, OwnedOperation)>,
-    pub(super) tail: Option<Tail>,
+    pub(super) tail: Option<TailPart>,
 }
 
 pub(super) enum OwnedOperation {
@@ -32,8 +32,8 @@ pub(super) enum OwnedOperation {
 }
 
 impl DecodedBlock {
-    /// Leaves out the block's tail unless `needs_tail`. Each layer's tail replaces the one before, and
-    /// can have megabytes of messages.
+    /// Leaves out the messages of the block's tail unless `needs_tail`. Each layer's replace those of
+    /// the one before, and can be megabytes.
     pub(crate) fn decode(block: &Block, needs_tail: bool) -> Result<Self, BlockError> {
         Self::decode_filtered(block, needs_tail, None)
     }
@@ -46,7 +46,7 @@ impl DecodedBlock {
     ) -> Result<Self, BlockError> {
         let contents = match needs_tail {
             true => block.open()?,
-            false => block.verify().and_then(|()| block.open_changes())?,
+            false => block.open_without_messages()?,
         };
         let (mut changes, mut dropped_changes) = (Vec::new(), Vec::new());
         for change in contents.list_changes() {

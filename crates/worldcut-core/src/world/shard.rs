@@ -3,7 +3,7 @@
 use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
-use worldcut_protocol::archive::{MessageLog, Summary, Tail};
+use worldcut_protocol::archive::{MessageLog, Summary, Tail, TailPart};
 use worldcut_protocol::audit::{Ledger, Totals};
 use worldcut_protocol::codec::DecodeError;
 use worldcut_protocol::columns::Column;
@@ -141,7 +141,7 @@ impl Shard {
     }
 
     /// Applies the next block of a path through the archive, and returns its tail, if it has one.
-    pub(crate) fn apply_block(&mut self, block: DecodedBlock) -> Option<Tail> {
+    pub(crate) fn apply_block(&mut self, block: DecodedBlock) -> Option<TailPart> {
         let (mut object, mut rows) = (ObjectId(0), Vec::new());
         for (next_object, key, operation) in block.changes {
             if next_object != object || matches!(operation, OwnedOperation::Patch { .. }) {

@@ -2,9 +2,10 @@
 //!
 //! The bytes of a block are a little-endian CRC32C, the format version, flags, optional
 //! [sections](super::sections), the changes to each column, and a body. The checksum also covers the
-//! block's identity, so a misplaced block fails it. The body is an optional [`Tail`] followed by the
+//! block's identity, so a misplaced block fails it. The body is an optional [`TailPart`] followed by the
 //! [`Change`]s that are in no column or [page](super::pages).
 
+use std::convert::identity;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,7 +15,8 @@ use smallvec::SmallVec;
 use super::change::push_column_change;
 use super::compression::{Compressor, decompress_bytes, get_decompressed_size};
 use super::sections::{self, Sections, push_sections};
-use super::{Change, HotTags, MessageLog, PageIndex};
+use super::tail_parts::{decode_scope, encode_tail};
+use super::{Change, HotTags, MessageLog, PageIndex, TailPart, TailScope};
 use crate::audit::{Audit, Flow, Ledger, LedgerKey, Tally, Totals};
 use crate::codec::{self, DecodeError, Skipped, Slice};
 use crate::columns::{Column, Columns, Word};
@@ -78,7 +80,7 @@ pub struct Summary {
     pub outstanding: Tally,
 }
 
-/// Ends a layer, and describes only its `to` epoch: a merged layer keeps the last tail.
+/// Ends a layer, and describes only its `to` epoch. It is stored as a [`TailPart`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tail {
     pub summary: Summary,
@@ -109,7 +111,8 @@ impl Tail {
 }
 
 /// Has the encoding of a [`Tail`], and decodes without allocating.
-type SkippedTail<'a> = (SkippedSummary, SkippedTotals, Skipped<Slice<'a>>);
+type SkippedTail<'a> = (SkippedSummary, SkippedTotals, SkippedMessages<'a>);
+type SkippedMessages<'a> = Skipped<Slice<'a>>;
 type SkippedSummary = (Tick, IdCounters, SkippedLedger, Tally);
 type SkippedLedger = (Skipped<(LedgerKey, Flow)>, Flow, SkippedTotals);
 type SkippedTotals = (Skipped<(Currency, i128)>, Tally, Tally);
@@ -170,7 +173,7 @@ impl Block {
     /// last block if it has a `tail`.
     pub fn from_changes(layer: LayerId, index: u32, changes: Vec<u8>, tail: Option<&Tail>) -> Self {
         let mut writer = LayerWriter { next_index: index, changes, ..LayerWriter::new(layer) };
-        writer.build_block(&[], tail, tail.is_some())
+        writer.build_block(&[], tail.map(|tail| (TailScope::Whole, tail)), tail.is_some())
     }
 
     /// Returns the size of a verified block after decompression, without decompressing it.
@@ -189,23 +192,39 @@ impl Block {
     /// Verifies and decompresses the block.
     pub fn open(&self) -> Result<BlockContents, BlockError> {
         self.verify()?;
-        let mut contents = self.decompress()?;
-        let mut rest = &contents.changes[..];
-        contents.tail = codec::decode_next(&mut rest)?;
-        Ok(BlockContents { changes: contents.changes.slice_ref(rest), ..contents })
+        self.open_with(|body| TailPart::decode_next(body, identity))
+    }
+
+    /// Like [`Self::open`], but its tail has no messages. No later layer needs those.
+    pub fn open_without_messages(&self) -> Result<BlockContents, BlockError> {
+        self.verify()?;
+        self.open_with(|body| TailPart::decode_next(body, |_: SkippedMessages| Default::default()))
     }
 
     /// Decompresses a verified block, and leaves out its tail, which is slow to build.
     pub fn open_changes(&self) -> Result<BlockContents, BlockError> {
+        self.open_with(|body| match decode_scope(body)? {
+            None => Ok(None),
+            Some(TailScope::Tick) => {
+                codec::decode_next(body).map(|_: (Tick, SkippedMessages)| None)
+            }
+            Some(_) => codec::decode_next(body).map(|_: SkippedTail| None),
+        })
+    }
+
+    fn open_with(
+        &self,
+        decode_tail: impl FnOnce(&mut &[u8]) -> Result<Option<TailPart>, DecodeError>,
+    ) -> Result<BlockContents, BlockError> {
         let contents = self.decompress()?;
         let mut rest = &contents.changes[..];
-        codec::decode_next::<Option<SkippedTail>>(&mut rest)?;
-        Ok(BlockContents { changes: contents.changes.slice_ref(rest), ..contents })
+        let tail = decode_tail(&mut rest)?;
+        Ok(BlockContents { tail, changes: contents.changes.slice_ref(rest), ..contents })
     }
 
     /// Returns the part of a tail that a verified block has. It decompresses no page.
-    pub fn read_tail(&self) -> Result<Option<Tail>, DecodeError> {
-        codec::decode_next(&mut &self.decompress_body(self.split_parts()?.body)?[..])
+    pub fn read_tail(&self) -> Result<Option<TailPart>, DecodeError> {
+        TailPart::decode_next(&mut &self.decompress_body(self.split_parts()?.body)?[..], identity)
     }
 
     /// Returns the hot tags that a verified block lists.
@@ -271,7 +290,7 @@ struct Layout<'a> {
 
 /// The decompressed body of a block.
 pub struct BlockContents {
-    pub tail: Option<Tail>,
+    pub tail: Option<TailPart>,
     shard: ShardId,
     pages: Vec<Bytes>,
     columns: Columns<Bytes>,
@@ -312,7 +331,7 @@ impl BlockContents {
 
 /// Encodes the changes of one unpaged layer into blocks.
 pub struct LayerWriter {
-    layer: LayerId,
+    pub(super) layer: LayerId,
     next_index: u32,
     columns: Columns<Vec<u8>>,
     changes: Vec<u8>,
@@ -336,7 +355,7 @@ impl LayerWriter {
         Self { layer, next_index, columns, changes, body, output, compressor, hot_tags, transfers }
     }
 
-    /// Makes each layer list `hot_tags`, by which a store divides the layers that it merges.
+    /// Makes each layer with changes list `hot_tags`, by which a store divides the layers that it merges.
     pub fn with_hot_tags(self, hot_tags: &HotTags) -> Self {
         Self { hot_tags: Some(codec::encode(hot_tags)), ..self }
     }
@@ -384,9 +403,17 @@ impl LayerWriter {
 
     /// Returns the last block, with all of `tail`.
     pub fn finish(&mut self, tail: &Tail) -> Block {
+        self.build_last_block((TailScope::Whole, tail))
+    }
+
+    pub(super) fn build_last_block(&mut self, tail: (TailScope, &Tail)) -> Block {
         let (hot_tags, mut transfers) = (self.hot_tags.take(), std::mem::take(&mut self.transfers));
+        // A patch that changes the tags also changes a row, so a layer without changes needs none.
+        let is_empty = self.next_index == 0
+            && self.changes.is_empty()
+            && self.columns.iter().all(Vec::is_empty);
         let sections = [
-            hot_tags.as_deref().map(|bytes| (sections::HOT_TAGS, bytes)),
+            hot_tags.as_deref().filter(|_| !is_empty).map(|bytes| (sections::HOT_TAGS, bytes)),
             (!transfers.is_empty()).then_some((sections::TRANSFERS, &transfers[..])),
         ];
         let sections = SmallVec::<[_; 2]>::from_iter(sections.into_iter().flatten());
@@ -400,11 +427,11 @@ impl LayerWriter {
     pub(super) fn build_block(
         &mut self,
         sections: &[(u64, &[u8])],
-        tail: Option<&Tail>,
+        tail: Option<(TailScope, &Tail)>,
         is_last: bool,
     ) -> Block {
         self.body.clear();
-        codec::encode_into(&tail, &mut self.body);
+        encode_tail(tail, &mut self.body);
         self.body.append(&mut self.changes);
         self.output.clear();
         self.output.extend([0, 0, 0, 0, FORMAT_VERSION, 0]);

@@ -47,9 +47,9 @@ impl ShardImage {
                 self.apply_change(&change)?;
             }
         }
-        if let Some(tail) = contents.tail.and_then(|it| self.tail_parts.add_part(it, block.is_last))
+        if let Some(part) = contents.tail.and_then(|it| self.tail_parts.add_part(it, block.is_last))
         {
-            self.tail = tail;
+            part.apply_to(&mut self.tail);
         }
         Ok(())
     }

@@ -26,4 +26,4 @@ pub use image::{ImageError, ShardImage};
 pub use message_log::{MessageLog, Messages};
 pub use pages::{Page, PageIndex, PagedWriter};
 pub use selection::{HotTags, ObjectSet, RowFilter, RowQuery, Selection};
-pub use tail_parts::TailParts;
+pub use tail_parts::{TailPart, TailParts, TailScope};

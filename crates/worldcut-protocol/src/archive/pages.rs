@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::compression::{Compressor, decompress_bytes, get_decompressed_size};
 use super::sections::{self, Sections};
-use super::{Block, Change, HotTags, LayerId, LayerWriter, Tail};
+use super::{Block, Change, HotTags, LayerId, LayerWriter, Tail, TailScope};
 use crate::codec::{self, DecodeError};
 use crate::ids::ObjectId;
 
@@ -142,16 +142,28 @@ impl PagedWriter {
     }
 
     /// Appends the layer's remaining blocks to `blocks`.
-    pub fn finish(mut self, tail: &Tail, blocks: &mut Vec<Block>) {
+    pub fn finish(self, tail: &Tail, blocks: &mut Vec<Block>) {
+        self.finish_in_scope(TailScope::Whole, tail, blocks);
+    }
+
+    /// Like [`Self::finish`], for the `scope` and the fields of a merged [`super::TailPart`].
+    pub fn finish_in_scope(mut self, scope: TailScope, tail: &Tail, blocks: &mut Vec<Block>) {
         self.buffers.iter_mut().for_each(|buffer| buffer.close_page(&mut self.writer.compressor));
         if !self.buffers[1].pages.is_empty() {
             blocks.push(self.build_block(true, None, false));
         }
-        tail.visit_parts(|part, is_last| blocks.push(self.build_block(false, Some(part), is_last)));
+        tail.visit_parts(scope, |part, is_last| {
+            blocks.push(self.build_block(false, Some(part), is_last))
+        });
     }
 
     /// Builds a block of the closed pages of one class.
-    fn build_block(&mut self, is_cold: bool, tail: Option<&Tail>, is_last: bool) -> Block {
+    fn build_block(
+        &mut self,
+        is_cold: bool,
+        tail: Option<(TailScope, &Tail)>,
+        is_last: bool,
+    ) -> Block {
         let buffer = &mut self.buffers[usize::from(is_cold)];
         let (hot_tags, table) =
             (codec::encode(&self.hot_tags), codec::encode(&(is_cold, &buffer.pages)));

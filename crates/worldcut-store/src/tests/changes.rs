@@ -5,12 +5,12 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use worldcut_protocol::archive::{
-    Block, Change, HotTags, ImageError, LayerId, LayerWriter, Operation, ShardImage,
+    Block, Change, HotTags, ImageError, LayerId, LayerWriter, Operation, ShardImage, Tail,
 };
 use worldcut_protocol::codec::Slice;
 use worldcut_protocol::disk::MemoryDisk;
-use worldcut_protocol::ids::{MAX_SHARD_COUNT, ObjectId, ShardId};
-use worldcut_protocol::rows::{RowKey, tag};
+use worldcut_protocol::ids::{Currency, MAX_SHARD_COUNT, ObjectId, ShardId};
+use worldcut_protocol::rows::{Holding, RowKey, tag};
 
 use crate::file::{FileKind, FileTable, StoredBlock};
 use crate::frame::{Record, write_frame};
@@ -52,9 +52,34 @@ pub(super) fn build_random_layer(
         image.apply_change(&change).unwrap();
         blocks.extend(writer.push_change(&change));
     }
-    image.tail.summary.tick = layer.to;
-    blocks.push(writer.finish(&image.tail));
+    let parent = image.tail.clone();
+    change_tail(layer, &mut image.tail);
+    match layer.from {
+        0 => writer.finish_in_parts(&image.tail, &mut blocks),
+        _ => writer.finish_delta(&image.tail, &parent, &mut blocks),
+    }
     blocks
+}
+
+/// Leaves most tails unchanged but for their tick. Shard 1 has a large ledger, so it stores only changes.
+fn change_tail(layer: LayerId, tail: &mut Tail) {
+    tail.summary.tick = layer.to;
+    let currencies = match layer.from {
+        0 => 0..if layer.shard == ShardId(1) { 12 } else { 0 },
+        _ if layer.to.is_multiple_of(3) => 12..13,
+        _ => 0..0,
+    };
+    for currency in currencies.map(Currency) {
+        let (ledger, holding) =
+            (Arc::make_mut(&mut tail.summary.ledger), Holding::Amount(currency, 1));
+        if tail.held.get_amount(currency) == 0 {
+            ledger.record_mint(holding, 0);
+            tail.held.add_holding(holding);
+        } else {
+            ledger.record_destruction(holding, 0);
+            tail.held.subtract_holding(holding);
+        }
+    }
 }
 
 /// Writes `blocks` to a new disk.

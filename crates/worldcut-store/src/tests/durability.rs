@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use worldcut_protocol::archive::{LayerId, LayerWriter};
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::disk::{Disk, MemoryDisk};
 
-use super::cluster::{Cluster, STORE_COUNT, get_store_id};
+use super::cluster::{Cluster, SHARDS, STORE_COUNT, get_store_id};
 use super::{SECOND, build_cluster};
 use crate::startup_scan::StartupScan;
 
@@ -395,4 +396,23 @@ fn a_copy_whose_sync_failed_does_not_displace_the_original_at_a_restart() {
     disk.set_error_probability(0.0);
     let names: Vec<_> = disk.list_files().unwrap().into_iter().map(|(name, _)| name).collect();
     assert!(names.iter().any(|name| name.ends_with(".bulk")), "{names:?}");
+}
+
+#[test]
+fn the_lost_write_of_an_unchanged_shard_is_a_gap() {
+    let mut cluster = build_cluster(1, 0);
+    let [first, second] = [1, 2].map(|from| {
+        let mut blocks = Vec::new();
+        for (shard, image) in SHARDS.into_iter().zip(&cluster.snapshots[&1]) {
+            let mut writer = LayerWriter::new(LayerId { shard, from, to: from + 1 });
+            writer.finish_delta(&image.tail, &image.tail, &mut blocks);
+        }
+        blocks
+    });
+    assert!(first.iter().all(|block| block.bytes.len() < 16));
+    cluster.post_write(&[0], &first[..1]);
+    assert_eq!(cluster.send_write(&[0], &second)[&0].incomplete, [second[1].layer]);
+    assert_eq!(cluster.send_write(&[0], &first[1..])[&0].incomplete, []);
+    cluster.snapshots.insert(3, cluster.snapshots[&1].clone());
+    assert!(cluster.can_restore(&[0], 3));
 }
