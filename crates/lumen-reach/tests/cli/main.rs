@@ -18,6 +18,7 @@ mod object_history;
 mod objects;
 mod patches;
 mod players;
+mod prewritten_logs;
 mod repair;
 mod repair_plans;
 mod replicas;

@@ -1,19 +1,19 @@
 //! Every build must read `tests/archives/`, which has what a small world never writes:
 //! a hole, a void marker, a divided tail and, since block format 5, paged layers of
-//! several pages. Never edit or remove one of those archives.
+//! several pages. Since format 6 it has an unclosed prewritten log with tails of every scope. Never edit or remove one of those archives.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use worldcut_protocol::archive::{
-    Block, Change, LayerId, LayerWriter, Operation, PagedWriter, ShardImage,
+    Block, Change, LayerId, LayerWriter, Operation, PagedWriter, ShardImage, Tail, TailScope,
 };
 use worldcut_protocol::codec::Slice;
 use worldcut_protocol::defect::Defects;
 use worldcut_protocol::disk::{Disk, MemoryDisk};
-use worldcut_protocol::ids::{Epoch, ObjectId, ShardId};
-use worldcut_protocol::rows::{RowKey, tag};
+use worldcut_protocol::ids::{Currency, Epoch, ObjectId, ShardId};
+use worldcut_protocol::rows::{Holding, RowKey, tag};
 
 use super::SECOND;
 use super::changes::{COLD_TAG, HOT_TAG, get_hot_tags};
@@ -22,11 +22,13 @@ use crate::ArchiveReader;
 use crate::file::{FileKind, FileTable};
 use crate::frame::{self, Record, Watermark};
 use crate::merge::{get_paged_tags, merge_layers};
+use crate::prewritten::{FILLER, Layout, compute_sector_checksum};
 use crate::startup_scan::StartupScan;
 use crate::void_epochs::VoidEpochs;
 
 const SHARD: ShardId = ShardId(0);
 const PAGED_SHARD: ShardId = ShardId(1);
+const LOGGED_SHARD: ShardId = ShardId(2);
 /// The snapshots of the archive. Only the first is intact and not void.
 const INTACT: Epoch = 1;
 const RELEASED: Epoch = 2;
@@ -96,6 +98,46 @@ fn check_paged_layers(disk: Arc<MemoryDisk>) {
     }
 }
 
+/// Returns the tails of `LOGGED_SHARD` by epoch: a whole one, changes to its ledger, and a tick.
+fn build_logged_tails() -> Vec<Tail> {
+    let mut tails = vec![Tail::default()];
+    for currencies in [0..20, 20..21, 0..0] {
+        let mut tail = tails[tails.len() - 1].clone();
+        for holding in currencies.map(|id| Holding::Amount(Currency(id), 9)) {
+            Arc::make_mut(&mut tail.summary.ledger).record_mint(holding, 1);
+            tail.held.add_holding(holding);
+        }
+        tail.summary.tick += 5;
+        tails.push(tail);
+    }
+    tails
+}
+
+fn write_prewritten_log(files: &mut FileTable) {
+    let (file, capacity) = (files.create_file(FileKind::Log), 16 << 10);
+    let table = compute_sector_checksum(&FILLER[..512]).repeat(capacity / 512);
+    file.append(&file.get_temporary_name(), &[&FILLER[..capacity], &table]).unwrap();
+    file.layout.set(Layout { nonce: 77, capacity: capacity as u64 }).unwrap();
+    for (from, [parent, tail]) in (0..).zip(build_logged_tails().array_windows()) {
+        let (layer, mut blocks) = (LayerId { shard: LOGGED_SHARD, from, to: from + 1 }, Vec::new());
+        match from {
+            0 => LayerWriter::new(layer).finish_in_parts(tail, &mut blocks),
+            _ => LayerWriter::new(layer).finish_delta(tail, parent, &mut blocks),
+        }
+        let records = blocks.into_iter().map(|block| Record::new(block, 0)).collect();
+        frame::write_frame(&file, Watermark::default(), records, Defects::default()).unwrap();
+    }
+}
+
+fn check_prewritten_log(disk: Arc<MemoryDisk>) {
+    let blocks = ArchiveReader::open(disk).unwrap().read_path(LOGGED_SHARD, 0, 3).unwrap();
+    let scopes = Vec::from_iter(blocks.iter().map(|it| it.read_tail().unwrap().unwrap().scope));
+    assert_eq!(scopes, [TailScope::Whole, TailScope::Changes, TailScope::Tick]);
+    let mut image = ShardImage::default();
+    blocks.iter().for_each(|block| image.apply_block(block).unwrap());
+    assert_eq!(image.tail, build_logged_tails()[3]);
+}
+
 fn write_archive() -> MemoryDisk {
     let disk = Arc::new(MemoryDisk::new(0));
     let mut files = FileTable::new(disk.clone());
@@ -112,6 +154,7 @@ fn write_archive() -> MemoryDisk {
     file.punch_holes(&live_offsets.collect()).unwrap();
     let void = VoidEpochs { last_file_number: file.number, epochs: VOID..VOID + 1 };
     disk.append(&void.get_marker_name(), &[]).unwrap();
+    write_prewritten_log(&mut files);
     MemoryDisk::clone(&disk)
 }
 
@@ -121,6 +164,9 @@ fn check_archive(disk: MemoryDisk) {
     assert!(scan.damage.is_empty());
     if scan.index.graphs.contains_key(&PAGED_SHARD) {
         check_paged_layers(disk.clone());
+    }
+    if scan.files.list_files().any(|file| file.kind == FileKind::Log) {
+        check_prewritten_log(disk.clone());
     }
     let epochs = scan.index.get_graph(SHARD).list_reachable(Epoch::MAX);
     assert_eq!(Vec::from_iter(epochs.filter(|epoch| *epoch > 0)), [INTACT]);
@@ -156,7 +202,9 @@ fn load_archives() -> Vec<MemoryDisk> {
 
 fn load_archive_with_holes() -> MemoryDisk {
     let has_holes = |disk: &MemoryDisk| disk.read_at(HOLES_NAME, 0, 1).is_ok();
-    load_archives().into_iter().find(has_holes).unwrap()
+    let has_log =
+        |disk: &MemoryDisk| disk.list_files().unwrap().iter().any(|it| it.0.ends_with(".log"));
+    load_archives().into_iter().find(|disk| has_holes(disk) && !has_log(disk)).unwrap()
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::Value;
-use worldcut_protocol::archive::{Block, LayerWriter};
+use worldcut_protocol::archive::{Block, LayerWriter, Tail};
 use worldcut_protocol::codec;
 use worldcut_protocol::protocol::admin::ClusterState;
 
@@ -90,9 +90,15 @@ fn a_comparison_with_the_stores_finds_a_difference_that_passes_the_recount() {
     cluster.run_command(&format!("{verify} --compare"));
 
     let path = &list_layers(backup.0.path(), &id)[0];
-    let mut blocks: Vec<Block> = codec::decode(&fs::read(path).unwrap()).unwrap();
+    let read_layer = |path: &Path| codec::decode::<Vec<Block>>(&fs::read(path).unwrap()).unwrap();
+    // A delta may store only a part of its tail, so the shard's earlier layers are needed too.
+    let entries = path.parent().unwrap().read_dir().unwrap();
+    let mut chain = Vec::from_iter(entries.flat_map(|it| read_layer(&it.unwrap().path())));
+    chain.sort_by_key(|block| (block.layer.to, block.index));
+    let mut tail = Tail::default();
+    chain.iter().filter_map(|it| it.read_tail().unwrap()).for_each(|it| it.apply_to(&mut tail));
+    let mut blocks = read_layer(path);
     let block = blocks.last_mut().unwrap();
-    let mut tail = block.open().unwrap().tail.unwrap();
     tail.summary.counters.objects += 1;
     *block = LayerWriter::new(block.layer).finish(&tail);
     fs::write(path, codec::encode(&blocks)).unwrap();
