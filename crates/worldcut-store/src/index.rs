@@ -165,6 +165,8 @@ impl<'a> Paths<'a> {
 pub(super) struct Graph {
     /// Sorted by `to`, which is a topological order, and then by key.
     layers: Vec<Layer>,
+    /// The size of `layers`. Every status needs it, and a shard has thousands of them.
+    layer_bytes: u64,
     partial_layers: BTreeMap<LayerKey, PartialLayer>,
     /// The `to` of the last base that a server wrote whole, even if compaction has superseded it.
     last_written_base: Option<Epoch>,
@@ -175,6 +177,7 @@ pub(super) struct Graph {
 impl Graph {
     const EMPTY: Self = Self {
         layers: Vec::new(),
+        layer_bytes: 0,
         partial_layers: BTreeMap::new(),
         last_written_base: None,
         checked_placement_version: None,
@@ -227,7 +230,7 @@ impl Graph {
     pub(super) fn count_bytes(&self) -> u64 {
         let blocks = self.partial_layers.values().flat_map(|partial| partial.blocks.values());
         let partial_bytes: u64 = blocks.map(|block| u64::from(block.entry.length)).sum();
-        partial_bytes + self.layers.iter().map(|layer| layer.byte_count).sum::<u64>()
+        partial_bytes + self.layer_bytes
     }
 
     pub(super) fn has_written_base(&self, to: Epoch) -> bool {
@@ -279,6 +282,7 @@ impl Graph {
         if key.id.from == 0 && key.variant == LayerKey::SERVER_VARIANT {
             self.last_written_base = self.last_written_base.max(Some(key.id.to));
         }
+        self.layer_bytes += layer.byte_count;
         self.layers.insert(position, layer);
         self.update_reachability(position);
     }
@@ -300,6 +304,7 @@ impl Graph {
         let layer_count = self.layers.len();
         self.layers.retain(is_kept);
         if self.layers.len() < layer_count {
+            self.layer_bytes = self.layers.iter().map(|layer| layer.byte_count).sum();
             self.checked_placement_version = None;
             self.update_reachability(0);
         }
