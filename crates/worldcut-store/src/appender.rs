@@ -271,7 +271,7 @@ impl Appender {
         self.spares.record_frame(estimated_bytes);
         let unsuitable = self.current.take_if(|CurrentFile { file, .. }| match file.layout.get() {
             Some(layout) => !layout.has_room(file.synced_length.load(Relaxed), estimated_bytes),
-            None => self.spares.has_spare(estimated_bytes),
+            None => self.spares.should_replace_log(estimated_bytes),
         });
         close_file(unsuitable, effects);
         let mut spare = None;

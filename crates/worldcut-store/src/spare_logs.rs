@@ -1,10 +1,12 @@
 //! Prepares the files of [prewritten](crate::prewritten) logs while the log is busy.
 //!
 //! A *spare* is an emptied log where there is one, which costs a read of that file and a table of a 128th of
-//! its size. Filler is written only until a few files are in rotation, and when the log's rate grows.
+//! its size. A log of large frames is appended until there is one, so it writes no byte twice. A log of small
+//! frames gets files of filler meanwhile, since its appended logs lack the room for the padding.
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -33,6 +35,8 @@ const MIN_FRAMES_PER_FILE: f64 = 32.0;
 const MAX_BYTES_PER_S: f64 = (16 << 20) as f64;
 /// The least `store.segment_bytes` that allows spares, and the least filler that one job writes.
 const MIN_FILE_BYTES: u64 = 128 << 10;
+/// Up to this mean size, a frame's filler is less than what the file system's journal writes for an append.
+const MAX_FILLED_FRAME_BYTES: u64 = 16 << 10;
 /// One pass of compaction can empty two logs.
 const MAX_EMPTIED_LOG_COUNT: usize = 2;
 /// Filler is written at this multiple of the log's rate, so a spare takes a quarter of a log's lifetime.
@@ -134,6 +138,8 @@ pub(super) struct SpareLogs {
     window: (Time, u64, u64),
     /// The log's rate in the last window, unless that was outside the limits.
     bytes_per_s: Option<f64>,
+    /// The frames of the last window were small enough for filler.
+    may_write_filler: bool,
     /// The end of the last window that had a rate.
     last_busy_time: Time,
     spare: Option<Spare>,
@@ -153,6 +159,7 @@ impl SpareLogs {
             heartbeat_period: settings.failure.get_heartbeat_period(),
             window: Default::default(),
             bytes_per_s: None,
+            may_write_filler: false,
             last_busy_time: Time::ZERO,
             spare: None,
             is_preparing: false,
@@ -166,9 +173,14 @@ impl SpareLogs {
     }
 
     /// Returns whether the next log can be a spare that takes a first frame of `byte_count` bytes.
-    pub(super) fn has_spare(&self, byte_count: u64) -> bool {
+    fn has_spare(&self, byte_count: u64) -> bool {
         let is_usable = |spare: &Spare| spare.is_ready && spare.layout.has_room(0, byte_count);
         self.bytes_per_s.is_some() && self.spare.as_ref().is_some_and(is_usable)
+    }
+
+    /// Returns whether an appended log should end early, for a spare. It is otherwise the source of a later one.
+    pub(super) fn should_replace_log(&self, byte_count: u64) -> bool {
+        self.may_write_filler && self.has_spare(byte_count)
     }
 
     pub(super) fn take_spare(&mut self, byte_count: u64) -> Option<Spare> {
@@ -184,6 +196,7 @@ impl SpareLogs {
                 && frames_per_s * self.max_file_age.as_secs_f64() >= MIN_FRAMES_PER_FILE
                 && bytes_per_s <= MAX_BYTES_PER_S;
             (self.window, self.bytes_per_s) = ((now, 0, 0), is_busy.then_some(bytes_per_s));
+            self.may_write_filler = byte_count <= frame_count * MAX_FILLED_FRAME_BYTES;
             if is_busy {
                 self.last_busy_time = now;
             }
@@ -212,12 +225,13 @@ impl SpareLogs {
         let lifetime_bytes = (bytes_per_s * self.max_file_age.as_secs_f64()) as u64;
         // Each reuse adds a table to a file, so a new one leaves room below `max_file_bytes`.
         let full_capacity = lifetime_bytes.min(max_file_bytes / 8 * 7);
-        self.keep_emptied_logs(files, max_file_bytes.min(2 * full_capacity));
+        let min_length = if self.may_write_filler { 0 } else { full_capacity / 3 };
+        self.keep_emptied_logs(files, min_length..=max_file_bytes.min(2 * full_capacity));
         if self.is_preparing || has_backlog {
             return;
         }
         if self.spare.is_none()
-            && (is_needed_soon || !self.emptied_logs.is_empty())
+            && (is_needed_soon && self.may_write_filler || !self.emptied_logs.is_empty())
             && files.space.has_surplus(6 * max_file_bytes)
         {
             self.spare = Some(self.create_spare(files, full_capacity));
@@ -225,12 +239,12 @@ impl SpareLogs {
         self.start_step(now, bytes_per_s, budget, effects);
     }
 
-    /// Keeps the unused logs of up to `max_length` bytes from their removal.
-    fn keep_emptied_logs(&mut self, files: &FileTable, max_length: u64) {
-        let is_small = |file: &Arc<File>| file.length.load(Relaxed) <= max_length;
-        self.emptied_logs.retain(is_small);
+    /// Keeps the unused logs with one of the `lengths` from their removal.
+    fn keep_emptied_logs(&mut self, files: &FileTable, lengths: RangeInclusive<u64>) {
+        let has_length = |file: &Arc<File>| lengths.contains(&file.length.load(Relaxed));
+        self.emptied_logs.retain(has_length);
         let unused = files.list_files().filter(|file| Arc::strong_count(file) == 1);
-        let reusable = unused.filter(|file| file.is_reusable() && is_small(file));
+        let reusable = unused.filter(|file| file.is_reusable() && has_length(file));
         for file in reusable.take(MAX_EMPTIED_LOG_COUNT - self.emptied_logs.len()) {
             // From now on it has no frames for scrubbing to read, and compaction ignores it.
             file.synced_length.store(0, Relaxed);
@@ -243,7 +257,7 @@ impl SpareLogs {
         let source = self.emptied_logs.pop_front();
         let old_length = source.as_ref().map_or(0, |file| file.length.load(Relaxed));
         // Replicas get the same writes, so random sizes keep them from compacting at once.
-        let capacity = match old_length < full_capacity / 2 {
+        let capacity = match self.may_write_filler && old_length < full_capacity / 2 {
             true => self.random.random_range(full_capacity / 2..=full_capacity),
             false => old_length,
         };

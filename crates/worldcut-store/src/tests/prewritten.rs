@@ -240,6 +240,25 @@ fn emptied_logs_are_reused_so_filler_is_not_written_for_good() {
 }
 
 #[test]
+fn a_log_of_large_frames_is_prewritten_without_any_filler() {
+    let mut cluster = build_idle_cluster(1, 2);
+    (cluster.settings.segment_bytes, cluster.max_row_bytes) = (64 << 20, 20_000);
+    cluster.start_store(0);
+    let mut prewritten_count = 0;
+    for _ in 0..60 {
+        run_snapshots(&mut cluster, SECOND / 4);
+        cluster.snapshots.retain(|epoch, _| *epoch == cluster.complete);
+        prewritten_count += usize::from(find_open_log(&cluster.disks[0]).is_some());
+        for (name, length) in cluster.disks[0].list_files().unwrap() {
+            if name.ends_with(".spare") && length > 0 {
+                assert!(crate::frame::has_magic(&cluster.disks[0].read_at(&name, 0, 8).unwrap()));
+            }
+        }
+    }
+    assert!(prewritten_count > 30, "prewritten_count = {prewritten_count}");
+}
+
+#[test]
 fn spares_are_removed_when_space_is_low_or_the_world_is_idle_and_at_a_start() {
     let events: [fn(&mut Cluster); 3] = [
         |cluster| {
