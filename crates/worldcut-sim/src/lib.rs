@@ -26,6 +26,7 @@ mod scale;
 mod simulation;
 mod statistics;
 mod supervision;
+mod transfers;
 mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -43,6 +44,7 @@ pub use scale::{ScaleEvent, ScaleOptions, ScaleReport, Volume, measure_scale};
 pub use simulation::{LIVENESS_TIMEOUT, Simulation};
 pub use statistics::Statistics;
 pub use supervision::{SimulatedHost, SupervisedCluster};
+pub use transfers::TransferLog;
 pub use workload::OperationKind;
 
 /// Runs `plan` to its end. A panic of a node is a [`Check::NodeInvariant`] violation.

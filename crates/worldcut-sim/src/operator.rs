@@ -7,6 +7,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::protocol::transfers::TransferReply;
 use worldcut_protocol::topology::Topology;
 
 use crate::cluster::Cluster;
@@ -25,6 +26,7 @@ pub(crate) struct Operator {
     pub poll_replies: BTreeMap<NodeId, AdminReply>,
     /// The answers to each request id of [`Self::start_node_query`].
     pub node_replies: BTreeMap<RequestId, BTreeMap<NodeId, AdminReply>>,
+    pub transfer_replies: Vec<(NodeId, TransferReply)>,
     last_request_id: RequestId,
     /// The id of the requests of [`Self::poll_nodes`].
     poll_id: RequestId,
@@ -82,7 +84,11 @@ impl Operator {
 
     /// An operator does not give up on a topology change, because it has started the new nodes.
     pub fn handle_message(&mut self, from: NodeId, message: Message, cluster: &mut Cluster) {
-        let Message::AdminReply { request_id, reply } = message else { return };
+        let (request_id, reply) = match message {
+            Message::AdminReply { request_id, reply } => (request_id, reply),
+            Message::TransferReply(reply) => return self.transfer_replies.push((from, *reply)),
+            _ => return,
+        };
         if let Some(replies) = self.node_replies.get_mut(&request_id) {
             return drop(replies.insert(from, reply));
         }

@@ -114,6 +114,12 @@ impl Simulation {
 
     /// Runs the whole plan.
     pub fn run(&mut self) -> Result<Statistics, Violation> {
+        let statistics = self.run_phases()?;
+        self.check_transfer_log()?;
+        Ok(statistics)
+    }
+
+    fn run_phases(&mut self) -> Result<Statistics, Violation> {
         if self.plan.has_early_faults {
             self.start_faults();
             self.run_for(self.plan.load_duration / 2)?;

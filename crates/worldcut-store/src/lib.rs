@@ -9,6 +9,7 @@
 //! | `Writer` | Appends servers' blocks, and acknowledges them once they are synced |
 //! | `Streams`, `Repairer` | Serve fetches, and fetch what this store lacks |
 //! | `Maintenance` | Garbage collection, compaction and scrubbing |
+//! | `TransferLog` | Extracts, keeps, serves and repairs the deltas' transfer records |
 //! | `Pacer` | The rate of all bulk work |
 //!
 //! A layer states a fact that never changes, so no removal is recorded on disk. A layer that
@@ -59,6 +60,7 @@ mod streams;
 mod sync_marker;
 #[cfg(test)]
 mod tests;
+mod transfers;
 mod urgency;
 mod usage;
 mod void_epochs;
@@ -98,6 +100,7 @@ use self::scrub::ScrubStep;
 use self::spare_logs::Spare;
 use self::startup_scan::StartupScan;
 use self::streams::{ChunkRead, FetchContext, ReadClass, Streams};
+use self::transfers::{TransferEvent, TransferLog};
 use self::urgency::{Pacer, classify_fetch};
 use self::void_epochs::VoidEpochs;
 use self::writer::Writer;
@@ -120,6 +123,7 @@ enum Event {
     RecordsRead(RecordReads),
     /// Has the files whose removal failed.
     Removed(Vec<Arc<File>>),
+    Transfers(TransferEvent),
     /// A job with no result.
     Finished,
 }
@@ -149,12 +153,19 @@ impl Store {
         let scan = StartupScan::read(disk.clone())?;
         let mut random = Pcg64Mcg::seed_from_u64(config.incarnation);
         let StartupScan { files, index, damage, .. } = scan;
+        let view = ClusterView::open(config.id, disk, scan.watermark)?;
+        let transfers = TransferLog::new(&config, &files, &view);
         let mut store = Self {
             archive: Archive { files, index, damage, deletions: Deletions::default() },
             auditor: Auditor::default(),
-            view: ClusterView::open(config.id, disk, scan.watermark)?,
+            view,
             record_retry: RecordRetry::default(),
-            writer: Writer::new(&config, (scan.watermark, scan.watermark_file), &mut random),
+            writer: Writer::new(
+                &config,
+                (scan.watermark, scan.watermark_file),
+                transfers,
+                &mut random,
+            ),
             streams: Streams::new(random.random(), config.settings.failure.get_timeout()),
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
             maintenance: Maintenance::new(&config.settings, random),
@@ -221,6 +232,7 @@ impl Store {
         let waiters = writer.finish_frame(now, commit, archive);
         match (&waiters, log_file) {
             (Some(waiters), Some(file)) => {
+                writer.transfers.hold_file(now, &file);
                 self.pacer.record_log_frame(now, writer.health.log_duration, file, effects);
                 writer.report_sync(waiters, &archive.index, view, effects);
             }
@@ -280,6 +292,8 @@ impl Store {
         let (records, displaced_blocks) =
             archive.damage.finish_verification(now, scan, &mut archive.index);
         writer.confirm_blocks(records, displaced_blocks);
+        let blocks = archive.index.list_blocks().filter(|block| Arc::ptr_eq(&block.file, &file));
+        writer.transfers.add_stored_blocks(blocks);
         if file.is_draining.load(Relaxed) && file.has_live_blocks() {
             // The blocks behind a damaged frame count again only once they have been moved.
             self.maintenance.compactor.resume_plans();
@@ -319,6 +333,7 @@ impl Store {
         self.repairer.is_schedule_due = true;
         self.streams.expire_streams(now);
         self.writer.run_heartbeat(now, &self.view);
+        self.writer.transfers.run_heartbeat(now, &self.archive.files);
         self.repairer.expire_base_writes(now, &self.writer.bulk);
         self.record_retry.start_attempt(now, &mut self.view, effects);
         if let Some(requirements) = &mut self.view.requirements {
@@ -367,6 +382,10 @@ impl Node for Store {
                 writer.handle_write(now, (from, write), archive, view, repairer, effects);
             }
             Message::Fetch(request) => self.handle_fetch(now, from, request, effects),
+            Message::TransferRequest(request) => {
+                self.writer.transfers.handle_request(now, (from, *request), &self.view, effects);
+            }
+            Message::TransferReply(reply) => self.writer.transfers.handle_reply(now, from, *reply),
             Message::AuditRequest(request) => {
                 self.auditor.handle_request(from, request, &self.archive.index, effects);
             }
@@ -436,6 +455,14 @@ impl Node for Store {
                     self.start_background_work(now, effects);
                 }
             }
+            Event::Transfers(event) => {
+                self.writer.transfers.handle_event(
+                    now,
+                    event,
+                    (&self.archive, &self.view),
+                    effects,
+                );
+            }
             Event::Finished => {}
         }
     }
@@ -450,6 +477,8 @@ impl Node for Store {
 
     fn poll(&mut self, now: Time, effects: &mut Effects<StoreEvent>) -> Time {
         self.pacer.budget.advance_time(now);
+        let transfer_deadline =
+            self.writer.transfers.poll(now, (&self.archive, &self.view), effects);
         self.view.recovery_file.poll(now >= self.next_heartbeat, effects);
         if now >= self.next_heartbeat {
             self.run_heartbeat(now, effects);
@@ -483,6 +512,6 @@ impl Node for Store {
         {
             effects.send(leader, Message::StoreStatus(Box::new(self.build_status())));
         }
-        self.next_heartbeat.min(deadline)
+        self.next_heartbeat.min(deadline).min(transfer_deadline)
     }
 }

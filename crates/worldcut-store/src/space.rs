@@ -3,10 +3,11 @@
 //! Freeing space takes space: the managers must commit the release of a snapshot, and compaction
 //! must copy what is still live. So as free space shrinks, its users stop in this order:
 //!
-//! 1. Retention removes periodic snapshots ([`is_low_on_space`]).
-//! 2. Copies from other stores stop, one [`CopyClass`] after the other, and so do full snapshots.
-//! 3. The store refuses deltas, and reports a disk error.
-//! 4. Compaction stops, which leaves [`SHARED_RESERVE_BYTES`].
+//! 1. The transfer log expires ([`Space::get_max_transfer_bytes`]).
+//! 2. Retention removes periodic snapshots ([`is_low_on_space`]).
+//! 3. Copies from other stores stop, one [`CopyClass`] after the other, and so do full snapshots.
+//! 4. The store refuses deltas, and reports a disk error.
+//! 5. Compaction stops, which leaves [`SHARED_RESERVE_BYTES`].
 
 use std::io;
 use std::sync::atomic::AtomicU64;
@@ -30,13 +31,20 @@ const UNLIMITED: u64 = u64::MAX;
 pub(super) struct Space {
     free_bytes: AtomicU64,
     archive_bytes: AtomicU64,
+    /// The size of the transfer log.
+    transfer_bytes: AtomicU64,
     /// The calls of [`Self::expire_measurement`] since `free_bytes` was measured.
     measurement_age: AtomicU64,
 }
 
 impl Default for Space {
     fn default() -> Self {
-        Self { free_bytes: UNLIMITED.into(), archive_bytes: 0.into(), measurement_age: 1.into() }
+        Self {
+            free_bytes: UNLIMITED.into(),
+            archive_bytes: 0.into(),
+            transfer_bytes: 0.into(),
+            measurement_age: 1.into(),
+        }
     }
 }
 
@@ -71,8 +79,33 @@ impl Space {
         self.archive_bytes.store(archive_bytes, Relaxed);
     }
 
+    /// Returns the free bytes and those of the transfer log, which expires if the archive needs them.
+    pub(super) fn get_available_bytes(&self) -> Option<u64> {
+        self.get_free_bytes().map(|it| it.saturating_add(self.transfer_bytes.load(Relaxed)))
+    }
+
+    pub(super) fn set_transfer_bytes(&self, transfer_bytes: u64) {
+        self.transfer_bytes.store(transfer_bytes, Relaxed);
+    }
+
+    /// The transfer log takes at most half of the available bytes, and leaves a quarter of the capacity
+    /// free. That is more than any [`CopyClass`] needs, and less than retention leaves.
+    pub(super) fn get_max_transfer_bytes(&self) -> u64 {
+        let Some(available_bytes) = self.get_available_bytes() else { return UNLIMITED };
+        let capacity = compute_capacity_bytes(available_bytes, self.archive_bytes.load(Relaxed));
+        let unreserved_bytes = available_bytes.saturating_sub(SHARED_RESERVE_BYTES);
+        (unreserved_bytes / 2).min(unreserved_bytes.saturating_sub(capacity / 4))
+    }
+
+    pub(super) fn has_excess_transfers(&self) -> bool {
+        self.transfer_bytes.load(Relaxed) > self.get_max_transfer_bytes()
+    }
+
     pub(super) fn is_low(&self) -> bool {
-        is_low_on_space(self.free_bytes.load(Relaxed), self.archive_bytes.load(Relaxed))
+        is_low_on_space(
+            self.get_available_bytes().unwrap_or(UNLIMITED),
+            self.archive_bytes.load(Relaxed),
+        )
     }
 
     /// Returns whether `byte_count` more bytes would neither make space low nor stop any copy.

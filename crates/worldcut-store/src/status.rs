@@ -45,7 +45,7 @@ impl Store {
                 .map(|(_, it)| (it.term, it.send_time))
                 .unwrap_or_default(),
             deletion_request: self.archive.deletions.build_request(),
-            free_bytes: self.archive.files.space.get_free_bytes(),
+            free_bytes: self.archive.files.space.get_available_bytes(),
             written_bytes: self.archive.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,
             corrupt_block_count: self.archive.damage.corrupt_block_count,
@@ -118,6 +118,7 @@ impl Store {
             let newest_epoch = requirements.find_newest(graph).filter(|it| is_verified(*it));
             state.newest_epoch = state.newest_epoch.min(newest_epoch);
             state.has_unverified_data = has_unverified_data;
+            state.is_copying_transfers |= self.writer.transfers.is_copying(shard);
             if graph.checked_placement_version == Some(placement.version)
                 && !state.has_unverified_data
             {

@@ -25,6 +25,7 @@ use super::frame::{LayerKey, Record, Watermark};
 use super::index::Index;
 use super::repair::Repairer;
 use super::reports::{DeferredAcknowledgement, Reports};
+use super::transfers::TransferLog;
 use super::void_epochs::VoidEpochs;
 
 /// How long the log is idle before it gets an empty frame.
@@ -37,6 +38,7 @@ pub(super) struct Writer {
     arrivals: Arrivals,
     pub log: Appender,
     pub bulk: Appender,
+    pub transfers: TransferLog,
     reports: Reports,
     pub health: DiskHealth,
     /// The blocks that a scan has found and whose sync may have failed, until the log has them again.
@@ -51,6 +53,7 @@ impl Writer {
     pub(super) fn new(
         config: &NodeConfig,
         synced_watermark: (Watermark, Option<Arc<File>>),
+        transfers: TransferLog,
         random: &mut Pcg64Mcg,
     ) -> Self {
         Self {
@@ -60,6 +63,7 @@ impl Writer {
             arrivals: Arrivals::default(),
             log: Appender::new(FileKind::Log, config, Pcg64Mcg::from_rng(random)),
             bulk: Appender::new(FileKind::Bulk, config, Pcg64Mcg::from_rng(random)),
+            transfers,
             reports: Reports::default(),
             health: DiskHealth::default(),
             unconfirmed: Vec::new(),
@@ -150,13 +154,14 @@ impl Writer {
         if is_bulk && !Self::has_space_for_base(&write.blocks, archive, view) {
             return;
         }
-        let Write { generation, write_id, mut blocks, .. } = write;
+        let Write { history, generation, write_id, mut blocks, .. } = write;
         let is_invalid = |b: &&Block| b.layer.from >= b.layer.to || b.verify().is_err();
         if let Some(block) = blocks.iter().find(is_invalid) {
             return tracing::warn!(%node, layer = ?block.layer, "ignoring a write: invalid block");
         }
         let ended_layers = blocks.iter().filter(|b| b.is_last).map(|b| b.layer).collect();
         blocks.retain(|block| !self.immutable_epochs.contains(generation, block.layer.to));
+        self.transfers.add_blocks(history, &blocks);
         let records = blocks.into_iter().map(|block| Record::new(block, LayerKey::SERVER_VARIANT));
         let records: Vec<_> = records
             .filter(|r| !archive.index.find_block(&r.entry).is_some_and(|it| it.is_verified()))
@@ -201,7 +206,10 @@ impl Writer {
         let is_log = commit.file.kind == FileKind::Log;
         let appender = if is_log { &mut self.log } else { &mut self.bulk };
         match commit.result {
-            Ok(blocks) => appender.handle_success(now, blocks, &mut archive.index),
+            Ok(blocks) => {
+                self.transfers.add_stored_blocks(blocks.iter().filter(|_| !is_log));
+                appender.handle_success(now, blocks, &mut archive.index);
+            }
             Err(error) => {
                 appender.handle_failure(now);
                 if is_log && !self.unconfirmed.is_empty() {

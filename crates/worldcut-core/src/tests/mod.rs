@@ -25,6 +25,7 @@ mod sessions;
 mod spaces;
 mod splits;
 mod ticks;
+mod transfers;
 mod unique_ids;
 mod views;
 mod wall_clock;

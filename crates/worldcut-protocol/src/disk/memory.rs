@@ -308,7 +308,8 @@ impl MemoryDisk {
             let end = self.lock_state().find_inode(name).ok()?.overwritten_length;
             *length = end.map_or(*length, |end| end as u64);
         }
-        // Nothing reads the bytes of a sync marker.
+        // Nothing reads the bytes of a sync marker, and only a query reads those of the transfer log.
+        files.retain(|(name, _)| !name.starts_with("transfers-"));
         files.retain(|(name, length)| *length > 0 && !name.ends_with(".synced"));
         let last_index = files.len().checked_sub(1)?;
         let (name, length) = files.remove(self.lock_state().random.random_range(0..=last_index));

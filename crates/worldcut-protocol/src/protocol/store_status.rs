@@ -81,6 +81,8 @@ pub struct ReplicaState {
     pub silent_sources: Option<BTreeSet<NodeId>>,
     /// The store keeps damaged or unread data, so a later read may yield more than it reports.
     pub has_unverified_data: bool,
+    /// The store is still copying the group's transfer log, which no snapshot waits for.
+    pub is_copying_transfers: bool,
 }
 
 impl ReplicaState {

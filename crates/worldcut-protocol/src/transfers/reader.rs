@@ -84,7 +84,7 @@ impl Reader {
     pub fn for_repair(mut self, store: NodeId) -> Self {
         let shards = BTreeSet::from_iter(self.missing.list_spans().map(|span| span.shard));
         self.sources.retain(|id, source| *id != store && !source.shards.is_disjoint(&shards));
-        Self { min_epoch: 0, max_request_count: 1, ..self }
+        Self { max_request_count: 1, ..self }
     }
 
     /// Returns the requested epochs that no store has supplied yet.

@@ -298,7 +298,7 @@ impl Catalog {
     }
 
     /// Returns the generation of snapshot `epoch`, and the snapshot from which it descends.
-    pub(super) fn find_lineage(&self, epoch: Epoch) -> Result<(Generation, Epoch), Violation> {
+    pub fn find_lineage(&self, epoch: Epoch) -> Result<(Generation, Epoch), Violation> {
         let (_, placement) = self.generations.range(..=epoch).next_back().ok_or_else(|| {
             Check::Catalog.fail(format!("snapshot {epoch} belongs to no generation"))
         })?;

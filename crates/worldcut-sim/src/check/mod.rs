@@ -81,6 +81,8 @@ pub enum Check {
     Liveness,
     /// A generation has one set of types, and the activation of a patch undoes no result.
     Patch,
+    /// An object's transfer records between two snapshots add up to the difference of its holdings.
+    TransferLog,
     /// The engine's own audit refused to complete a snapshot.
     CommitAudit,
     /// A node panicked, or reported that its state is inconsistent.

@@ -67,6 +67,7 @@ pub struct Snapshot {
     pub objects: BTreeMap<ObjectId, Location>,
     /// The gold and the items in objects' pockets.
     pub gold: BTreeMap<ObjectId, i64>,
+    pub balances: BTreeMap<(ObjectId, Currency), i128>,
     pub item_owners: BTreeMap<ItemId, ObjectId>,
     /// The amount of each currency, in objects and in flight.
     pub supplies: BTreeMap<Currency, i128>,
@@ -213,6 +214,8 @@ impl Recount {
                 let (currency, amount) =
                     (unpack_balance_key(key.key).1, decode_value::<u64>(value)?);
                 *self.currencies.entry(currency).or_default() += i128::from(amount);
+                *self.snapshot.balances.entry((object, currency)).or_default() +=
+                    i128::from(amount);
                 if currency == Currency::GOLD {
                     *self.snapshot.gold.entry(object).or_default() += amount as i64;
                 }

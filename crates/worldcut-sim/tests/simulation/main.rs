@@ -40,4 +40,5 @@ mod splits;
 mod starvation;
 mod subscriptions;
 mod support;
+mod transfers;
 mod zones;

@@ -1,0 +1,190 @@
+//! Reads the transfer log as a tool does, and compares it with the snapshots.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use worldcut_protocol::ids::{Currency, Epoch, ItemId, NodeId, ObjectId};
+use worldcut_protocol::lineage::SnapshotRef;
+use worldcut_protocol::transfers::{
+    Batch, Coverage, Entry, Key, Movement, Reader, list_complete_spans,
+};
+
+use crate::check::{Snapshot, Violation, ensure};
+use crate::operator::OPERATOR;
+use crate::simulation::Simulation;
+
+const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+const READ_STEP: Duration = Duration::from_millis(2);
+
+/// What a reader has found in the transfer log.
+pub struct TransferLog {
+    batches: Vec<Batch>,
+    pub missing: Coverage,
+    pub expired_epoch: Epoch,
+}
+
+impl TransferLog {
+    /// Returns the distinct entries, in the order of their ids.
+    pub fn list_entries(&self) -> Vec<Entry<'_>> {
+        let entries = self.batches.iter().flat_map(|batch| Entry::decode_all(&batch.entries));
+        let mut entries = Vec::from_iter(entries.map(|it| it.expect("a store has decoded it").0));
+        entries.sort_by_key(|entry| (entry.id, entry.history));
+        entries.dedup();
+        entries
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Asset {
+    Currency(Currency),
+    Item(ItemId),
+}
+
+/// The amount of each asset in each object. It has no zeros.
+#[derive(Default, PartialEq)]
+struct Holdings(BTreeMap<(ObjectId, Asset), i128>);
+
+impl Holdings {
+    fn from_snapshot(snapshot: &Snapshot) -> Self {
+        let balances = snapshot.balances.iter().filter(|(_, amount)| **amount != 0);
+        let balances =
+            balances.map(|(&(object, it), amount)| ((object, Asset::Currency(it)), *amount));
+        let items =
+            snapshot.item_owners.iter().map(|(item, owner)| ((*owner, Asset::Item(*item)), 1));
+        Self(balances.chain(items).collect())
+    }
+
+    fn apply_entry(&mut self, Entry { record, .. }: &Entry) {
+        let amounts = record.amounts.iter().map(|(it, amount)| (Asset::Currency(*it), *amount));
+        for (asset, amount) in amounts.chain(record.items.iter().map(|it| (Asset::Item(*it), 1))) {
+            let total = self.0.entry((record.object, asset)).or_default();
+            *total += record.movement.get_sign() * i128::from(amount);
+            if *total == 0 {
+                self.0.remove(&(record.object, asset));
+            }
+        }
+    }
+}
+
+impl Simulation {
+    /// Reads the log up to the newest snapshot: all of it, or the entries of `key`. With `source`, it
+    /// ignores all other stores.
+    pub fn read_transfers(
+        &mut self,
+        key: Option<Key>,
+        source: Option<NodeId>,
+    ) -> Result<TransferLog, Violation> {
+        let (placement, complete) =
+            (self.get_placement().clone(), self.get_newest_snapshot().epoch);
+        let shards = Vec::from_iter(placement.topology.map.list_shards());
+        let epochs = Coverage::from_ranges(
+            list_complete_spans(&placement.lineage, complete),
+            shards.into_iter(),
+        );
+        let reader =
+            Reader::new(self.operator.start_node_query(), epochs, &placement, STORE_TIMEOUT);
+        let mut reader = key.into_iter().fold(reader, |reader, key| reader.with_key(key, 0));
+        let (mut batches, mut sends) = (Vec::new(), Vec::new());
+        while reader.poll(self.get_time(), &mut sends).is_some() {
+            for (store, message) in sends.drain(..) {
+                match source.is_none_or(|source| source == store) {
+                    true => self.cluster.send_message(OPERATOR, store, message),
+                    false => reader.handle_refusal(store),
+                }
+            }
+            self.run_for(READ_STEP)?;
+            for (store, reply) in self.operator.transfer_replies.drain(..) {
+                batches.extend(reader.handle_reply(store, reply));
+            }
+        }
+        let (missing, expired_epoch) = (reader.get_missing().clone(), reader.get_expired_epoch());
+        Ok(TransferLog { batches, missing, expired_epoch })
+    }
+
+    /// Checks that the entries between each snapshot and its parent add up to their difference, also
+    /// in abandoned histories, that both sides of each transfer agree, and that the indexes find the
+    /// same entries. Epochs in a gap are skipped, so the caller decides whether the result may have one.
+    pub fn check_transfer_log(&mut self) -> Result<TransferLog, Violation> {
+        let newest = self.get_newest_snapshot().epoch;
+        let log = self.read_transfers(None, None)?;
+        let entries = log.list_entries();
+        let has_distinct_ids = entries.is_sorted_by(|a, b| (a.id, a.history) < (b.id, b.history));
+        ensure!(has_distinct_ids, TransferLog, "two different entries have one id");
+        for snapshot in self.list_snapshots(0).take_while(|snapshot| snapshot.epoch <= newest) {
+            self.check_difference(snapshot, &entries, &log.missing)?;
+        }
+        check_pairs(&entries, log.missing.is_empty())?;
+
+        let keys = Vec::from_iter(entries.iter().flat_map(|entry| entry.record.list_keys()));
+        let last_item = keys.iter().rfind(|key| matches!(key, Key::Item(_)));
+        for &key in keys.first().into_iter().chain(last_item).filter(|_| log.missing.is_empty()) {
+            let has_key = |entry: &&Entry| entry.record.list_keys().any(|it| it == key);
+            let found = self.read_transfers(Some(key), None)?;
+            let actual = found.list_entries();
+            let is_same = entries.iter().filter(has_key).all(|entry| actual.contains(entry))
+                && actual.iter().all(|entry| has_key(&entry));
+            ensure!(is_same || !found.missing.is_empty(), TransferLog, "the index misses {key:?}");
+        }
+        Ok(log)
+    }
+
+    fn check_difference(
+        &self,
+        snapshot: &Snapshot,
+        entries: &[Entry],
+        missing: &Coverage,
+    ) -> Result<(), Violation> {
+        let (catalog, lineage) = (&self.checker.catalog, &self.get_placement().lineage);
+        let parent = catalog.find_lineage(snapshot.epoch).ok();
+        let Some(parent) = parent.and_then(|(_, parent)| catalog.get_snapshot(parent)) else {
+            return Ok(());
+        };
+        let (first, last) = (parent.epoch + 1, lineage.locate(snapshot.epoch));
+        let ranges = list_complete_spans(lineage, Epoch::MAX);
+        let was_read = ranges.into_iter().any(|(_, epochs)| epochs.contains(&last.epoch));
+        if !was_read || !missing.clip(first..=last.epoch).is_empty() {
+            return Ok(());
+        }
+        let mut actual = Holdings::from_snapshot(parent);
+        let later = entries[entries.partition_point(|entry| entry.id.epoch < first)..].iter();
+        for entry in later.take_while(|entry| entry.id.epoch <= last.epoch) {
+            if lineage
+                .is_ancestor(SnapshotRef { history: entry.history, epoch: entry.id.epoch }, last)
+            {
+                actual.apply_entry(entry);
+            }
+        }
+        let expected = Holdings::from_snapshot(snapshot);
+        let [actual, expected] = [&actual, &expected].map(|it| BTreeSet::from_iter(&it.0));
+        ensure!(
+            actual == expected,
+            TransferLog,
+            "snapshot {} and the records lead to {:?}, but snapshot {} has {:?}",
+            parent.epoch,
+            &actual - &expected,
+            last.epoch,
+            &expected - &actual
+        );
+        Ok(())
+    }
+}
+
+/// Checks that each receipt has the assets and the cause of its send. If the log `is_whole`, that exists.
+fn check_pairs(entries: &[Entry], is_whole: bool) -> Result<(), Violation> {
+    let sends =
+        BTreeMap::from_iter(entries.iter().filter_map(|entry| match entry.record.movement {
+            Movement::Send { transfer, .. } => Some((transfer, &entry.record)),
+            _ => None,
+        }));
+    for Entry { record, .. } in entries {
+        let Movement::Receive { source: Some((transfer, sender)), .. } = record.movement else {
+            continue;
+        };
+        let is_same = sends.get(&transfer).map_or(!is_whole, |send| {
+            (send.object, send.cause, send.handler) == (sender, record.cause, record.handler)
+                && (&send.amounts, &send.items) == (&record.amounts, &record.items)
+        });
+        ensure!(is_same, TransferLog, "{record:?} differs from {:?}", sends.get(&transfer));
+    }
+    Ok(())
+}

@@ -1,0 +1,235 @@
+//! The transfer log. Every random schedule also ends with [`Simulation::check_transfer_log`].
+
+use std::time::Duration;
+
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::topology::Topology;
+use worldcut_protocol::transfers::{Cause, Key, Movement};
+use worldcut_sim::{Fault, Plan, Simulation, StopMode, TransferLog};
+
+use crate::support::*;
+
+/// Longer than a store takes to extract, repair and save its records.
+const SETTLING_TIME: Duration = Duration::from_secs(8);
+
+fn check_whole_log(simulation: &mut Simulation) -> Result<TransferLog> {
+    simulation.finish()?;
+    let log = simulation.check_transfer_log()?;
+    assert!(log.missing.is_empty(), "{:?}", log.missing);
+    Ok(log)
+}
+
+/// Checks that `store` alone supplies the whole log, which has records.
+fn check_replica(simulation: &mut Simulation, store: NodeId) -> Result {
+    let (expected, actual) =
+        (check_whole_log(simulation)?, simulation.read_transfers(None, Some(store))?);
+    assert!(actual.missing.is_empty(), "{store} lacks {:?}", actual.missing);
+    assert!(actual.list_entries().len() > 20 && actual.list_entries() == expected.list_entries());
+    Ok(())
+}
+
+/// Returns a plan whose stores merge and remove deltas long before they would save their records.
+fn build_merging_plan() -> Plan {
+    let mut plan = Plan::without_faults(1);
+    (plan.settings.store.segment_age_ms, plan.settings.store.merge_delay_ms) = (200, 100);
+    plan
+}
+
+#[test]
+fn a_rollback_discards_records_with_their_effects() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let payer = simulation.get_plan().get_player(0);
+    let kept = submit_payment(&mut simulation, 0, 1);
+    wait_for_result(&mut simulation, kept)?;
+    let epoch = take_snapshot(&mut simulation)?.epoch;
+    let lost = submit_payment(&mut simulation, 0, 1);
+    wait_for_result(&mut simulation, lost)?;
+    // The stores receive the deltas of the second payment, but its snapshot never completes.
+    simulation.hold_messages(|from, _, message| {
+        from == SERVERS[2] && matches!(message, Message::Write(_))
+    });
+    cut_servers(&mut simulation, &SERVERS)?;
+    simulation.run_for(milliseconds(100))?;
+    force_rollback(&mut simulation, SERVERS[2])?;
+    simulation.discard_messages();
+    check_whole_log(&mut simulation)?;
+
+    let log = simulation.read_transfers(Some(Key::Object(payer)), None)?;
+    let mut sends = log.list_entries();
+    sends.retain(|entry| matches!(entry.record.movement, Movement::Send { .. }));
+    let [send] = &sends[..] else { panic!("expected one payment, found {sends:?}") };
+    assert!(send.id.epoch <= epoch);
+    assert!(matches!(send.record.cause, Cause::Action { actor, seq: 1, .. } if actor == payer));
+    Ok(())
+}
+
+#[test]
+fn a_power_loss_after_merges_loses_no_record() -> Result {
+    for delay_ms in [1_500, 4_000, 6_000] {
+        let mut simulation = start_loaded_cluster(build_merging_plan())?;
+        simulation.run_for(milliseconds(delay_ms))?;
+        let nodes = simulation.list_nodes();
+        simulation.inject_fault(Fault::Stop(nodes, StopMode::PowerLoss), milliseconds(300));
+        check_whole_log(&mut simulation)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn each_store_repairs_the_records_of_its_lost_disk() -> Result {
+    let mut simulation = start_loaded_cluster(build_merging_plan())?;
+    for store in STORES {
+        simulation.inject_fault(Fault::WipeDisk(store), milliseconds(300));
+        simulation.finish()?;
+        simulation.run_for(SETTLING_TIME)?;
+    }
+    STORES.into_iter().try_for_each(|store| check_replica(&mut simulation, store))
+}
+
+#[test]
+fn a_removal_waits_until_the_successors_have_copied_the_records() -> Result {
+    let plan =
+        Plan { machine_count: 4, server_count: 2, shards_per_server: 4, ..build_merging_plan() };
+    let mut simulation = start_loaded_cluster(plan)?;
+    simulation.finish()?;
+    // Once the deltas are merged, only the log itself has their records.
+    simulation.run_for(SETTLING_TIME)?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::TransferReply(_)));
+    let expected = simulation.get_placement().topology.clone();
+    let mut topology = Topology::clone(&expected);
+    topology.nodes.remove(&STORES[0]);
+    let request = simulation
+        .send_admin_request(AdminRequest::SetTopology { expected, topology: topology.into() });
+    simulation.run_for(milliseconds(2_500))?;
+    assert!(simulation.get_placement().topology.nodes.contains_key(&STORES[0]));
+    simulation.release_messages();
+    simulation.wait_for_reply(request)?;
+    let stores = Vec::from_iter(simulation.get_placement().topology.list_nodes(Role::Store));
+    stores.into_iter().try_for_each(|store| check_replica(&mut simulation, store))
+}
+
+#[test]
+fn a_damaged_segment_is_replaced_from_other_stores() -> Result {
+    let mut simulation = start_loaded_cluster(build_merging_plan())?;
+    simulation.finish()?;
+    // A restart gives the first segment its index, so that no later start reads its entries.
+    for _ in 0..2 {
+        simulation.run_for(SETTLING_TIME)?;
+        simulation.inject_fault(Fault::Stop(vec![STORES[0]], StopMode::Crash), milliseconds(100));
+    }
+    simulation.run_for(SETTLING_TIME)?;
+    simulation.power_off(&STORES[..1]);
+    let mut images = simulation.copy_disks();
+    images.corrupt_file(STORES[0], "transfers-0000000001.entries", 20);
+    simulation.replace_disks(&STORES[..1], Some(&images));
+    simulation.power_on(&STORES[..1], Duration::ZERO);
+    simulation.finish()?;
+    assert!(!simulation.read_transfers(None, Some(STORES[0]))?.missing.is_empty());
+    simulation.run_for(SETTLING_TIME)?;
+    check_replica(&mut simulation, STORES[0])
+}
+
+#[test]
+fn a_restore_keeps_the_abandoned_records() -> Result {
+    let mut simulation = start_loaded_cluster(build_merging_plan())?;
+    let request = request_retained_snapshot(&mut simulation, false);
+    let id = wait_for_snapshot(&mut simulation, request)?.epoch;
+    simulation.run_for(milliseconds(500))?;
+    let request = simulation.send_admin_request(AdminRequest::RestoreSnapshot { id });
+    simulation.wait_for_reply(request)?;
+    // The abandoned records are repaired like any others.
+    simulation.inject_fault(Fault::WipeDisk(STORES[0]), milliseconds(300));
+    simulation.finish()?;
+    simulation.run_for(SETTLING_TIME)?;
+    check_replica(&mut simulation, STORES[0])?;
+
+    let (log, lineage) = (check_whole_log(&mut simulation)?, &simulation.get_placement().lineage);
+    let abandoned_epochs = id + 1..lineage.get_current().first_epoch;
+    assert!(log.list_entries().iter().any(|entry| abandoned_epochs.contains(&entry.id.epoch)));
+    Ok(())
+}
+
+#[test]
+fn a_cluster_from_a_backup_reports_the_earlier_records_as_missing() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(1))?;
+    simulation.finish()?;
+    let mut backup = simulation.push_backup()?;
+    simulation.restore_backup(&mut backup)?;
+    simulation.finish()?;
+    simulation.finish()?;
+    let first_epoch = simulation.get_placement().lineage.get_current().first_epoch;
+    let log = simulation.check_transfer_log()?;
+    assert!(!log.missing.is_empty() && log.missing.find_last_epoch() < first_epoch);
+    let entries = log.list_entries();
+    assert!(
+        !entries.is_empty() && entries.iter().all(|entry| entry.id.epoch >= first_epoch),
+        "{entries:?}"
+    );
+    Ok(())
+}
+
+#[test]
+fn the_log_expires_at_its_size_limit_and_says_so() -> Result {
+    let mut plan = Plan { credits_per_tick: 5, ..Plan::without_faults(1) };
+    plan.settings.retention.max_transfer_bytes = 400_000;
+    let mut simulation = start_cluster(plan)?;
+    simulation.run_for(Duration::from_secs(62))?;
+    let log = simulation.check_transfer_log()?;
+    assert!(
+        !log.missing.is_empty() && log.missing.find_last_epoch() <= log.expired_epoch,
+        "{:?} {}",
+        log.missing,
+        log.expired_epoch
+    );
+    assert!(log.list_entries().len() > 1_000);
+    // No store fetches what it has expired.
+    simulation.hold_messages(|_, _, message| matches!(message, Message::TransferRequest(_)));
+    simulation.run_for(SETTLING_TIME)?;
+    assert!(simulation.get_held_messages().is_empty());
+    Ok(())
+}
+
+#[test]
+fn the_log_yields_its_space_before_a_snapshot_is_removed() -> Result {
+    let mut plan = Plan { credits_per_tick: 20, ..build_merging_plan() };
+    plan.settings.retention.period_s = 2;
+    let mut simulation = start_cluster(plan)?;
+    simulation.run_for(Duration::from_secs(11))?;
+    let pinned = simulation.get_placement().pinned.clone();
+    assert!(pinned.len() > 2 && simulation.read_transfers(None, None)?.expired_epoch == 0);
+    // What stays free is the reserve of all stores, so the archive can grow only into the log's space.
+    for store in STORES {
+        simulation.set_disk_capacity(store, simulation.get_used_bytes(store) + (4 << 20));
+    }
+    simulation.run_for(Duration::from_secs(3))?;
+    assert!(has_progress(&mut simulation, milliseconds(300))?);
+    assert!(simulation.get_placement().pinned.is_superset(&pinned));
+    let log = simulation.read_transfers(None, None)?;
+    assert!(
+        log.expired_epoch > 0 && log.missing.clip(log.expired_epoch + 1..=Epoch::MAX).is_empty()
+    );
+    Ok(())
+}
+
+#[test]
+fn a_reader_that_never_takes_its_replies_delays_no_snapshot() -> Result {
+    let measure_snapshot_rate = |has_reader: bool| {
+        let mut simulation = start_loaded_cluster(Plan::without_faults(1))?;
+        let (end_time, first_epoch) = (
+            simulation.get_time() + Duration::from_secs(6),
+            simulation.get_newest_snapshot().epoch,
+        );
+        simulation.hold_messages(|_, _, message| matches!(message, Message::TransferReply(_)));
+        if has_reader {
+            assert!(!simulation.read_transfers(None, None)?.missing.is_empty());
+            assert!(simulation.get_held_messages().len() > 5);
+        }
+        simulation.run_for(end_time.saturating_sub(simulation.get_time()))?;
+        let elapsed = simulation.get_time() - (end_time - Duration::from_secs(6));
+        Ok((simulation.get_newest_snapshot().epoch - first_epoch) as f64 / elapsed.as_secs_f64())
+    };
+    assert!(measure_snapshot_rate(true)? > 0.98 * measure_snapshot_rate(false)?);
+    Ok(())
+}

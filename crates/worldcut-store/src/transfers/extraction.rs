@@ -1,0 +1,147 @@
+//! Turns the transfer sections of deltas into entries, once their epochs are known to be complete.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use smallvec::SmallVec;
+use worldcut_protocol::archive::{Block, LayerId};
+use worldcut_protocol::codec::{self, DecodeError};
+use worldcut_protocol::ids::{Epoch, Generation};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::transfers::{Batch, Record, RecordId, SectionHeader, Span};
+
+use super::files::TARGET_FRAME_BYTES;
+
+/// What one block has of its delta's transfer section.
+pub(super) struct Piece {
+    history: HistoryId,
+    pub layer: LayerId,
+    index: u32,
+    is_last: bool,
+    pub bytes: SmallVec<[u8; 16]>,
+}
+
+impl Piece {
+    /// Returns `None` for a base, and for the last block of a delta without the section.
+    pub(super) fn from_block(history: HistoryId, block: &Block) -> Option<Self> {
+        let Block { layer, index, is_last, .. } = *block;
+        let section = block.read_transfers().ok()?;
+        let bytes = SmallVec::from_slice(section.unwrap_or_default());
+        let is_needed = layer.from != 0 && (section.is_some() || !is_last);
+        is_needed.then_some(Self { history, layer, index, is_last, bytes })
+    }
+}
+
+/// The newest snapshot that was known to be complete in a generation.
+pub(super) type Completions = BTreeMap<(HistoryId, Generation), Epoch>;
+
+/// A delta's whole section.
+struct Section {
+    history: HistoryId,
+    layer: LayerId,
+    header: SectionHeader,
+    bytes: SmallVec<[u8; 16]>,
+    header_length: usize,
+}
+
+impl Section {
+    /// Joins the sorted `pieces` of one delta, unless some are missing.
+    fn join(pieces: &mut [Piece]) -> Option<Self> {
+        let (first, rest) = pieces.split_first_mut()?;
+        let last = rest.last().unwrap_or(first);
+        if !last.is_last || last.index as usize != rest.len() {
+            return None;
+        }
+        let mut bytes = std::mem::take(&mut first.bytes);
+        rest.iter().for_each(|piece| bytes.extend_from_slice(&piece.bytes));
+        let mut records = &bytes[..];
+        let header = codec::decode_next(&mut records).ok()?;
+        let header_length = bytes.len() - records.len();
+        Some(Self { history: first.history, layer: first.layer, header, bytes, header_length })
+    }
+
+    /// Appends the section's records to `entries`, in the encoding of [`worldcut_protocol::transfers::Entry`].
+    fn push_entries(&self, entries: &mut Vec<u8>) -> Result<(), DecodeError> {
+        let (mut rest, LayerId { shard, to: epoch, .. }) =
+            (&self.bytes[self.header_length..], self.layer);
+        let mut index = 0;
+        while !rest.is_empty() {
+            let start = rest;
+            codec::decode_next::<Record>(&mut rest)?;
+            codec::encode_into(&(self.history, RecordId { epoch, shard, index }), entries);
+            entries.extend_from_slice(&start[..start.len() - rest.len()]);
+            index += 1;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the entries of the complete epochs in `pieces`, and leaves only the pieces that may still
+/// complete. The others are of abandoned epochs, or else a repair supplies their entries.
+pub(super) fn extract_entries(
+    pieces: &mut Vec<Piece>,
+    (placement, complete): (&Placement, Epoch),
+    completions: &mut Completions,
+) -> Vec<Batch> {
+    let current = placement.lineage.get_current().id;
+    let last_closed = complete.max(placement.first_epoch - 1);
+    let mut closed = Vec::from_iter(pieces.extract_if(.., |piece| piece.layer.to <= last_closed));
+    // By shard and then by epoch, so that a frame has few spans.
+    let get_order = |it: &Piece| (it.history, it.layer.shard, it.layer.to, it.layer.from, it.index);
+    closed.sort_unstable_by_key(get_order);
+    closed.dedup_by_key(|piece| get_order(piece));
+    let layers = closed
+        .chunk_by_mut(|left, right| (left.history, left.layer) == (right.history, right.layer));
+    let sections = Vec::from_iter(layers.filter_map(Section::join));
+    completions.insert((current, placement.generation), complete);
+    trace_ancestors(&sections, placement, completions);
+
+    let (mut batches, mut spans, mut entries) = (Vec::new(), Vec::<Span>::new(), Vec::new());
+    for section @ &Section { history, layer, header, .. } in &sections {
+        let is_complete = completions.get(&(history, header.generation)) >= Some(&layer.to);
+        let found = placement.lineage.find_history(history).filter(|_| is_complete);
+        let Some(first_epoch) = found.map(|history| history.first_epoch) else { continue };
+        let length = entries.len();
+        if let Err(error) = section.push_entries(&mut entries) {
+            tracing::warn!(?layer, %error, "ignoring the transfer records of a delta");
+            entries.truncate(length);
+            continue;
+        }
+        // A delta from the base of a restore says nothing about the epochs that the restore abandoned.
+        let first = first_epoch.max(if header.is_first { 0 } else { layer.from + 1 });
+        match spans.last_mut() {
+            Some(span)
+                if (span.history, span.shard, span.last + 1) == (history, layer.shard, first) =>
+            {
+                span.last = layer.to;
+            }
+            _ => spans.push(Span { history, shard: layer.shard, first, last: layer.to }),
+        }
+        if entries.len() >= TARGET_FRAME_BYTES {
+            let (spans, entries) = (std::mem::take(&mut spans), std::mem::take(&mut entries));
+            batches.push(Batch { coverage: spans.into(), entries: entries.into() });
+        }
+    }
+    batches.push(Batch { coverage: spans.into(), entries: entries.into() });
+    batches
+}
+
+/// Adds the ends of earlier generations to `completions`. A base was complete, the parent of a complete
+/// epoch was too, and so was every earlier epoch of the same generation.
+fn trace_ancestors(sections: &[Section], placement: &Placement, completions: &mut Completions) {
+    let lineage = &placement.lineage;
+    let bases = lineage.list_histories().iter().map(|history| history.base);
+    let bases = bases.chain([lineage.locate(placement.base)]).map(|it| (it.history, it.epoch));
+    let ends = lineage.list_histories().iter().filter_map(|it| Some((it.id, it.end?.1)));
+    let mut snapshots = BTreeSet::from_iter(bases.chain(ends));
+    let earlier = sections.iter().filter(|section| section.layer.to < placement.first_epoch);
+    let mut earlier = Vec::from_iter(earlier);
+    earlier.sort_by_key(|section| std::cmp::Reverse(section.layer.to));
+    for &Section { history, layer, header, .. } in earlier {
+        let complete = completions.entry((history, header.generation)).or_default();
+        if layer.to <= *complete || snapshots.contains(&(history, layer.to)) {
+            *complete = layer.to.max(*complete);
+            snapshots.insert((lineage.locate(layer.from).history, layer.from));
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Opens, extends and expires the transfer log's segments. Every call blocks, so only jobs make them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use worldcut_protocol::disk::Disk;
+use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::transfers::{Batch, Coverage};
+
+use super::segment::{
+    Segment, format_entries_name, format_index_name, parse_segment_number, remove_file,
+    remove_segment_files,
+};
+
+/// A segment ends at either limit. A query reads one page of each, and a start reads the whole last one.
+const MAX_SEGMENT_BYTES: u64 = 64 << 20;
+const MAX_SEGMENT_FRAME_COUNT: usize = 2048;
+/// A log of limited size has at least this many segments, so that it expires in small steps.
+const MIN_SEGMENT_COUNT: u64 = 8;
+/// A frame is the unit of a read by epochs. Only one delta's records can make it larger than this.
+pub(super) const TARGET_FRAME_BYTES: usize = 1 << 20;
+/// While writes fail, unsaved entries beyond this size are dropped, and later repaired from peers.
+const MAX_UNSAVED_BYTES: usize = 64 << 20;
+/// The name of an empty file, which ends with [`Contents::expired_epoch`].
+const EXPIRY_MARKER_PREFIX: &str = "transfers-expired-";
+
+/// What the log has at one time.
+#[derive(Clone, Default)]
+pub(super) struct Contents {
+    /// By number.
+    pub segments: Vec<Arc<Segment>>,
+    /// Entries that are in no segment yet.
+    pub unsaved: Vec<Batch>,
+    /// That of `unsaved` and of the segments that are not damaged.
+    pub coverage: Coverage,
+    /// The store does not repair gaps up to this epoch.
+    pub expired_epoch: Epoch,
+}
+
+/// The size and the age above which the oldest segments expire.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    pub max_bytes: u64,
+    pub max_age_ms: u64,
+}
+
+pub(super) struct LogFiles {
+    disk: Arc<dyn Disk>,
+    pub contents: Contents,
+    /// The file lengths of each segment that could not be opened yet.
+    unopened: BTreeMap<u64, [u64; 2]>,
+    last_number: u64,
+    /// The last segment takes further frames.
+    is_appending: bool,
+}
+
+impl LogFiles {
+    pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let lengths = BTreeMap::from_iter(disk.list_files()?);
+        let get_length = |name: String| lengths.get(&name).copied().unwrap_or(0);
+        let numbers = lengths.keys().filter_map(|name| parse_segment_number(name));
+        let unopened = BTreeMap::from_iter(numbers.map(|number| {
+            (number, [format_entries_name(number), format_index_name(number)].map(get_length))
+        }));
+        let markers = lengths.keys().filter_map(|name| name.strip_prefix(EXPIRY_MARKER_PREFIX));
+        let expired_epoch = markers.filter_map(|epoch| epoch.parse().ok()).max().unwrap_or(0);
+        let mut files = Self {
+            disk,
+            contents: Contents { expired_epoch, ..Contents::default() },
+            last_number: unopened.keys().copied().max().unwrap_or(0),
+            unopened,
+            is_appending: false,
+        };
+        files.open_segments();
+        files.update_coverage();
+        Ok(files)
+    }
+
+    fn open_segments(&mut self) {
+        let (disk, segments) = (&*self.disk, &mut self.contents.segments);
+        self.unopened.retain(|&number, &mut lengths| {
+            let result = match lengths {
+                [0, _] => remove_segment_files(disk, number),
+                _ => Segment::open(disk, number, lengths).map(|it| segments.push(Arc::new(it))),
+            };
+            result
+                .inspect_err(|error| tracing::debug!(%error, number, "cannot open transfers"))
+                .is_err()
+        });
+        segments.sort_by_key(|segment| segment.number);
+    }
+
+    fn update_coverage(&mut self) {
+        let Contents { segments, unsaved, coverage, .. } = &mut self.contents;
+        let intact = segments.iter().filter(|segment| !segment.is_damaged.load(Relaxed));
+        let saved = intact.map(|segment| &segment.coverage);
+        *coverage = Coverage::from_union(saved.chain(unsaved.iter().map(|batch| &batch.coverage)));
+    }
+
+    pub(super) fn get_disk_bytes(&self) -> u64 {
+        let opened = self.contents.segments.iter().map(|segment| segment.get_disk_bytes());
+        opened.chain(self.unopened.values().flatten().copied()).sum()
+    }
+
+    /// Adds the part of `batch` that the log lacks, in memory.
+    pub(super) fn add_batch(&mut self, batch: &Batch) {
+        let Contents { unsaved, coverage, expired_epoch, .. } = &mut self.contents;
+        let epochs = batch.coverage.subtract(coverage).clip(*expired_epoch + 1..=Epoch::MAX);
+        let Some(batch) = batch.restrict(&epochs).ok().filter(|_| !epochs.is_empty()) else {
+            return;
+        };
+        *coverage = Coverage::from_union([&*coverage, &epochs]);
+        match unsaved.last_mut() {
+            Some(last) if last.entries.len() + batch.entries.len() <= TARGET_FRAME_BYTES => {
+                last.coverage = Coverage::from_union([&last.coverage, &epochs]);
+                last.entries = [&last.entries[..], &batch.entries].concat().into();
+            }
+            _ => unsaved.push(batch),
+        }
+    }
+
+    /// Expires what exceeds `limits`, makes the unsaved entries durable, and writes the missing indexes.
+    pub(super) fn save(&mut self, limits: Limits) -> io::Result<()> {
+        self.open_segments();
+        let expiry = self.expire_segments(limits);
+        let result = self.append_unsaved(limits).and(expiry).and(self.write_indexes());
+        let unsaved = &mut self.contents.unsaved;
+        if unsaved.iter().map(|batch| batch.entries.len()).sum::<usize>() > MAX_UNSAVED_BYTES {
+            unsaved.clear();
+        }
+        self.update_coverage();
+        result.and(self.remove_superseded_segments())
+    }
+
+    fn append_unsaved(&mut self, limits: Limits) -> io::Result<()> {
+        let Contents { segments, unsaved, .. } = &mut self.contents;
+        let max_bytes = MAX_SEGMENT_BYTES.min(limits.max_bytes / MIN_SEGMENT_COUNT);
+        while !unsaved.is_empty() {
+            if !self.is_appending {
+                self.last_number += 1;
+                segments.push(Arc::new(Segment::new(self.last_number)));
+            }
+            let segment = Arc::make_mut(segments.last_mut().expect("one takes frames"));
+            let count = unsaved.len().min(1 + max_bytes as usize / TARGET_FRAME_BYTES / 2);
+            self.is_appending = false;
+            segment.append_frames(&*self.disk, &unsaved[..count])?;
+            unsaved.drain(..count);
+            self.is_appending = segment.file.length < max_bytes
+                && segment.count_unindexed_frames() < Some(MAX_SEGMENT_FRAME_COUNT)
+                && !segment.is_damaged.load(Relaxed);
+        }
+        Ok(())
+    }
+
+    fn write_indexes(&mut self) -> io::Result<()> {
+        let segments = self.contents.segments.iter_mut().rev().skip(usize::from(self.is_appending));
+        let mut unindexed = segments.filter(|segment| segment.count_unindexed_frames() > Some(0));
+        unindexed.try_for_each(|segment| Arc::make_mut(segment).write_index(&*self.disk))
+    }
+
+    /// Removes the segments without a frame, and the damaged ones whose entries are saved elsewhere.
+    fn remove_superseded_segments(&mut self) -> io::Result<()> {
+        let segments = self.contents.segments.iter().cloned();
+        let (suspect, intact): (Vec<_>, Vec<_>) =
+            segments.partition(|it| it.is_damaged.load(Relaxed) || it.coverage.is_empty());
+        let sources = intact.iter().take_while(|_| !suspect.is_empty());
+        let saved = Coverage::from_union(sources.map(|segment| &segment.coverage));
+        let mut superseded = suspect.iter().filter(|it| it.coverage.subtract(&saved).is_empty());
+        superseded.try_for_each(|segment| self.remove_segment(segment.number))
+    }
+
+    fn remove_segment(&mut self, number: u64) -> io::Result<()> {
+        remove_segment_files(&*self.disk, number)?;
+        self.contents.segments.retain(|segment| segment.number != number);
+        self.unopened.remove(&number);
+        self.is_appending &= number != self.last_number;
+        Ok(())
+    }
+
+    /// Removes the oldest segments until the others and the unsaved entries are within `limits`.
+    fn expire_segments(&mut self, Limits { max_bytes, max_age_ms }: Limits) -> io::Result<()> {
+        let mut segments = self.contents.segments.clone();
+        segments.sort_by_cached_key(|segment| segment.coverage.find_last_epoch());
+        // A store has no wall clock. One server's fast clock does not advance a segment's earliest time.
+        let times = segments.iter().map(|segment| segment.times.as_ref());
+        let now_ms = times.clone().flatten().map(|times| *times.start()).max().unwrap_or(0);
+        let ages = times.map(|times| times.map(|times| now_ms.saturating_sub(*times.end())));
+        let ages = Vec::from_iter(ages.take_while(|age| age.is_none_or(|age| age > max_age_ms)));
+        let old_count = ages.iter().rposition(Option::is_some).map_or(0, |index| index + 1);
+
+        let unsaved = self.contents.unsaved.iter();
+        let unsaved_bytes: u64 = unsaved.map(|batch| batch.entries.len() as u64 + 1).sum();
+        let is_full = |files: &Self| files.get_disk_bytes() + unsaved_bytes > max_bytes;
+        while let Some(&number) = self.unopened.keys().next().filter(|_| is_full(self)) {
+            self.remove_segment(number)?;
+        }
+        for (index, segment) in segments.iter().enumerate() {
+            if index >= old_count && !is_full(self) {
+                break;
+            }
+            self.remove_segment(segment.number)?;
+            self.raise_expired_epoch(segment.coverage.find_last_epoch());
+        }
+        if is_full(self) {
+            for batch in std::mem::take(&mut self.contents.unsaved) {
+                self.raise_expired_epoch(batch.coverage.find_last_epoch());
+            }
+        }
+        Ok(())
+    }
+
+    fn raise_expired_epoch(&mut self, epoch: Epoch) {
+        self.set_expired_epoch(epoch.max(self.contents.expired_epoch));
+    }
+
+    /// If the marker is lost, a restarted store only repairs what it then expires again.
+    pub(super) fn set_expired_epoch(&mut self, epoch: Epoch) {
+        let old_epoch = std::mem::replace(&mut self.contents.expired_epoch, epoch);
+        if old_epoch != epoch
+            && self.disk.append(&format!("{EXPIRY_MARKER_PREFIX}{epoch}"), &[]).is_ok()
+        {
+            _ = remove_file(&*self.disk, &format!("{EXPIRY_MARKER_PREFIX}{old_epoch}"));
+        }
+    }
+}

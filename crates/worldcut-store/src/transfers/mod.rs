@@ -1,0 +1,400 @@
+//! The store's share of the [transfer log](worldcut_protocol::transfers).
+//!
+//! The write path copies each delta's transfer section. A background job extracts the entries of
+//! complete epochs, and saves them every few seconds. Until then the log holds the archive's log
+//! files, so that a restart can extract them again even if their deltas have been merged. Nothing in
+//! the archive waits for this module: if it falls behind, it drops its input and repairs the gap later.
+
+mod extraction;
+mod files;
+mod page;
+mod query;
+mod repair;
+mod segment;
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use worldcut_protocol::archive::Block;
+use worldcut_protocol::disk::Disk;
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::node::{Effects, JobClass, NodeConfig, Time};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::transfers::{
+    Query, TransferReply, TransferReplyBody, TransferRequest,
+};
+use worldcut_protocol::transfers::{Coverage, list_complete_spans};
+
+use self::extraction::{Completions, Piece};
+use self::files::Contents;
+use self::repair::GapRepair;
+use self::worker::{Task, Worker};
+use super::archive::Archive;
+use super::cluster_view::ClusterView;
+use super::file::{File, FileTable, StoredBlock};
+use super::requirements::Requirements;
+use super::{Event, StoreEvent};
+
+/// The time between two extractions, after each of which the log looks for gaps.
+const EXTRACTION_PERIOD: Duration = Duration::from_secs(1);
+/// The time between two saves, unless [`SAVE_BYTES`] accumulate sooner.
+const SAVE_PERIOD: Duration = Duration::from_secs(5);
+const SAVE_BYTES: usize = 8 << 20;
+/// While a job hangs or nothing completes, sections beyond this size are dropped.
+const MAX_PENDING_BYTES: usize = 128 << 20;
+const MAX_STORED_BLOCK_COUNT: usize = 4 << 20;
+/// If saves fail for this long, the archive may remove the files that they would have released.
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(60);
+/// How long a query waits for the extraction of its [`TransferRequest::min_epoch`]. One by key then gets
+/// what there is. One by epochs is dropped, since its reader would take the answer as proof of a gap.
+const MAX_QUERY_DELAY: Duration = Duration::from_secs(1);
+const MAX_QUEUED_QUERY_COUNT: usize = 64;
+/// The number of generations whose last complete snapshot is remembered.
+const MAX_COMPLETION_COUNT: usize = 16;
+
+/// The result of one of the log's jobs.
+pub(super) enum TransferEvent {
+    Extracted(Box<Extraction>),
+    Read(NodeId, Box<TransferReply>),
+}
+
+pub(super) struct Extraction {
+    worker: Worker,
+    contents: Option<Contents>,
+    complete: Epoch,
+    /// The deltas up to this epoch were complete or abandoned.
+    closed_epoch: Epoch,
+    /// No further delta up to this epoch was expected.
+    settled_epoch: Epoch,
+}
+
+/// The shards of which the store is a replica.
+#[derive(Default)]
+struct Assignment {
+    placement_version: u64,
+    shards: Vec<ShardId>,
+    /// The newest complete snapshot when `shards` last changed.
+    epoch: Epoch,
+    /// Those with gaps up to `epoch` that a repair may still fill, or `None` until that is known.
+    lacking_shards: Option<BTreeSet<ShardId>>,
+}
+
+pub(super) struct TransferLog {
+    disk: Arc<dyn Disk>,
+    /// `None` while it is in a job.
+    worker: Option<Worker>,
+    contents: Arc<Contents>,
+    /// The snapshot up to which `contents` has what had arrived, or `None` until the first job ends.
+    extracted_epoch: Option<Epoch>,
+    pieces: Vec<Piece>,
+    /// Deltas that the archive has repaired or verified, or had at the start.
+    stored_blocks: Vec<Arc<StoredBlock>>,
+    /// The lowest epoch of any piece, here or in the idle worker.
+    first_pending_epoch: Epoch,
+    /// The size of the pieces and the repaired entries since the last save began.
+    pending_bytes: usize,
+    completions: Completions,
+    /// The archive's log files with sections that are not saved, each with the time since when.
+    held_files: Vec<(Arc<File>, Time)>,
+    extraction_time: Time,
+    save_time: Time,
+    queries: VecDeque<(Time, NodeId, TransferRequest)>,
+    /// The sender, reader and sequence number of the query that is in a job.
+    running_query: Option<(NodeId, u64, u64)>,
+    repair: GapRepair,
+    assignment: Assignment,
+}
+
+impl TransferLog {
+    /// It reads nothing, so the size of the log does not delay the store's start.
+    pub(super) fn new(config: &NodeConfig, files: &FileTable, view: &ClusterView) -> Self {
+        let (disk, settings) = (files.disk.clone(), config.settings.retention.clone());
+        let history = view.catalog.get_history();
+        let completion =
+            history.map(|it| ((it, view.watermark.generation), view.watermark.complete));
+        Self {
+            worker: Some(Worker::new(disk.clone(), files.space.clone(), settings)),
+            disk,
+            contents: Arc::default(),
+            extracted_epoch: None,
+            pieces: Vec::new(),
+            stored_blocks: Vec::new(),
+            first_pending_epoch: Epoch::MAX,
+            pending_bytes: 0,
+            completions: completion.into_iter().collect(),
+            held_files: Vec::new(),
+            extraction_time: Time::ZERO,
+            save_time: Time::ZERO,
+            queries: VecDeque::new(),
+            running_query: None,
+            repair: GapRepair::new(config),
+            assignment: Assignment::default(),
+        }
+    }
+
+    /// Copies the sections of the verified `blocks` that a server of `history` has written.
+    pub(super) fn add_blocks(&mut self, history: HistoryId, blocks: &[Block]) {
+        if self.pending_bytes < MAX_PENDING_BYTES {
+            for piece in blocks.iter().filter_map(|block| Piece::from_block(history, block)) {
+                self.pending_bytes += size_of::<Piece>() + piece.bytes.len();
+                self.first_pending_epoch = self.first_pending_epoch.min(piece.layer.to);
+                self.pieces.push(piece);
+            }
+        }
+    }
+
+    /// Queues the deltas among `blocks` to be read. A merged layer has pages, and no section.
+    pub(super) fn add_stored_blocks<'a>(
+        &mut self,
+        blocks: impl Iterator<Item = &'a Arc<StoredBlock>>,
+    ) {
+        let deltas = blocks.filter(|it| it.entry.key.id.from != 0 && it.entry.pages.is_none());
+        let capacity = MAX_STORED_BLOCK_COUNT - self.stored_blocks.len();
+        for block in deltas.take(capacity) {
+            self.first_pending_epoch = self.first_pending_epoch.min(block.entry.key.id.to);
+            self.stored_blocks.push(block.clone());
+        }
+    }
+
+    /// Returns whether the log still has to copy records of `shard` from before it was assigned.
+    pub(super) fn is_copying(&self, shard: ShardId) -> bool {
+        self.assignment.lacking_shards.as_ref().is_none_or(|shards| shards.contains(&shard))
+    }
+
+    /// Keeps the log file that has just been extended, until the sections in it are saved.
+    pub(super) fn hold_file(&mut self, now: Time, file: &Arc<File>) {
+        let has_unsaved = self.first_pending_epoch != Epoch::MAX
+            || self.worker.is_none()
+            || !self.contents.unsaved.is_empty();
+        if has_unsaved && !self.held_files.iter().rev().any(|(held, _)| Arc::ptr_eq(held, file)) {
+            self.held_files.push((file.clone(), now));
+        }
+    }
+
+    pub(super) fn handle_request(
+        &mut self,
+        now: Time,
+        (client, request): (NodeId, TransferRequest),
+        view: &ClusterView,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let TransferRequest { reader_id, sequence, .. } = request;
+        if let Query::Head { placement_version: known_version } = request.query {
+            let Some(Requirements { placement, complete, .. }) = view.get_current_requirements()
+            else {
+                return;
+            };
+            let (placement_version, complete) = (placement.version, *complete);
+            let placement = (placement_version != known_version).then(|| placement.clone());
+            let body = TransferReplyBody::Head { placement_version, placement, complete };
+            let reply = Box::new(TransferReply { reader_id, sequence, body });
+            return effects.send(client, Message::TransferReply(reply));
+        }
+        self.queries.retain(|(_, other, it)| {
+            (*other, it.reader_id) != (client, reader_id) || it.sequence >= sequence
+        });
+        let queued = self.queries.iter().map(|(_, node, it)| (*node, it.reader_id, it.sequence));
+        let is_repeat =
+            queued.chain(self.running_query).any(|it| it == (client, reader_id, sequence));
+        if !is_repeat && self.queries.len() < MAX_QUEUED_QUERY_COUNT {
+            self.queries.push_back((now, client, request));
+        }
+    }
+
+    pub(super) fn handle_reply(&mut self, now: Time, store: NodeId, reply: TransferReply) {
+        self.repair.handle_reply(now, store, reply);
+    }
+
+    pub(super) fn handle_event(
+        &mut self,
+        now: Time,
+        event: TransferEvent,
+        (archive, view): (&Archive, &ClusterView),
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let Extraction { worker, contents, complete, closed_epoch, settled_epoch } = match event {
+            TransferEvent::Extracted(extraction) => *extraction,
+            TransferEvent::Read(client, reply) => {
+                self.running_query = None;
+                return effects.send(client, Message::TransferReply(reply));
+            }
+        };
+        let open_epoch = worker.find_first_open_epoch().unwrap_or(Epoch::MAX);
+        self.first_pending_epoch = self.first_pending_epoch.min(open_epoch);
+        let has_failed = self.worker.insert(worker).has_failed;
+        let Some(contents) = contents else { return };
+        (self.contents, self.extracted_epoch) = (Arc::new(contents), Some(complete));
+        if self.contents.unsaved.is_empty() {
+            let saved_epoch = closed_epoch.min(self.first_pending_epoch - 1);
+            self.held_files.retain(|(file, _)| file.max_epoch.load(Relaxed) > saved_epoch);
+            self.held_files.iter_mut().for_each(|(_, start_time)| *start_time = now);
+        }
+        self.repair.skip_expired(self.contents.expired_epoch);
+        if has_failed {
+            self.assignment.lacking_shards = Some(BTreeSet::new());
+        } else if let Some(requirements) = view.get_current_requirements() {
+            self.repair_gaps(now, settled_epoch, archive, requirements);
+        }
+    }
+
+    /// Starts to fetch what the log lacks up to `settled_epoch`. A shard's snapshots are repaired first.
+    fn repair_gaps(
+        &mut self,
+        now: Time,
+        settled_epoch: Epoch,
+        archive: &Archive,
+        requirements: &Requirements,
+    ) {
+        let Self { assignment, contents, repair, .. } = self;
+        let last_epoch = settled_epoch.max(assignment.epoch);
+        let ranges = list_complete_spans(&requirements.placement.lineage, last_epoch);
+        let expected = Coverage::from_ranges(ranges, assignment.shards.iter().copied());
+        let gaps =
+            expected.clip(contents.expired_epoch + 1..=last_epoch).subtract(&contents.coverage);
+        let old_gaps = gaps.clip(0..=assignment.epoch).subtract(repair.get_unavailable());
+        assignment.lacking_shards = Some(old_gaps.list_spans().map(|span| span.shard).collect());
+        let has_snapshot = |shard| requirements.find_head(archive.index.get_graph(shard)).is_some();
+        let gaps = gaps.list_spans().filter(|span| has_snapshot(span.shard));
+        repair.start_attempt(now, gaps.collect(), &requirements.placement);
+    }
+
+    fn follow_assignment(&mut self, now: Time, requirements: &Requirements) {
+        let Requirements { placement, assigned_shards, complete, .. } = requirements;
+        let old_version =
+            std::mem::replace(&mut self.assignment.placement_version, placement.version);
+        if old_version != placement.version && self.assignment.shards != *assigned_shards {
+            let Assignment { shards, epoch, lacking_shards, .. } = &mut self.assignment;
+            (*shards, *epoch, *lacking_shards) = (assigned_shards.clone(), *complete, None);
+            self.extraction_time = now;
+        }
+    }
+
+    /// Brings the next save forward if the archive needs the space of the log, or a file that it holds.
+    pub(super) fn run_heartbeat(&mut self, now: Time, files: &FileTable) {
+        let is_urgent = files.space.is_nearly_full();
+        if is_urgent && self.worker.is_none() {
+            self.stored_blocks.clear();
+        }
+        self.held_files
+            .retain(|(_, start_time)| !is_urgent && now < *start_time + MAX_HOLD_DURATION);
+        // The other reference is that of the file table.
+        let delays_removal = self.held_files.iter().any(|(file, _)| Arc::strong_count(file) == 2);
+        if delays_removal && files.space.is_low() || files.space.has_excess_transfers() {
+            self.save_time = now;
+        }
+    }
+
+    /// Starts the jobs and requests that are due, and returns the time of the next call. It must be
+    /// called before the first garbage collection.
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        (archive, view): (&Archive, &ClusterView),
+        effects: &mut Effects<StoreEvent>,
+    ) -> Time {
+        if let Some(requirements) = view.get_current_requirements() {
+            self.record_completion(requirements);
+            self.follow_assignment(now, requirements);
+            let is_awaited = self.queries.iter().any(|(_, _, request)| {
+                request.min_epoch <= requirements.complete && !self.has_extracted(request.min_epoch)
+            });
+            let must_save = now >= self.save_time || self.pending_bytes >= SAVE_BYTES;
+            let is_due = now >= self.extraction_time || !self.repair.batches.is_empty();
+            if must_save || is_due || is_awaited && self.extracted_epoch.is_some() {
+                self.start_extraction(now, must_save, archive, requirements, effects);
+            }
+        }
+        self.start_query(now, effects);
+        self.repair.poll(now, &mut effects.sends)
+    }
+
+    fn record_completion(&mut self, Requirements { placement, complete, .. }: &Requirements) {
+        self.completions
+            .insert((placement.lineage.get_current().id, placement.generation), *complete);
+        if self.completions.len() > MAX_COMPLETION_COUNT {
+            let oldest = self.completions.keys().copied().min_by_key(|(_, generation)| *generation);
+            self.completions.retain(|key, _| Some(*key) != oldest);
+        }
+    }
+
+    fn has_extracted(&self, epoch: Epoch) -> bool {
+        self.extracted_epoch >= Some(epoch) && self.first_pending_epoch > epoch
+    }
+
+    fn start_extraction(
+        &mut self,
+        now: Time,
+        must_save: bool,
+        archive: &Archive,
+        requirements: &Requirements,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let Some(mut worker) = self.worker.take() else { return };
+        if self.extracted_epoch.is_none() {
+            self.add_stored_blocks(archive.index.list_blocks());
+        }
+        let stored_blocks = std::mem::take(&mut self.stored_blocks);
+        stored_blocks.iter().for_each(|block| self.hold_file(now, &block.file));
+        let Requirements { ref placement, complete, recent, .. } = *requirements;
+        let repaired_batches = std::mem::take(&mut self.repair.batches);
+        self.pending_bytes +=
+            repaired_batches.iter().map(|batch| batch.entries.len()).sum::<usize>();
+        if must_save {
+            (self.save_time, self.pending_bytes) = (now + SAVE_PERIOD, 0);
+        }
+        let task = Task {
+            placement: placement.clone(),
+            complete,
+            completions: self.completions.clone(),
+            pieces: std::mem::take(&mut self.pieces),
+            stored_blocks,
+            repaired_batches,
+            must_save,
+        };
+        self.first_pending_epoch = Epoch::MAX;
+        self.extraction_time = now + EXTRACTION_PERIOD;
+        let (closed_epoch, settled_epoch) = (complete.max(placement.first_epoch - 1), recent);
+        effects.spawn(JobClass::Background, move || {
+            let contents = worker.run_task(task);
+            let extraction =
+                Box::new(Extraction { worker, contents, complete, closed_epoch, settled_epoch });
+            StoreEvent(Event::Transfers(TransferEvent::Extracted(extraction)))
+        });
+    }
+
+    /// Queries run one at a time, so that they leave the other background threads to the archive.
+    fn start_query(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        if self.running_query.is_some() || self.extracted_epoch.is_none() {
+            return;
+        }
+        let index = self.queries.iter().position(|(arrival_time, _, request)| {
+            self.has_extracted(request.min_epoch) || now >= *arrival_time + MAX_QUERY_DELAY
+        });
+        let Some((_, client, request)) = index.and_then(|index| self.queries.remove(index)) else {
+            return;
+        };
+        let TransferRequest { reader_id, sequence, min_epoch, query } = request;
+        if matches!(query, Query::Epochs(_)) && !self.has_extracted(min_epoch) {
+            return;
+        }
+        self.running_query = Some((client, reader_id, sequence));
+        let (disk, contents) = (self.disk.clone(), self.contents.clone());
+        effects.spawn(JobClass::Background, move || {
+            let body = TransferReplyBody::Entries(match query {
+                Query::Key { key, min_unix_time_ms, start } => {
+                    contents.search_key(&*disk, (key, min_unix_time_ms), start)
+                }
+                Query::Epochs(epochs) => contents.read_epochs(&*disk, &epochs),
+                Query::Head { .. } => unreachable!("it is answered at once"),
+            });
+            let reply = Box::new(TransferReply { reader_id, sequence, body });
+            StoreEvent(Event::Transfers(TransferEvent::Read(client, reply)))
+        });
+    }
+}

@@ -1,0 +1,174 @@
+//! Tests of the log's files. The simulator tests the log in a cluster.
+
+use std::sync::Arc;
+
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use worldcut_protocol::codec;
+use worldcut_protocol::disk::{Disk, MemoryDisk};
+use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId, ShardId};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::protocol::session::Principal;
+use worldcut_protocol::protocol::transfers::LogPosition;
+use worldcut_protocol::transfers::{
+    Batch, Carrier, Cause, Coverage, Entry, Key, Movement, Record, RecordId, Span,
+};
+
+use super::files::{Limits, LogFiles};
+
+const HISTORY: HistoryId = HistoryId(1);
+const SHARD: ShardId = ShardId(0);
+const UNLIMITED: Limits = Limits { max_bytes: u64::MAX, max_age_ms: u64::MAX };
+const EPOCH_MS: u64 = 1_000;
+
+fn build_coverage(first: Epoch, last: Epoch) -> Coverage {
+    vec![Span { history: HISTORY, shard: SHARD, first, last }].into()
+}
+
+/// Returns `count` payments among `object_count` objects, of which the low ids are the busiest. One in
+/// four also has an item.
+fn build_batch(epoch: Epoch, count: u32, object_count: u64) -> Batch {
+    let (mut random, mut entries) = (Pcg64Mcg::seed_from_u64(epoch), Vec::new());
+    for index in 0..count {
+        let mut draw_rank = || (object_count as f64).powf(random.random()) as u64;
+        let [object, receiver] = [(); 2].map(|()| ObjectId(draw_rank() << 14));
+        let (id, seq) = (RecordId { epoch, shard: SHARD, index }, random.random_range(1..100_000));
+        let item = ItemId(random.random_range(0..8 * object_count));
+        let record = Record {
+            object,
+            movement: Movement::Send {
+                transfer: id,
+                receiver: Some(receiver),
+                carrier: Carrier::Request,
+            },
+            unix_time_ms: epoch * EPOCH_MS + u64::from(index) * EPOCH_MS / u64::from(count),
+            handler: "Pay",
+            cause: Cause::Action { actor: object, principal: Principal::Player, session: 1, seq },
+            note: "",
+            amounts: [(Currency::GOLD, random.random_range(1..1_000))].into_iter().collect(),
+            items: (index % 4 == 0).then_some(item).into_iter().collect(),
+        };
+        codec::encode_into(&Entry { history: HISTORY, id, record }, &mut entries);
+    }
+    Batch { coverage: build_coverage(epoch, epoch), entries: entries.into() }
+}
+
+fn list_entries(bytes: &[u8]) -> Vec<Entry<'_>> {
+    Entry::decode_all(bytes).map(|entry| entry.unwrap().0).collect()
+}
+
+/// Follows the replies of a query to their end, and also returns their number.
+fn search_key(
+    files: &LogFiles,
+    disk: &MemoryDisk,
+    key: Key,
+    min_unix_time_ms: u64,
+) -> (Batch, usize) {
+    let (mut next, mut batches) = (Some(LogPosition::default()), Vec::new());
+    while let Some(start) = next {
+        let excerpt = files.contents.search_key(disk, (key, min_unix_time_ms), start);
+        next = excerpt.next;
+        batches.push(excerpt.batch);
+    }
+    let coverage = Coverage::from_union(batches.iter().map(|batch| &batch.coverage));
+    let entries = batches.iter().flat_map(|batch| &batch.entries).copied().collect();
+    (Batch { coverage, entries }, batches.len())
+}
+
+#[test]
+fn a_search_equals_a_scan_in_indexed_open_and_unsaved_data() {
+    let (disk, mut all_entries) = (Arc::new(MemoryDisk::new(1)), Vec::new());
+    let mut files = LogFiles::open(disk.clone()).unwrap();
+    for epoch in 1..=40 {
+        let batch = build_batch(epoch, 4_000, 30);
+        all_entries.extend_from_slice(&batch.entries);
+        files.add_batch(&batch);
+        files.add_batch(&batch);
+        if epoch % 3 == 0 {
+            files.save(UNLIMITED).unwrap();
+        }
+        if epoch % 15 == 0 {
+            files = LogFiles::open(disk.clone()).unwrap();
+        }
+    }
+    let mut max_reply_count = 0;
+    let objects = [1, 29, 31].map(|rank| Key::Object(ObjectId(rank << 14)));
+    for key in objects.into_iter().chain([Key::Item(ItemId(5)), Key::Item(ItemId(1 << 14))]) {
+        for min_unix_time_ms in [0, 20_500] {
+            let mut expected = list_entries(&all_entries);
+            expected.retain(|Entry { record, .. }| {
+                record.unix_time_ms >= min_unix_time_ms && record.list_keys().any(|it| it == key)
+            });
+            let (batch, reply_count) = search_key(&files, &disk, key, min_unix_time_ms);
+            assert!(list_entries(&batch.entries) == expected, "{key:?}");
+            assert_eq!(batch.coverage, build_coverage(1, 40));
+            max_reply_count = max_reply_count.max(reply_count);
+        }
+    }
+    assert!(max_reply_count > 1);
+}
+
+#[test]
+fn failed_writes_and_power_losses_leave_exactly_the_entries_that_are_claimed() {
+    for seed in 0..100 {
+        let (disk, mut saved_epochs) = (Arc::new(MemoryDisk::new(seed)), Coverage::default());
+        let mut files = LogFiles::open(disk.clone()).unwrap();
+        for epoch in 1..=12 {
+            files.add_batch(&build_batch(epoch, 500, 30));
+            disk.set_error_probability(0.2);
+            if files.save(UNLIMITED).is_ok() {
+                saved_epochs = files.contents.coverage.clone();
+            }
+            disk.set_error_probability(0.0);
+            if epoch % 4 == 0 {
+                disk.lose_power();
+                files = LogFiles::open(disk.clone()).unwrap();
+                assert!(saved_epochs.subtract(&files.contents.coverage).is_empty(), "seed {seed}");
+            }
+        }
+        let Batch { coverage, entries } =
+            files.contents.read_epochs(&*disk, &build_coverage(1, 12)).batch;
+        assert_eq!(coverage, files.contents.coverage, "seed {seed}");
+        let epochs = coverage.list_spans().flat_map(|span| span.first..=span.last);
+        let expected = Vec::from_iter(epochs.flat_map(|epoch| build_batch(epoch, 500, 30).entries));
+        assert!(entries == expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn old_segments_expire_and_a_restart_remembers_that() {
+    let disk = Arc::new(MemoryDisk::new(1));
+    for epoch in 1..=10 {
+        let mut files = LogFiles::open(disk.clone()).unwrap();
+        files.add_batch(&build_batch(epoch, 10, 30));
+        files.save(Limits { max_age_ms: 3 * EPOCH_MS, ..UNLIMITED }).unwrap();
+    }
+    let mut files = LogFiles::open(disk.clone()).unwrap();
+    files.add_batch(&build_batch(2, 10, 30));
+    assert_eq!(
+        (files.contents.expired_epoch, &files.contents.coverage),
+        (5, &build_coverage(6, 10))
+    );
+    assert_eq!(disk.list_files().unwrap().len(), 5 + 4 + 1);
+}
+
+/// Writes a log of `WORLDCUT_RECORD_COUNT` records to the directory `WORLDCUT_TRANSFER_LOG`, for
+/// `scripts/time-transfer-queries`.
+#[test]
+#[ignore = "it writes the input of a benchmark"]
+fn write_large_log() {
+    const BATCH_RECORD_COUNT: u32 = 16_000;
+    let directory = std::path::PathBuf::from(std::env::var("WORLDCUT_TRANSFER_LOG").unwrap());
+    let record_count: u64 = std::env::var("WORLDCUT_RECORD_COUNT").unwrap().parse().unwrap();
+    let disk = Arc::new(MemoryDisk::new(1));
+    let mut files = LogFiles::open(disk.clone()).unwrap();
+    for epoch in 1..=record_count / u64::from(BATCH_RECORD_COUNT) {
+        files.add_batch(&build_batch(epoch, BATCH_RECORD_COUNT, 30_000_000));
+        files.save(UNLIMITED).unwrap();
+    }
+    LogFiles::open(disk.clone()).unwrap().save(UNLIMITED).unwrap();
+    for (name, length) in disk.list_files().unwrap() {
+        std::fs::write(directory.join(&name), disk.read_at(&name, 0, length as usize).unwrap())
+            .unwrap();
+    }
+}
