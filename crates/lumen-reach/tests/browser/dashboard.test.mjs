@@ -66,6 +66,21 @@ test("the page warns of an expiring certificate, and lists a named snapshot", as
   await waitForText("#retained", /<b>before-patch<\/b>/);
 });
 
+test("an object's page has its holdings and transfers, and links to a counterparty", async () => {
+  await runWorldcut("repair", "mint", "0", "--amount", "1000", "--currency", "7");
+  await runWorldcut("repair", "move", "0", "--to", "1", "--amount", "30", "--currency", "7");
+  await forEachPage(async (page) => {
+    await page.type("header input", "0");
+    await Promise.all([page.waitForNavigation(), page.keyboard.press("Enter")]);
+  });
+  await waitForText("#holdings", /Currency 7\s+970/);
+  await waitForText("#transfers", /send request\s+1\s+-30 of currency 7.*operator[^]*mint reason 65535\s+\+1,000 of currency 7/);
+  await forEachPage((page) => Promise.all([page.waitForNavigation(), pressElement(page, "#transfers a")]));
+  await waitForText("#transfers", /receive request\s+0\s+\+30 of currency 7/);
+  await forEachPage((page) => page.goto(url));
+  await waitForText("#state", /running/);
+});
+
 test("a server that is paused now and then heads the machines that snapshots wait for", async () => {
   const { pid, machine } = (await runWorldcut("status")).nodes.find((node) => node.name === "server-2");
   let isFinished = false;

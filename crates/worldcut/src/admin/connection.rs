@@ -10,6 +10,7 @@ use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminReply;
 use worldcut_protocol::protocol::session::EventKind;
 use worldcut_protocol::protocol::storage::FetchReply;
+use worldcut_protocol::protocol::transfers::TransferReply;
 use worldcut_protocol::topology::Topology;
 
 use crate::runtime::{CertificateRejection, Credentials, Delivery, ToolClient};
@@ -20,6 +21,7 @@ const QUEUE_CAPACITY: usize = 4096;
 pub(super) enum Incoming {
     Admin(NodeId, AdminReply),
     Fetched(NodeId, FetchReply),
+    Transfers(NodeId, Box<TransferReply>),
     /// A server's answer to a command, in a generation.
     Event(Generation, EventKind),
     /// The node is not running. Every mailbox is told.
@@ -134,6 +136,9 @@ fn route_delivery(delivery: Delivery, mailboxes: &Mailboxes) {
         }
         Delivery::Message { from, message: Message::Fetched(reply) } => {
             (reply.fetch_id, Incoming::Fetched(from, reply))
+        }
+        Delivery::Message { from, message: Message::TransferReply(reply) } => {
+            (reply.reader_id, Incoming::Transfers(from, reply))
         }
         Delivery::Message { message: Message::SessionEvents(batch), .. } => {
             for event in batch.events {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::{Path, Request, State};
+use axum::extract::{Path, Query, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -17,21 +17,25 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::ids::{NodeId, ObjectId, Role};
 use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus, Conflict};
+use worldcut_protocol::transfers::Key;
 
 use super::client::Rejection;
 use super::overview::Overview;
-use super::{AdminClient, SnapshotReport, metrics};
+use super::transfers::TransferReport;
+use super::{AdminClient, SnapshotReport, TransferQuery, metrics, parse_since};
 use crate::cluster::{Cluster, Status};
 use crate::runtime::Credentials;
 
 /// Health checks and scrapes must answer while there is no leader.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limits the memory that one request takes in the manager's process.
+const MAX_TRANSFER_COUNT: usize = 50_000;
 const STATUS_LIFETIME: Duration = Duration::from_millis(250);
 
 /// The path, media type and contents of the dashboard's files. They hold no data of the cluster.
-const DASHBOARD_FILES: [(&str, &str, &str); 8] = [
+const DASHBOARD_FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("dashboard/index.html")),
     ("/dashboard.css", "text/css", include_str!("dashboard/dashboard.css")),
     ("/dashboard.js", "text/javascript", include_str!("dashboard/dashboard.js")),
@@ -39,6 +43,9 @@ const DASHBOARD_FILES: [(&str, &str, &str); 8] = [
     ("/format.js", "text/javascript", include_str!("dashboard/format.js")),
     ("/health.js", "text/javascript", include_str!("dashboard/health.js")),
     ("/map.js", "text/javascript", include_str!("dashboard/map.js")),
+    ("/object", "text/html; charset=utf-8", include_str!("dashboard/object.html")),
+    ("/object.js", "text/javascript", include_str!("dashboard/object.js")),
+    ("/session.js", "text/javascript", include_str!("dashboard/session.js")),
     ("/tables.js", "text/javascript", include_str!("dashboard/tables.js")),
 ];
 
@@ -117,6 +124,7 @@ pub(crate) fn build_router(cluster: Cluster, admin: AdminClient, manager: NodeId
         .routes(routes!(list_snapshots, create_snapshot))
         .routes(routes!(delete_snapshot))
         .routes(routes!(restore_snapshot))
+        .routes(routes!(get_object))
         .routes(routes!(drain_server))
         .routes(routes!(kill_server))
         .routes(routes!(get_metrics))
@@ -281,6 +289,33 @@ async fn restore_snapshot(
     Path(id): Path<u64>,
 ) -> ApiResult<Json<SnapshotReport>> {
     Ok(Json(service.connect_as(&caller).restore_snapshot(id).await?.into()))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Period {
+    since: Option<String>,
+}
+
+/// An object's holdings, and its records as in `transfers list --json`.
+#[utoipa::path(get, path = "/api/objects/{id}",
+    params(("id" = String, Path), ("since" = Option<String>, Query, description = "An age or a time")),
+    responses((status = OK, description = "Succeeded", body = Object),
+        (status = "default", description = "Failed", body = ApiError)))]
+async fn get_object(
+    State(service): ServiceState,
+    Path(id): Path<ObjectId>,
+    Query(Period { since }): Query<Period>,
+) -> ApiResult<Json<TransferReport>> {
+    let min_unix_time_ms = since.as_deref().map_or(Ok(0), parse_since);
+    let min_unix_time_ms = min_unix_time_ms
+        .map_err(|error| ApiError::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+    let query = TransferQuery {
+        key: Key::Object(id),
+        min_unix_time_ms,
+        max_record_count: MAX_TRANSFER_COUNT,
+    };
+    Ok(Json(service.admin.search_transfers(query).await?))
 }
 
 /// Waits until every shard has moved off a server.

@@ -17,6 +17,7 @@ mod reader;
 mod records;
 mod repairs;
 mod reports;
+mod transfers;
 mod verify;
 
 pub use client::AdminClient;
@@ -29,5 +30,8 @@ pub use reader::SnapshotReader;
 pub use records::{Assets, ComponentRow, LedgerRecord, MessageRecord, ObjectRecord, Record};
 pub(crate) use repairs::{RepairPlan, SourceObject, Withdrawal};
 pub use reports::SnapshotReport;
+pub(crate) use transfers::{
+    FeedCursor, FeedLine, TransferFeed, TransferQuery, TransferRecord, parse_since,
+};
 pub(crate) use verify::Recount;
 pub use verify::Verification;

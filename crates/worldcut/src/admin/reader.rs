@@ -330,7 +330,7 @@ impl SnapshotReader {
                         fetch.handle_reply(start.elapsed(), store, reply);
                     }
                     Ok(Incoming::Refusal(store)) => fetch.handle_refusal(start.elapsed(), store),
-                    Ok(Incoming::Admin(..) | Incoming::Event(..)) | Err(_) => {}
+                    Ok(_) | Err(_) => {}
                 },
             }
         }

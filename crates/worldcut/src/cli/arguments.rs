@@ -100,6 +100,12 @@ pub(super) enum AdminCommand {
     /// Inspect one object, or plan its restoration
     #[command(subcommand)]
     Object(ObjectCommand),
+    /// Read the log of every payment, mint and destruction
+    #[command(subcommand)]
+    Transfers(super::transfers::TransfersCommand),
+    /// Trace one item through the transfer log
+    #[command(subcommand)]
+    Item(super::transfers::ItemCommand),
     /// Migrate one object, and wait until that is durable
     Migrate {
         #[arg(long, value_name = "ID")]

@@ -17,6 +17,7 @@ mod repair_plans;
 mod resources;
 mod snapshots;
 mod supervise;
+mod transfers;
 mod up;
 mod upgrade_check;
 mod zones;

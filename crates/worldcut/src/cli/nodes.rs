@@ -72,6 +72,12 @@ pub(super) async fn run_admin_command(
         AdminCommand::Object(command) => {
             super::objects::run_command(admin, options, command, build_game).await
         }
+        AdminCommand::Transfers(command) => {
+            super::transfers::run_transfers_command(admin, options, command).await
+        }
+        AdminCommand::Item(command) => {
+            super::transfers::run_item_command(admin, options, command).await
+        }
         AdminCommand::Repair(command) => {
             repair::run_command(cluster, admin, options, command, build_game).await
         }

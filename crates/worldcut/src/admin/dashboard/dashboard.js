@@ -4,13 +4,13 @@ import { addRates, renderFigures } from "./figures.js";
 import { createElement, formatCount, getElement } from "./format.js";
 import { classifyState, renderNodes } from "./health.js";
 import { renderMap, showAreaDetails } from "./map.js";
+import { sendRequest } from "./session.js";
 import { renderTables } from "./tables.js";
 
 const POLL_PERIOD_MS = 1000;
 const HEADER_PERIOD_MS = 200;
 /** An answer of this age is stale, even while the next request is still open. */
 const MAX_AGE_MS = 2500;
-const REQUEST_TIMEOUT_MS = 10_000;
 /** How long the kill button stays disabled, so that a double click kills one server. */
 const KILL_DELAY_MS = 3000;
 /** How long the page shows a rollback, or the result of a kill. */
@@ -24,16 +24,6 @@ let shownProblems = "";
 let killResultTimer;
 /** When the generation last changed. A rollback usually ends between two polls. */
 let rollbackTime = -Infinity;
-
-async function sendRequest(path, method = "GET") {
-  const token = sessionStorage.token ?? "";
-  // `fetch` refuses a header with a character above U+00FF, so the token goes as its UTF-8 bytes.
-  const bytes = new TextEncoder().encode(token.replace(/\p{Cc}/gu, " "));
-  const headers = { Authorization: `Bearer ${String.fromCharCode(...bytes.slice(0, 4096))}` };
-  const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw Object.assign(new Error((await response.json()).error), { status: response.status });
-  return response;
-}
 
 function renderHeader() {
   const ageMs = view ? performance.now() - view.time : 0;
@@ -105,25 +95,10 @@ async function killServer({ target: button }) {
   killResultTimer = setTimeout(() => (getElement("kill-result").textContent = ""), NOTICE_DURATION_MS);
 }
 
-/** A link can carry the token in its fragment, which is never sent to a server. */
-function readLinkToken() {
-  const token = new URLSearchParams(location.hash.slice(1).replaceAll("+", "%2B")).get("token");
-  if (!token) return;
-  sessionStorage.token = token.trim();
-  history.replaceState(null, "", location.pathname);
-}
-
-getElement("login").addEventListener("submit", (event) => {
-  event.preventDefault();
-  sessionStorage.token = event.target.token.value.trim();
-  event.target.reset();
-});
 getElement("kill").addEventListener("click", killServer);
 getElement("map-mode").addEventListener("change", () => renderMap(view));
 for (const type of ["pointermove", "pointerdown"]) getElement("map").addEventListener(type, showAreaDetails);
-addEventListener("hashchange", readLinkToken);
 
-readLinkToken();
 setInterval(renderHeader, HEADER_PERIOD_MS);
 for (;;) {
   await refreshPage();

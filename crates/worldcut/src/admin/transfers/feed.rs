@@ -1,0 +1,216 @@
+//! Reads all records in the order of their epochs, a window of epochs at a time.
+//!
+//! It pins nothing, and after its start it talks only to stores, which keep no state for it. A slow
+//! consumer therefore costs the cluster nothing; it learns of whatever has expired meanwhile.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout_at};
+use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::lineage::{HistoryId, SnapshotRef, WorldId};
+use worldcut_protocol::placement::Placement;
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::transfers::{Query, TransferReplyBody, TransferRequest};
+use worldcut_protocol::transfers::{Coverage, Entry, Reader, list_complete_spans};
+
+use super::record::is_revoked;
+use super::{STORE_TIMEOUT, TransferGap, TransferRecord, run_reader};
+use crate::admin::AdminClient;
+use crate::admin::connection::Incoming;
+
+/// The time between two requests for the newest snapshot.
+const POLL_PERIOD: Duration = Duration::from_millis(250);
+const HEAD_TIMEOUT: Duration = Duration::from_millis(500);
+/// A window grows while its entries are below the first size, and is read again as a shorter one if
+/// they exceed the second.
+const MIN_WINDOW_BYTES: usize = 2 << 20;
+const MAX_WINDOW_BYTES: usize = 32 << 20;
+const WINDOW_FACTOR: Epoch = 4;
+
+/// The records of `history` after `after_epoch` are revoked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Revocation {
+    history: HistoryId,
+    after_epoch: Epoch,
+}
+
+/// What a consumer has received.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct FeedCursor {
+    world: Option<WorldId>,
+    /// The last epoch of each history.
+    epochs: BTreeMap<HistoryId, Epoch>,
+    revocations: Vec<Revocation>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(crate) enum FeedLine {
+    Transfer(Box<TransferRecord>),
+    Gap(TransferGap),
+    /// `revocations` replaces the list of any earlier line, since a restore can undo another.
+    Restore {
+        snapshot: Option<Epoch>,
+        revocations: Vec<Revocation>,
+    },
+    Cursor {
+        cursor: FeedCursor,
+    },
+}
+
+pub(crate) struct TransferFeed {
+    admin: AdminClient,
+    placement: Arc<Placement>,
+    complete: Epoch,
+    /// It includes every line that has been returned.
+    pub cursor: FeedCursor,
+    window_epoch_count: Epoch,
+    poll_count: usize,
+}
+
+impl TransferFeed {
+    pub(crate) async fn open(admin: &AdminClient, mut cursor: FeedCursor) -> Result<Self> {
+        let newest = admin.open_snapshot(None).await?;
+        let (placement, complete) = (newest.placement.clone(), newest.get_snapshot().id);
+        if let Some((saved, world)) = cursor.world.zip(placement.world) {
+            ensure!(
+                saved == world,
+                "the cursor belongs to world {saved}, and this is world {world}"
+            );
+        }
+        cursor.world = placement.world;
+        let (admin, window_epoch_count, poll_count) = (admin.clone(), 1024, 0);
+        Ok(Self { admin, placement, complete, cursor, window_epoch_count, poll_count })
+    }
+
+    /// Returns the next lines, or `None` if the cursor has reached the newest known snapshot. It waits
+    /// while a store that may have missing records is down.
+    pub(crate) async fn read_lines(&mut self) -> Result<Option<Vec<FeedLine>>> {
+        loop {
+            if let Some(line) = self.update_revocations() {
+                return Ok(Some(vec![line]));
+            }
+            let ranges = list_complete_spans(&self.placement.lineage, self.complete);
+            let mut unread = ranges.map(|(history, epochs)| {
+                let next_epoch = self.cursor.epochs.get(&history).map_or(0, |epoch| epoch + 1);
+                (history, next_epoch.max(*epochs.start()), *epochs.end())
+            });
+            let Some((history, first, end)) = unread.find(|(_, first, end)| first <= end) else {
+                return Ok(None);
+            };
+            drop(unread);
+            let last = end.min(first + self.window_epoch_count - 1);
+            if let Some(lines) = self.read_window(history, first, last).await? {
+                self.cursor.epochs.insert(history, last);
+                return Ok(Some(lines));
+            }
+        }
+    }
+
+    /// Returns `None` if the caller must try again.
+    async fn read_window(
+        &mut self,
+        history: HistoryId,
+        first: Epoch,
+        last: Epoch,
+    ) -> Result<Option<Vec<FeedLine>>> {
+        let shards = Vec::from_iter(self.placement.topology.map.list_shards());
+        let epochs = Coverage::from_ranges([(history, first..=last)], shards.into_iter());
+        let mut mailbox = self.admin.connection.open_mailbox();
+        let mut reader = Reader::new(mailbox.id, epochs, &self.placement, STORE_TIMEOUT);
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        let is_oversized = |byte_count| byte_count > MAX_WINDOW_BYTES && first < last;
+        run_reader(&self.admin.connection, &mut mailbox, &mut reader, |batch| {
+            byte_count += batch.entries.len();
+            batches.push(batch);
+            Ok(!is_oversized(byte_count))
+        })
+        .await?;
+        let epoch_count = last - first + 1;
+        if is_oversized(byte_count) {
+            self.window_epoch_count = epoch_count.div_ceil(WINDOW_FACTOR);
+            return Ok(None);
+        }
+        let silent_stores = Vec::from_iter(reader.list_silent_holders());
+        let has_expired = reader.get_missing().find_last_epoch() <= reader.get_expired_epoch();
+        if !silent_stores.is_empty() && !has_expired {
+            tracing::warn!(
+                "waiting for {silent_stores:?}, which may have records after epoch {first}"
+            );
+            sleep(4 * POLL_PERIOD).await;
+            self.wait_for_snapshot().await;
+            return Ok(None);
+        }
+        if byte_count < MIN_WINDOW_BYTES {
+            self.window_epoch_count = self.window_epoch_count.max(epoch_count * WINDOW_FACTOR);
+        }
+        let entries = batches.iter().flat_map(|batch| Entry::decode_all(&batch.entries));
+        let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
+        entries.sort_by_key(|(entry, _)| entry.id);
+        let lineage = &self.placement.lineage;
+        let records = entries.iter().map(|(entry, _)| TransferRecord::from_entry(entry, lineage));
+        let gaps = TransferGap::list_all(&reader).into_iter().map(FeedLine::Gap);
+        Ok(Some(gaps.chain(records.map(|record| FeedLine::Transfer(record.into()))).collect()))
+    }
+
+    /// Returns a line if the set of revoked epochs differs from that of the cursor.
+    fn update_revocations(&mut self) -> Option<FeedLine> {
+        let lineage = &self.placement.lineage;
+        let mut last_epochs = self.cursor.epochs.clone();
+        for (history, epochs) in list_complete_spans(lineage, self.complete) {
+            let last_epoch = last_epochs.entry(history).or_default();
+            *last_epoch = (*last_epoch).max(*epochs.end());
+        }
+        last_epochs
+            .retain(|&history, &mut epoch| is_revoked(lineage, SnapshotRef { history, epoch }));
+        let revocations = Vec::from_iter(last_epochs.into_keys().map(|history| {
+            let bases = lineage.list_histories().iter().map(|it| it.base);
+            let surviving =
+                bases.filter(|base| base.history == history && !is_revoked(lineage, *base));
+            Revocation { history, after_epoch: surviving.map(|base| base.epoch).max().unwrap_or(0) }
+        }));
+        let snapshot = lineage.find_last_restore().map(|restore| restore.base.epoch);
+        let old = std::mem::replace(&mut self.cursor.revocations, revocations.clone());
+        (old != revocations).then_some(FeedLine::Restore { snapshot, revocations })
+    }
+
+    /// Waits a moment, and asks the next store for its newest complete snapshot.
+    pub(crate) async fn wait_for_snapshot(&mut self) {
+        sleep(POLL_PERIOD).await;
+        let connection = &self.admin.connection;
+        let nodes = self.placement.topology.nodes.keys().copied();
+        let stores: Vec<NodeId> = nodes.filter(|node| node.role == Role::Store).collect();
+        self.poll_count += 1;
+        let (store, mut mailbox) =
+            (stores[self.poll_count % stores.len()], connection.open_mailbox());
+        let query = Query::Head { placement_version: self.placement.version };
+        let request = TransferRequest { reader_id: mailbox.id, sequence: 0, min_epoch: 0, query };
+        connection.send(store, Message::TransferRequest(request.into()));
+        let deadline = Instant::now() + HEAD_TIMEOUT;
+        let body = loop {
+            match timeout_at(deadline, mailbox.receive()).await {
+                Ok(Incoming::Transfers(_, reply)) => break reply.body,
+                Ok(Incoming::Refusal(node)) if node != store => {}
+                _ => return,
+            }
+        };
+        let TransferReplyBody::Head { placement, complete, .. } = body else { return };
+        let get_order = |placement: &Placement| (placement.generation, placement.version);
+        match placement {
+            None => self.complete = self.complete.max(complete),
+            Some(new)
+                if new.world == self.placement.world
+                    && get_order(&new) > get_order(&self.placement) =>
+            {
+                connection.set_topology(new.topology.clone());
+                (self.placement, self.complete) = (new, complete);
+            }
+            Some(_) => {}
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Finds the records of one object or item, and what they leave unexplained of an object's holdings.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use serde::Serialize;
+use worldcut_protocol::codec;
+use worldcut_protocol::ids::{Currency, Epoch, ObjectId};
+use worldcut_protocol::protocol::admin::SnapshotInfo;
+use worldcut_protocol::transfers::{Coverage, Entry, Key, Movement, Reader, list_complete_spans};
+
+use super::record::{RecordKind, is_revoked};
+use super::{STORE_TIMEOUT, TransferGap, TransferRecord, run_reader};
+use crate::admin::{AdminClient, ObjectRecord, SnapshotReader};
+
+/// Records have the time of their server, and snapshots that of the leader. This covers the difference.
+const MAX_CLOCK_SKEW_MS: u64 = 60_000;
+
+pub(crate) struct TransferQuery {
+    pub key: Key,
+    pub min_unix_time_ms: u64,
+    /// The search fails if it finds more records than this.
+    pub max_record_count: usize,
+}
+
+/// Returns the Unix time in milliseconds that an age or a time stands for.
+pub(crate) fn parse_since(text: &str) -> Result<u64> {
+    let time = match (humantime::parse_duration(text), humantime::parse_rfc3339_weak(text)) {
+        (Ok(age), _) => SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH),
+        (_, Ok(time)) => time,
+        _ => {
+            bail!("{text:?} is neither an age such as 24h nor a time such as 2027-01-09T21:30:00Z")
+        }
+    };
+    Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+}
+
+#[derive(Serialize)]
+pub(crate) struct TransferReport {
+    /// The newest snapshot, up to which the log was read.
+    pub snapshot: Epoch,
+    /// The object of the query, if it exists in `snapshot`.
+    pub object: Option<ObjectRecord>,
+    /// Oldest first.
+    pub records: Vec<TransferRecord>,
+    pub gaps: Vec<TransferGap>,
+    /// The snapshot since which the object's records were compared with its holdings.
+    pub compared_since: Option<Epoch>,
+}
+
+impl AdminClient {
+    pub(crate) async fn search_transfers(&self, query: TransferQuery) -> Result<TransferReport> {
+        let (newest, snapshots) =
+            tokio::try_join!(self.open_snapshot(None), self.list_snapshots())?;
+        let (snapshot, lineage) = (newest.get_snapshot().id, &newest.placement.lineage);
+        let find_object = async {
+            match query.key {
+                Key::Object(object) => newest.find_object(object).await,
+                Key::Item(_) => Ok(None),
+            }
+        };
+        let ((entries, gaps), object) =
+            tokio::try_join!(newest.read_entries(&query, &snapshots), find_object)?;
+        let entries = entries.iter().map(|bytes| codec::decode(bytes));
+        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        let records = sort_causally(&entries)
+            .into_iter()
+            .map(|entry| TransferRecord::from_entry(entry, lineage));
+        let object = object.map(|object| ObjectRecord { payload: None, ..object });
+        let mut report = TransferReport {
+            snapshot,
+            object,
+            records: records.collect(),
+            gaps,
+            compared_since: None,
+        };
+
+        let last_gap = report.gaps.iter().map(|gap| gap.last_epoch).max().unwrap_or(0);
+        let baseline = snapshots.iter().find(|info| {
+            (last_gap..snapshot).contains(&info.id)
+                && info.is_retained
+                && info.unix_time_ms >= query.min_unix_time_ms
+                && !is_revoked(lineage, lineage.locate(info.id))
+        });
+        // Retention can remove the baseline at any time, which must not hide the records.
+        if let (Key::Object(id), Some(baseline)) = (query.key, baseline)
+            && let Ok(older) = self.open_snapshot(Some(baseline.id)).await
+            && let Ok(before) = older.find_object(id).await
+        {
+            report.compared_since = Some(baseline.id);
+            report.add_unrecorded_amount(id, (baseline, before), &newest);
+        }
+        report.records.retain(|it| it.unix_time_ms >= query.min_unix_time_ms || it.id.is_none());
+        Ok(report)
+    }
+}
+
+impl SnapshotReader {
+    /// Returns the distinct encoded entries of `query` up to this snapshot, and the gaps in its period.
+    async fn read_entries(
+        &self,
+        query: &TransferQuery,
+        snapshots: &[SnapshotInfo],
+    ) -> Result<(Vec<Bytes>, Vec<TransferGap>)> {
+        let (placement, snapshot) = (&self.placement, self.get_snapshot().id);
+        let min_unix_time_ms = query.min_unix_time_ms.saturating_sub(MAX_CLOCK_SKEW_MS);
+        let earlier = snapshots.iter().rfind(|info| info.unix_time_ms < min_unix_time_ms);
+        let first_epoch = earlier.map_or(0, |info| info.id + 1).min(snapshot);
+        let ranges = list_complete_spans(&placement.lineage, snapshot);
+        let shards = Vec::from_iter(placement.topology.map.list_shards());
+        let epochs = Coverage::from_ranges(ranges, shards.into_iter()).clip(first_epoch..=snapshot);
+
+        let mut mailbox = self.admin.connection.open_mailbox();
+        let mut reader = Reader::new(mailbox.id, epochs, placement, STORE_TIMEOUT)
+            .with_key(query.key, min_unix_time_ms);
+        let (mut entries, max_count) = (BTreeMap::new(), query.max_record_count);
+        run_reader(&self.admin.connection, &mut mailbox, &mut reader, |batch| {
+            for entry in Entry::decode_all(&batch.entries) {
+                let (Entry { history, id, .. }, bytes) = entry?;
+                if id.epoch <= snapshot {
+                    entries.entry((id, history)).or_insert_with(|| batch.entries.slice_ref(bytes));
+                }
+            }
+            ensure!(
+                entries.len() <= max_count,
+                "more than {max_count} records match; shorten `since`"
+            );
+            Ok(true)
+        })
+        .await?;
+        Ok((entries.into_values().collect(), TransferGap::list_all(&reader)))
+    }
+}
+
+impl TransferReport {
+    /// Appends a record for the currency that `object` has gained since `baseline` without one.
+    fn add_unrecorded_amount(
+        &mut self,
+        object: ObjectId,
+        (baseline, before): (&SnapshotInfo, Option<ObjectRecord>),
+        newest: &SnapshotReader,
+    ) {
+        let (at, time) =
+            (newest.placement.lineage.locate(self.snapshot), newest.get_snapshot().unix_time_ms);
+        let mut net = TransferRecord::new(object, RecordKind::Unrecorded, at, time);
+        for (sign, state) in [(1, &self.object), (-1, &before)] {
+            let Some(ObjectRecord { assets, .. }) = state else { continue };
+            let amounts = assets.currencies.iter().chain([(&Currency::GOLD, &assets.gold)]);
+            amounts
+                .for_each(|(currency, amount)| net.add_amount(*currency, sign * *amount as i128));
+        }
+        for record in self.records.iter().filter(|it| it.epoch > baseline.id && !it.revoked) {
+            let amounts = record.currencies.iter().chain([(&Currency::GOLD, &record.gold)]);
+            amounts.for_each(|(currency, amount)| net.add_amount(*currency, -amount));
+        }
+        net.currencies.retain(|_, amount| *amount != 0);
+        if net.gold != 0 || !net.currencies.is_empty() {
+            net.note = Some(format!("net amount since snapshot {}", baseline.id));
+            self.records.push(net);
+        }
+    }
+}
+
+/// Takes `entries` in the order of their ids. Within an epoch, it merges the shards by time, but keeps
+/// each receipt after its send, whatever the servers' clocks say.
+fn sort_causally<'a, 'b>(entries: &'a [Entry<'b>]) -> Vec<&'a Entry<'b>> {
+    let get_sent_id = |entry: &Entry| match entry.record.movement {
+        Movement::Send { transfer, .. } => Some(transfer),
+        _ => None,
+    };
+    let mut sorted = Vec::with_capacity(entries.len());
+    for epoch in entries.chunk_by(|left, right| left.id.epoch == right.id.epoch) {
+        let shards = epoch.chunk_by(|left, right| left.id.shard == right.id.shard);
+        let mut queues = Vec::from_iter(shards.map(VecDeque::from_iter));
+        let mut unsent = BTreeSet::from_iter(epoch.iter().filter_map(get_sent_id));
+        while let Some(queue) = queues.iter_mut().filter(|it| !it.is_empty()).min_by_key(|queue| {
+            let source = queue[0]
+                .record
+                .movement
+                .get_transfer_id()
+                .filter(|_| get_sent_id(queue[0]).is_none());
+            (source.is_some_and(|id| unsent.contains(&id)), queue[0].record.unix_time_ms)
+        }) {
+            let entry = queue.pop_front().expect("the queue is not empty");
+            get_sent_id(entry).inspect(|id| _ = unsent.remove(id));
+            sorted.push(entry);
+        }
+    }
+    sorted
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_protocol::ids::ShardId;
+    use worldcut_protocol::transfers::{Carrier, Cause, Record, RecordId};
+
+    use super::*;
+
+    #[test]
+    fn a_receipt_follows_its_send_although_its_clock_is_behind() {
+        let [receipt_id, transfer] =
+            [0, 1].map(|it| RecordId { epoch: 5, shard: ShardId(it), index: 0 });
+        let (object, carrier) = (ObjectId(1), Carrier::Credit);
+        let entries = [
+            (receipt_id, 10, Movement::Receive { source: Some((transfer, object)), carrier }),
+            (transfer, 20, Movement::Send { transfer, receiver: None, carrier }),
+        ];
+        let entries = entries.map(|(id, unix_time_ms, movement)| {
+            let (handler, cause, note, amounts, items) = <(_, Cause, _, _, _)>::default();
+            let record =
+                Record { object, movement, unix_time_ms, handler, cause, note, amounts, items };
+            Entry { history: Default::default(), id, record }
+        });
+        assert_eq!(sort_causally(&entries), [&entries[1], &entries[0]]);
+    }
+}
