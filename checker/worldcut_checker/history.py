@@ -41,6 +41,10 @@ def get_export_path(directory: Path, snapshot_id: int) -> Path:
     return directory / "exports" / f"{snapshot_id}.jsonl"
 
 
+def get_transfers_path(directory: Path) -> Path:
+    return directory / "transfers.jsonl"
+
+
 def read_json_lines(path: Path) -> list[Json]:
     with path.open() as file:
         return [json.loads(line) for line in file]

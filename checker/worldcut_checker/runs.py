@@ -14,6 +14,7 @@ from .connection import CONNECTION_ERRORS
 from .nemesis import Fault, Nemesis, send_signal
 from .players import Players
 from .tls import check_endpoints
+from .transfers import finish_transfers, follow_transfers
 
 STATUS_PERIOD_S = 0.5
 MEAN_EXPORT_PERIOD_S = 0.5
@@ -114,6 +115,7 @@ async def run_load(
             tasks.create_task(sample_status(cluster)),
             tasks.create_task(sample_snapshots(cluster, Random(random.random()))),
         ]
+        follower = tasks.create_task(follow_transfers(cluster, Random(baseline_id)))
         await players.wait_for_progress()
         await scenario(players)
         await wait_until("an export has a migrating object", partial(export_migration, cluster))
@@ -124,8 +126,9 @@ async def run_load(
                 await cluster.export_snapshot(snapshot_id)
                 await cluster.query_json("snapshot", "verify", snapshot_id)
             cluster.history.record_event("settled")
-            for task in background:
+            for task in [*background, follower]:
                 task.cancel()
+    await finish_transfers(cluster)
 
 
 async def export_migration(cluster: Cluster) -> bool:

@@ -12,6 +12,7 @@ from .outbox import check_outbox
 from .report import Report
 from .sessions import Action, replay_sessions
 from .snapshots import audit_snapshot, check_components, check_digests, check_payload_sizes
+from .transfers import check_transfers
 
 # As in `checker/game`. No player transfers this much.
 MARKER_GOLD = 777
@@ -37,6 +38,7 @@ def check_history(directory: Path, max_tick_gap_ms: float) -> tuple[Report, list
     check_outbox(actions, tree, report)
     check_exports(directory, events, actions, tree, report)
     check_digests(events, report)
+    check_transfers(directory, events, actions, tree, report)
     costs = []
     if any(event["event"] == "baseline" for event in events):
         timeline.check_statuses(events, report)

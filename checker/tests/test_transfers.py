@@ -1,0 +1,65 @@
+"""Falsifies the transfer log of a correct history in one way at a time."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from test_checks import build_run
+
+from worldcut_checker.history import Json, get_transfers_path
+
+GAP = {"type": "gap", "first_epoch": 2, "last_epoch": 3, "expired": False}
+
+
+def build_record(epoch: int, owner: str, gold: int, action: tuple[str, int], *items: str) -> Json:
+    record = {"type": "transfer", "history": "h", "id": f"{epoch}-{owner}-{gold}", "epoch": epoch}
+    record |= {"object": owner, "kind": "receive" if gold > 0 else "send", "gold": gold}
+    cause = {"kind": "action", "actor": action[0], "seq": action[1]}
+    return record | {"items": list(items), "cause": cause}
+
+
+def build_lines() -> list[Json]:
+    return [
+        build_record(2, "A", -10, ("A", 1)),
+        build_record(3, "B", 10, ("A", 1)),
+        build_record(4, "B", -1, ("B", 1)),
+        build_record(4, "A", 1, ("B", 1)),
+        build_record(4, "A", -3, ("B", 1), "a"),
+        build_record(4, "B", 3, ("B", 1), "a"),
+        build_record(8, "A", -7, ("B", 2)),
+        build_record(8, "B", 7, ("B", 2)),
+        {"type": "restore", "revocations": [{"history": "h", "after_epoch": 7}]},
+    ]
+
+
+def list_violations(lines: list[Json], directory: Path) -> list[str]:
+    run = build_run()
+    run.events["transfers"] = {"event": "transfers"}
+    get_transfers_path(directory).write_text("".join(json.dumps(line) + "\n" for line in lines))
+    return run.list_violations(directory)
+
+
+def test_a_correct_log_passes_although_a_crash_repeats_lines(tmp_path: Path) -> None:
+    assert list_violations(build_lines()[:3] + build_lines(), tmp_path) == []
+
+
+@pytest.mark.parametrize(
+    ("expected", "falsify"),
+    [
+        ("do not explain", lambda lines: lines.pop(1)),
+        ("has the records", lambda lines: lines[1]["cause"].update(seq=9)),
+        ("was repeated as", lambda lines: lines.append(lines[0] | {"gold": -9})),
+        ("has the gap", lambda lines: lines.append(GAP)),
+        ("is not revoked", lambda lines: lines.pop()),
+        ("is revoked", lambda lines: lines[-1]["revocations"][0].update(after_epoch=3)),
+        ("of a lost action", lambda lines: lines.append(build_record(5, "C", 1, ("A", 3)))),
+    ],
+)
+def test_a_falsified_log_is_caught(
+    expected: str, falsify: Callable[[list[Json]], object], tmp_path: Path
+) -> None:
+    lines = build_lines()
+    falsify(lines)
+    violations = list_violations(lines, tmp_path)
+    assert any(expected in violation for violation in violations), violations
