@@ -167,6 +167,7 @@ struct Run {
 
 impl Server {
     pub fn new(config: NodeConfig, game: Arc<Game>) -> Self {
+        row_eviction::check_limit(&config.settings.server, &game);
         let NodeConfig { id, incarnation, defects, .. } = config;
         Self {
             executor: Executor::new(id, config.topology.map, incarnation, defects),

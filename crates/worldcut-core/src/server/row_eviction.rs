@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::{Epoch, ShardId};
 use worldcut_protocol::node::Time;
-use worldcut_protocol::settings::TICK_PERIOD;
+use worldcut_protocol::settings::{ServerSettings, TICK_PERIOD};
 
 use super::Server;
 use super::loading::Loader;
+use crate::api::Game;
 
 /// One step visits this many objects, or evicts this many rows, which takes under a millisecond.
 const STEP_COST: usize = 2_048;
@@ -44,6 +45,16 @@ pub(super) struct Evictor {
 impl Evictor {
     pub(super) fn exceeds_limit(&self, now: Time) -> bool {
         self.excess.is_some_and(|(start_time, _)| now > start_time + EXCESS_DELAY)
+    }
+}
+
+/// Warns of a limit that has no effect.
+pub(super) fn check_limit(settings: &ServerSettings, game: &Game) {
+    if settings.max_resident_bytes != 0 && !(settings.load_lazily && game.allows_lazy_loading()) {
+        tracing::warn!(
+            "server.max_resident_bytes has no effect: it needs server.load_lazily, and a game \
+             without systems or one that calls allow_lazy_loading"
+        );
     }
 }
 

@@ -312,3 +312,27 @@ fn every_promise_holds_for_seeds_with_long_periods_of_misses() {
     let total = run_seeds(0..60, build_plan);
     assert!(total.rollback_count >= 20 && total.handoff_count >= 10, "{total:?}");
 }
+
+#[test]
+fn connected_players_are_resident_before_a_silent_loss_causes_its_rollback() -> Result {
+    let plan = Plan { player_count: 12, ..build_manual_plan() };
+    let mut simulation = start_lazy_cluster(plan, Duration::ZERO)?;
+    let timeout = simulation.get_plan().get_failure_timeout();
+    simulation.inject_fault(Fault::Pause(vec![SERVERS[1]]), 10 * timeout);
+    // No stream delivers a row, nor does any read after the first half of the timeout.
+    let is_stream = |message: &Message| {
+        matches!(message, Message::Fetch(request)
+            if matches!(&request.selection, Selection::Rows(it) if matches!(it.objects, ObjectSet::From(_))))
+    };
+    simulation.hold_messages(move |_, _, message| is_stream(message));
+    simulation.run_for(timeout / 2)?;
+    simulation.hold_messages(|_, _, message| is_row_query(message));
+    simulation.run_until("a generation starts", |it| it.get_placement().generation > 1)?;
+    simulation.run_for(milliseconds(300))?;
+    for player in [1, 4, 7, 10] {
+        run_loot(&mut simulation, player)?;
+    }
+    let residency = measure_owner(&mut simulation)?;
+    assert!(residency.nonresident_count > 0 && residency.miss_latencies_ms.is_empty());
+    Ok(())
+}
