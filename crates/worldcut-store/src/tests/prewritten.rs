@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use worldcut_protocol::defect::{Defect, Defects};
@@ -12,7 +11,7 @@ use super::SECOND;
 use super::cluster::{Cluster, STORE_COUNT, get_store_id};
 use super::read_errors::{edit_file, has_scanned_corruption};
 use crate::file::File;
-use crate::frame::Frame;
+use crate::frame::{Frame, has_magic};
 use crate::space::SHARED_RESERVE_BYTES;
 use crate::startup_scan::StartupScan;
 
@@ -210,14 +209,17 @@ fn no_write_error_or_power_loss_of_a_busy_log_is_reported_as_a_loss() {
 
 #[test]
 fn the_frames_of_an_overwritten_log_are_not_indexed() {
-    let LastFrame { cluster, name, .. } = LastFrame::write(2, 15 * SECOND);
-    let (file, ends) = find_open_log(&cluster.disks[0]).unwrap();
-    let end = ends[ends.len() - 1];
-    let rest = file.read_at(end, (file.length.load(Relaxed) - end) as usize).unwrap();
-    assert!(rest.chunks(4096).any(crate::frame::has_magic), "the file has no old frames");
-    let index = StartupScan::read(cluster.disks[0].clone()).unwrap().index;
-    let layers = index.list_blocks().filter(|it| it.file.name == name).map(|it| it.entry.key.id);
-    assert!(layers.map(|it| it.to).min() > Some(cluster.complete - ends.len() as u64));
+    let mut cluster = LastFrame::write(2, 15 * SECOND).cluster;
+    let mut old_frame_count = 0;
+    for _ in 0..30 {
+        run_snapshots(&mut cluster, SECOND / 1000);
+        let Some((file, ends)) = find_open_log(&cluster.disks[0]) else { continue };
+        old_frame_count += usize::from(has_magic(&file.read_at(ends[ends.len() - 1], 8).unwrap()));
+        let index = StartupScan::read(cluster.disks[0].clone()).unwrap().index;
+        let mut blocks = index.list_blocks().filter(|block| block.file.name == file.name);
+        assert!(blocks.all(|block| block.entry.key.id.to + ends.len() as u64 > cluster.complete));
+    }
+    assert!(old_frame_count > 5, "old_frame_count = {old_frame_count}");
 }
 
 #[test]
@@ -251,7 +253,7 @@ fn a_log_of_large_frames_is_prewritten_without_any_filler() {
         prewritten_count += usize::from(find_open_log(&cluster.disks[0]).is_some());
         for (name, length) in cluster.disks[0].list_files().unwrap() {
             if name.ends_with(".spare") && length > 0 {
-                assert!(crate::frame::has_magic(&cluster.disks[0].read_at(&name, 0, 8).unwrap()));
+                assert!(has_magic(&cluster.disks[0].read_at(&name, 0, 8).unwrap()));
             }
         }
     }
