@@ -98,7 +98,6 @@ impl Spare {
         let step_bytes = if start < old_length { READ_STEP_BYTES } else { fill_bytes };
         let end = (start + step_bytes).min(old_length.max(start + fill_bytes)).min(capacity);
         let end = end.next_multiple_of(PAGE_BYTES);
-        // Small appends give the page cache small folios, which a sync of a few pages handles faster.
         for offset in (old_length..end).step_by(FILLER.len()) {
             file.append(&name, &[&FILLER[..FILLER.len().min((end - offset) as usize)]])?;
         }
@@ -115,7 +114,14 @@ impl Spare {
         if self.is_ready {
             file.append(&name, &[&std::mem::take(&mut self.table)])?;
         }
-        if self.is_ready || end > old_length { file.disk.sync_file(&name) } else { Ok(()) }
+        if self.is_ready || end > old_length {
+            file.disk.sync_file(&name)?;
+        }
+        if self.is_ready {
+            // A frame would dirty the old contents' large folios, which the kernel counts whole as written.
+            file.disk.release_cache(&name);
+        }
+        Ok(())
     }
 }
 
