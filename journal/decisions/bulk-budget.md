@@ -37,6 +37,18 @@ The delay targets and weights are estimates, and were not tuned.
 - No handoff started during a full snapshot. With one that lasts minutes, a slow machine would have kept its shards for as long. Moves off a server
   that must be emptied now go ahead, and the target rewrites the shard.
 
+## Jitter keeps the rate at its minimum
+
+On six real hosts, a full snapshot ran at its floor even without players. The probable cause is that one noisy period halves the rate, growth is at most 20%, and above 8 MiB/s a
+baseline can only fall. In a model with exponential jitter on each signal and no congestion at all, the median rate in MiB/s was:
+
+| Mean jitter, as a fraction of each target | 0.2 | 0.3 | 0.4 | 0.6 |
+|---|---|---|---|---|
+| As built | 8,192 | 2,195 | 9 | 5 |
+| With the lower congestion of two periods | 8,192 | 8,192 | 7,023 | 13 |
+
+That filter was not adopted. The same run had a p99 of 243 ms during the full snapshot, and a higher rate needs a measurement on real hosts.
+
 ## Costs
 
 A full snapshot of a small world on a busy cluster can take four minutes where it took 20 s, so a rollback abandons it more often. A repair on a busy

@@ -12,3 +12,5 @@
 
 **Cost.** A mint reads three maps for the supply limit instead of one. Each layer still stores the whole ledger, since omitting it would change the format
 (`known_issue_a_layer_omits_a_ledger_that_has_not_changed`).
+
+**Later,** a delta came to store [only the changes](../../decisions/tail-changes.md) to a large ledger.
