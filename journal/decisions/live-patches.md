@@ -47,3 +47,17 @@ file lacks was rejected, because an outdated copy of the file would then cause a
 The restart lease became a set. A machine joins it if the set then has one rack, one manager and one store of each group at most, and the other
 servers have the memory and the CPU time. So a rack costs no more redundancy than one machine. The first restart's check of the build read the whole world from one host.
 It now reads every shard's types and at most 1 GiB of values, since a server checks a shard before it takes it from another build.
+
+## The pause under `customer-slice`
+
+Two of three runs [missed the 500 ms](../../docs/performance.md#a-live-patch). The leader's stages, in ms:
+
+| Run | `Pausing` | `Checking` | `Starting` | `durable_pause_ms` | p99 of a cold miss |
+|---|---|---|---|---|---|
+| 1 | 8 | 169 | 153 | 510 | 97 |
+| 2 | 8 | 97 | 77 | 232 | 28 |
+| 3 | 11 | 168 | 211 | 553 | 102 |
+
+The pause ends when 99% of the players have had a `durable` notice, which is 60 to 190 ms after the new build's first snapshot. That remainder follows the
+time of cold misses, so the likely cause is that the standbys hold only hot rows, and each player's first action waits for its character. That was not tested.
+Untried: loading the connected players' objects during the preparation, and a final check that covers only the last delta's objects.
