@@ -62,7 +62,7 @@ load average of 70 to 110 and on a saturated disk. One run with two syncs was no
 ## What failed
 
 - **Filler for every log** raised the archive writes of a 55 s run from 14.2 to 25.0 MB/s, since three files were written before the first was reused. Only frames of up
-  to 16 KiB now get filler. Larger ones take two syncs for about the first 45 s of load, so a short benchmark shows no gain.
+  to 16 KiB now get filler. Larger ones take two syncs for about the first 45 s of load, so a short benchmark shows no gain. One run of 75 s then wrote 14.3 MB/s.
 - **Scrubbing read a log that was being recycled**, and marked it as damaged. No promise broke, so the simulator passed. It showed as 16% more bytes written, since
   each false fault dropped the spare. I first blamed the size of the pool, twice.
 - **A least capacity of 128 KiB** gave a store with ten frames in each log three times the logs' space, which failed a test of disk use. Such a log is now appended.
