@@ -39,7 +39,7 @@ items_per_object = 200
 
 struct World {
     cluster: Cluster,
-    directory: TempDir,
+    _directory: TempDir,
 }
 
 impl World {
@@ -66,7 +66,7 @@ impl World {
             .wait_until_running(&cluster.connect_admin().await.unwrap())
             .await
             .unwrap();
-        Self { cluster, directory }
+        Self { cluster, _directory: directory }
     }
 
     fn build_hello(&self, actor: ObjectId) -> Value {
@@ -186,7 +186,7 @@ fn set_field(mut object: Value, field: &str, value: impl Into<Value>) -> Value {
 async fn a_bad_first_frame_gets_an_error_that_names_the_cause() {
     let world = World::start().await;
     let (actor, player) = (get_character(0), Principal::Player);
-    let foreign_key = TokenKey::generate(world.directory.path()).unwrap();
+    let foreign_key = TokenKey::generate().unwrap();
     let expired = world.cluster.issue_token_with_lifetime(actor, player, Duration::ZERO).unwrap();
     let alter_hello = |field, value: Value| set_field(world.build_hello(actor), field, value);
     let forged = foreign_key.issue_token(actor, player, TIMEOUT);

@@ -4,6 +4,7 @@ mod admin_tokens;
 mod rejections;
 mod revocations;
 mod rotations;
+mod token_keys;
 
 use std::fs;
 
@@ -108,7 +109,10 @@ fn write_shared_certificate(cluster: &TestCluster) -> anyhow::Result<()> {
     fs::write(directory.join("ca.pem"), authority.pem())?;
     fs::write(directory.join("member.pem"), member.signed_by(&key, &authority)?.pem())?;
     fs::write(directory.join("member.key"), key.serialize_pem())?;
-    fs::remove_file(directory.join("identity.pem"))?;
+    fs::write(directory.join("token.secret"), "7".repeat(64))?;
+    for name in ["identity.pem", "token.key", "trust.json", "../trust-copy.json"] {
+        fs::remove_file(directory.join(name))?;
+    }
     Ok(fs::remove_file(directory.join("authority.key"))?)
 }
 

@@ -131,7 +131,11 @@ impl TestCluster {
     pub fn find_refusal(&self, character: &Value) -> Option<GatewayError> {
         let token =
             self.run_command(&format!("token --actor {}", character["id"].as_str().unwrap()));
-        self.try_connect(token.trim()).err().map(|error| match error {
+        self.find_token_refusal(token.trim())
+    }
+
+    pub fn find_token_refusal(&self, token: &str) -> Option<GatewayError> {
+        self.try_connect(token).err().map(|error| match error {
             ClientError::Refused(error) => error,
             error => panic!("{error}"),
         })
@@ -139,11 +143,15 @@ impl TestCluster {
 
     fn try_connect(&self, token: &str) -> Result<Player, ClientError> {
         let gateways = serde_json::from_value(self.run_json("status")["gateways"].take()).unwrap();
-        let mut options = ClientOptions::new(gateways, token.into());
-        (options.resubmit_lost, options.connect_timeout) = (true, TIMEOUT);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        Ok(Player { client: runtime.block_on(Client::connect(options))?, runtime })
+        try_connect(gateways, token)
     }
+}
+
+pub fn try_connect(gateways: Vec<String>, token: &str) -> Result<Player, ClientError> {
+    let mut options = ClientOptions::new(gateways, token.into());
+    (options.resubmit_lost, options.connect_timeout) = (true, TIMEOUT);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    Ok(Player { client: runtime.block_on(Client::connect(options))?, runtime })
 }
 
 impl Drop for TestCluster {

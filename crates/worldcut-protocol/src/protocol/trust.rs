@@ -57,6 +57,25 @@ impl fmt::Debug for KeyShare {
     }
 }
 
+/// The public keys that verify client tokens.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenKeys {
+    /// For each Ed25519 public key in Base64url, the operators who added it, and so may have its
+    /// private key.
+    pub owners: BTreeMap<String, BTreeSet<String>>,
+    /// The names of the keys whose tokens are refused.
+    pub retired: BTreeSet<String>,
+}
+
+impl TokenKeys {
+    fn merge(&mut self, other: &Self) {
+        for (public_key, owners) in &other.owners {
+            self.owners.entry(public_key.clone()).or_default().extend(owners.iter().cloned());
+        }
+        self.retired.extend(other.retired.iter().cloned());
+    }
+}
+
 /// The authorities and revocations of a cluster. It only grows, so copies merge in any order, and
 /// neither a restore nor `manager recover` can undo a revocation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +95,8 @@ pub struct Trust {
     /// The verifiers of the admin tokens that a revoked operator may have.
     #[serde(default)]
     pub revoked_admin_tokens: BTreeSet<String>,
+    #[serde(default)]
+    pub token_keys: TokenKeys,
     /// In a node's reply to a tool, the verifier of its admin token. A merge ignores it.
     #[serde(default)]
     pub admin_token: Option<String>,
@@ -96,6 +117,7 @@ impl Trust {
         }
         self.retired_authorities.extend(other.retired_authorities.iter().cloned());
         self.revoked_admin_tokens.extend(other.revoked_admin_tokens.iter().cloned());
+        self.token_keys.merge(&other.token_keys);
         for (holder, serial) in &other.revoked_serials {
             let highest = self.revoked_serials.entry(holder.clone()).or_default();
             *highest = (*highest).max(*serial);

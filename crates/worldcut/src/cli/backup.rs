@@ -20,8 +20,9 @@ use crate::admin::SnapshotReport;
 use crate::backup::{
     Backup, Follower, Location, Manifest, PruneOptions, PushOptions, S3Credentials,
 };
+use crate::cluster::InheritedTokenKeys;
 use crate::cluster::{Cluster, Config, LOOPBACK_HOST};
-use crate::token::read_secret;
+use crate::token::{read_public_key, read_secret};
 
 #[derive(Args)]
 pub(super) struct LocationArguments {
@@ -116,7 +117,11 @@ pub(super) struct RestoreArguments {
     /// The availability zone of each of --hosts; replicas and managers are spread over the zones
     #[arg(long, value_name = "Z1,Z2,...", value_delimiter = ',', requires = "hosts")]
     zones: Vec<String>,
-    /// Keep players' and services' tokens valid: FILE is the lost cluster's credentials/token.secret
+    /// Keep players' and services' tokens valid: FILE is the lost cluster's credentials/token.key,
+    /// or the login service's public key; may be repeated
+    #[arg(long = "token-key", value_name = "FILE")]
+    token_key_paths: Vec<PathBuf>,
+    /// The same for HS256 tokens: FILE is the lost cluster's credentials/token.secret
     #[arg(long, value_name = "FILE")]
     token_secret: Option<PathBuf>,
     /// Override a key of the copied configuration, as in cluster.machines=5
@@ -283,14 +288,13 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
         servers,
         mut hosts,
         zones,
+        token_key_paths,
         token_secret,
         mut overrides,
     } = arguments;
     let directory = options.directory.display();
     ensure!(!Cluster::exists(&options.directory), "{directory} has a cluster; give a new --dir");
-    let token_secret = token_secret.as_deref().map(read_secret).transpose()?;
-    let token_secret =
-        token_secret.map(String::from_utf8).transpose().context("--token-secret is not text")?;
+    let token_keys = read_token_keys(&token_key_paths, token_secret)?;
     let location = location.parse_location()?;
     let backup = location.open_backup()?;
     let manifest = backup.find_manifest(snapshot).await?;
@@ -322,7 +326,8 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
         ),
     };
     let value = json!(origin.restore);
-    let exception = if token_secret.is_some() { ", except token.secret" } else { "" };
+    let has_keys = token_keys.secret.is_some() || !token_keys.public_keys.is_empty();
+    let exception = if has_keys { ", and also accepts the given keys' tokens" } else { "" };
     let source = (location, manifest, origin);
     let cluster = Cluster::create_from_backup(
         &options.directory,
@@ -330,7 +335,7 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
         &hosts,
         server_count,
         source,
-        token_secret,
+        token_keys,
     )?;
     print_warnings(&cluster.get_membership().describe_zone_risk());
     let text = format!(
@@ -340,6 +345,20 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
         hosts.len()
     );
     print_result(options, value, text)
+}
+
+fn read_token_keys(
+    key_paths: &[PathBuf],
+    secret_path: Option<PathBuf>,
+) -> Result<InheritedTokenKeys> {
+    let public_keys = key_paths.iter().map(|path| read_public_key(path)).collect::<Result<_>>()?;
+    let secret = secret_path.as_deref().map(read_secret).transpose()?;
+    let secret = secret.map(String::from_utf8).transpose().context("--token-secret is not text")?;
+    ensure!(
+        !secret.as_ref().is_some_and(|text| text.starts_with("-----BEGIN")),
+        "--token-secret is a key in PEM; use --token-key"
+    );
+    Ok(InheritedTokenKeys { public_keys, secret })
 }
 
 /// Returns the configuration of `manifest` with `overrides`. An invalid copied configuration never

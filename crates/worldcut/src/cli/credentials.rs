@@ -1,5 +1,7 @@
 //! `credentials`: certificates for machines and operators.
 
+mod token_keys;
+
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole};
 
+use self::token_keys::TokenKeyCommand;
 use super::Options;
 use super::arguments::parse_machine;
 use super::output::{format_table, print_result};
@@ -36,6 +39,9 @@ pub(super) enum CredentialsCommand {
     Rotate,
     /// Finish a rotation: revoke the certificates of every authority but this directory's
     Retire,
+    /// Manage the keys that sign client tokens
+    #[command(subcommand)]
+    TokenKey(TokenKeyCommand),
 }
 
 #[derive(Args)]
@@ -79,11 +85,14 @@ pub(super) async fn run_command(
         }
         CredentialsCommand::Revoke { name } => {
             cluster.get_certificates().revoke_certificates(&name).await?;
-            if parse_machine(&name).is_err() {
-                eprintln!("note: replace token.secret, which {name} still knows");
+            for text in cluster.get_certificates().describe_exposed_token_keys(&name)? {
+                eprintln!("note: {text}");
             }
             let text = format!("Revoked every certificate that was issued to {name}.");
             return print_result(options, json!({"name": name}), text);
+        }
+        CredentialsCommand::TokenKey(command) => {
+            return token_keys::run_command(cluster, options, command).await;
         }
         CredentialsCommand::Rotate => rotate_authority(cluster).await?,
         CredentialsCommand::Retire => {

@@ -26,7 +26,7 @@ use crate::runtime::credentials::authority::{
     Authority, DEFAULT_CERTIFICATE_LIFETIME, SHARED_HOLDER, choose_revoked_serial, get_unix_time,
 };
 use crate::runtime::credentials::files::{
-    AUTHORITY_FILE, SHARED_IDENTITY_FILES, read_optional_file,
+    AUTHORITY_FILE, SHARED_IDENTITY_FILES, TRUST_COPY_FILE, TRUST_FILE, read_optional_file,
 };
 use crate::runtime::expiry::{describe_own_expiry, is_expired};
 use crate::runtime::write_durably;
@@ -148,12 +148,16 @@ impl Certificates<'_> {
         let created = DirBuilder::new().recursive(true).mode(0o700).create(&target);
         created.with_context(|| format!("cannot create directory {}", target.display()))?;
         authority.issue_certificate(&target, (holder, role), lifetime, &trust)?;
-        copy_files(&source, &target, &[AUTHORITY_FILE, SECRET_FILE])?;
-        record_issued_secret(&source, &target, role == CertificateRole::Operator)?;
+        copy_files(&source, &target, &[AUTHORITY_FILE])?;
+        if self.cluster.keyring.has_active_secret() {
+            copy_files(&source, &target, &[SECRET_FILE])?;
+            record_issued_secret(&source, &target, role == CertificateRole::Operator)?;
+        }
         if role != CertificateRole::Operator {
             copy_files(&source, &target, &[SOURCE_FILE])?;
         }
         self.cluster.credentials.complete_directory(&target, role)?;
+        create_trust_copy(directory)?;
         let names = [CONFIG_FILE, SHAPE_FILE, ORIGIN_FILE, WORLD_MARKER_FILE, TOPOLOGY_FILE];
         copy_files(&self.cluster.directory, directory, &names)?;
         match role {
@@ -175,7 +179,7 @@ impl Certificates<'_> {
             "{holder} is the holder of this directory's certificate; use `credentials rotate`"
         );
         let command = format!("credentials revoke {holder}");
-        let replies = self.fetch_current_trust(&command).await?;
+        let replies = self.fetch_current_trust("the revocation", &command).await?;
         let mut trust = self.cluster.credentials.get_trust();
         let serial = choose_revoked_serial(holder, &trust, get_unix_time());
         trust.revoked_serials.insert(holder.into(), serial);
@@ -263,11 +267,7 @@ impl Certificates<'_> {
     /// the nodes that have not confirmed that they accept the authority.
     pub async fn rotate_authority(&self) -> Result<Vec<NodeId>> {
         self.check_operator("credentials rotate")?;
-        let admin = self.cluster.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
-        self.fetch_trust(&admin).await?;
-        if admin.find_rejection().is_some() && admin.get_status().await.is_err() {
-            check_rejections(&admin)?;
-        }
+        self.fetch_trust_or_rejection().await?;
         let (authority, mut trust) = (Authority::generate()?, self.cluster.credentials.get_trust());
         // The holder keeps its name, so that a revocation of that name still applies.
         let old = self.get_certificate();
@@ -304,7 +304,7 @@ impl Certificates<'_> {
             self.wait_for_authority(&current).await?;
         }
         let command = "credentials retire";
-        self.fetch_current_trust(command).await?;
+        self.fetch_current_trust("the revocation", command).await?;
         let mut trust = self.cluster.credentials.get_trust();
         // A manager's confirmation may name an authority that was started meanwhile.
         loop {
@@ -340,9 +340,18 @@ impl Certificates<'_> {
         }
     }
 
+    pub(super) async fn publish_revocation(&self, trust: &Trust, command: &str) -> Result<()> {
+        self.publish_change(trust, "the revocation", command).await
+    }
+
     /// Fails unless the leader or a majority of the managers has saved `trust`. They pass it on to all
     /// nodes, whereas fewer managers may have been excluded by a rotation that this directory missed.
-    async fn publish_revocation(&self, trust: &Trust, command: &str) -> Result<()> {
+    pub(super) async fn publish_change(
+        &self,
+        trust: &Trust,
+        change: &str,
+        command: &str,
+    ) -> Result<()> {
         let unconfirmed = self.publish_trust(trust).await?;
         let (missing, confirmed): (Vec<_>, Vec<_>) = self
             .cluster
@@ -361,7 +370,7 @@ impl Certificates<'_> {
             .await;
         ensure!(
             status.is_ok_and(|status| confirmed.contains(&status.leader)),
-            "the revocation applies on the reachable nodes, but neither a leader nor a majority of \
+            "{change} applies on the reachable nodes, but neither a leader nor a majority of \
              the managers has confirmed it; repeat `{command}` when these are reachable: {}",
             join_names(missing)
         );
@@ -369,7 +378,7 @@ impl Certificates<'_> {
     }
 
     /// Saves `trust` here and on every reachable node, and returns the other nodes.
-    async fn publish_trust(&self, trust: &Trust) -> Result<Vec<NodeId>> {
+    pub(super) async fn publish_trust(&self, trust: &Trust) -> Result<Vec<NodeId>> {
         self.cluster.credentials.merge_trust(trust);
         self.cluster.credentials.reload()?;
         if self.cluster.is_stopped()? {
@@ -384,15 +393,29 @@ impl Certificates<'_> {
         Ok(nodes)
     }
 
+    /// Like [`Self::fetch_trust`], but fails if the managers reject this directory.
+    pub(super) async fn fetch_trust_or_rejection(&self) -> Result<()> {
+        let admin = self.cluster.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
+        self.fetch_trust(&admin).await?;
+        if admin.find_rejection().is_some() && admin.get_status().await.is_err() {
+            check_rejections(&admin)?;
+        }
+        Ok(())
+    }
+
     /// Like [`Self::fetch_trust`], but fails unless a manager has answered.
-    async fn fetch_current_trust(&self, command: &str) -> Result<Vec<Trust>> {
+    pub(super) async fn fetch_current_trust(
+        &self,
+        change: &str,
+        command: &str,
+    ) -> Result<Vec<Trust>> {
         let admin = self.cluster.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
         let has_leader =
             !self.cluster.is_stopped()? && self.cluster.refresh_topology(&admin).await.is_ok();
         let replies = self.fetch_trust(&admin.with_timeout(PUBLICATION_TIMEOUT)).await?;
         ensure!(
             !replies.is_empty(),
-            "no manager has confirmed the revocation; run `{command}` when one is reachable"
+            "no manager has confirmed {change}; run `{command}` when one is reachable"
         );
         if !has_leader {
             check_rejections(&admin)?;
@@ -437,6 +460,12 @@ fn check_rejections(admin: &AdminClient) -> Result<()> {
         ),
         None => Ok(()),
     }
+}
+
+/// Writes the second copy of a new cluster directory's trust, so that opening it writes nothing.
+pub(super) fn create_trust_copy(directory: &Path) -> Result<()> {
+    let trust = read_file(&directory.join(CREDENTIALS_DIRECTORY).join(TRUST_FILE))?;
+    write_durably(&directory.join(TRUST_COPY_FILE), &trust)
 }
 
 /// Copies those of the files `names` that exist.

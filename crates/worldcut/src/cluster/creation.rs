@@ -9,6 +9,7 @@ use worldcut_protocol::failure_domains::{choose_spread_machines, has_racks};
 use worldcut_protocol::ids::Role;
 use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
+use super::certificates::create_trust_copy;
 use super::directory::{
     CREATION_MARKER_FILE, CREDENTIALS_DIRECTORY, TOPOLOGY_FILE, WORLD_MARKER_FILE,
 };
@@ -42,16 +43,18 @@ impl Cluster {
     ) -> Result<Self> {
         config.check_misplaced_settings()?;
         let server_count = config.get_shape().servers;
-        Self::create_with_files(directory.as_ref(), config, hosts, server_count, None)
+        Self::create_with_files(directory.as_ref(), config, hosts, server_count, None, &[])
     }
 
     /// `origin_files` has the paths and contents that a world from a backup adds to the directory.
+    /// Gateways accept the tokens of `public_keys`, besides those of the new `token.key`.
     pub(super) fn create_with_files(
         directory: &Path,
         config: &Config,
         hosts: &[String],
         server_count: u32,
         origin_files: Option<Vec<(PathBuf, String)>>,
+        public_keys: &[String],
     ) -> Result<Self> {
         hosts.iter().try_for_each(|host| check_host(host))?;
         let directory = create_directory(directory)?;
@@ -82,7 +85,8 @@ impl Cluster {
         let topology = build_topology(&directory, config, server_count, hosts)?;
         write_durably(&marker_path, if origin_files.is_some() { RESTORE_MARKER_TEXT } else { "" })?;
         config_file::create_config(&directory, config)?;
-        generate_credentials(&directory.join(CREDENTIALS_DIRECTORY))?;
+        generate_credentials(&directory.join(CREDENTIALS_DIRECTORY), public_keys)?;
+        create_trust_copy(&directory)?;
         for (path, text) in origin_files.into_iter().flatten() {
             write_durably(&directory.join(path), &text)?;
         }
@@ -128,9 +132,11 @@ fn build_topology(
     Ok(topology)
 }
 
-fn generate_credentials(directory: &Path) -> Result<()> {
+fn generate_credentials(directory: &Path, public_keys: &[String]) -> Result<()> {
     DirBuilder::new().mode(0o700).create(directory)?;
-    Credentials::generate(directory)?;
-    TokenKey::generate(directory)?;
+    let (credentials, key) = (Credentials::generate(directory)?, TokenKey::generate()?);
+    key.save(directory)?;
+    credentials.add_token_key(key.get_public_key())?;
+    public_keys.iter().try_for_each(|public_key| credentials.add_token_key(public_key))?;
     write_durably(&directory.join(ADMIN_TOKEN_FILE), &generate_cluster_token())
 }

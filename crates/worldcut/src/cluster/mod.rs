@@ -35,6 +35,7 @@ mod routing;
 mod splits;
 mod status;
 pub(crate) mod supervisor;
+mod token_keys;
 mod topology_file;
 mod topology_sync;
 mod trace;
@@ -57,6 +58,7 @@ pub use lifecycle::Startup;
 pub use membership::Membership;
 pub(crate) use node::{NodeOptions, NodeProcess};
 pub use operations::Operations;
+pub(crate) use origin::InheritedTokenKeys;
 pub(crate) use patch_executables::PatchExecutables;
 pub use rustix::process::Signal;
 pub use splits::{CellReport, SplitReport};
@@ -81,7 +83,7 @@ use crate::admin::AdminClient;
 use crate::runtime::credentials::files::{ADMIN_TOKEN_FILE, TRUST_COPY_FILE, read_optional_file};
 use crate::runtime::tls::load_client_config;
 use crate::runtime::{Credentials, write_durably};
-use crate::token::TokenKey;
+use crate::token::Keyring;
 
 pub(crate) const DEFAULT_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -93,7 +95,7 @@ pub struct Cluster {
     config: Arc<Config>,
     topology: Arc<Mutex<Arc<Topology>>>,
     credentials: Credentials,
-    token_key: TokenKey,
+    keyring: Keyring,
 }
 
 impl Cluster {
@@ -128,8 +130,8 @@ impl Cluster {
             supervisors: SupervisorClient::new(directory.clone())?,
             config: Arc::new(config),
             topology: Arc::new(Mutex::new(Arc::new(topology))),
+            keyring: Keyring::load(&credentials_directory, credentials.clone())?,
             credentials,
-            token_key: TokenKey::load(&credentials_directory)?,
             directory,
         })
     }
@@ -248,11 +250,10 @@ impl Cluster {
         principal: Principal,
         lifetime: Duration,
     ) -> Result<String> {
-        if principal != Principal::Operator {
-            return Ok(self.token_key.issue_token(actor, principal, lifetime));
+        if principal == Principal::Operator {
+            self.get_certificates().check_operator("token --operator")?;
         }
-        self.get_certificates().check_operator("token --operator")?;
-        self.token_key.issue_operator_token(actor, lifetime, &self.credentials)
+        self.keyring.issue_token(actor, principal, lifetime)
     }
 
     /// Returns the URL of each gateway, in index order.

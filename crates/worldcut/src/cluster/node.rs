@@ -190,7 +190,7 @@ impl NodeProcess {
             }
             Role::Gateway => {
                 self.spawn_topology_poller()?;
-                run_gateway(config, credentials, hooks, cluster.token_key.clone())?;
+                run_gateway(config, credentials, hooks, cluster.keyring.clone())?;
             }
             Role::Tool => bail!("{id} is not a node that can be run"),
         }

@@ -25,17 +25,22 @@ struct Source {
     manifest: Manifest,
 }
 
+/// The keys of a lost cluster whose tokens stay valid in the new one.
+pub(crate) struct InheritedTokenKeys {
+    pub public_keys: Vec<String>,
+    pub secret: Option<String>,
+}
+
 impl Cluster {
     /// Creates a cluster of `server_count` servers, whose first `up` loads the snapshot of
-    /// `manifest` from `location` instead of creating a world. Without `token_secret`, it gets a
-    /// random one.
+    /// `manifest` from `location` instead of creating a world.
     pub(crate) fn create_from_backup(
         directory: &Path,
         config: &Config,
         hosts: &[String],
         server_count: u32,
         (location, manifest, origin): (Location, Manifest, Origin),
-        token_secret: Option<String>,
+        token_keys: InheritedTokenKeys,
     ) -> Result<Self> {
         let map = config.get_shape().get_map();
         ensure!(
@@ -49,8 +54,15 @@ impl Cluster {
             (ORIGIN_FILE.into(), serde_json::to_string(&origin)?),
         ];
         let secret_path = Path::new(CREDENTIALS_DIRECTORY).join(SECRET_FILE);
-        files.extend(token_secret.map(|secret| (secret_path, secret)));
-        Self::create_with_files(directory, config, hosts, server_count, Some(files))
+        files.extend(token_keys.secret.map(|secret| (secret_path, secret)));
+        Self::create_with_files(
+            directory,
+            config,
+            hosts,
+            server_count,
+            Some(files),
+            &token_keys.public_keys,
+        )
     }
 }
 

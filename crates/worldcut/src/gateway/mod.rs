@@ -32,13 +32,13 @@ use crate::runtime::{
     Credentials, Driver, FaultHooks, MemoryMeter, PublicListener, RetransmissionMeter,
     abort_task_on_panic, bind_public_listener, block_on_with_idle_hook,
 };
-use crate::token::TokenKey;
+use crate::token::Keyring;
 use crate::websocket::{Poller, Registry};
 
 /// What the reader and the socket tasks share.
 struct Shared {
     settings: GatewaySettings,
-    token_key: TokenKey,
+    keyring: Keyring,
     credentials: Credentials,
     hooks: FaultHooks,
     tls: Option<TlsAcceptor>,
@@ -55,7 +55,7 @@ pub(crate) fn run_gateway(
     config: &NodeConfig,
     credentials: &Credentials,
     hooks: &FaultHooks,
-    token_key: TokenKey,
+    keyring: Keyring,
 ) -> Result<()> {
     let pacer = Arc::new(Pacer::new(config));
     let idle_pacer = Arc::clone(&pacer);
@@ -69,7 +69,7 @@ pub(crate) fn run_gateway(
         let (poller, registry) = Poller::new()?;
         let shared = Rc::new(Shared {
             settings,
-            token_key,
+            keyring,
             credentials: credentials.clone(),
             hooks: hooks.clone(),
             tls,

@@ -211,9 +211,8 @@ fn decode_message(
     let frame = ClientFrame::decode(text).map_err(|error| build_malformed(error.to_string()))?;
     Ok(Some(match Input::from_frame(frame) {
         Err(hello) => {
-            let Shared { token_key, hooks, credentials, .. } = shared;
-            let client =
-                token_key.authenticate_client(&hello.token, hooks.get_wall_time(), credentials);
+            let Shared { keyring, hooks, .. } = shared;
+            let client = keyring.authenticate_client(&hello.token, hooks.get_wall_time());
             let (identity, certificate) = client.map_err(|error| {
                 Interruption::from_code(ErrorCode::Unauthorized, format!("{error:#}"))
             })?;

@@ -24,7 +24,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 use worldcut_protocol::ids::NodeId;
-use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole, Trust};
+use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole, TokenKeys, Trust};
 
 use self::admin_token::{TokenProof, renew_token, write_personal_token};
 use self::authority::{Authority, DEFAULT_CERTIFICATE_LIFETIME, get_unix_time, parse_certificate};
@@ -147,6 +147,19 @@ impl Credentials {
 
     pub(crate) fn get_trust(&self) -> Trust {
         self.get_state().files.trust.clone()
+    }
+
+    pub(crate) fn get_token_keys(&self) -> TokenKeys {
+        self.get_state().files.trust.token_keys.clone()
+    }
+
+    /// Saves `public_key` as a key of client tokens, with this directory's holder as an owner.
+    pub(crate) fn add_token_key(&self, public_key: &str) -> Result<()> {
+        let mut trust = self.get_trust();
+        let owners = trust.token_keys.owners.entry(public_key.into()).or_default();
+        owners.insert(self.get_certificate().holder);
+        self.merge_trust(&trust);
+        self.reload()
     }
 
     /// Starts to apply and save `trust`, without blocking. Returns whether both are already done.

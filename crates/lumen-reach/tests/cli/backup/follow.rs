@@ -1,4 +1,4 @@
-//! `backup follow`, `down --push` and `backup restore --token-secret`.
+//! `backup follow`, `down --push` and `backup restore --token-key`.
 
 use std::io::{BufRead, BufReader, Lines};
 use std::process::{Child, ChildStdout, Stdio};
@@ -81,13 +81,12 @@ pub(super) fn check_followed_site_loss(location: &str) {
     original.run_command(&format!("snapshot restore {id}"));
     pay_and_copy(16);
     let token = original.run_command(&format!("token --actor {}", payer["id"].as_str().unwrap()));
-    let secret = tempfile::NamedTempFile::new().unwrap();
-    std::fs::copy(original.get_directory().join("credentials/token.secret"), &secret).unwrap();
+    let key = tempfile::NamedTempFile::new().unwrap();
+    std::fs::copy(original.get_directory().join("credentials/token.key"), &key).unwrap();
     drop((follower, original));
 
     TestCluster::new().run_command(&format!("backup verify {location}"));
-    let restored =
-        restore_newest(&location, &format!("--token-secret {}", secret.path().display()));
+    let restored = restore_newest(&location, &format!("--token-key {}", key.path().display()));
     assert_eq!((restored.get_gold_gain(&payer), restored.get_gold_gain(&payee)), (-23, 23));
     restored.connect_with_token(token.trim()).pay_durably(&payee, 32);
 

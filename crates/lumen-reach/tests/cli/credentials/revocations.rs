@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use worldcut::token::{Principal, TokenKey};
-use worldcut_client::{Client, ClientError, ClientOptions, Outcome};
+use worldcut_client::{Client, ClientOptions, Outcome};
 use worldcut_protocol::ids::ObjectId;
 
 use super::*;
@@ -100,7 +100,7 @@ fn only_a_valid_operators_certificate_gives_an_operators_token() {
         let error = connect_client(token).err().expect("the token is accepted").to_string();
         assert!(error.contains(expected), "{error}");
     };
-    let key = TokenKey::load(&host.get_directory().join("credentials")).unwrap();
+    let key = TokenKey::load(&authority.get_directory().join("credentials")).unwrap().unwrap();
     expect_refusal(&key.issue_token(ObjectId(0), Principal::Operator, TIMEOUT), "signature");
     connect_client(&key.issue_token(ObjectId(0), Principal::Service(1), TIMEOUT)).unwrap();
     host.expect_error("token --actor 0 --operator", FORBIDDEN);
@@ -225,29 +225,12 @@ fn known_issue_the_leader_revokes_the_highest_machine_that_left_without_a_record
 }
 
 #[test]
-#[should_panic(expected = "a gateway has accepted a token of a removed host")]
-fn known_issue_a_removed_host_cannot_sign_a_players_token() {
-    let cluster = TestCluster::start("--set cluster.machines=3");
-    let name = cluster.run_json("machine add")["name"].as_str().unwrap().to_owned();
-    let host = issue_directory(&cluster, &format!("--machine {name}"));
-    cluster.run_command(&format!("machine remove {name}"));
-    assert_revoked(&host);
-
-    let key = TokenKey::load(&host.get_directory().join("credentials")).unwrap();
-    let token = key.issue_token(ObjectId(0), Principal::Player, 10 * TIMEOUT);
-    let gateway = cluster.run_json("status")["gateways"][0].as_str().unwrap().to_owned();
-    let options =
-        ClientOptions { connect_timeout: TIMEOUT, ..ClientOptions::new(vec![gateway], token) };
-    let result = tokio::runtime::Runtime::new().unwrap().block_on(Client::connect(options));
-    let error = result.err().expect("a gateway has accepted a token of a removed host");
-    assert!(matches!(error, ClientError::Refused(_)), "{error}");
-}
-
-#[test]
 fn a_new_host_refuses_a_token_secret_that_was_replaced_before_it() {
     let operator = initialize_cluster();
+    let secret_path = operator.get_directory().join("credentials/token.secret");
+    fs::write(&secret_path, "6".repeat(64)).unwrap();
     let outdated = issue_directory(&operator, "--machine machine-0");
-    fs::write(operator.get_directory().join("credentials/token.secret"), "7".repeat(64)).unwrap();
+    fs::write(&secret_path, "7".repeat(64)).unwrap();
     for _ in 0..2 {
         let host = issue_directory(&operator, "--machine machine-0");
         let output = install_directory(&outdated, &host);

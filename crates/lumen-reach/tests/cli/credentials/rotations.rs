@@ -136,8 +136,9 @@ fn a_revocation_fails_while_an_authority_of_an_earlier_release_has_no_owner() {
 #[test]
 fn a_renewal_does_not_reinstall_a_replaced_token_secret() {
     let operator = initialize_cluster();
-    let [host, outdated] = [(); 2].map(|()| issue_directory(&operator, "--machine machine-0"));
     let get_secret_path = |it: &TestCluster| it.get_directory().join("credentials/token.secret");
+    fs::write(get_secret_path(&operator), "6".repeat(64)).unwrap();
+    let [host, outdated] = [(); 2].map(|()| issue_directory(&operator, "--machine machine-0"));
     let new_secret = "0123456789abcdef".repeat(4);
     fs::write(get_secret_path(&operator), &new_secret).unwrap();
     renew_host(&operator, &host);

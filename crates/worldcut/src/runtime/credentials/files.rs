@@ -22,7 +22,7 @@ pub(super) const AUTHORITY_KEY_FILE: &str = "authority.key";
 pub(super) const IDENTITY_FILE: &str = "identity.pem";
 /// What a directory of an earlier release has instead of [`IDENTITY_FILE`].
 pub(crate) const SHARED_IDENTITY_FILES: [&str; 2] = ["member.pem", "member.key"];
-pub(super) const TRUST_FILE: &str = "trust.json";
+pub(crate) const TRUST_FILE: &str = "trust.json";
 /// A second [`TRUST_FILE`] in the cluster directory, which outlasts a replacement of `credentials/`.
 pub(crate) const TRUST_COPY_FILE: &str = "trust-copy.json";
 /// The [`TRUST_FILE`] that `install-directory` replaced on a host without a [`TRUST_COPY_FILE`].

@@ -1,4 +1,4 @@
-//! A file with a cluster's authorities and revocations. Entries are only ever added to it.
+//! A file with a cluster's authorities, token keys and revocations. Entries are only ever added to it.
 
 use std::fs::{File, TryLockError};
 use std::path::Path;
@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use worldcut_protocol::protocol::trust::Trust;
+use worldcut_protocol::protocol::trust::{TokenKeys, Trust};
 
 use super::files::read_text_file;
 use crate::runtime::write_durably;
@@ -36,7 +36,8 @@ pub(super) fn save_trust(path: &Path, trust: &Trust) -> Result<()> {
     // The first authority has a file of its own.
     let is_initial = trust.authorities.len() == 1
         && trust.revoked_serials.is_empty()
-        && trust.revoked_admin_tokens.is_empty();
+        && trust.revoked_admin_tokens.is_empty()
+        && trust.token_keys == TokenKeys::default();
     if is_initial || !read_trust_copy(path, trust)?.merge(trust) {
         return Ok(());
     }
