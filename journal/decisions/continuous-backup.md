@@ -39,3 +39,16 @@ the default interval of 5 s. [The method](../../docs/performance-operations.md#l
 
 The markers in `pending/`, `fences/`, `forks/` and `displaced/` are unchanged. One numbered log would order pushes, prunes and take-overs more simply, but
 it needs its own compaction, and a paused writer must not recreate a compacted entry. Segments needed none of it.
+
+## The numbered log, judged again
+
+The log was reconsidered from the code, without a prototype, and rejected. The three marker modules have 189 lines.
+
+- A log orders decisions, but the dangerous step is a prune's unconditional `DELETE`, which may follow its decision after any pause. A push
+  would still have to announce its layers, with an expiry for a killed push. That is `pending/` under another name.
+- `displaced/` and `pending/ID.json` hold manifests. They are data, and would stay beside the log.
+- Released backups have all four kinds, so their readers would stay. A released `backup prune`, which runs from a timer with its own
+  binary, ignores a log, and would delete the layers of a push in progress. The new code would have to write both, or lock old binaries out.
+- Operators resolve a fork by deleting files. A log needs new commands for that.
+
+The result would be more code, a format change, and nothing that a user notices. Reconsider it if a fifth kind of marker is needed.
