@@ -211,6 +211,18 @@ impl PlannedStops {
     }
 }
 
+/// Lists the machines that may stop or have stopped, and have neither a store nor a manager.
+pub(super) fn list_released_storeless_machines(catalog: &Catalog) -> BTreeSet<MachineIndex> {
+    let released = catalog.planned_stops.iter().filter(|(_, stop)| stop.is_released);
+    let mut machines = BTreeSet::from_iter(released.map(|(machine, _)| *machine));
+    if let Some(placement) = catalog.placement.as_ref().filter(|_| !machines.is_empty()) {
+        let nodes = placement.topology.nodes.iter();
+        let with_disk = nodes.filter(|(node, _)| matches!(node.role, Role::Store | Role::Manager));
+        with_disk.for_each(|(_, address)| _ = machines.remove(&address.machine));
+    }
+    machines
+}
+
 /// Returns whether a stopping server runs shards that no other server can take.
 fn is_world_stopping(context: LeaderContext) -> bool {
     let LeaderContext { catalog, placement, health, .. } = context;

@@ -13,6 +13,7 @@ use super::catalog::Catalog;
 use super::consensus::RaftNode;
 use super::generations::StartError;
 use super::observations::{LeaderContext, Observations};
+use super::planned_stops;
 use super::recovery::Recovery;
 use super::trace::TRACE_WINDOW;
 use super::{join_names, lost_chains, patches, planner, retention, splitter, topology_change};
@@ -48,6 +49,7 @@ pub(super) fn build_status(
     raft_node: &RaftNode,
 ) -> ClusterStatus {
     let (catalog, health) = (&raft_node.catalog, &observed.health);
+    let released = planned_stops::list_released_storeless_machines(catalog);
     let build_node_status = |node: NodeId| NodeStatus {
         is_up: match node.role {
             Role::Manager => raft_node.is_in_contact(now, node),
@@ -59,6 +61,8 @@ pub(super) fn build_status(
             .is_some_and(|context| super::builds::has_other_types(context, node)),
         is_restarting: (observed.get_topology().get_machine(node))
             .is_some_and(|machine| catalog.restart_leases.contains(&machine)),
+        is_switched_off: !health.is_up(node)
+            && (observed.get_topology().get_machine(node)).is_some_and(|it| released.contains(&it)),
         program_hash: health
             .servers
             .get(&node)
@@ -251,8 +255,8 @@ fn list_node_warnings(
             "the cluster has one machine, so one replica: use it for development only".into(),
         );
     }
-    let down: Vec<_> =
-        nodes.iter().filter(|(_, status)| !status.is_up).map(|(node, _)| node).collect();
+    let down = nodes.iter().filter(|(_, status)| !status.is_up && !status.is_switched_off);
+    let down = Vec::from_iter(down.map(|(node, _)| node));
     if !down.is_empty() {
         warnings.push(format!("down or out of service: {}", join_names(down)));
     }

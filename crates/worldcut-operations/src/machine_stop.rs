@@ -30,6 +30,8 @@ pub(crate) struct MachineStop<'a, E> {
     unconfirmed: BTreeSet<MachineIndex>,
     /// The nodes that have not reacted to a request to stop.
     unreachable: Vec<NodeId>,
+    /// See [`Self::excuse_machines`].
+    excused: BTreeSet<MachineIndex>,
 }
 
 impl<'a, E: Environment> MachineStop<'a, E> {
@@ -42,7 +44,20 @@ impl<'a, E: Environment> MachineStop<'a, E> {
         let mut targets = BTreeSet::from_iter(topology.machines.keys().copied());
         targets.retain(|index| machine.is_none_or(|it| it == *index));
         let unconfirmed = targets.clone();
-        Self { environment, topology, targets, unconfirmed, unreachable: Vec::new() }
+        Self {
+            environment,
+            topology,
+            targets,
+            unconfirmed,
+            unreachable: Vec::new(),
+            excused: BTreeSet::new(),
+        }
+    }
+
+    /// Expects no answer from the machines of `nodes`, which are known to be off. They are still asked.
+    pub(crate) fn excuse_machines(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.excused.extend(nodes.filter_map(|node| self.topology.get_machine(node)));
+        self.unconfirmed.retain(|machine| !self.excused.contains(machine));
     }
 
     /// Stops the nodes for which `is_selected` holds: those of this directory and PID namespace with
@@ -64,7 +79,8 @@ impl<'a, E: Environment> MachineStop<'a, E> {
         for node in remote.iter().filter(is_done).chain(&local) {
             self.unconfirmed.remove(&get_machine(node));
         }
-        self.unreachable.extend(remote.extract_if(.., |node| !replies.contains_key(node)));
+        let silent = remote.extract_if(.., |node| !replies.contains_key(node));
+        self.unreachable.extend(silent.filter(|node| !self.excused.contains(&get_machine(node))));
         // A node that has restarted on an unconfirmed machine would obey without confirming.
         remote.retain(|node| {
             replies[node].is_some() || !self.unconfirmed.contains(&get_machine(node))

@@ -207,6 +207,7 @@ pub fn find_degradation(
     is_selected: impl Fn(NodeId) -> bool,
 ) -> Option<String> {
     let down = status.nodes.iter().filter(|(_, node)| !node.is_up && !node.is_drained);
+    let down = down.filter(|(_, node)| !node.is_switched_off);
     let down = join_names(down.map(|(node, _)| *node).filter(|node| is_selected(*node)));
     let groups = status.placement.iter().flat_map(|placement| &placement.groups);
     let replicas = (0..)

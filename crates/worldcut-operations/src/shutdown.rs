@@ -31,6 +31,14 @@ enum GatewayState {
     /// Its host has refused the connection.
     Stopped,
     Silent,
+    /// It has not answered, and the leader has seen its machine stop as planned.
+    SwitchedOff,
+}
+
+impl GatewayState {
+    fn has_answered(self) -> bool {
+        matches!(self, Self::Suspended(_))
+    }
 }
 
 type GatewayStates = BTreeMap<NodeId, GatewayState>;
@@ -62,6 +70,8 @@ pub async fn shut_down(
     run_with_timeout(environment, allow_timeout, allow_types).await;
 
     let mut stop = MachineStop::new(environment, environment.get_topology(), None);
+    let states = saved.iter().flat_map(|(_, states)| states);
+    stop.excuse_machines(states.filter(|it| *it.1 == GatewayState::SwitchedOff).map(|it| *it.0));
     stop.stop_nodes(|node| node.role == Role::Manager).await?;
     // No client can connect without a leader, so this last check is conclusive.
     let saved = match saved {
@@ -127,9 +137,16 @@ async fn observe_gateways(
     environment: &impl Environment,
     duration: Duration,
 ) -> Result<(GatewayStates, Vec<Option<Incarnation>>)> {
-    let states = suspend_gateways(environment, duration).await?;
+    let mut states = suspend_gateways(environment, duration).await?;
     let nodes = environment.get_status().await?.nodes;
-    let stopped = states.iter().filter(|(_, state)| **state == GatewayState::Stopped);
+    for (node, state) in states.iter_mut().filter(|(_, state)| !state.has_answered()) {
+        if nodes.get(node).is_some_and(|status| status.is_switched_off) {
+            *state = GatewayState::SwitchedOff;
+        }
+    }
+    let stopped = states
+        .iter()
+        .filter(|(_, it)| matches!(it, GatewayState::Stopped | GatewayState::SwitchedOff));
     let incarnations = stopped.map(|(node, _)| Some(nodes.get(node)?.gateway?.incarnation));
     let incarnations = incarnations.collect();
     Ok((states, incarnations))
@@ -167,8 +184,10 @@ async fn check_suspensions(
     duration: Duration,
 ) -> Result<()> {
     let mut states = suspend_gateways(environment, duration).await?;
-    states
-        .retain(|node, state| *state == GatewayState::Silent || expected.get(node) != Some(state));
+    states.retain(|node, state| match expected.get(node) {
+        Some(GatewayState::SwitchedOff) => state.has_answered(),
+        expected => *state == GatewayState::Silent || expected != Some(state),
+    });
     ensure!(
         states.is_empty(),
         "{} may have served clients after the final snapshot",

@@ -120,3 +120,17 @@ fn a_machine_without_a_store_takes_shards_and_moves_no_replica() {
     assert_eq!(list_groups(), expected_groups);
     assert_eq!(hosts.operator.run_json("status")["generation"], 1);
 }
+
+#[test]
+fn a_machine_without_a_store_that_has_stopped_as_planned_delays_no_restart_and_fails_no_shutdown() {
+    let mut hosts = Hosts::start(3, "");
+    hosts.operator.run_command("machine add --no-store --host 127.0.0.1");
+    hosts.machines.push(hosts.issue_directory(3));
+    hosts.machines[3].run_command("up --detach --machine machine-3");
+    wait_until(|| hosts.operator.get_node("server-4")["shard_count"].as_u64() > Some(0));
+    hosts.signal_supervisor(3, Signal::TERM);
+    wait_until(|| !hosts.is_supervised(3) && hosts.operator.get_node("gateway-3")["up"] == false);
+    wait_until(|| !hosts.operator.run_json("status")["warnings"].to_string().contains("down"));
+    hosts.machines[1].run_command("machine restart machine-1");
+    hosts.operator.run_command("down");
+}

@@ -339,6 +339,8 @@ pub struct NodeStatus {
     pub has_other_types: bool,
     /// Its machine has a restart lease.
     pub is_restarting: bool,
+    /// It is down because its machine, which has no store, has stopped as planned. That is no fault.
+    pub is_switched_off: bool,
     /// A hash of its executable, which the leader's driver fills in, like the next four fields.
     pub build: Option<u64>,
     /// See [`super::telemetry::Telemetry::routing`].

@@ -70,7 +70,7 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
 #[rustfmt::skip]
 const NODE_METRICS: &[Metric<NodeStatus>] = &[
     Metric("node_up", Gauge, "Whether the node reports to the leader",
-        |node| Some(node.is_up.into())),
+        |node| (!node.is_switched_off).then_some(node.is_up.into())),
     Metric("server_shards", Gauge, "The shards that the server owns",
         |node| Some(node.server.as_ref()?.shards.len() as f64)),
     Metric("server_objects", Gauge, "The objects in the server's shards",
