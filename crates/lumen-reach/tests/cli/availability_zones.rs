@@ -60,6 +60,35 @@ fn status_reports_that_two_zones_would_not_keep_their_quorums() {
 }
 
 #[test]
+fn replicas_and_votes_follow_corrected_zones_without_a_rollback() {
+    let cluster = TestCluster::start(
+        "--set cluster.machines=6 --set cluster.machines_per_rack=2 --set transport.mode=relay",
+    );
+    cluster.expect_error("machine set-zone machine-9 --rack 0", "has no machine-9");
+    cluster.expect_error("machine set-zone machine-1 --zone a", "manager.zone_names");
+    for (names, rack) in
+        [("machine-0,machine-3", 0), ("machine-1,machine-4", 1), ("machine-2,machine-5", 2)]
+    {
+        cluster.run_command(&format!("machine set-zone {names} --rack {rack}"));
+    }
+    let opened = Cluster::open(cluster.get_directory()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_until(|| {
+        let status = runtime.block_on(async { opened.connect_admin().await?.get_status().await });
+        let status = status.unwrap();
+        let mut groups = status.placement.iter().flat_map(|placement| &placement.groups);
+        status.zone_loss.is_some_and(|it| it.keeps_manager_quorum)
+            && groups.all(|group| {
+                let racks = BTreeSet::from_iter(group.stores.iter().map(|store| store.index % 3));
+                racks.len() == 3 && group.list_holders().count() == 3
+            })
+    });
+    let [payer, payee] = cluster.find_characters();
+    cluster.connect_player(&payer).pay_durably(&payee, 7);
+    assert_eq!(cluster.run_json("status")["generation"], 1);
+}
+
+#[test]
 fn a_cluster_without_zones_survives_the_loss_of_its_first_four_of_twelve_machines() {
     let cluster = TestCluster::start(
         "--no-restart --set cluster.machines=12 --set cluster.servers=12 \

@@ -346,6 +346,16 @@ pub(super) enum MachineCommand {
         #[arg(value_parser = parse_machine)]
         name: MachineIndex,
     },
+    /// Correct the availability zone or rack of machines; replicas and votes then move to span the zones
+    SetZone {
+        #[arg(required = true, value_name = "NAME", value_delimiter = ',', value_parser = parse_machine)]
+        names: Vec<MachineIndex>,
+        /// One of manager.zone_names
+        #[arg(long, conflicts_with = "rack", required_unless_present = "rack")]
+        zone: Option<String>,
+        #[arg(long)]
+        rack: Option<u32>,
+    },
     /// Give the machines of a stopped cluster new addresses; run it on every machine
     Readdress {
         /// Every machine's host name or address, in the order of the machines' numbers

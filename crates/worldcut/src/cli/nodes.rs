@@ -282,6 +282,16 @@ async fn run_machine_command(
             cluster.get_operations().remove_machine(&report_moves(), name).await?;
             (name, "Removed".to_owned())
         }
+        MachineCommand::SetZone { names, zone, rack } => {
+            let membership = cluster.get_membership();
+            let rack = membership.resolve_rack(zone.as_deref(), rack)?;
+            let rack = rack.expect("the parser requires --zone or --rack");
+            membership.set_rack(admin, &names, rack).await?;
+            let names = Vec::from_iter(names.into_iter().map(format_machine));
+            let location = zone.map_or(format!("rack {rack}"), |zone| format!("zone {zone}"));
+            let text = format!("Assigned {} to {location}.", names.join(", "));
+            return print_result(options, json!({"names": names, "rack": rack}), text);
+        }
         MachineCommand::Readdress { hosts } => return set_hosts(cluster, options, &hosts),
         MachineCommand::Replace { name, host } => {
             let replacement =

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tokio::time::sleep;
 use worldcut_manager::NodeAllocator;
@@ -89,6 +89,25 @@ impl Membership<'_> {
             self.wait_until_up(admin, &nodes).await?;
         }
         Ok(machine)
+    }
+
+    /// Assigns `machines` to `rack`. The leader then moves replicas and votes in the background.
+    pub async fn set_rack(
+        &self,
+        admin: &AdminClient,
+        machines: &[MachineIndex],
+        rack: u32,
+    ) -> Result<()> {
+        let current = self.cluster.refresh_topology(admin).await?.topology.clone();
+        if let Some(machine) = machines.iter().find(|it| !current.machines.contains_key(it)) {
+            bail!("the cluster has no {}", format_machine(*machine));
+        }
+        let assign = |topology: &mut Topology| {
+            let entries = topology.machines.iter_mut();
+            entries.filter(|it| machines.contains(it.0)).for_each(|(_, it)| it.rack = rack);
+            Ok(())
+        };
+        change_topology(&CommandEnvironment::new(self.cluster, admin), assign).await
     }
 
     /// Returns an index above those of `known`. A catalog that an earlier release or `manager recover`
