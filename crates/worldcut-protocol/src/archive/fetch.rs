@@ -19,6 +19,14 @@ const PROBE_PERIOD: Duration = Duration::from_millis(100);
 const INITIAL_PROBE_LIMIT: u32 = 8;
 /// An awaited fetch also asks another store after each this many probes without a first chunk.
 const HEDGE_PROBE_COUNT: u32 = 3;
+/// It does so again once a later chunk has taken this many probes. A store whose reads have become slow
+/// still answers them.
+const SLOW_PROBE_COUNT: u32 = 6;
+/// Such a store is replaced only by one whose first chunk takes fewer probes than this. If all stores are
+/// busy, a restart would only add to their work.
+const FAST_PROBE_COUNT: u32 = 2;
+/// Bounds the duplicate reads of one fetch whose later chunks are slow.
+const MAX_SLOW_HEDGE_COUNT: u32 = 4;
 /// The unanswered requests after which a store counts toward [`Fetch::is_unavailable`].
 const UNAVAILABLE_PROBE_COUNT: u32 = 10;
 
@@ -55,8 +63,10 @@ pub struct Fetch {
     stream: Option<Stream>,
     /// Play waits for the fetch, although it may not be urgent.
     is_awaited: bool,
-    /// The streams of other stores while `stream` has no chunk. The first to send one replaces it.
+    /// The streams of other stores while `stream` waits for a late chunk. The first to send one replaces it.
     hedged_streams: BTreeMap<NodeId, Stream>,
+    /// The stores that were asked because of a slow later chunk. A takeover sets it to the maximum.
+    slow_hedge_count: u32,
     streams_to_close: BTreeSet<NodeId>,
     /// The highest `nearest` of any [`FetchReplyBody::Unavailable`].
     pub nearest_epoch: Option<Epoch>,
@@ -88,6 +98,7 @@ struct Stream {
     /// It replaces an unfinished stream of the same store.
     is_reopened: bool,
     omits_cold_rows: bool,
+    /// The probes since its last chunk or its start, during which a chunk was outstanding.
     probe_count: u32,
     chunk_count: u32,
     /// The index of the next chunk to hand to the caller.
@@ -118,6 +129,14 @@ impl Stream {
 
     fn has_chunk(&self) -> bool {
         self.next_index > 0 || !self.received.is_empty()
+    }
+
+    /// Returns whether, at its present pace, the rest would take longer than all of it from a fast store.
+    fn is_slow(&self) -> bool {
+        let remaining_count = self.chunk_count - self.next_index - self.received.len() as u32;
+        self.probe_count >= SLOW_PROBE_COUNT
+            && u64::from(remaining_count) * u64::from(self.probe_count)
+                >= u64::from(self.chunk_count) * u64::from(FAST_PROBE_COUNT)
     }
 
     /// Marks the window's missing chunks as requested by request `sequence`, and returns them.
@@ -178,6 +197,7 @@ impl Fetch {
             stream: None,
             is_awaited: false,
             hedged_streams: BTreeMap::new(),
+            slow_hedge_count: 0,
             streams_to_close: BTreeSet::new(),
             nearest_epoch: None,
             needs_restart: false,
@@ -247,9 +267,14 @@ impl Fetch {
         active_store.is_none_or(|store| store.unanswered_count > self.probe_limit)
     }
 
-    /// Returns whether a change of the store would lose nothing, and is worth duplicate reads.
+    fn has_chunk(&self) -> bool {
+        self.stream.as_ref().is_some_and(Stream::has_chunk)
+    }
+
+    /// Returns whether a change of the store would lose nothing or save time, and is worth duplicate reads.
     fn may_hedge(&self) -> bool {
-        (self.is_awaited || self.is_urgent) && !self.stream.as_ref().is_some_and(Stream::has_chunk)
+        (self.is_awaited || self.is_urgent)
+            && self.stream.as_ref().is_none_or(|stream| !stream.has_chunk() || stream.is_slow())
     }
 
     /// Sends the requests that are due, and returns the time of the next call.
@@ -261,14 +286,21 @@ impl Fetch {
         let is_probe_due = now >= self.next_probe;
         if is_probe_due {
             self.next_probe = now + PROBE_PERIOD;
+            self.hedged_streams.values_mut().for_each(|stream| stream.probe_count += 1);
         }
         let active_store = self.stream.as_ref().map(|stream| stream.store);
         let mut probed_stores = Vec::from_iter(active_store.filter(|_| is_probe_due));
         let is_late = self.stream.as_mut().filter(|_| is_probe_due).is_some_and(|stream| {
-            stream.probe_count += 1;
-            stream.probe_count.is_multiple_of(HEDGE_PROBE_COUNT)
+            // With nothing outstanding, the consumer is what the stream waits for.
+            let is_waiting = !stream.has_chunk() || !stream.requested.is_empty();
+            stream.probe_count += u32::from(is_waiting);
+            is_waiting && stream.probe_count.is_multiple_of(HEDGE_PROBE_COUNT)
         });
-        if is_probe_due && self.is_searching() || is_late && self.may_hedge() {
+        let is_hedge_due = is_late
+            && self.may_hedge()
+            && (!self.has_chunk() || self.slow_hedge_count < MAX_SLOW_HEDGE_COUNT);
+        self.slow_hedge_count += u32::from(is_hedge_due && self.has_chunk());
+        if is_probe_due && self.is_searching() || is_hedge_due {
             let store = self.stores[self.next_store_index].id;
             self.next_store_index = (self.next_store_index + 1) % self.stores.len();
             if Some(store) != active_store {
@@ -413,9 +445,14 @@ impl Fetch {
 
     fn receive_chunk(&mut self, store: NodeId, stream_id: u64, index: u32, blocks: Vec<Block>) {
         if let Some(hedged) = self.hedged_streams.remove(&store) {
-            match hedged.id == stream_id && self.may_hedge() {
-                true => self.replace_stream(hedged),
-                false => _ = self.streams_to_close.insert(store),
+            let is_better = !self.has_chunk() || hedged.probe_count < FAST_PROBE_COUNT;
+            if hedged.id == stream_id && self.may_hedge() && is_better {
+                if self.has_chunk() {
+                    self.slow_hedge_count = MAX_SLOW_HEDGE_COUNT;
+                }
+                self.replace_stream(hedged);
+            } else {
+                self.streams_to_close.insert(store);
             }
         }
         let stream = self.stream.as_mut().filter(|s| s.store == store && s.id == stream_id);
@@ -428,6 +465,7 @@ impl Fetch {
             return self.record_failure(store);
         }
         stream.requested.remove(&index);
+        stream.probe_count = 0;
         stream.received.insert(index, blocks);
         self.close_hedged_streams();
         if self.is_received() {

@@ -145,10 +145,43 @@ fn an_awaited_fetch_leaves_a_store_whose_reads_take_just_under_the_failure_timeo
 }
 
 #[test]
-#[should_panic(expected = "the fetch has stayed with the slow store")]
-fn known_issue_a_fetch_leaves_a_store_whose_reads_become_slow_after_its_first_chunk() {
+fn a_fetch_leaves_a_store_whose_reads_become_slow_after_its_first_chunk() {
     let mut cluster = build_cluster_with_slow_store();
     let start_time = cluster.now;
     cluster.fetch_image(&[0, 1, 2], BASE, |it, _| it.job_duration = SECOND * 6 / 5).unwrap();
     assert!(cluster.now < start_time + 2 * SECOND, "the fetch has stayed with the slow store");
+}
+
+/// Only the first store's reads take time in [`Cluster`], so these stores are scripted.
+#[test]
+fn a_fetch_stays_with_a_slow_store_if_the_others_are_slow_too_and_asks_them_a_few_times() {
+    let stores = [0, 1, 2].map(|index| NodeId::new(Role::Store, index));
+    let to = SnapshotRef { epoch: BASE.to, ..SnapshotRef::default() };
+    let mut fetch = Fetch::new(1, BASE.shard, BASE.from, to, stores.into());
+    fetch.share_max_window(1);
+    let (mut hedge_count, mut due_chunks) = (0, vec![(1, stores[0])]);
+    for step in 0..100 {
+        let (now, mut sends) = (step * SECOND / 10, Vec::new());
+        fetch.poll(now, &mut sends);
+        for (store, message) in sends {
+            let Message::Fetch(request) = message else { unreachable!() };
+            let (sequence, Some(pending)) = (request.sequence, request.chunks) else { continue };
+            let (stream_id, chunk_count, omits_cold_rows) = (0, 100, false);
+            let body =
+                FetchReplyBody::Open { sequence, stream_id, chunk_count, omits_cold_rows, pending };
+            fetch.handle_reply(now, store, FetchReply { fetch_id: 1, body });
+            if store != stores[0] {
+                hedge_count += 1;
+                due_chunks.push((step + 3, store));
+            }
+        }
+        for (_, store) in due_chunks.extract_if(.., |(due_step, _)| *due_step == step) {
+            let body = FetchReplyBody::Chunk { stream_id: 0, index: 1, blocks: Vec::new() };
+            fetch.handle_reply(now, store, FetchReply { fetch_id: 1, body });
+        }
+    }
+    let mut sends = Vec::new();
+    fetch.poll(11 * SECOND, &mut sends);
+    assert_eq!(Vec::from_iter(sends.iter().map(|(store, _)| *store)), [stores[0]]);
+    assert!((2..=4).contains(&hedge_count), "hedge_count = {hedge_count}");
 }
