@@ -111,6 +111,15 @@ The slow phases of `peak-64`, shortened, ran four times at a load average of 47 
 the lossy one's 918, 2,652, 939 and 1,508. Three runs also had 1 to 2 s after the faults had ended, and the second of them missed its rates. I attribute that to the host,
 without proof. The fourth then had 62 and 80 ms, the latter with a handoff back.
 
+## Relapses on 125 hosts
+
+In five minutes at full size, on virtual machines with steal time, 8 of 29 probations were repeats, most of them within a minute of the previous one's end.
+A server that had just ended its probation was empty, and so the first target of the next evacuation. Three handoffs were cancelled because their target relapsed.
+
+A longer first probation would have reached the limit of an eighth, and then kept shards on a host that is slow now. So the probation stays at 20 s, and the
+server is then a *spare* for five minutes: evacuations, failovers and refills pass it over, and the oldest spare yields to a new probation. That has run only in the
+manager's tests. It cannot help with a host's first slow phase.
+
 ## The failure timeout stays at 2 s
 
 Runs with a rollback, of 100 in the simulator, on 3 machines and 6 servers:

@@ -598,10 +598,14 @@ impl<'a> Evaluator<'a> {
     fn undrain_server(&self, server: NodeId) -> StepResult {
         self.check_server(server)?;
         let catalog = self.context.catalog;
-        Ok(match catalog.drained.contains(&server) || catalog.is_on_probation(server) {
-            true => Step::Propose(vec![Change::SetDrained { server, is_drained: false }]),
-            false => Step::Reply(AdminReply::Done),
-        })
+        let is_spare = || super::probation::list_spare_servers(self.context).contains(&server);
+        Ok(
+            match catalog.drained.contains(&server) || catalog.is_on_probation(server) || is_spare()
+            {
+                true => Step::Propose(vec![Change::SetDrained { server, is_drained: false }]),
+                false => Step::Reply(AdminReply::Done),
+            },
+        )
     }
 
     fn divide_zone(&mut self, zone: ShardId, cell_count: usize) -> StepResult {

@@ -9,6 +9,7 @@ use worldcut_protocol::ids::{Incarnation, NodeId, ShardId};
 use super::handoff_links::GroupLink;
 use super::observations::LeaderContext;
 use super::planner::shards::MemoryPlan;
+use super::probation::list_spare_servers;
 use super::reserved_machine::{MIN_TENURE, list_reserved_servers};
 use super::starvation::list_starved_servers;
 
@@ -81,7 +82,7 @@ impl Balancer {
         let mut layout = self.build_layout(context, failed_links);
         let reserved =
             list_reserved_servers(context.leader, &placement.topology, &context.settings.manager);
-        layout.plan_evacuation_avoiding(&reserved);
+        layout.plan_evacuation_avoiding(&(&reserved | &list_spare_servers(context)));
         layout.moves
     }
 
@@ -110,14 +111,18 @@ impl Balancer {
         let is_sample_due = health.clock >= self.next_sample_time;
         let reserved =
             list_reserved_servers(context.leader, &placement.topology, &context.settings.manager);
+        let spares = list_spare_servers(context);
         let is_empty = |it: &NodeId| {
-            catalog.is_assignable(*it) && !rounds.is_essential(*it) && !reserved.contains(it)
+            catalog.is_assignable(*it)
+                && !rounds.is_essential(*it)
+                && !reserved.contains(it)
+                && !spares.contains(it)
         };
         if !is_sample_due && !placement.members.keys().any(is_empty) {
             return None;
         }
         let mut layout = self.build_layout(context, failed_links);
-        layout.reserve_servers(&reserved);
+        layout.reserve_servers(&(&reserved | &spares));
         if !reserved.is_empty() && context.settings.manager.balance && health.clock >= MIN_TENURE {
             layout.empty_leaving_servers();
         }

@@ -19,7 +19,7 @@ use super::catalog::Catalog;
 use super::health::Health;
 use super::observations::LeaderContext;
 use super::planner::shards::MemoryPlan;
-use super::probation::count_servers_in_service;
+use super::probation::{count_servers_in_service, list_spare_servers};
 use super::starvation::list_starved_servers;
 use super::{Event, join_names};
 
@@ -84,6 +84,11 @@ fn list_suspects(
     if is_plausible { suspects } else { BTreeSet::new() }
 }
 
+/// Lists the members that take over a lost shard only if no other can.
+pub(super) fn list_avoided_servers(context: LeaderContext) -> BTreeSet<NodeId> {
+    &list_starved_servers(context) | &list_spare_servers(context)
+}
+
 pub(super) fn choose_targets(
     context: LeaderContext,
     suspects: &BTreeSet<NodeId>,
@@ -93,7 +98,7 @@ pub(super) fn choose_targets(
     let mut next = context.placement.clone();
     next.members.retain(|server, _| !suspects.contains(server));
     let survivors = next.members.keys().copied().collect();
-    let avoided = avoided | &list_starved_servers(context);
+    let avoided = avoided | &list_avoided_servers(context);
     // A shard that fits nowhere keeps its suspected owner, and is not preloaded.
     _ = assign_lost_shards(
         &mut next,

@@ -17,12 +17,11 @@ use worldcut_protocol::settings::Settings;
 use worldcut_protocol::topology::Topology;
 
 use super::catalog::{Catalog, Change, Fault, Operation, SUPERSEDED_RESTORE};
-use super::failover::{Targets, assign_lost_shards};
+use super::failover::{Targets, assign_lost_shards, list_avoided_servers};
 use super::health::Health;
 use super::observations::{LeaderContext, Observations};
 use super::planner::layout::build_initial_layout;
 use super::reserved_machine::{list_reserved_servers, reassign_shards};
-use super::starvation::list_starved_servers;
 use super::{builds, join_names, lost_chains, patches};
 
 /// A second fault within this time halts the world.
@@ -272,7 +271,7 @@ pub(super) fn build_next_generation(
         &mut next,
         &member_plan.survivors.keys().copied().collect(),
         preloaded,
-        &(avoided | &list_starved_servers(context)),
+        &(avoided | &list_avoided_servers(context)),
         catalog,
         context.health,
     )

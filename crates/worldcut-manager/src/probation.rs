@@ -3,6 +3,8 @@
 //! A server on probation is not assignable, so the balancer empties it as it does a drained one,
 //! and refills it afterwards. It stays a member, and so can still take shards in a failover.
 
+mod spares;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use worldcut_protocol::ids::{NodeId, Role, ShardId};
 use worldcut_protocol::node::{Effects, Time};
 use worldcut_protocol::topology::Topology;
 
+pub(super) use self::spares::list_spare_servers;
 use super::balancer::list_unevacuable_servers;
 use super::catalog::{Catalog, Change};
 use super::join_names;

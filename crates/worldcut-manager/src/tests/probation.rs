@@ -30,6 +30,37 @@ fn a_slow_machine_is_emptied_only_if_the_others_have_the_memory() {
     }
 }
 
+/// Makes `machine` lose packets until its server is empty, and waits until its probation has ended.
+fn run_probation(cluster: &mut Cluster, machine: u32) {
+    let gateway = NodeId::new(Role::Gateway, machine);
+    let edit = |message: &mut Message| {
+        if let Message::GatewayStatus(status) = message {
+            status.retransmission_percent = 20;
+        }
+    };
+    cluster.status_edits.insert(gateway, Box::new(edit));
+    cluster.run_until(20 * SECOND, |cluster| cluster.count_shards(to_server(machine)) == 0);
+    cluster.status_edits.remove(&gateway);
+    cluster.run_for(25 * SECOND);
+    assert!(cluster.get_status().warnings.iter().all(|it| !it.contains("on probation")));
+}
+
+#[test]
+fn a_large_cluster_keeps_up_to_an_eighth_of_its_machines_empty_after_their_probations() {
+    let mut cluster = Cluster::launch(32, 32);
+    let list_empty = |cluster: &Cluster| {
+        Vec::from_iter((0..32).filter(|index| cluster.count_shards(to_server(*index)) == 0))
+    };
+    (20..24).for_each(|machine| run_probation(&mut cluster, machine));
+    assert_eq!(list_empty(&cluster), [20, 21, 22, 23]);
+    run_probation(&mut cluster, 24);
+    cluster.kill_node(to_server(25));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_empty(&cluster), [21, 22, 23, 24, 25]);
+    cluster.run_request(AdminRequest::UndrainServer { server: to_server(21) });
+    cluster.run_until(10 * SECOND, |cluster| list_empty(cluster) == [22, 23, 24, 25]);
+}
+
 /// Reports that `machine` has the memory for `shard_count` more shards, whatever it loads.
 fn set_spare_memory(cluster: &mut Cluster, machine: u32, shard_count: u64) {
     let edit = move |message: &mut Message| {
