@@ -37,6 +37,10 @@ impl Probation {
         self.end_unix_time_ms = Some(0);
     }
 
+    pub(super) fn is_cancelled(&self) -> bool {
+        self.end_unix_time_ms == Some(0)
+    }
+
     /// Returns for how long the server must be up and on time.
     pub(super) fn get_duration(&self) -> Duration {
         let first = match self.cause {

@@ -28,7 +28,8 @@ pub(crate) fn list_spare_servers(context: LeaderContext) -> BTreeSet<NodeId> {
     let slow = catalog.probations.iter().filter(|(_, it)| it.cause == Cause::Slowness);
     let mut ended = Vec::from_iter(slow.filter_map(|(&server, probation)| {
         let age_ms = unix_time_ms.abs_diff(probation.end_unix_time_ms?);
-        (age_ms < SPARE_DURATION_MS && !rounds.is_essential(server)).then_some((age_ms, server))
+        (age_ms < SPARE_DURATION_MS && !probation.is_cancelled() && !rounds.is_essential(server))
+            .then_some((age_ms, server))
     }));
     ended.sort_unstable();
     let max_count = topology.machines.len().div_ceil(MACHINES_PER_SLOW_MACHINE);
