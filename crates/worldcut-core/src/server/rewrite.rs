@@ -59,6 +59,8 @@ pub(super) struct Rewrite {
     lost_groups: (Epoch, BTreeSet<u32>),
     /// When to ask for the cut that starts the bases of the lost shards in `waiting`.
     repair_cut_time: Option<Time>,
+    /// Until when a base waits for the completion of its epoch.
+    delta_wait_end: Option<Time>,
     /// When a base was last in progress.
     last_base_time: Time,
     /// No periodic cut will come soon, because the world is idle or the interval is long.
@@ -455,6 +457,15 @@ impl Server {
             };
             owned.shard.table.start_scan();
             (base.scanned_rows, base.is_drained) = (ScannedRows::Hot, false);
+        }
+        // A full snapshot's base would let a snapshot complete without the deltas up to its epoch, and
+        // only those have the transfer records. The timeout covers a chain that is lost meanwhile.
+        let is_early = (1..base.layer.to).contains(&self.executor.complete)
+            && rewrite.lost_groups.1.is_empty();
+        let wait_end = is_early.then(|| rewrite.delta_wait_end.unwrap_or(now + STALL_TIMEOUT));
+        rewrite.delta_wait_end = wait_end;
+        if let Some(end) = wait_end.filter(|end| now < *end) {
+            return deadline.min(end);
         }
         if backlog >= MAX_BACKLOG {
             return deadline;

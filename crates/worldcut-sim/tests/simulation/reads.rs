@@ -87,8 +87,10 @@ fn known_issue_read_errors_on_every_store_at_the_last_cut_of_a_handoff_cause_no_
             Some(it.get_newest_snapshot().epoch) >= get_last_epoch(it)
         })?;
         for node in STORES {
-            let fault = Fault::MisreadDisk { node, suffix: "0000000001.log".into(), offset: 0 };
-            simulation.inject_fault(fault, milliseconds(20_000));
+            let mut names = simulation.list_file_names(node).into_iter();
+            let suffix = names.rfind(|name| name.ends_with(".log")).expect("it has a log");
+            simulation
+                .inject_fault(Fault::MisreadDisk { node, suffix, offset: 0 }, milliseconds(20_000));
         }
         simulation.inject_fault(Fault::Stop(STORES.into(), StopMode::Crash), milliseconds(100));
         simulation.discard_messages();

@@ -66,6 +66,22 @@ fn a_rollback_discards_records_with_their_effects() -> Result {
 }
 
 #[test]
+fn a_full_snapshot_does_not_replace_deltas_that_no_store_has() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(1))?;
+    let lost_epoch = simulation.get_server_epoch(SERVERS[0]) + 1;
+    let end_time = simulation.get_time() + milliseconds(1_000);
+    simulation.hold_messages(move |_, _, message| match message {
+        Message::Write(write) => !write.is_bulk() && write.blocks[0].layer.to == lost_epoch,
+        _ => false,
+    });
+    wait_for_held_message(&mut simulation)?;
+    request_retained_snapshot(&mut simulation, true);
+    simulation.run_for(end_time - simulation.get_time())?;
+    simulation.discard_messages();
+    check_whole_log(&mut simulation).map(drop)
+}
+
+#[test]
 fn a_power_loss_after_merges_loses_no_record() -> Result {
     for delay_ms in [1_500, 4_000, 6_000] {
         let mut simulation = start_loaded_cluster(build_merging_plan())?;

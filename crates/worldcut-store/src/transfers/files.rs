@@ -211,7 +211,7 @@ impl LogFiles {
         Ok(())
     }
 
-    fn raise_expired_epoch(&mut self, epoch: Epoch) {
+    pub(super) fn raise_expired_epoch(&mut self, epoch: Epoch) {
         self.set_expired_epoch(epoch.max(self.contents.expired_epoch));
     }
 

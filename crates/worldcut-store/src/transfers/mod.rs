@@ -278,9 +278,6 @@ impl TransferLog {
     /// Brings the next save forward if the archive needs the space of the log, or a file that it holds.
     pub(super) fn run_heartbeat(&mut self, now: Time, files: &FileTable) {
         let is_urgent = files.space.is_nearly_full();
-        if is_urgent && self.worker.is_none() {
-            self.stored_blocks.clear();
-        }
         self.held_files
             .retain(|(_, start_time)| !is_urgent && now < *start_time + MAX_HOLD_DURATION);
         // The other reference is that of the file table.

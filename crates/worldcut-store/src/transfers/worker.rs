@@ -80,10 +80,11 @@ impl Worker {
             if layer.to <= *expired_epoch || coverage.contains(history, layer.shard, layer.to) {
                 return false;
             }
-            // Reporting a damaged block is left to the archive.
+            // The archive finds damage by itself, and offers the file's blocks again once they are verified.
             let result = block.read().map(|it| self.pieces.extend(Piece::from_block(history, &it)));
             *attempt_count += 1;
             result.is_err()
+                && !block.file.is_damaged()
                 && *attempt_count < MAX_READ_ATTEMPT_COUNT
                 && !self.space.is_nearly_full()
         });
@@ -96,6 +97,10 @@ impl Worker {
             self.space.measure_free_bytes(&*self.disk);
             let max_bytes =
                 self.settings.max_transfer_bytes.min(self.space.get_max_transfer_bytes());
+            if max_bytes == 0 {
+                // The archive's files are no longer held either, which a reader must learn too.
+                files.raise_expired_epoch(task.complete);
+            }
             let max_age_ms = self.settings.transfer_days.saturating_mul(DAY_MS);
             let result = files.save(Limits { max_bytes, max_age_ms });
             if let (Err(error), false) = (&result, self.has_failed) {

@@ -138,7 +138,8 @@ impl TransferFeed {
         }
         let silent_stores = Vec::from_iter(reader.list_silent_holders());
         let has_expired = reader.get_missing().find_last_epoch() <= reader.get_expired_epoch();
-        if !silent_stores.is_empty() && !has_expired {
+        // A full disk expires one store's records early, so that alone does not prove them gone.
+        if silent_stores.len() > usize::from(has_expired) {
             tracing::warn!(
                 "waiting for {silent_stores:?}, which may have records after epoch {first}"
             );
