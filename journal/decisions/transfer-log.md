@@ -1,0 +1,55 @@
+# The transfer log
+
+## The problem
+
+Snapshots hold state, not transactions. Support could see that a player had less gold at 21:35 than at 21:30, and who had more, but not who had paid whom. The log had to be
+on by default, cost under 5% of the engine's CPU time, and answer for one object in 1 s among a billion records.
+
+## Writing records
+
+A record is encoded into the handler's staging buffer, and appended to the journal at the commit. Both buffers are reused, and a rollback already drops journals.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The transfer id | The position of the sender's record: epoch, shard and index. Epochs are never reused, so it needs no counter. | An internal id repeats after a restore, and revoked records stay in the log. |
+| Envelopes of earlier releases | An optional last field, so their bytes still decode | New variants of the body would double every match on it. |
+| The handler | Its name in each record. Most deltas have no record or one, so a table of names would save nothing, and LZ4 removes the repeats in the files. | A tag needs the build that wrote it. |
+| Excluded traffic | Two bytes in the envelope, so a credit keeps its fast path | No bytes at all would look like a credit of an earlier release, which must be recorded. |
+| The cause | In every envelope, so a continuation takes it from the reply | A field in the call row would change a stored format. |
+
+## Extracting them
+
+| Option | Result |
+|---|---|
+| Merges wait until the deltas are extracted | A hung or full log would stop compaction, and then saving. Not built. |
+| Read each delta back once it is complete | A read and a checksum for each shard and epoch, after the page cache has been released. Not built, except for a start and a repair. |
+| **Copy the section at the write, and hold a reference to the archive's log file until the records are synced** | Merges proceed, and only the file's removal waits. A restart finds the deltas again. |
+
+A store that has missed generations cannot tell a complete epoch from an abandoned one by its number. So each section names its generation: one complete epoch proves all
+earlier ones of that generation, and a delta's parent leads to the generation before.
+
+A query must see an action that has just become durable. Syncing on demand would have given a follower four syncs and four tiny frames a second on every store, so
+extracted records stay in memory, where queries find them, and are saved every 5 s.
+
+## Indexes
+
+A segment has one sorted table of 32-bit hashes and page offsets, and the first hash of each 4 KiB page is in memory. A billion records are about 600 segments, so a query
+reads 600 pages of postings, and nothing is ever merged or rewritten. An LSM tree would read fewer, but rewrites each posting several times on the disk that snapshots
+wait for.
+
+## What the simulator found
+
+Each random schedule ends by reading the whole log as a tool does. The sums were right from the first run; the demand that there be no gap failed in 10 of the suite's tests.
+
+| Gap | Fix |
+|---|---|
+| Compaction had moved a delta to a pack, and a start read only log files. | A start reads every unpaged delta. |
+| A store had an epoch only through a repair of the archive, and the stores that the server had written to were then lost. | Repaired deltas are extracted too. |
+| A delta was unreadable at the start, and readable later. | It is retried, and offered again when its file passes a verification. |
+| All stores restarted, and missed two deltas. A full snapshot's base then bridged them, a later snapshot completed, and the server forgot both. | That base waits for its epoch to complete, for up to 3 s. |
+| Full disks dropped records without calling them expired. | A store without space raises its expired epoch. |
+
+Retrying an unreadable delta at first kept a corrupt file for a minute after its repair. The retry now ends once the archive knows of the damage.
+A removed machine used to leave as soon as its snapshots were copied; `machine remove` now also waits for the log.
+
+## Cost
