@@ -26,8 +26,12 @@ use super::{Credentials, Driver, FaultHooks, block_on};
 
 /// How often the booster checks whether the tick thread has caught up.
 const CHECK_PERIOD: Duration = Duration::from_millis(2);
+/// A boosted thread is in the normal class for this long after each check. The kernel threads that
+/// carry the host's packets can run on no other core, and every snapshot waits for those packets
+/// (`journal/decisions/round-latency.md`).
+const BOOST_BREAK: Duration = Duration::from_millis(1);
 /// A server that cannot keep up is real-time for at most this many checks, and then normal for at
-/// least [`MIN_PAUSE`], because some kernel threads can run on no other core.
+/// least [`MIN_PAUSE`].
 const MAX_CHECK_COUNT: u32 = 20;
 const MIN_PAUSE: Duration = Duration::from_millis(5);
 /// The most of a host's processor time that all its servers together may take as real-time.
@@ -174,14 +178,28 @@ impl Booster {
                 self.boost_within_budget(&mut budget, servers_per_core, &set_priority)?;
                 continue;
             }
-            set_priority(1)?;
-            let check_count = (1..=MAX_CHECK_COUNT).find(|_| {
-                self.timer.sleep(CHECK_PERIOD);
-                !self.get_slack(Duration::ZERO).is_zero()
-            });
-            set_priority(0)?;
+            let check_count =
+                self.boost_until_on_time(&set_priority, |time| self.timer.sleep(time))?;
             self.timer.sleep(compute_pause(check_count, servers_per_core));
         }
+    }
+
+    /// Returns the number of checks until the tick had caught up, or `None` after [`MAX_CHECK_COUNT`].
+    fn boost_until_on_time(
+        &self,
+        set_priority: impl Fn(libc::c_int) -> io::Result<()>,
+        sleep: impl Fn(Duration),
+    ) -> io::Result<Option<u32>> {
+        for check_count in 1..=MAX_CHECK_COUNT {
+            set_priority(1)?;
+            sleep(CHECK_PERIOD);
+            set_priority(0)?;
+            sleep(BOOST_BREAK);
+            if !self.get_slack(Duration::ZERO).is_zero() {
+                return Ok(Some(check_count));
+            }
+        }
+        Ok(None)
     }
 
     /// Boosts a tick on a crowded host while it is over [`CROWDED_BOOST_DELAY`] late and `budget` lasts.
@@ -242,6 +260,24 @@ mod tests {
             let pause = compute_pause(None, servers_per_core);
             assert!(pause >= MIN_PAUSE);
             assert!(boost.div_duration_f32(boost + pause) * servers_per_core < 0.501);
+        }
+    }
+
+    #[test]
+    fn a_tick_that_stays_late_lets_the_kernel_threads_of_its_core_run_every_few_milliseconds() {
+        let booster = Booster::new(Instant::now(), Arc::new(MeasuredTimer::new()));
+        booster.set_deadline(Time::ZERO);
+        // Each priority, and the time for which the thread had it.
+        let periods = std::cell::RefCell::new(Vec::new());
+        let set_priority = |priority| {
+            periods.borrow_mut().push((priority, Duration::ZERO));
+            Ok(())
+        };
+        let sleep = |time| periods.borrow_mut().last_mut().unwrap().1 += time;
+        assert_eq!(booster.boost_until_on_time(set_priority, sleep).unwrap(), None);
+        for pair in periods.take().chunks(2) {
+            let [(1, boost), (0, pause)] = *pair else { panic!("unexpected periods {pair:?}") };
+            assert!(boost <= Duration::from_millis(3) && 2 * pause >= boost, "{pair:?}");
         }
     }
 
