@@ -28,10 +28,6 @@ use crate::world::{LoadPriority, Shard};
 const MAX_READ_OBJECT_COUNT: usize = 256;
 /// One poll installs about this many rows on the tick thread, which takes under a millisecond.
 const STEP_ROW_COUNT: usize = 2_048;
-/// The time between two steps of the streams in a running world, while the tick thread is otherwise idle,
-/// and while it has work. Small rows arrive faster than it installs them, and would take most of its time.
-const IDLE_STREAM_PAUSE: Duration = Duration::from_millis(2);
-const BUSY_STREAM_PAUSE: Duration = Duration::from_millis(20);
 /// A read that no store can serve is replaced after this time, by one of a newer snapshot.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The same, if only some stores have answered that they lack its snapshot.
@@ -101,8 +97,6 @@ pub(super) struct ColdLoaders {
     partial_since: Option<Time>,
     /// How many further streams may start in this poll.
     free_stream_count: usize,
-    /// When streams last used up the rows of a step.
-    stream_step_time: Time,
 }
 
 #[derive(Default)]
@@ -330,12 +324,7 @@ impl Server {
         };
         let (mut meter, mut row_budget) =
             (std::mem::take(&mut self.residency_meter), STEP_ROW_COUNT);
-        let (stream_time, mut stream_budget) = (self.get_stream_step_time(now), 0);
         for (index, kind) in READ_KINDS.into_iter().enumerate() {
-            let (budget, step_time) = match kind {
-                ReadKind::Stream if now < stream_time => (&mut stream_budget, stream_time),
-                _ => (&mut row_budget, now),
-            };
             for (&shard, loader) in &mut loaders {
                 let Some((table, newest)) = self.find_partial_table(shard) else { continue };
                 if table.residency.load_epoch != loader.load_epoch {
@@ -345,17 +334,14 @@ impl Server {
                 let (slot, store_count) =
                     (&mut loader.slots[index], placement.get_group(shard).list_holders().count());
                 let had_read = slot.read.is_some();
-                if slot.advance_read(now, (table, newest), store_count, budget, effects) {
-                    deadline = deadline.min(step_time);
+                if slot.advance_read(now, (table, newest), store_count, &mut row_budget, effects) {
+                    deadline = now;
                 }
                 loader.has_unread_requests |= had_read && slot.read.is_none();
                 loader.finish_requests(now, table, &mut meter);
                 let read_deadline = self.poll_read(now, shard, loader, (index, kind), effects);
-                deadline = deadline.min(read_deadline.max(step_time));
+                deadline = deadline.min(read_deadline);
             }
-        }
-        if row_budget == 0 && now >= stream_time {
-            self.run.cold.stream_step_time = now;
         }
         self.run.cold.has_installed |= row_budget < STEP_ROW_COUNT;
         if self.run.evictor.is_full {
@@ -383,16 +369,6 @@ impl Server {
         }
         self.residency_meter = meter;
         deadline
-    }
-
-    /// Returns when streams may next install rows.
-    fn get_stream_step_time(&self, now: Time) -> Time {
-        let pause = match self.get_work_deadline(now) <= now {
-            _ if !self.may_run_handlers() || self.run.rewrite.is_awaited => Duration::ZERO,
-            true => BUSY_STREAM_PAUSE,
-            false => IDLE_STREAM_PAUSE,
-        };
-        self.run.cold.stream_step_time + pause
     }
 
     /// Starts the read of `loader.slots[index]` if one is due, and returns the time of its next poll.
