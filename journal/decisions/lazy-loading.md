@@ -81,4 +81,26 @@ More threads for a preload were planned, and not built: a preload now ends 1.5 s
 After a crash or a cold start, the stores hold the only copies of cold rows until the stream ends. Two disks that are lost in those seconds
 block the cluster. Before, that window was the load.
 
-Eviction is not built. It needs a minimum epoch for each object, and a full snapshot that reads evicted rows from the stores.
+[Eviction](row-eviction.md) builds on all of this.
+
+## Standbys
+
+A patch's standby must check every cold value, and used to keep them, which doubled a machine's memory. It now passes a stream of all rows through
+the check. Later deltas show which objects have changed a cold component, and only those are read again. Blobs need no second check.
+
+After the activation the old servers are the retained copies. Two streams run at a time, so that they free one shard after another.
+
+The first version kept no cold row. On `customer-slice` the pause of `durable` was then 510 / 232 / 553 ms, and every player's first action was a miss.
+A standby now keeps the connected players, and applies each delta to them. That has not been timed.
+
+## Pacing the stream on the tick thread
+
+With 200 small rows for each character, a profile showed the tick thread 77% busy during the stream. The commit "Pace the installation of streamed cold
+rows" paused 2 ms between steps, or 20 ms while handlers waited. Three servers of 60,000 objects, in a development build at a load average of 60 to 95:
+
+| | Unpaced | Paced |
+|---|---|---|
+| From `sync` to the resume, ms | 224 / 176 / 252 / 115 / 110 / 225 | 147 / 220 / 130 / 191 / 80 |
+| Until every object is resident, s | 1.4 | 3.2 to 5.8 |
+
+Loading every row first had 92 / 42 ms. The gain is within the noise, and the time without a copy triples, so the next commit removes it.
