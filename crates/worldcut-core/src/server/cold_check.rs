@@ -2,6 +2,7 @@
 //!
 //! A patch's standby and a server that evicts load only the hot rows of such a shard. They then read
 //! every object once, and after each further delta those whose cold rows it has changed.
+//! A standby keeps those of connected players, whose actions end the pause of an activation.
 
 use std::collections::BTreeSet;
 
@@ -40,6 +41,12 @@ impl UncheckedRows {
                     .filter(|(_, row_tag)| !game.is_opaque_type(row_tag - tag::FIRST_COMPONENT));
                 objects.extend(changes.map(|(object, _)| *object));
             }
+        }
+    }
+
+    pub(super) fn add_objects(&mut self, added: impl Iterator<Item = ObjectId>) {
+        if let Self::Listed(objects) = self {
+            objects.extend(added);
         }
     }
 

@@ -3,10 +3,11 @@
 //! Most of a load is decompression and the first touch of fresh memory. One thread cannot do that
 //! for a large shard within the failure timeout (`journal/decisions/restore.md`).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use worldcut_protocol::archive::{Block, BlockError, FetchEvent, HotTags};
-use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::ids::{Epoch, ObjectId};
 
 use crate::world::DecodedBlock;
 
@@ -32,6 +33,8 @@ pub(super) struct DecodeQueue {
     goal: Epoch,
     /// Those of a fetch with [`worldcut_protocol::archive::Selection::Hot`].
     hot_tags: Option<HotTags>,
+    /// The objects whose changes to cold rows are never dropped.
+    pub kept_objects: Arc<BTreeSet<ObjectId>>,
     /// Whether the current stream's changes to cold rows are dropped. `None` before its first block.
     drops_cold_rows: Option<bool>,
     /// The blocks of the last event that no job has taken yet.
@@ -43,8 +46,16 @@ pub(super) struct DecodeQueue {
 
 impl DecodeQueue {
     pub(super) fn new(goal: Epoch, hot_tags: Option<HotTags>) -> Self {
-        let (pending_blocks, steps) = Default::default();
-        Self { goal, hot_tags, drops_cold_rows: None, pending_blocks, steps, last_sequence: 0 }
+        let (kept_objects, pending_blocks, steps) = Default::default();
+        Self {
+            goal,
+            hot_tags,
+            kept_objects,
+            drops_cold_rows: None,
+            pending_blocks,
+            steps,
+            last_sequence: 0,
+        }
     }
 
     /// Appends the events of `take_event` until there are `max_step_count` steps, and returns the jobs
@@ -95,9 +106,15 @@ impl DecodeQueue {
         self.push_step(None);
         let (sequence, goal) = (self.last_sequence, self.goal);
         let hot_tags = self.hot_tags.clone().filter(|_| self.drops_cold_rows == Some(true));
+        let kept_objects = self.kept_objects.clone();
         move || {
             let decode = |block: &Block| {
-                DecodedBlock::decode_filtered(block, block.layer.to == goal, hot_tags.as_ref())
+                DecodedBlock::decode_filtered(
+                    block,
+                    block.layer.to == goal,
+                    hot_tags.as_ref(),
+                    &kept_objects,
+                )
             };
             DecodedStep { sequence, step: LoadStep::Blocks(blocks.iter().map(decode).collect()) }
         }

@@ -25,7 +25,7 @@ use super::decoding::{DecodeQueue, DecodedStep, LoadStep};
 use super::{Effects, Event, JobResult, Server, free_value};
 use crate::api::Game;
 use crate::compatibility::CompatibilityReport;
-use crate::world::{DecodedBlock, Executor, Shard};
+use crate::world::{ColdRows, DecodedBlock, Executor, Shard};
 
 const MAX_CONCURRENT_FETCHES: usize = 24;
 /// A server's fetches share this many batches of blocks that are decoded ahead. Each gets at least one.
@@ -78,6 +78,8 @@ struct Image {
     unchecked_cold_rows: UncheckedRows,
     /// The shard cannot run until `unchecked_cold_rows` is empty.
     needs_cold_check: bool,
+    /// The objects that have their cold rows although `is_lazy` holds. Each delta is applied to those too.
+    kept_objects: Arc<BTreeSet<ObjectId>>,
 }
 
 impl Image {
@@ -92,6 +94,7 @@ impl Image {
             unchecked_objects: None,
             unchecked_cold_rows: UncheckedRows::All,
             needs_cold_check: false,
+            kept_objects: Arc::default(),
         })
     }
 
@@ -127,6 +130,19 @@ impl Image {
         Ok(())
     }
 
+    /// Keeps the cold rows of the connected players in `blocks`, which have every row of their objects.
+    fn keep_players(&mut self, blocks: Vec<DecodedBlock>, game: &Game) {
+        let (mut rows, hot_tags) = (ColdRows::from_blocks(blocks), game.get_hot_tags());
+        for player in BTreeSet::from_iter(self.shard.list_nonresident_players()) {
+            let mut player_rows = rows.take_object(player);
+            if !player_rows.is_empty() {
+                player_rows.retain(|(key, _)| !hot_tags.is_hot(player, key.tag));
+                self.shard.keep_cold_rows(player, player_rows);
+                Arc::make_mut(&mut self.kept_objects).insert(player);
+            }
+        }
+    }
+
     /// Lets the server evict the table's cold rows, once snapshot `min_epoch` is complete.
     fn allow_eviction(&mut self, min_epoch: Epoch, context: &LoadContext) {
         if context.may_evict {
@@ -145,6 +161,9 @@ impl Image {
         if !self.shard.residency.is_complete() {
             if !context.saves_memory {
                 return Err(LoadError::NeedsColdRows);
+            }
+            if context.is_standby && !context.is_paused {
+                self.unchecked_cold_rows.add_objects(self.shard.list_nonresident_players());
             }
             self.needs_cold_check = self.unchecked_cold_rows.choose_objects().is_some();
         }
@@ -183,6 +202,8 @@ struct LoadContext {
     may_evict: bool,
     /// It has a limit or is a standby, so a lazy load keeps no cold row, whatever it must read.
     saves_memory: bool,
+    is_standby: bool,
+    is_paused: bool,
 }
 
 enum LoadError {
@@ -323,9 +344,13 @@ impl Loader {
         let Some(step) = step else { return deadline };
         let context = context.clone();
         match (step, checked_objects.clone()) {
-            (LoadStep::Blocks(blocks), Some(_)) => self.spawn_job(class, effects, move |_| {
+            (LoadStep::Blocks(blocks), Some(_)) => self.spawn_job(class, effects, move |image| {
                 let blocks = blocks.map_err(|error| error.to_string())?;
-                require_compatibility(check_blocks(&context.game, &blocks))
+                require_compatibility(check_blocks(&context.game, &blocks))?;
+                if context.is_standby {
+                    image.keep_players(blocks, &context.game);
+                }
+                Ok(())
             }),
             // Another store repeats the rows.
             (LoadStep::Restart, Some(_)) => return now,
@@ -334,6 +359,7 @@ impl Loader {
                 self.spawn_job(class, effects, move |image| {
                     image.unchecked_cold_rows.remove_objects(&objects);
                     image.needs_cold_check = image.unchecked_cold_rows.choose_objects().is_some();
+                    image.allow_eviction(goal, &context);
                     Ok(())
                 });
             }
@@ -358,6 +384,7 @@ impl Loader {
                     image.verify(goal)?;
                     if image.is_lazy {
                         image.shard.mark_nonresident(goal, context.defects);
+                        image.kept_objects.iter().for_each(|object| image.shard.mark_kept(*object));
                     }
                     image.allow_eviction(goal, &context);
                     image.check_compatibility(&context)
@@ -527,6 +554,8 @@ impl Server {
             defects: self.config.defects,
             may_evict,
             saves_memory: may_evict || self.run.is_standby,
+            is_standby: self.run.is_standby,
+            is_paused: self.run.is_paused,
         }
     }
 
@@ -585,15 +614,13 @@ impl Server {
             );
             let hot_tags = is_lazy.then(|| self.game.get_hot_tags());
             let image = loader.image.as_ref().expect("the loader is idle");
-            let selected_tags =
-                hot_tags.clone().filter(|_| !image.unchecked_cold_rows.tracks_changes());
-            let fetch = fetch.with_selection(selected_tags.map_or(Selection::All, Selection::Hot));
-            loader.download = Some(Download {
-                fetch,
-                goal,
-                queue: DecodeQueue::new(goal, hot_tags),
-                checked_objects: None,
+            let selected_tags = hot_tags.clone().filter(|_| {
+                !image.unchecked_cold_rows.tracks_changes() && image.kept_objects.is_empty()
             });
+            let fetch = fetch.with_selection(selected_tags.map_or(Selection::All, Selection::Hot));
+            let mut queue = DecodeQueue::new(goal, hot_tags);
+            queue.kept_objects = image.kept_objects.clone();
+            loader.download = Some(Download { fetch, goal, queue, checked_objects: None });
             return;
         }
         let (context, owners) = (self.get_load_context(), self.executor.owners.clone());

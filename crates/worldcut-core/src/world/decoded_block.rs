@@ -1,6 +1,6 @@
 //! The part of loading a block that needs no table, and so can run for several blocks at once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use worldcut_protocol::archive::{Block, BlockError, Change, HotTags, Operation, TailPart};
 use worldcut_protocol::columns::Column;
@@ -35,14 +35,16 @@ impl DecodedBlock {
     /// Leaves out the messages of the block's tail unless `needs_tail`. Each layer's replace those of
     /// the one before, and can be megabytes.
     pub(crate) fn decode(block: &Block, needs_tail: bool) -> Result<Self, BlockError> {
-        Self::decode_filtered(block, needs_tail, None)
+        Self::decode_filtered(block, needs_tail, None, &BTreeSet::new())
     }
 
-    /// Like [`Self::decode`]. With `hot_tags`, it keeps only the changes to hot rows.
+    /// Like [`Self::decode`]. With `hot_tags`, it keeps only the changes to hot rows and to
+    /// `kept_objects`.
     pub(crate) fn decode_filtered(
         block: &Block,
         needs_tail: bool,
         hot_tags: Option<&HotTags>,
+        kept_objects: &BTreeSet<ObjectId>,
     ) -> Result<Self, BlockError> {
         let contents = match needs_tail {
             true => block.open()?,
@@ -51,7 +53,9 @@ impl DecodedBlock {
         let (mut changes, mut dropped_changes) = (Vec::new(), Vec::new());
         for change in contents.list_changes() {
             let Change { object, key, operation } = change?;
-            if hot_tags.is_some_and(|hot_tags| !hot_tags.is_hot(object, key.tag)) {
+            if hot_tags.is_some_and(|hot_tags| !hot_tags.is_hot(object, key.tag))
+                && !kept_objects.contains(&object)
+            {
                 if block.layer.from != 0 && dropped_changes.last() != Some(&(object, key.tag)) {
                     dropped_changes.push((object, key.tag));
                 }

@@ -158,6 +158,22 @@ impl Shard {
         };
     }
 
+    /// Records that `object` has its cold rows after all, and gets their changes from each later delta.
+    pub(crate) fn mark_kept(&mut self, object: ObjectId) {
+        self.residency.nonresident_objects.remove(&object);
+    }
+
+    /// Like [`Self::mark_kept`], for a nonresident `object` whose cold rows are `rows`.
+    pub(crate) fn keep_cold_rows(&mut self, object: ObjectId, rows: Vec<(RowKey, Value)>) {
+        self.table.load_rows(object, rows);
+        self.mark_kept(object);
+    }
+
+    /// Lists the nonresident objects that have a connection, in no particular order.
+    pub(crate) fn list_nonresident_players(&self) -> impl Iterator<Item = ObjectId> {
+        self.table.indexes.connections.keys().copied().filter(|id| !self.residency.is_resident(*id))
+    }
+
     /// Makes `object` resident with `rows`, which are all of its cold ones in some complete snapshot
     /// from `source_epoch` on. Does nothing if the object may have changed since `source_epoch`.
     pub(crate) fn install_cold_rows(

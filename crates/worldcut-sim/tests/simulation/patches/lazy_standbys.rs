@@ -10,6 +10,9 @@ use worldcut_sim::game::Operation;
 use super::*;
 use crate::lost_chains::wipe_stores;
 
+/// In a plan with a limit, this player has no client.
+const OFFLINE_PLAYER: usize = 5;
+
 fn build_lazy_plan(stream_delay: Duration) -> Plan {
     Plan { stream_delay: Some(stream_delay), ..build_plan(0) }
 }
@@ -22,7 +25,7 @@ fn count_nonresident(simulation: &mut Simulation) -> Result<u64> {
 }
 
 #[test]
-fn a_standby_keeps_no_cold_row_and_the_old_servers_stay_until_it_has_them() -> Result {
+fn a_standby_keeps_no_idle_object_and_the_old_servers_stay_until_it_has_them() -> Result {
     let operator = Operator::start_cluster(build_lazy_plan(Duration::from_secs(8)))?;
     assert_eq!(operator.prepare_patch(Build::Extended)?, Ok(()));
     operator.run_until_stage(Build::Extended, |stage| stage == PatchStage::Retiring)?;
@@ -56,13 +59,18 @@ fn the_old_servers_supply_the_rows_that_the_stores_lose_after_an_activation() ->
 
 #[test]
 fn a_cold_value_that_the_new_build_cannot_read_is_refused_whenever_it_was_written() -> Result {
-    for is_written_later in [false, true] {
+    for (is_written_later, is_connected) in [(false, true), (true, true), (true, false)] {
         let plan = Plan { build: Some(Build::Marking), ..build_lazy_plan(Duration::ZERO) };
         let operator = Operator(SupervisedCluster::without_supervisors(start_cluster(plan)?));
+        operator.0.use_simulation(|simulation| {
+            simulation.set_player_online(1, is_connected);
+            simulation.run_for(milliseconds(300))
+        })?;
         if is_written_later {
             assert_eq!(operator.prepare_patch(Build::Original)?, Ok(()));
         }
         operator.0.use_simulation(|simulation| {
+            simulation.set_player_online(1, true);
             let action = simulation.submit_action(1, Operation::WriteMark);
             wait_for_outcome(simulation, action)
         })?;
@@ -76,12 +84,13 @@ fn a_cold_value_that_the_new_build_cannot_read_is_refused_whenever_it_was_writte
 #[test]
 fn a_standby_reads_again_only_the_objects_whose_components_have_changed() -> Result {
     let operator = Operator(SupervisedCluster::without_supervisors(start_cluster(
-        build_lazy_plan(Duration::ZERO),
+        build_plan(0).with_resident_limit(1 << 30),
     )?));
     assert_eq!(operator.prepare_patch(Build::Extended)?, Ok(()));
     let query_count = Rc::new(Cell::new(0));
     operator.0.use_simulation(|simulation| {
-        let (expected, count) = (vec![simulation.get_plan().get_player(1)], query_count.clone());
+        let (expected, count) =
+            (vec![simulation.get_plan().get_player(OFFLINE_PLAYER)], query_count.clone());
         simulation.hold_messages(move |_, _, message| {
             if let Message::Fetch(request) = message
                 && let Selection::Rows(query) = &request.selection
@@ -92,12 +101,33 @@ fn a_standby_reads_again_only_the_objects_whose_components_have_changed() -> Res
             }
             false
         });
-        let action = submit_loot(simulation, 1);
+        let action = submit_payment(simulation, 1, OFFLINE_PLAYER);
         wait_for_outcome(simulation, action)
     })?;
     assert_eq!(operator.activate_patch(Build::Extended)?, Ok(()));
     assert!(query_count.get() > 0);
     Ok(())
+}
+
+#[test]
+fn connected_players_need_no_read_after_an_activation() -> Result {
+    let operator = Operator::start_cluster(build_lazy_plan(Duration::from_secs(600)))?;
+    assert_eq!(operator.prepare_patch(Build::Extended)?, Ok(()));
+    operator.0.use_simulation(|simulation| {
+        // The standbys follow the players' changes and migrations.
+        simulation.run_for(Duration::from_secs(6))?;
+        simulation.finish()
+    })?;
+    operator.run_until_stage(Build::Extended, |stage| stage == PatchStage::Retiring)?;
+    operator.0.use_simulation(|simulation| {
+        simulation.hold_messages(|_, _, message| matches!(message, Message::Fetch(_)));
+        for player in 0..simulation.get_plan().player_count {
+            let action =
+                simulation.submit_action(player, Operation::PatchRow { offset: 0, length: 8 });
+            wait_for_outcome(simulation, action)?;
+        }
+        Ok(())
+    })
 }
 
 #[test]
