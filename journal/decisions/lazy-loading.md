@@ -91,7 +91,8 @@ the check. Later deltas show which objects have changed a cold component, and on
 After the activation the old servers are the retained copies. Two streams run at a time, so that they free one shard after another.
 
 The first version kept no cold row. On `customer-slice` the pause of `durable` was then 510 / 232 / 553 ms, and every player's first action was a miss.
-A standby now keeps the connected players, and applies each delta to them. That has not been timed.
+A standby now keeps the connected players, and applies each delta to them. The target of an evacuation does the same, since probations caused most misses of a run at full size.
+Neither has been timed.
 
 ## Pacing the stream on the tick thread
 

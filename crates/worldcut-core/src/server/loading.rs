@@ -61,7 +61,7 @@ struct Download {
     fetch: Fetch,
     goal: Epoch,
     queue: DecodeQueue,
-    /// The fetch has the rows of these objects, which are only checked.
+    /// The fetch has the rows of these objects, which are checked, and kept only for players.
     checked_objects: Option<ObjectSet>,
 }
 
@@ -76,7 +76,7 @@ struct Image {
     /// The objects whose values have changed since the last compatibility check, if there was one.
     unchecked_objects: Option<BTreeSet<ObjectId>>,
     unchecked_cold_rows: UncheckedRows,
-    /// The shard cannot run until `unchecked_cold_rows` is empty.
+    /// The image is not ready before a read of `unchecked_cold_rows`, or else of the connected players.
     needs_cold_check: bool,
     /// The objects that have their cold rows although `is_lazy` holds. Each delta is applied to those too.
     kept_objects: Arc<BTreeSet<ObjectId>>,
@@ -156,13 +156,15 @@ impl Image {
         let game = &*context.game;
         self.needs_cold_check = false;
         if self.shard.find_new_build(game).is_none() {
+            self.needs_cold_check = context.prefetches_players
+                && self.shard.list_nonresident_players().next().is_some();
             return Ok(());
         }
         if !self.shard.residency.is_complete() {
             if !context.saves_memory {
                 return Err(LoadError::NeedsColdRows);
             }
-            if context.is_standby && !context.is_paused {
+            if context.prefetches_players {
                 self.unchecked_cold_rows.add_objects(self.shard.list_nonresident_players());
             }
             self.needs_cold_check = self.unchecked_cold_rows.choose_objects().is_some();
@@ -202,8 +204,9 @@ struct LoadContext {
     may_evict: bool,
     /// It has a limit or is a standby, so a lazy load keeps no cold row, whatever it must read.
     saves_memory: bool,
-    is_standby: bool,
-    is_paused: bool,
+    /// The shard is about to run here, and nothing waits for its load yet. It keeps the connected players,
+    /// whose actions would otherwise all be misses.
+    prefetches_players: bool,
 }
 
 enum LoadError {
@@ -346,10 +349,10 @@ impl Loader {
         match (step, checked_objects.clone()) {
             (LoadStep::Blocks(blocks), Some(_)) => self.spawn_job(class, effects, move |image| {
                 let blocks = blocks.map_err(|error| error.to_string())?;
-                require_compatibility(check_blocks(&context.game, &blocks))?;
-                if context.is_standby {
-                    image.keep_players(blocks, &context.game);
+                if image.shard.find_new_build(&context.game).is_some() {
+                    require_compatibility(check_blocks(&context.game, &blocks))?;
                 }
+                image.keep_players(blocks, &context.game);
                 Ok(())
             }),
             // Another store repeats the rows.
@@ -357,8 +360,12 @@ impl Loader {
             (LoadStep::Done, Some(objects)) => {
                 self.download = None;
                 self.spawn_job(class, effects, move |image| {
-                    image.unchecked_cold_rows.remove_objects(&objects);
-                    image.needs_cold_check = image.unchecked_cold_rows.choose_objects().is_some();
+                    image.needs_cold_check = false;
+                    if image.shard.find_new_build(&context.game).is_some() {
+                        image.unchecked_cold_rows.remove_objects(&objects);
+                        image.needs_cold_check =
+                            image.unchecked_cold_rows.choose_objects().is_some();
+                    }
                     image.allow_eviction(goal, &context);
                     Ok(())
                 });
@@ -494,7 +501,7 @@ impl Server {
             return Time::MAX;
         }
         let (mut deadline, mut fetch_count) = (Time::MAX, 0);
-        let (context, mut may_create) = (self.get_load_context(), self.may_create_shard());
+        let (mut context, mut may_create) = (self.get_load_context(), self.may_create_shard());
         let downloads = self.loaders.values().filter(|loader| loader.download.is_some());
         let download_count = downloads.count().max(1);
         let batch_count = DECODED_BATCH_COUNT.div_ceil(download_count);
@@ -527,7 +534,10 @@ impl Server {
             fetch_count += usize::from(loader.download.is_some());
             let is_awaited = is_owned || self.run.is_paused;
             if let Some(Download { fetch, checked_objects, .. }) = &mut loader.download {
-                fetch.set_urgent(is_awaited && checked_objects.is_some());
+                let is_listed = matches!(checked_objects, Some(ObjectSet::Listed(_)));
+                fetch.set_urgent(
+                    is_awaited && checked_objects.is_some() || is_listed && handoff.is_some(),
+                );
                 fetch.add_stores(placement.get_group(shard).list_holders());
                 // Only during a handoff's preload do snapshots complete, and so need short queues.
                 let is_following = self.run.is_standby && !self.run.is_paused;
@@ -536,6 +546,10 @@ impl Server {
                 }
             }
             let class = if is_awaited { JobClass::Urgent } else { JobClass::Background };
+            context.prefetches_players = match handoff.filter(|_| self.run.is_member) {
+                Some(handoff) => handoff.last_epoch.is_none() && self.stream_delay.is_zero(),
+                None => self.run.is_standby && !self.run.is_paused,
+            };
             deadline = deadline.min(loader.poll_fetch(now, &context, class, batch_count, effects));
             // A handoff's target would have to fetch the rows again after the source's last cut.
             let needs_stream = self.run.is_member && handoff.is_none() && loader.is_partial();
@@ -554,8 +568,7 @@ impl Server {
             defects: self.config.defects,
             may_evict,
             saves_memory: may_evict || self.run.is_standby,
-            is_standby: self.run.is_standby,
-            is_paused: self.run.is_paused,
+            prefetches_players: false,
         }
     }
 
@@ -579,7 +592,12 @@ impl Server {
         placement: &Placement,
     ) {
         let image = loader.image.as_ref().expect("the loader is idle");
-        let Some(objects) = image.unchecked_cold_rows.choose_objects() else { return };
+        let objects = match image.shard.find_new_build(&self.game) {
+            Some(_) => image.unchecked_cold_rows.choose_objects(),
+            None => UncheckedRows::Listed(image.shard.list_nonresident_players().collect())
+                .choose_objects(),
+        };
+        let Some(objects) = objects else { return };
         loader.id = self.generate_id();
         let stores = rank_stores(self.config.id, shard, loader.failure_count, placement);
         // An index is cold, and is checked against its component, which may be hot.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use worldcut_protocol::archive::{ObjectSet, Selection};
+use worldcut_protocol::archive::{ObjectSet, RowFilter, Selection};
 use worldcut_protocol::ids::{NodeId, Role, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminRequest;
@@ -335,4 +335,24 @@ fn connected_players_are_resident_before_a_silent_loss_causes_its_rollback() -> 
     let residency = measure_owner(&mut simulation)?;
     assert!(residency.nonresident_count > 0 && residency.miss_latencies_ms.is_empty());
     Ok(())
+}
+
+#[test]
+fn connected_players_are_resident_before_the_last_cut_of_a_drain() -> Result {
+    let plan = Plan { player_count: 12, ..build_manual_plan() };
+    let mut simulation = start_lazy_cluster(plan, Duration::ZERO)?;
+    // Only the reads of a running shard select cold rows alone.
+    simulation.hold_messages(|_, _, message| {
+        matches!(message, Message::Fetch(request)
+            if matches!(&request.selection, Selection::Rows(it) if it.filter != RowFilter::All))
+    });
+    // The target gets this change from a delta after its preload.
+    run_loot(&mut simulation, 4)?;
+    drain_owner(&mut simulation)?;
+    for player in [1, 4, 7, 10] {
+        run_loot(&mut simulation, player)?;
+    }
+    let residency = measure_owner(&mut simulation)?;
+    assert!(residency.nonresident_count > 0 && residency.miss_latencies_ms.is_empty());
+    simulation.finish().map(drop)
 }
