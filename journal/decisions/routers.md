@@ -155,3 +155,40 @@ An idle link, a marker, and a message from the leader do not wait. One for the l
 | No forwarder connects two hosts, as when a link between two racks is broken | Messages take a third link of the grid, through a neighbor that reports a route. |
 | A node and the leader do not hear each other through routers for 500 ms or a quarter of the failure timeout, in either direction | They also send directly, so a router's fault is never blamed on a server. If more than 34 nodes for each core need that, they take turns. |
 | Every router refuses connections, or none answers for 10 s | Nodes connect directly until one answers. Start gateways before servers to avoid this. If that would take over 65,536 sockets on a host, as with more than 256 servers on one, they keep trying the routers instead; snapshots wait for one, and nothing rolls back. |
+
+## Batches that no marker flushed
+
+On 63 hosts the seal was the longest step of a round: 33 to 43 ms of 70 to 80. A marker is urgent and flushes its link, so I had taken the seal to be
+independent of the linger. That holds only for batches on the marker's own route, and a round waits for the last batch of 62,000 pairs of hosts.
+
+`worldcut-sim scale --servers 250 --servers-per-machine 1 --cores 2 --cpu-factor 0 --packet-cost-us 20`, with links of 1 ms and a linger of 14.4 ms. A run repeats exactly.
+Times are medians in ms from the leader's announcement, and each row includes the kept ones above it. The first row is from a build half an hour older.
+
+| Change | Last cut | Last seal | Median seal, from the server's own cut | Round | Routed packets that a host receives in a round: median, busiest | Kept |
+|---|---|---|---|---|---|---|
+| None | | | 16.8 | 52.6 | | |
+| Where a row has no owner in a column, markers go column first, as the batches do | 8.5 | 28.3 | 13.4 | 52.2 | 83, 173 | yes |
+| Another route must also gain two lingers | 8.6 | 18.3 | 10.9 | 42.3 | 80, 146 | yes |
+| Steps of 0.9 ms for 1.8 | 6.3 | 14.3 | 8.2 | 36.7 | 83, 149 | yes |
+| Reports wait 2 ms for 4 | 6.5 | 14.3 | 8.3 | 34.8 | 82, 214 | no |
+| The fourth row with a linger of 17.3 ms | 6.4 | 14.2 | 8.3 | 36.9 | 65, 150 | no |
+| The fourth row with one of 21.6 ms | 6.1 | 14.1 | 8.2 | 36.6 | 64, 147 | no |
+
+- I expected the short last row to be the whole cause. Fixing it gained nothing for the round, since route switches hid it: pings wait for lingers too, so equal links
+  differ by 28 ms, and some pair always switched by chance. I did not measure the second change without the first.
+- My first design for the short row was a new frame that flushes a forwarder's links. Unsummed markers cost the same packets, and save a hop.
+- Waking a router only for urgent frames would gain about as much as the shorter step. It needs a second poller for one socket and the rings, and was not built.
+  The simulator charges nothing for an empty step; at 25 µs, the 555 further ones a second cost 0.014 cores.
+- A longer linger delays the game's messages, and `transport.linger_us` already sets it. Shorter reports load the leader's column.
+
+A host of that cluster, in a round of 32 ms. The clients' rows follow from the workload, and the shares of TCP's acknowledgements are from six real hosts.
+
+| Packets | Received | Sent |
+|---|---|---|
+| Routers' 30 links: batches, markers, directives, statuses and pings share them | 83 | 83 |
+| TCP's acknowledgements on those, about one for four | 20 | 20 |
+| Parts, and one acknowledgement for two | 15 | 15 |
+| 160 clients: actions; views, results and notices | 10 | 72 |
+| The clients' acknowledgements, one for each frame | 72 | |
+
+The router takes 36 steps. Pings and statuses cause no packet of their own, except toward the leader. None of the changes has been timed alone on real hosts.
