@@ -90,3 +90,33 @@ no gain is shown. Its notices follow their results by 75 ms, so none is held. It
 - One event loop for a gateway and its router was not built. A busy router steps every 0.5 ms and a gateway now every 2 to 4 ms, so a shared loop would save at most the gateway's 500 wake-ups a second, or 0.03 cores.
   Every routed message would wait for the gateway's writes, which take 1 ms for each hundred views.
 - Holding a result or a notice for the next view would merge few packets: with ten views a second, a wait of 20 ms meets one in five.
+
+## One loop for all sockets
+
+A later profile of payments, on a busy host, gave the gateways 0.76 of 1.62 cores in user space and the generator 1.52 of 2.93. About a quarter of the gateways' part was each
+socket's task, the runtime's readiness record and the library's buffers. The C program, now with a reader, showed the floor at 3,000 sockets on that host: 11 µs for a write, and
+7 for a read with its acknowledgement. CUBIC and Reno changed neither, nor did the minimum retransmission timeout. Delaying the acknowledgement saved no packet at ten frames a second.
+
+Now one task reads all sockets from a poller of its own into one buffer, and a socket's task wakes only for a backlog, a timeout or the end. The generator uses the same streams.
+The frames of a poll are encoded first and then written, by up to four threads if there are hundreds. The state machine prefetches the connections of a batch, and frequent frames are parsed once.
+
+A quiet 32-core machine, thin LTO, three alternating runs of 5 to 8 s. **These changes were timed only together,** and the newer commit also had 40 minutes of work on other roles.
+No run at 50,000/s or of `customer-slice` has series long enough for a second thread.
+
+| | Before | After |
+|---|---|---|
+| Gateways, µs for each payment at 50,000/s | 26.6 / 27.6 / 28.8 | 24.4 / 26.4 / 22.0 |
+| Generator, the same | 51 / 53 / 56 | 41 / 47 / 40 |
+| Gateways and routers on `customer-slice` with small objects, cores | 0.66 / 0.76 / 0.77 | 0.73 / 0.78 / 0.72 |
+| Generator, the same | 0.41 / 0.47 / 0.47 | 0.35 / 0.38 / 0.35 |
+| A chat line to 40,000 players, p50 / p99 in ms | 48 / 88, on an earlier day | 29 / 54, 28 / 49, 28 / 49 |
+| Gateways at 200,000 payments/s, µs for each | | 20.6 / 18.6 |
+| The same at 250,000/s | | 17.0 / 15.2 / 16.3 |
+
+- I expected 19 µs for a payment, and got 24. I have no profile of the new code, so I cannot say what the prefetch gains, or whether it gains anything.
+- `customer-slice` gained nothing: it reads one frame for each seven that it writes, and its writes and wake-ups are unchanged. `local-250` was not run.
+- The generator is a fifth cheaper, and not several times. Its own floor is 18 µs for a payment, and a step of 0.5 ms with one or two actions starts with cold caches.
+  Between hosts a step now takes 2 ms, and a gateway that sends views is pinged after a second and not after 200 ms. Neither was timed.
+- On real hosts, 480 players took 0.16 cores of the old generator, and their 13,000 packets a second took 0.20 in the tunnel. Half of those packets are acknowledgements.
+  Sharing one connection among players would remove most of them, and with them the gateways' real cost, so it was not built.
+- A gateway's time for each payment falls at high rates, since a pass then finds several of one client. The servers limit the rate: at 250,000/s each took 0.97 cores.
