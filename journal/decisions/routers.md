@@ -192,3 +192,12 @@ A host of that cluster, in a round of 32 ms. The clients' rows follow from the w
 | The clients' acknowledgements, one for each frame | 72 | |
 
 The router takes 36 steps. Pings and statuses cause no packet of their own, except toward the leader. None of the changes has been timed alone on real hosts.
+
+## Vacant hosts that still forwarded
+
+The customer's world on 125 unselected hosts, with the changes above, had seals of 82 to 127 ms, although the most awaited owner was only 25 to 35 ms late. Two to eight slow hosts
+were on probation throughout. A pair of hosts has two forwarders, so any two vacant hosts in different rows and columns are the only ones of some pair, and with a short last row one
+is enough. Every seal therefore still waited for the hosts that probation had emptied, and the trace, which names only owners, could not show it.
+
+Such a pair now takes three links through hosts with shards. The test `no_batch_or_marker_waits_for_slow_hosts_without_shards` reproduces the wait. I inferred its share of
+those seals from the code and the traces, and did not measure it. A healthy host without shards, such as the leader's, is avoided too, which can add a crossing to each round.

@@ -183,6 +183,25 @@ impl Routes {
         neighbors.min_by_key(|it| (self.links[*it].is_vacant, (it + target) % self.links.len()))
     }
 
+    /// Returns the first of three links to `target` that pass only hosts with shards. Any two vacant hosts
+    /// are the only forwarders of some pair, whose batches every snapshot would wait for.
+    fn find_occupied_detour(&self, grid: &Grid, target: RouterIndex) -> Option<RouterIndex> {
+        let gateway_index = grid.list_routers()[target].index;
+        let neighbors = grid.list_neighbors(self.own_index).filter(|&neighbor| {
+            let (link, forwarders) =
+                (&self.links[neighbor], grid.list_forwarders(neighbor, target));
+            let is_usable = |forwarder: RouterIndex| {
+                !self.links[forwarder].is_vacant
+                    && self.measure_route(grid, neighbor, forwarder).is_some()
+            };
+            !link.is_vacant
+                && !grid.are_neighbors(neighbor, target)
+                && link.onward_unreachable.binary_search(&gateway_index).is_err()
+                && forwarders.into_iter().any(is_usable)
+        });
+        neighbors.min_by_key(|neighbor| (neighbor + target) % self.links.len())
+    }
+
     fn is_live(&self, router: RouterIndex) -> bool {
         self.links[router].get_round_trip().is_some()
     }
@@ -212,6 +231,8 @@ impl Routes {
             if first_hop.is_none() {
                 self.unreachable.push(grid.list_routers()[target].index);
                 detour = self.find_reported_detour(grid, target);
+            } else if first_hop.is_some_and(is_avoided) && !self.links[target].is_neighbor {
+                detour = self.find_occupied_detour(grid, target);
             }
             if !self.links[target].is_neighbor {
                 // If the target has exited, a forwarder still reaches the target's nodes.

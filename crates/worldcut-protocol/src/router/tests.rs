@@ -109,9 +109,14 @@ impl Network {
 
     /// Moves every shard of `host` to server 0, and returns the remaining owners.
     fn vacate_host(&mut self, host: u32) -> ServerSet {
+        self.vacate_hosts(&[host])
+    }
+
+    fn vacate_hosts(&mut self, hosts: &[u32]) -> ServerSet {
         let mut placement = build_placement(&self.topology);
         let shards = placement.shards.iter_mut();
-        let moved = shards.filter(|it| self.topology.get_machine(it.server) == Some(host));
+        let moved =
+            shards.filter(|it| hosts.contains(&self.topology.get_machine(it.server).unwrap()));
         moved.for_each(|shard| shard.server = to_server(0));
         let placement = Arc::new(placement);
         self.routers.values_mut().for_each(|router| router.set_placement(&placement));
@@ -412,6 +417,11 @@ fn a_host_without_shards_forwards_only_what_has_no_other_route() {
     assert_eq!(network.message_counts[&to_router(5).get_node()], 0);
     network.break_links(|ends| ends.contains(&to_router(0)));
     network.assert_connected([1, 4]);
+    assert_eq!(network.message_counts[&to_router(5).get_node()], 0);
+    network.break_links(|ends| {
+        ends.iter().any(|end| ![1, 4, 5].contains(&(end.get_node().index % 16)))
+    });
+    network.assert_connected([1, 4]);
     assert_eq!(network.message_counts[&to_router(5).get_node()], 2);
 }
 
@@ -599,4 +609,24 @@ fn the_batches_of_an_epoch_arrive_with_its_markers_on_every_route() {
     network.deliveries.clear();
     network.run_for(SECOND);
     assert_eq!(network.deliveries.len(), 0, "messages have waited for a linger");
+}
+
+/// The grid of 23 hosts has a short last row, so even one vacant host is the only forwarder of some pair.
+#[test]
+fn no_batch_or_marker_waits_for_slow_hosts_without_shards() {
+    for hosts in [&[1][..], &[1, 7], &[1, 7, 13, 14, 21]] {
+        let mut network = Network::new(23);
+        let owners = network.vacate_hosts(hosts);
+        let is_slow = move |end: &Endpoint| hosts.iter().any(|host| *end == to_router(*host));
+        network.get_delay =
+            Box::new(move |ends| Some(if ends.iter().any(is_slow) { 40 * STEP } else { STEP }));
+        network.run_for(SECOND);
+        network.assert_connected(owners.list_indices());
+        for sender in owners.list_indices() {
+            let port = network.ports.get_mut(&to_server(sender)).unwrap();
+            port.send_counts(network.now, &(1, BatchCounts::new(9, &[1; 46])));
+        }
+        network.run_for(30 * STEP);
+        assert_eq!(network.deliveries.len(), owners.count_servers(), "vacant hosts: {hosts:?}");
+    }
 }
