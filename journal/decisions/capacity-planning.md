@@ -49,3 +49,26 @@ Alternating runs on a quiet 32-core machine, in the `quick` profile and with amp
 |---|---|---|
 | Main number, ms | 47 / 41 / 350 | 38 / 42 / 46 |
 | `durable` again after the zone's loss, s | 2.2 / 4.2 / 4.1 | 2.1 / 2.1 / 3.0 |
+
+## Tick gaps on zones-slice
+
+Once survivors inherited game logic with their shards, three runs at `ec8a11af` had gaps of 112, 102 and 117 ms. The machine's cores had waited 53 to 158 s in all for their host.
+With 0.5 s of that in each run, `775e1f2c`, which changed nothing on that path, had 92, 83 and 91 ms, and the control 51 to 54. So the host's stalls made the runs invalid, but the
+engine leaves them only 8 to 17 ms.
+
+I had suspected an uneven failover. Every zone of this workload costs the same, and a failover assigns equal numbers of shards, so five survivors have 14 or 15 each: 37.5 ms of logic
+in each tick. Under a backlog the scheduler gives queued work as much time as the tick has had, which makes 75 ms, and an eighth beyond that. That would explain the figures,
+but was not measured, and the scheduler is unchanged.
+
+## On half-full disks
+
+Each store had its own tmpfs, half full at the start. These are single runs of a development build, with a quarter of the objects and an eighth of the players, at a load average of 50 to 120.
+All three were invalid for tick gaps or tick rates on that host, and broke no other rule.
+
+| Losses, 30 s apart | Rollbacks | `durable` again, s | The window after each rollback's, ms | Fullest disk |
+|---|---|---|---|---|
+| A machine, then a zone | 2 | 2.3, 5.2 | 252, 122 | 80% |
+| A zone, then a machine | 2 | 2.5, 4.8 | 150, 51 | 80% |
+| A zone, which returns with stale disks | 1 | 2.2 | 126 | 67% |
+
+The second loss came while the disks still grew from the first repair, so some groups had to copy a quorum first.

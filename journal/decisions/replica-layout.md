@@ -106,6 +106,9 @@ target to chance.
 By calculation a target then writes at least 8 MB/s with 250 machines, and 33 MB/s with 63, and both end 40 s after the loss. A copy that is ahead
 needs no minimum, so the budget alone decides on a machine with spare capacity.
 
+In one run of the customer's world on 125 hosts, twelve successors started 10 s after the loss, and the leader released the last group of the lost store 48 s after it.
+There is no run at that size without the deadline.
+
 ## The layout of groups
 
 With 9 to 128 machines,
