@@ -91,6 +91,9 @@ With 250 simulated servers on 63 machines, half-full disks and three zones (`zon
 without a snapshot, and their return cost none. A shard has 100 kB there, so those times say nothing about loading. The run with a ring found that a group could stay in
 two zones for good: the emptiest store of the third had many small groups, the limit on groups rejected it, and no other store was tried.
 
+A store that returns empty takes part in one balancing move at a time, of about 9 s each there. In the run that loses a zone and then a machine, every group spans the zones
+after 35 s, but two stores are refilled for about 110 s. That exceeds the test's limit of 90 s, and is open.
+
 ## A deadline
 
 The 54 s for a ring of 250 machines assumed 20 MB/s, but only 4 MiB/s was guaranteed. A rollback resets the bulk rate to that, and a busy machine can
