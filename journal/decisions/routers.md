@@ -201,3 +201,7 @@ is enough. Every seal therefore still waited for the hosts that probation had em
 
 Such a pair now takes three links through hosts with shards. The test `no_batch_or_marker_waits_for_slow_hosts_without_shards` reproduces the wait. I inferred its share of
 those seals from the code and the traces, and did not measure it. A healthy host without shards, such as the leader's, is avoided too, which can add a crossing to each round.
+The simulated round of 250 healthy hosts stayed at 36.7 ms.
+
+That is not the whole cause. Trials of 20 s on those hosts, one run each, had seals of 48 to 71 ms with the changes of the last section and 52 ms without them. Each had other
+hosts with heavy steal time, so they show no gain. A slow owner still delays a round at its cut, as the forwarder of its row's markers, and at its seal.
