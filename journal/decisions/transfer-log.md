@@ -53,3 +53,19 @@ Retrying an unreadable delta at first kept a corrupt file for a minute after its
 A removed machine used to leave as soon as its snapshots were copied; `machine remove` now also waits for the log.
 
 ## Cost
+
+The figures are in [the docs](../../docs/performance-operations.md#the-transfer-log). The baseline was the same commit with records, traces, sections and the store's jobs
+removed. The target of 5% is missed, and so far unexplained in two ways:
+
+| Cores, median of three runs | Without | With |
+|---|---|---|
+| Servers | 4.89 | 4.97 |
+| Stores | 0.40 | 0.46 |
+| Gateways, which run no code of the log, but whose routers carry the longer envelopes | 0.78 | 0.86 |
+| Managers, which have no more work | 0.20 | 0.22 |
+
+- The managers' share suggests that some of the difference is the host. The machine's cores waited 0.8 to 4.1 s for it in the runs with the log, and 0.3 to 0.8 s without.
+- Two runs with the log each stalled for 200 to 400 ms, and none without it. No trace of those runs was kept. The first suspect is the log's sync, which commits the
+  file system's journal every 5 s on each store; the second is the host.
+
+A query's time follows the pages that match, not the size of the log: each costs about 0.25 ms at `opt-level` 1, since all of its records are decoded.
