@@ -49,6 +49,14 @@ baseline can only fall. In a model with exponential jitter on each signal and no
 
 That filter was not adopted. The same run had a p99 of 243 ms during the full snapshot, and a higher rate needs a measurement on real hosts.
 
+On 125 hosts, the archive grew by 66 GB in each 20 s of a full snapshot, with players and after they had left. That is the floor: 790 GB in 240 s.
+Even the floor raised the median to `durable` from about 300 ms to 400–600 ms, so **the targets under load stay**. While no gateway has a connection,
+they are now four times as high, and 400 ms for a snapshot. Lifting the pacing altogether was rejected: such a world still ticks, and a saturated host can be
+declared failed. The new targets are estimates, and were tested only on the model.
+
+That run's stores wrote 1.54 GB/s on average, for 55 MB/s of changes. The suspects were replica moves and compaction. But the full snapshot wrote 3.3 GB/s to
+its three replicas for 130 of the 330 s, which is 1.3 GB/s. Repair wrote 0.05 GB/s. The remaining 0.2 GB/s is three replicas of the deltas, and their compaction.
+
 ## Costs
 
 A full snapshot of a small world on a busy cluster can take four minutes where it took 20 s, so a rollback abandons it more often. A repair on a busy
@@ -72,6 +80,7 @@ stayed at its floor.
 Each machine has one rate for its bulk work, which its store adjusts four times a second. The rate starts at 4 MiB/s and at
 most doubles each second. It falls when a mean delay exceeds its usual value by 2 ms for the tick thread's wait for a core in
 each tick, 5 ms for the start of a tick or a transport queue, 20 ms for a log sync, or 25 ms for a snapshot.
+Without clients, those targets are 8, 20, 80 and 400 ms.
 The kinds of work that are under way share it by weight.
 
 | Work | Weight | At least | At most | Not paced |

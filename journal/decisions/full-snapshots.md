@@ -52,3 +52,17 @@ in each second. That wait is now a signal, with a target of 2 ms for each tick. 
 
 With the signal, stores stayed at their floor of 13 MB/s in two runs. **That shows no gain:** other work on the machine made the tick thread wait for
 400 ms in each second even before the snapshot, and all three runs had gaps above 100 ms. Hosts of 2 cores without real-time priority remain unverified.
+
+## Shards that move
+
+On 125 hosts, probation moved about 18 shards every 10 to 20 s, and a full snapshot took about 505 s instead of 240. It ended after the first
+44 s without a move. The code had three causes:
+
+| Cause | Change |
+|---|---|
+| A target rewrote each shard that it got, even one whose base was already stored. That takes 30 s at the floor, so the moves added work faster than it ended. | Each server remembers the rewritten shards, and tells their next owner. |
+| The floor was the server's present size over 240 s. A server that had been emptied and got one shard could take 240 s for it, from its arrival. | The floor is the remaining bytes over the time to one deadline. After that, each shard gets 20 s. |
+| The leader waited until no handoff existed. | It waits only while shards change owners, and not for a preload. |
+
+The leader could have collected the rewritten shards instead. A new leader would lose that set, and the targets would still need a message to skip them.
+A lost notice costs only a second base. A base that is unfinished when its shard moves still starts again, once the target has all its rows.

@@ -193,7 +193,7 @@ impl Handoffs {
         context: LeaderContext,
         splitting: &BTreeSet<NodeId>,
     ) -> Option<Change> {
-        // A move would make a full snapshot rewrite the shard again.
+        // A move would restart or postpone the shard's base for a full snapshot.
         if context.placement.handoff.is_some()
             || !self.evacuation.is_empty()
             || !has_snapshot(context)

@@ -226,6 +226,12 @@ impl Health {
         self.gateways.insert(gateway, status);
     }
 
+    /// Returns whether some gateway is up, and none of those has a connection.
+    pub(super) fn has_no_clients(&self) -> bool {
+        let mut live = self.gateways.iter().filter(|(gateway, _)| self.is_up(**gateway)).peekable();
+        live.peek().is_some() && live.all(|(_, status)| status.connection_count == 0)
+    }
+
     fn record_contact(&mut self, node: NodeId, incarnation: Incarnation) {
         let (clock, incarnation) = (self.clock, Some(incarnation));
         // A gateway also reports to a leader whose directives are lost, so it proves no contact.

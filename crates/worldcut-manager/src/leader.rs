@@ -450,6 +450,7 @@ fn build_directive(
             (catalog.is_on_probation(*server) || catalog.is_stopping(*server))
                 && rounds.is_essential(*server)
         }),
+        has_no_clients: context.health.has_no_clients(),
         send_time,
     }
 }

@@ -18,9 +18,9 @@ pub(super) fn count_rewrites(context: LeaderContext, rewrite_id: u64) -> (u64, u
 
 /// Orders the snapshot that follows a rewrite, once every base is durable.
 pub(super) fn finish_rewrite(context: LeaderContext) -> Option<Vec<Change>> {
-    // The target of a handoff has yet to rewrite the shards that it gets.
-    let rewrite_id =
-        context.catalog.get_rewrite_id().filter(|_| context.placement.handoff.is_none())?;
+    // While shards change owners, neither the source's status nor the target's covers them.
+    let is_changing_owners = context.placement.list_handoffs().any(|it| it.last_epoch.is_some());
+    let rewrite_id = context.catalog.get_rewrite_id().filter(|_| !is_changing_owners)?;
     let (finished_count, owner_count) = count_rewrites(context, rewrite_id);
     let stage = RequestStage::Rewriting { rewrite_id };
     let (key, order) =

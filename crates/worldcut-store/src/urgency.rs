@@ -116,6 +116,7 @@ impl Pacer {
         view: &ClusterView,
         repairer: &Repairer,
     ) {
+        self.budget.set_has_clients(!view.get_directive().is_some_and(|it| it.has_no_clients));
         let has_play = view.get_directive().is_some_and(|it| it.is_running && !it.is_idle);
         if has_play && view.get_directive().is_some_and(|it| it.cut <= it.complete) {
             self.last_without_open_snapshot = now;

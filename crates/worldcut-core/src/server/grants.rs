@@ -11,7 +11,6 @@ use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::bulk::{BulkGrant, BulkReport, Signal};
 use worldcut_protocol::protocol::tick_gap::ThreadUsage;
-use worldcut_protocol::settings::MAX_REWRITE_DURATION;
 
 use super::{Effects, Server};
 
@@ -46,15 +45,15 @@ impl Grants {
         self.rates.insert(store, (grant.bytes_per_s, now + GRANT_TIMEOUT));
     }
 
-    /// Returns when the next step may start, in a rewrite of `total_bytes`.
+    /// Returns when the next step may start, in a rewrite whose deadline needs `required_rate` bytes per second.
     pub(super) fn request_step(
         &mut self,
         now: Time,
-        total_bytes: usize,
+        required_rate: f64,
         max_mib_per_s: u64,
     ) -> Time {
         let granted_rate = self.rates.values().map(|(rate, _)| *rate).reduce(f64::min);
-        let min_rate = MIN_BYTES_PER_S.max(total_bytes as f64 / MAX_REWRITE_DURATION.as_secs_f64());
+        let min_rate = MIN_BYTES_PER_S.max(required_rate);
         let max_rate = max_mib_per_s.max(1) as f64 * MIB;
         let rate = granted_rate.unwrap_or_default().max(min_rate).min(max_rate);
         let start_time = self.bucket.refill_tokens(now, rate);
@@ -129,6 +128,7 @@ impl Server {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::server::rewrite_progress::RewriteProgress;
 
     /// Returns the seconds that a rewrite of 2 GB takes, given each store's grant in MiB/s.
     fn measure_duration(rates: &[f64], max_mib_per_s: u64) -> u64 {
@@ -139,7 +139,8 @@ mod tests {
             grants.handle_grant(Time::ZERO, NodeId::new(Role::Store, index), grant);
         }
         grants.bucket.charge_bytes(TOTAL_BYTES as u64);
-        grants.request_step(Time::ZERO, TOTAL_BYTES, max_mib_per_s).as_secs()
+        let rate = RewriteProgress::default().update_required_rate(Time::ZERO, TOTAL_BYTES, 8);
+        grants.request_step(Time::ZERO, rate, max_mib_per_s).as_secs()
     }
 
     #[test]

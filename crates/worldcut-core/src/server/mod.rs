@@ -28,6 +28,7 @@ mod recovery;
 mod requests;
 mod retained_copies;
 mod rewrite;
+mod rewrite_progress;
 mod row_eviction;
 mod scheduler;
 mod spare_copies;
@@ -353,6 +354,7 @@ impl Node for Server {
                 self.run.rewrite.handle_written(now, from, &written);
             }
             Message::BulkGrant(grant) => self.run.grants.handle_grant(now, from, grant),
+            Message::RewrittenShards(notice) => self.handle_rewritten_shards(&notice),
             Message::Probe(probe) => probe.forward(effects),
             Message::RetainedRows(rows) => self.handle_retained_rows(now, from, rows, effects),
             Message::ReleaseCopies(copies) => {

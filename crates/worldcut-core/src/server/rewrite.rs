@@ -19,6 +19,8 @@ use worldcut_protocol::defect::Defect;
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::node::{JobClass, Time};
 use worldcut_protocol::placement::{Placement, ReplicaGroup};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::bulk::RewrittenShards;
 use worldcut_protocol::protocol::control::ChainVerdict;
 use worldcut_protocol::protocol::storage::Written;
 use worldcut_protocol::rows::RowKey;
@@ -27,6 +29,7 @@ use super::base_encoder::{BaseEncoder, EncodedStep};
 use super::cold_read::ColdRead;
 use super::evicted_rows::{EvictedRows, RowBatch};
 use super::part::OpenPart;
+use super::rewrite_progress::RewriteProgress;
 use super::upload::Upload;
 use super::{Effects, Event, JobResult, Server};
 
@@ -50,6 +53,8 @@ pub(super) struct Rewrite {
     bases: VecDeque<Base>,
     requested_id: u64,
     pub finished_id: u64,
+    /// The progress of the full snapshot `requested_id`.
+    progress: RewriteProgress,
     /// The stores lack a chain, so snapshots wait for a base.
     pub is_awaited: bool,
     /// `waiting` has shards, and [`Server::can_scan`] holds for each. Few cuts may remain, so none is
@@ -85,6 +90,8 @@ struct Base {
     blocks: Vec<Block>,
     /// The size of the rows that were encoded, and that the bulk budget has yet to count.
     uncharged_bytes: usize,
+    /// The size of all rows that were encoded.
+    encoded_bytes: usize,
     uploads: Option<BTreeMap<NodeId, Upload>>,
 }
 
@@ -190,6 +197,7 @@ impl Rewrite {
             base.is_drained = rows.step.is_drained;
             base.blocks.extend(rows.step.blocks);
             base.uncharged_bytes += rows.step.byte_count;
+            base.encoded_bytes += rows.step.byte_count;
         }
     }
 
@@ -212,21 +220,60 @@ impl Server {
         let rewrite = &mut self.run.rewrite;
         if rewrite_id != 0 && rewrite_id != rewrite.requested_id && self.loaders.is_empty() {
             rewrite.requested_id = rewrite_id;
+            rewrite.progress = RewriteProgress::default();
             rewrite.bases.clear();
             rewrite.waiting = self.shards.keys().copied().collect();
             self.reporter.request_status();
         }
     }
 
-    /// Queues `shard`, which has just been loaded, if a full snapshot is under way.
+    /// Returns the id of the full snapshot that is under way, once this server has queued its shards.
+    fn get_active_rewrite_id(&self) -> Option<u64> {
+        let (_, directive) = self.directive?;
+        Some(directive.rewrite_id).filter(|id| *id != 0 && *id == self.run.rewrite.requested_id)
+    }
+
+    /// Queues `shard`, which has just been loaded, if a full snapshot still needs its base.
     pub(super) fn include_in_rewrite(&mut self, shard: ShardId) {
+        let is_active = self.get_active_rewrite_id().is_some();
         let rewrite = &mut self.run.rewrite;
         // The scan of a base from before the shard left is gone with the table that it had then.
         rewrite.bases.retain(|base| base.layer.shard != shard);
-        let rewrite_id = self.directive.map_or(0, |(_, directive)| directive.rewrite_id);
-        if rewrite_id != 0 && rewrite_id == rewrite.requested_id {
+        if is_active && !rewrite.progress.rewritten_shards.contains(&shard) {
             rewrite.waiting.insert(shard);
             rewrite.finished_id = 0;
+        }
+    }
+
+    /// Skips the shards that a previous owner has rewritten, unless a lost chain may need their bases.
+    pub(super) fn handle_rewritten_shards(&mut self, notice: &RewrittenShards) {
+        if notice.generation != self.executor.generation
+            || Some(notice.rewrite_id) != self.get_active_rewrite_id()
+        {
+            return;
+        }
+        let rewrite = &mut self.run.rewrite;
+        for shard in &notice.shards {
+            if rewrite.progress.rewritten_shards.insert(*shard) && rewrite.lost_groups.1.is_empty()
+            {
+                rewrite.waiting.remove(shard);
+            }
+        }
+    }
+
+    /// Tells the next owners of rewritten shards. Ticks cause calls often enough, so it needs no timer.
+    fn announce_rewritten_shards(
+        &mut self,
+        now: Time,
+        rewrite_id: u64,
+        placement: &Placement,
+        effects: &mut Effects,
+    ) {
+        let mut notices = self.run.rewrite.progress.take_due_notices(now, placement);
+        notices.remove(&self.config.id);
+        for (server, shards) in notices {
+            let notice = RewrittenShards { generation: placement.generation, rewrite_id, shards };
+            effects.send(server, Message::RewrittenShards(notice));
         }
     }
 
@@ -321,6 +368,7 @@ impl Server {
             next_batch: None,
             blocks: Vec::new(),
             uncharged_bytes: 0,
+            encoded_bytes: 0,
             uploads: None,
         }
     }
@@ -371,6 +419,10 @@ impl Server {
         effects: &mut Effects,
     ) -> Time {
         self.start_early_base();
+        if let Some(rewrite_id) = self.get_active_rewrite_id() {
+            self.run.rewrite.progress.start_clock(now);
+            self.announce_rewritten_shards(now, rewrite_id, placement, effects);
+        }
         let can_scan_all = self.run.rewrite.waiting.iter().all(|shard| self.can_scan(*shard));
         let rewrite = &mut self.run.rewrite;
         rewrite.forget_lost_groups(self.executor.complete);
@@ -445,6 +497,8 @@ impl Server {
             if has_failed {
                 rewrite.waiting.insert(shard);
                 self.reporter.request_status();
+            } else if is_finished {
+                rewrite.progress.rewritten_shards.insert(shard);
             }
             return now;
         }
@@ -476,6 +530,11 @@ impl Server {
     /// Passes the next rows of the first base's scan to a job. After the last ones, each job encodes a step.
     fn encode_next_rows(&mut self, now: Time, effects: &mut Effects) -> Time {
         let rewrite = &mut self.run.rewrite;
+        let queued_shards =
+            rewrite.bases.iter().map(|base| &base.layer.shard).chain(&rewrite.waiting);
+        let queued_shards = queued_shards.filter_map(|shard| self.shards.get(shard));
+        let queued_count = queued_shards.clone().count();
+        let queued_bytes: usize = queued_shards.map(|it| it.shard.table.get_byte_count()).sum();
         let Some(base) = rewrite.bases.front_mut() else { return Time::MAX };
         let incomplete_object = base.evicted_rows.as_ref().and_then(EvictedRows::get_next_object);
         let has_work = match base.is_drained {
@@ -488,9 +547,11 @@ impl Server {
         // A world that is not running yet has no ticks or snapshots to protect.
         let is_paced = self.run.is_running && !rewrite.is_awaited;
         if is_paced {
-            let sizes = self.shards.values().map(|owned| owned.shard.table.get_byte_count());
+            let remaining_bytes = queued_bytes.saturating_sub(base.encoded_bytes);
+            let required_rate =
+                rewrite.progress.update_required_rate(now, remaining_bytes, queued_count);
             let max_mib_per_s = self.config.settings.snapshot.rewrite_mib_per_s;
-            let start_time = self.run.grants.request_step(now, sizes.sum(), max_mib_per_s);
+            let start_time = self.run.grants.request_step(now, required_rate, max_mib_per_s);
             if now < start_time {
                 return start_time;
             }

@@ -100,6 +100,11 @@ impl Budget {
         self.controller.samples.record_delay(signal, delay);
     }
 
+    /// Without clients, bulk work may add longer delays.
+    pub fn set_has_clients(&mut self, has_clients: bool) {
+        self.controller.has_clients = has_clients;
+    }
+
     /// Returns to the minimum rate, because a recovery needs the machine.
     pub fn reset_rate(&mut self) {
         self.controller.reset_rate();

@@ -29,6 +29,17 @@ fn get_target(signal: Signal) -> Duration {
     })
 }
 
+/// Like [`get_target`], while no client is connected. Nobody then waits for a log or a snapshot, but
+/// ticks must stay on time, and no node may appear to have failed.
+fn get_target_without_clients(signal: Signal) -> Duration {
+    Duration::from_millis(match signal {
+        Signal::RunQueue => 8,
+        Signal::Tick | Signal::Link => 20,
+        Signal::Log => 80,
+        Signal::Snapshot => 400,
+    })
+}
+
 /// The sum and count of each signal's samples in one period.
 #[derive(Default)]
 pub struct DelaySamples(BTreeMap<Signal, (Duration, u32)>);
@@ -47,6 +58,7 @@ impl DelaySamples {
 
 pub(super) struct Controller {
     pub samples: DelaySamples,
+    pub has_clients: bool,
     bytes_per_s: f64,
     /// Each signal's usual delay at the minimum rate, in seconds.
     baselines: BTreeMap<Signal, f64>,
@@ -55,7 +67,12 @@ pub(super) struct Controller {
 impl Controller {
     pub(super) fn new() -> Self {
         let samples = DelaySamples::default();
-        Self { samples, bytes_per_s: MIN_BYTES_PER_S, baselines: BTreeMap::new() }
+        Self {
+            samples,
+            has_clients: true,
+            bytes_per_s: MIN_BYTES_PER_S,
+            baselines: BTreeMap::new(),
+        }
     }
 
     pub(super) fn get_rate(&self) -> f64 {
@@ -86,7 +103,11 @@ impl Controller {
     fn measure_congestion(&mut self) -> f64 {
         let mut congestion = 0.0_f64;
         for (signal, mean) in self.samples.take_means() {
-            let (delay, target) = (mean.as_secs_f64(), get_target(signal).as_secs_f64());
+            let target = match self.has_clients {
+                true => get_target(signal),
+                false => get_target_without_clients(signal),
+            };
+            let (delay, target) = (mean.as_secs_f64(), target.as_secs_f64());
             let baseline = self.baselines.entry(signal).or_insert(delay);
             let added_delay = delay - *baseline;
             // The cap keeps one stall from dominating the average.

@@ -18,6 +18,8 @@ struct Machine {
     spare_mib_per_s: f64,
     /// The delay without bulk work.
     base_delay: Duration,
+    /// Added to the duration of snapshots in every second period, whatever the bulk work.
+    snapshot_jitter: Duration,
     queued_mib: f64,
     /// The grant of each server that is rewriting, in MiB/s.
     grants: Vec<f64>,
@@ -35,6 +37,7 @@ impl Machine {
             now: Time::ZERO,
             spare_mib_per_s,
             base_delay: Duration::from_millis(2),
+            snapshot_jitter: Duration::ZERO,
             queued_mib: 0.0,
             grants: Vec::new(),
         }
@@ -63,6 +66,8 @@ impl Machine {
             self.queued_mib = (self.queued_mib - served_mib).max(0.0);
             let added_delay = Duration::from_secs_f64(self.queued_mib / self.spare_mib_per_s);
             self.budget.record_delay(Signal::Tick, self.base_delay + added_delay);
+            let period_index = (self.now.as_millis() / CONTROL_PERIOD.as_millis()) as u32;
+            self.budget.record_delay(Signal::Snapshot, self.snapshot_jitter * (period_index % 2));
             result.max_added_delay = result.max_added_delay.max(added_delay);
             self.now += STEP;
         }
@@ -129,6 +134,20 @@ fn a_lasting_delay_that_bulk_work_does_not_cause_becomes_the_baseline() {
     assert!(machine.run_for(2, &[Work::Repair]).mib_per_s[&Work::Repair] < 5.0);
     machine.run_for(60, &[Work::Repair]);
     assert!(machine.run_for(10, &[Work::Repair]).mib_per_s[&Work::Repair] > 60.0);
+}
+
+#[test]
+fn snapshot_jitter_limits_the_rate_only_while_clients_are_connected() {
+    let measure = |has_clients| {
+        let mut machine = Machine::new(200.0);
+        machine.snapshot_jitter = Duration::from_millis(100);
+        machine.budget.set_has_clients(has_clients);
+        machine.run_for(60, &[Work::Compaction])
+    };
+    assert!(measure(true).mib_per_s[&Work::Compaction] < 5.0);
+    let Measurement { mib_per_s, max_added_delay } = measure(false);
+    assert!(mib_per_s[&Work::Compaction] > 140.0, "{mib_per_s:?}");
+    assert!(max_added_delay < Duration::from_millis(100), "{max_added_delay:?}");
 }
 
 #[test]

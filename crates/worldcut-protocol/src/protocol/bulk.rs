@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ids::{Generation, ShardId};
+
 /// A delay that bulk work can lengthen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Signal {
@@ -35,4 +37,12 @@ pub struct BulkReport {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BulkGrant {
     pub bytes_per_s: f64,
+}
+
+/// A quorum has the bases of `shards` for the full snapshot `rewrite_id`, so their next owner skips them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RewrittenShards {
+    pub generation: Generation,
+    pub rewrite_id: u64,
+    pub shards: Vec<ShardId>,
 }

@@ -70,6 +70,8 @@ pub struct Directive {
     pub rewrite_id: u64,
     /// Snapshots wait for a slow machine until its shards have moved, so preloads are not paced.
     pub is_evacuating: bool,
+    /// No running gateway has a connection, so bulk work may add longer delays.
+    pub has_no_clients: bool,
     /// On the leader's clock.
     pub send_time: Time,
 }

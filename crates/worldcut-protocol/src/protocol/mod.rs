@@ -141,6 +141,8 @@ pub enum Message {
     Bans { position: (u64, u64), list: Arc<bans::BanList> },
     /// Leader to a gateway whose status has waiting logins.
     LoginGrant(logins::LoginGrant),
+    /// Server to the next owner of its shards, repeatedly during a full snapshot.
+    RewrittenShards(bulk::RewrittenShards),
 }
 
 /// `manager recover` raises the Raft term by at least this much, which elections never do.
@@ -186,7 +188,7 @@ impl Message {
             Self::Traffic(_) | Self::SessionRequests(_) | Self::SessionEvents(_) => Lane::World,
             Self::Write(write) if write.is_bulk() => Lane::Bulk,
             Self::Write(_) | Self::Written(_) => Lane::Archive,
-            Self::BulkReport(_) | Self::BulkGrant(_) => Lane::Archive,
+            Self::BulkReport(_) | Self::BulkGrant(_) | Self::RewrittenShards(_) => Lane::Archive,
             Self::Fetch(_) | Self::Fetched(_) | Self::RetainedRows(_) => Lane::Bulk,
             Self::TransferRequest(_) | Self::TransferReply(_) => Lane::Bulk,
             Self::Probe(probe) => probe.lane,

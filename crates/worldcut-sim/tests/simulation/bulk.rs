@@ -1,11 +1,11 @@
 //! Full snapshots within the machines' bulk budgets.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use worldcut_protocol::ids::{Epoch, ShardId};
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminRequest;
 use worldcut_sim::{Plan, Simulation};
@@ -51,6 +51,87 @@ fn a_drain_does_not_wait_for_a_full_snapshot_and_its_target_rewrites_the_shard()
     simulation.release_messages();
     assert!(wait_for_snapshot(&mut simulation, full_snapshot)?.epoch > epoch_without_base);
     assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+/// The servers that have sent a base, for each shard.
+type BaseWriters = Rc<RefCell<BTreeMap<ShardId, BTreeSet<NodeId>>>>;
+
+/// Records the writers of bases, and holds the bases of `SERVERS[1]` while `holds_bases` is set.
+fn record_base_writers(simulation: &mut Simulation, holds_bases: Rc<Cell<bool>>) -> BaseWriters {
+    let writers = BaseWriters::default();
+    let recorded_writers = writers.clone();
+    simulation.hold_messages(move |from, _, message| match message {
+        Message::Write(write) if write.is_bulk() => {
+            let shard = write.blocks[0].layer.shard;
+            recorded_writers.borrow_mut().entry(shard).or_default().insert(from);
+            from == SERVERS[1] && holds_bases.get()
+        }
+        _ => false,
+    });
+    writers
+}
+
+#[test]
+fn a_shard_that_moves_after_its_base_is_not_rewritten_again() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(3))?;
+    let holds_bases = Rc::new(Cell::new(true));
+    let writers = record_base_writers(&mut simulation, holds_bases.clone());
+    let full_snapshot = request_retained_snapshot(&mut simulation, true);
+    wait_for_held_message(&mut simulation)?;
+    simulation.run_for(milliseconds(1_000))?;
+    // The shards of the first server move twice, so their second owner must inform the third.
+    for server in [SERVERS[0], SERVERS[2]] {
+        let drain = simulation.send_admin_request(AdminRequest::DrainServer { server });
+        simulation.wait_for_reply(drain)?;
+    }
+    holds_bases.set(false);
+    wait_for_snapshot(&mut simulation, full_snapshot)?;
+    assert_eq!(writers.borrow().len(), simulation.get_placement().shards.len());
+    assert!(writers.borrow().values().all(|servers| servers.len() == 1), "{writers:?}");
+    simulation.release_messages();
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+#[test]
+fn a_full_snapshot_does_not_wait_for_the_preload_of_a_handoff() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(3))?;
+    let holds_bases = Rc::new(Cell::new(true));
+    let is_holding = holds_bases.clone();
+    simulation.hold_messages(move |from, _, message| match message {
+        Message::Write(write) => write.is_bulk() && from == SERVERS[1] && is_holding.get(),
+        Message::Fetch(_) => from.role == Role::Server,
+        _ => false,
+    });
+    let full_snapshot = request_retained_snapshot(&mut simulation, true);
+    wait_for_held_message(&mut simulation)?;
+    let drain = simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[0] });
+    simulation.run_until("a handoff starts", |it| it.get_placement().handoff.is_some())?;
+    holds_bases.set(false);
+    wait_for_snapshot(&mut simulation, full_snapshot)?;
+    assert!(simulation.get_placement().handoff.is_some());
+    simulation.release_messages();
+    simulation.wait_for_reply(drain)?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn stores_learn_whether_any_client_is_connected() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let has_no_clients = Rc::new(Cell::new(None));
+    let recorded_value = has_no_clients.clone();
+    simulation.hold_messages(move |_, to, message| {
+        if let (Message::Directive(directive), Role::Store) = (message, to.role) {
+            recorded_value.set(Some(directive.has_no_clients));
+        }
+        false
+    });
+    simulation.run_until("a directive reports clients", |_| has_no_clients.get() == Some(false))?;
+    for player in 0..simulation.get_plan().player_count {
+        simulation.set_player_online(player, false);
+    }
+    simulation.run_until("a directive reports none", |_| has_no_clients.get() == Some(true))?;
     Ok(())
 }
 

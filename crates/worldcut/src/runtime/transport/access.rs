@@ -56,9 +56,10 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         | Message::LoginGrant(_)
         | Message::Bans { .. }
         | Message::Consensus(_) => role == Role::Manager,
-        Message::ServerStatus(_) | Message::Write(_) | Message::RetainedRows(_) => {
-            role == Role::Server
-        }
+        Message::ServerStatus(_)
+        | Message::Write(_)
+        | Message::RetainedRows(_)
+        | Message::RewrittenShards(_) => role == Role::Server,
         Message::StoreStatus(_)
         | Message::StoreReport(_)
         | Message::ShardAudit(_)
