@@ -31,6 +31,7 @@ mod streams;
 mod supervision;
 mod support;
 mod termination;
+mod transfer_histories;
 mod transfers;
 mod upgrade;
 mod zones;

@@ -1,6 +1,6 @@
 //! Reads all records in the order of their epochs, a window of epochs at a time.
 //!
-//! It pins nothing, and after its start it talks only to stores, which keep no state for it. A slow
+//! It pins nothing, and within one history it talks only to stores, which keep no state for it. A slow
 //! consumer therefore costs the cluster nothing; it learns of whatever has expired meanwhile.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
-use worldcut_protocol::lineage::{HistoryId, SnapshotRef, WorldId};
+use worldcut_protocol::lineage::{HistoryId, MAX_EPOCH_LAG, SnapshotRef, WorldId};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::transfers::{Query, TransferReplyBody, TransferRequest};
@@ -78,8 +78,10 @@ impl TransferFeed {
         let newest = admin.open_snapshot(None).await?;
         let (placement, complete) = (newest.placement.clone(), newest.get_snapshot().id);
         if let Some((saved, world)) = cursor.world.zip(placement.world) {
+            // A world from a backup has a new id, but keeps the histories. All worlds of format 1 have id 0.
+            let mut histories = cursor.epochs.keys().filter(|id| **id != HistoryId::default());
             ensure!(
-                saved == world,
+                saved == world || histories.any(|id| placement.lineage.find_history(*id).is_some()),
                 "the cursor belongs to world {saved}, and this is world {world}"
             );
         }
@@ -203,15 +205,27 @@ impl TransferFeed {
         let TransferReplyBody::Head { placement, complete, .. } = body else { return };
         let get_order = |placement: &Placement| (placement.generation, placement.version);
         match placement {
-            None => self.complete = self.complete.max(complete),
-            Some(new)
-                if new.world == self.placement.world
-                    && get_order(&new) > get_order(&self.placement) =>
-            {
+            None if complete.abs_diff(self.complete) < MAX_EPOCH_LAG => {
+                self.complete = self.complete.max(complete);
+            }
+            Some(new) if new.world != self.placement.world => {}
+            Some(new) if get_order(&new) > get_order(&self.placement) => {
                 connection.set_topology(new.topology.clone());
                 (self.placement, self.complete) = (new, complete);
             }
-            Some(_) => {}
+            Some(new)
+                if self.placement.lineage.find_history(new.lineage.get_current().id).is_some() => {}
+            // A cold start from old disks uses generations and versions again, in a new history.
+            _ => self.refresh_from_leader().await,
+        }
+    }
+
+    /// Adopts the leader's placement and newest snapshot. After a failure the next poll tries again.
+    async fn refresh_from_leader(&mut self) {
+        if let Ok(newest) = self.admin.open_snapshot(None).await
+            && newest.placement.world == self.placement.world
+        {
+            (self.placement, self.complete) = (newest.placement.clone(), newest.get_snapshot().id);
         }
     }
 }

@@ -1,0 +1,97 @@
+//! A consumer's copy of the transfer log, after the world has lost records that it has read.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Child, Command};
+
+use serde_json::Value;
+
+use crate::support::{TestCluster, copy_directory, expect_success, wait_until};
+
+struct Follower(Child);
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn build_follower(cluster: &TestCluster, directory: &Path, options: &str) -> Command {
+    let cursor = directory.join("cursor");
+    let mut command =
+        cluster.build_command(&format!("transfers follow --cursor {} {options}", cursor.display()));
+    let output = File::options().append(true).create(true).open(directory.join("output"));
+    command.stdout(output.unwrap());
+    command
+}
+
+/// Returns the sorted amounts of the mints in the follower's output that are not revoked.
+fn list_kept_mints(directory: &Path) -> Vec<u64> {
+    let text = fs::read_to_string(directory.join("output")).unwrap();
+    let lines = Vec::from_iter(text.lines().filter_map(|line| line.parse::<Value>().ok()));
+    let restore = lines.iter().rfind(|line| line["type"] == "restore");
+    let revocations = restore.into_iter().flat_map(|it| it["revocations"].as_array().unwrap());
+    let is_revoked = |record: &Value| {
+        revocations.clone().any(|it| {
+            it["history"] == record["history"]
+                && it["after_epoch"].as_u64() < record["epoch"].as_u64()
+        })
+    };
+    let mints = lines.iter().filter(|line| line["kind"] == "mint" && !is_revoked(line));
+    let mints = BTreeMap::from_iter(mints.map(|it| (it["gold"].as_u64().unwrap(), it)));
+    mints.into_keys().collect()
+}
+
+fn mint_gold(cluster: &TestCluster, character: &Value, amount: u64) {
+    let id = character["id"].as_str().unwrap();
+    cluster.run_command(&format!("repair mint {id} --amount {amount}"));
+}
+
+/// The second start leaves the follower with a generation above that of the old disks.
+#[test]
+fn a_running_follower_continues_after_every_disk_goes_back() {
+    let (cluster, directory) = (TestCluster::start(""), tempfile::tempdir().unwrap());
+    let (data, image) = (cluster.get_directory().join("data"), directory.path().join("image"));
+    let [character, _] = cluster.find_characters();
+    mint_gold(&cluster, &character, 1);
+    cluster.run_command("down");
+    copy_directory(&data, &image);
+    cluster.run_command("up --detach");
+    cluster.run_command("down");
+    cluster.run_command("up --detach");
+    let _follower = Follower(build_follower(&cluster, directory.path(), "").spawn().unwrap());
+    mint_gold(&cluster, &character, 2);
+    wait_until(|| list_kept_mints(directory.path()) == [1, 2]);
+
+    cluster.run_command("down");
+    fs::remove_dir_all(&data).unwrap();
+    copy_directory(&image, &data);
+    cluster.run_command("up --detach");
+    mint_gold(&cluster, &character, 3);
+    wait_until(|| list_kept_mints(directory.path()) == [1, 3]);
+}
+
+#[test]
+fn a_cursor_continues_in_a_world_from_a_backup_and_revokes_what_the_backup_lacks() {
+    let [backup, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let read_mints = |cluster: &TestCluster| {
+        expect_success(build_follower(cluster, directory.path(), "--once").output().unwrap());
+        list_kept_mints(directory.path())
+    };
+    let original = TestCluster::start("");
+    let [character, _] = original.find_characters();
+    mint_gold(&original, &character, 1);
+    original.run_command("snapshot create");
+    original.run_command(&format!("backup push {}", backup.path().display()));
+    mint_gold(&original, &character, 2);
+    assert_eq!(read_mints(&original), [1, 2]);
+
+    let restored = TestCluster::new();
+    restored.run_command(&format!("backup restore {}", backup.path().display()));
+    restored.run_command("up --detach");
+    mint_gold(&restored, &character, 3);
+    assert_eq!(read_mints(&restored), [1, 3]);
+    // A cursor that was given to a mere copy of the world by mistake can return.
+    assert_eq!(read_mints(&original), [1, 2]);
+}
