@@ -97,3 +97,18 @@ That does not apply if half of the servers are as late.
 
 `manager.balance=false` turns off the rules for tick time and memory. If a shard is too hot by itself and its zone cannot be split,
 the others move away from it.
+
+## Thresholds
+
+No move or failover gives a machine a shard for which it lacks the memory: 1.25 times the live bytes, and 1 KiB for each object. The limit is
+the available memory of the host or of its gateway's control group. A drain then waits, and `status` warns
+`the other servers lack memory`. A cold start uses the sizes in the catalog. There, a shard that fits nowhere returns to its last owner, if that runs.
+
+| The balancer moves shards | If that server |
+|---|---|
+| To a server | Has none, or under 70% of the usual count and load |
+| Off a server, for tick time | Is over 20% busy, and above 1.5 times the median for 5 s |
+| Off a server, for memory | Holds over 1.5 times the median of live bytes, and 256 MiB more than it |
+
+`manager.balance=false` turns off the last two rules. If a shard is too busy by itself and its zone cannot be split,
+the others move away from it.

@@ -60,3 +60,10 @@ A generation runs only once two stores of a shard have saved its placement. So `
 finds it. After a recovery, clients connect once the first new snapshot is complete. A store that has reported to a recovery
 acknowledges no write for an earlier leader. If a late store alone knows of a recovery that saved nothing, the leader recovers again by itself.
 While two other stores are down, that would block the world, so the late store counts as down instead.
+
+## Definition
+
+A cold start, a restore and `manager recover` each begin a *history*, with a random id and the snapshot that it continues.
+Its epochs start at least 2³⁰ above the last ones, at random, so its snapshot ids and object ids differ from those of any
+other continuation of that snapshot. The tree of histories is the *lineage*. The catalog, every store and every backup
+have it, and a client's `resume` names its history.

@@ -105,3 +105,9 @@ rows" paused 2 ms between steps, or 20 ms while handlers waited. Three servers o
 | Until every object is resident, s | 1.4 | 3.2 to 5.8 |
 
 Loading every row first had 92 / 42 ms. The gain is within the noise, and the time without a copy triples, so the next commit removes it.
+
+## The payload's size and the resume
+
+Items are hot, so they lengthen the resume. The payload does not: three servers of 10,000 objects resumed after 55 / 50 / 51 ms with 17 KB for each
+object, and after 55 / 56 / 104 ms with 68 KB. That was a development build on a busy host, and the last run was not valid.
+Three more with 68 KB, at twice the host's load, took 261 / 145 / 61 ms.

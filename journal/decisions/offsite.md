@@ -152,3 +152,20 @@ size or modification time). Corruption that changes no metadata shows only in a 
 the whole copy, so each push, and each prune that deletes a snapshot, downloads as much as a restore does.
 `--scrub-seconds N` limits the scrub to `N` seconds from a random shard on, and then the command can miss such corruption
 until the daily `backup verify`. Use it, or 0, where downloads are slow or expensive and the storage has checksums of its own.
+
+## Ids after restores
+
+A restore records its numbers in the backup, so it needs write access, and two restores share no id. Ids last for about 290 successive take-overs,
+or fewer if drills without `--clone` precede them.
+
+Two clusters can reach the same generation if they come from separate copies of one backup, if the lost cluster rolled back over 1,024 times after
+its last push, or after about 170 restores without a take-over. If each then generates `n` ids in one shard in that generation, they share one with a probability of `n` in 2^39.
+
+## How a push writes
+
+A push writes one object for each shard and snapshot, and the manifest last. After an interruption, the next push
+skips the objects that are intact, and a prune deletes staging files (`NAME#1`) after 10 minutes. A shard is copied as a delta from the previous copy, and whole when its
+deltas outweigh its base or its chain is long. A push or a segment holds at most 13 shards in memory, and needs an uplink of about 7 Mbit/s.
+
+Manifests have format 2. Those of format 1 can be listed, verified and restored, but their chains are not extended, so the
+first push onto one copies the whole world.

@@ -179,3 +179,13 @@ A probe goes from the leader to a server, to one of its peers, back to the serve
 While a shard waits for a target that reaches its stores, `status` warns `cannot take shards: it reaches too few of`.
 
 Servers must be able to connect to each other directly, even in a cluster that uses routers.
+
+## Timeouts, placement and bans
+
+While most servers are late with their heartbeats, as on a saturated host, `T` grows to at most ten times the setting. A process that exits is still detected at once.
+A leader that is paused, has no quorum or hears few nodes blames no server.
+
+Survivors keep their shards, and the lost ones are spread evenly over them. They start to load after `T` / 5, when the leader logs `preloading the shards of`.
+A cold start keeps the previous owners. It waits `T` for a missing one, or 10 `T` while most are missing.
+
+A ban lasts 5 `T`, and doubles with each repeat up to 300 `T`. After it the server must pass the probes, so a partition that never heals costs one rollback.

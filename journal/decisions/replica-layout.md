@@ -143,3 +143,12 @@ then the store with the fewest copies, then the emptiest. The store enforces the
 
 A replaced store keeps its data, and serves reads, until all the group's stores hold everything that it may have. While a retained snapshot is lost it
 stays, even on an empty disk, because its own may return.
+
+## Group sizes and the repair deadline
+
+A group is three stores on three machines, in different racks or [zones](../../docs/guides/three-zones.md) where possible. With 9 to 128 machines,
+each machine's shards are divided among up to `store.groups_per_machine` groups, so up to twelve stores share the repair of a lost one.
+Other clusters have larger groups, which the leader splits when it replaces one of their stores, up to 1,024 groups in all.
+
+Repair yields to play, but the copies of one or two lost stores have a deadline, 30 s after they start. To meet it, a store writes up to 40 MiB/s
+whatever that costs, within `store.repair_bytes_per_s`. The repair of a zone has no deadline.

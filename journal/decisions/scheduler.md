@@ -61,3 +61,18 @@ Latency suffered too. The table has the median time to a result in `small.toml` 
 | Only the queued work's own time counts; estimates up to 10 ms never wait | 5.2, 5.3, 6.7 | 10.6, 4.7, 7.7 |
 
 The second row was my first guess, and showed no gain. The last is within the noise, but a quiet machine has yet to confirm it.
+
+## Real-time priority for late ticks
+
+A tick that is 10 ms late in starting, or still running 10 ms before the next is due, gets the real-time
+class `SCHED_RR` until it has caught up. It leaves that class for 1 ms in every 3, so that the kernel's network threads on its core can run.
+Servers take at most half of a host's processor time that way.
+
+| Condition | Detail |
+|---|---|
+| Permission | An `RLIMIT_RTPRIO` of 2, as in `deploy/systemd`, or `CAP_SYS_NICE`. In Docker that is `--ulimit rtprio=2`. A kernel with real-time group scheduling also needs a real-time budget for the control group. |
+| Without it | The server logs `late ticks get no real-time priority` once, and runs in the normal class. Give it 4 cores: with 2 and a busy game, ticks fall behind. |
+| More than two servers for each core | A tick must be another 10 ms late. Each server can take 40 ms at once, and beyond that all of them 2% of the host's processor time. A later cut of the affinity or the CPU quota counts too. |
+| Off | With `server.boost_late_ticks = false`. |
+
+A server logs each tick gap above 100 ms [with its cause](../../docs/runbook.md#worldcutslowticks).

@@ -172,3 +172,27 @@ A repeat within ten minutes of the end lasts four times as long, up to an hour. 
 - `manager.balance` is `false`.
 
 Where several machines share a [router](../../docs/transport.md#routers), as on one host, they keep using it while its machine is slow, unless it [stalls repeatedly](../../docs/transport.md#failures).
+
+## The rules of a probation
+
+Every snapshot waits for every server that has shards, so a slow server is put on *probation*: its shards move as in a drain,
+their clients follow the affinity hint, routers avoid an emptied host, and a leader on its machine hands over to another voter. Nothing rolls back.
+The machine's store and manager stay, since quorums do not wait for them. `status` has a warning that names the servers.
+
+A server is *late* while its messages to the leader take 50 ms more than twice the median, or its machine loses 3% more packets than twice the median.
+A constant delay starts a probation after 1.2 to 8 s. Neither a single pause nor noise on many machines does.
+
+| Cause | Ends when the server has been up and not slow for |
+|---|---|
+| Slowness | 20 s |
+| Its loss has caused two rollbacks within ten minutes | 10 s |
+
+A repeat within ten minutes lasts four times as long, up to an hour. `server undrain` ends a probation at once.
+From 32 machines up, a server stays empty for five more minutes after a probation for slowness, unless it is undrained, or its CPU time or memory is needed.
+These machines count toward the eighth below, and yield to new probations.
+A slow server keeps its shards, and `status` says why, if:
+
+- An eighth of the machines are on probation for slowness already.
+- At most half of the servers would remain, or they would lack CPU time or [memory](../../docs/manager.md#moving-shards).
+- Its lateness came with the shards of another slow server, so load is the cause.
+- `manager.balance` is `false`.

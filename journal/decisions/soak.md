@@ -136,3 +136,14 @@ Disk use grows with retained snapshots until it reaches the budget of 1,600 MB. 
 
 Memory rose by 2 to 3% in the last ten minutes, so it is nearly level, and not quite. The cause is the allocator's pages for each thread, which
 restores add to, and not live data. In a run with over 110 crashes the rise ended by the 44th, at 27 MiB a server.
+
+## The command and its limits
+
+### Soak
+
+```sh
+worldcut bench workloads/soak.toml --set retention.period_s=30 --set retention.max_store_bytes=400000000
+```
+
+This 30-minute run with six crashes last ran before the present scheduler and routers. All 1.5 million actions
+became durable, disk use stayed near its budget, and memory rose by 2 to 3% in the last ten minutes ([journal](soak.md#the-soak-at-c344201)).

@@ -121,3 +121,16 @@ A shard's *excess* is its busy fraction above the lower quartile of all shards.
 For one second after a change no object moves, while the new cells get their mirrors. Each shard then migrates at most
 32 objects or about 256 KiB in a tick. The next change can start when all have moved, and two seconds after the last at the
 earliest. An object that is [too large to migrate](../../docs/game-api.md#limits) holds up its zone's changes until it shrinks.
+
+## The balancer's rules
+
+A split gives [cells](../../docs/game-api.md#crowded-zones) of a zone to existing shards on other servers. It is saved with the world, so it
+survives a rollback, a restart, a restore and a backup.
+
+The balancer divides a cell of at least 32 objects if its shard is 20% busier than most for 5 s, and another server has the time for half of it. It merges
+cells whose load has gone, except in an operator's split. Each shard migrates at most 32 objects or about 256 KiB in a tick.
+An object that is [too large to migrate](../../docs/game-api.md#limits) holds up its zone's changes until it shrinks.
+
+`manager.balance=false` turns off both rules. If a patch adds a system without `allow_zone_splits`, every zone is merged
+within seconds of the start. Until then the game's systems skip the shards that have a cell of a split zone;
+run `zone merge` before the patch to avoid that pause.
