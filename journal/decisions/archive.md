@@ -414,3 +414,11 @@ A miss precedes all other reads. A page that fails its checksum ends the transfe
 | A chunk is lost | Requests it again within 100 ms |
 
 A store keeps a transfer's files until it ends, or has had no request for 30 s.
+
+## When logs are prewritten
+
+| Topic | Rule |
+|---|---|
+| When | At 4 frames a second or more, 32 in `store.segment_age_ms`, and up to 16 MiB/s, unless `store.prewrite_logs` is false. |
+| Source of a file | A log that compaction has emptied. The first two logs under load are therefore appended, which takes about 45 s. Only if frames average at most 16 KiB does the store write files of filler at once, within compaction's share of the [bulk budget](../../docs/archive-format.md#the-bulk-budget). |
+| Space | Up to four times `store.segment_bytes`, and usually two logs. The store frees it before space is low, after a read fault or a disk error, and once it has been idle for `store.segment_age_ms`. |

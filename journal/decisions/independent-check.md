@@ -572,3 +572,21 @@ A scratch build enabled one deliberate defect in each run, under faults that wer
 | Overlaps | Three random kills, pauses, partitions or failing disks at once, during `snapshot create`, a drain, `backup push`, a restore with its undoing and redoing, and a random tree of restores that some players miss |
 | Recoveries | `manager recover` twice after a restore, on a lagging machine that returns first, with a store that cannot read, and after the replica groups have changed; a staggered cold start with old disks; another world's directories, also at a cold start |
 | Overload | A client that floods and acknowledges nothing; one that stops reading; full queues between servers; all nodes on one core with 3,000,000 transfers a second, alone and with a kill |
+
+## What the checker requires
+
+| Promise | Check |
+|---|---|
+| P1 | `status` is never behind a `durable` notice or an earlier `status`. Nothing becomes durable without a quorum. Without current data the cluster blocks, names the cause, and continues when the data returns. Every export of a snapshot is the same, payloads and components included, and each created one outlasts the run. |
+| P2, P3 | Each export matches its ledger, and has each object and item once. No result has an epoch below one that its gateway had sent, or that any client had seen before its connection opened. In a world that is held still, a full snapshot after a rollback equals the deltas before it. No audit or recount of the engine fails. A run fails unless some exports have assets in flight and migrating objects. |
+| P4 | `max_tick_gap_ms` stays within 100 on each server that was not paused or overloaded. |
+| P5 | In every export, each character holds its initial goods, plus every action that is durable up to that snapshot, plus some steps of those that were under way, and nothing of a lost or revoked one. No frame contradicts an earlier one, and `restored` revokes exactly what the world lacks. Each trade matches its offer, which closes once. Every action gets an outcome. A `repair` applies once, or at most once if it fails. |
+| P6 | One rollback at most for each fault that involves servers, two for a saved timer that blocks, and none for any other. No character is ever `not_found`, and no node panics. Within 60 s of each fault every player has a new durable action, and within 60 s of the repair `snapshot verify` finds every replica intact. Overload is refused, and peak memory then stops growing. A failed handler has no effect, and is quarantined on its own object only, until `handler release`. A probation for failures follows at least two; the checker ends it with `server undrain`. |
+| Transfer log | `transfers follow` runs throughout, and is killed every few seconds. Its output has no gap and no contradicting repeat. Each durable action's records are its effect, a lost one has none, and exactly the restored ones are revoked. The records between two exports explain each character's change, and the indexes find them. |
+| Outbox | During eleven faults and an undone restore, each durable event is delivered with one id and in the order of its shard, and no other event is delivered, even provisionally. |
+| Subscriptions | During a machine's loss, a gateway's pause, a restore or a split, every player subscribes, chats and sends inputs. No line is repeated in a generation, and all agree on the lines' numbers. At rest, subscribed assets equal `inspect`, all have the same quotes, and every input is echoed. |
+| Patch | Repeating both commands finishes it. Then only the new build's servers run, and its step has run once in each zone. Unless a server has failed, no accepted action is lost. |
+| Upgrade | All of the above across the change of binary, with every released setting. Retained snapshots keep their names and contents, and backups of both releases restore to the same objects. |
+| Interface | The commands, actions and JSON shapes that a player or a fault needs; views without a repeated object; replaced and evicted sessions; bad tokens, frames, actions, commands and configuration. |
+
+Its unit tests falsify a correct history in 82 ways, so that each check fails at least once.

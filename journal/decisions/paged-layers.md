@@ -61,3 +61,14 @@ Its time did not separate from the noise: 2.4 to 3.9 s, against 2.2 to 5.1 s. Lo
 - `diff` reads a shard whole if no deltas lead from the first snapshot to the second, as after a new base. Only a digest for each object would avoid that.
 - An object that is migrating at the cut is found by asking every shard.
 - A query's cost grows with the shard's deltas in the log, which are bounded by time and not by the world's size.
+
+## Fetching
+
+Servers, repair and `snapshot export|verify|diff` read through `archive::Fetch`. The store sends the
+smallest path in chunks of about 1 MiB. The client changes to another store if one refuses, sends a bad block, or is silent for 0.8 s.
+
+| Selection | The store sends | Used by |
+|---|---|---|
+| All | Every block of the path | Repair, backups, `verify`, a full `export`, eager loads |
+| Hot | The path without its cold blocks. Deltas in the log come whole. | Lazy loads, `export --no-payload`, `diff` |
+| Rows | The rows of listed objects, or of all from one id on, with every delta applied. It reads only their pages. | Cold rows, `object show`, `history`, `ledger` |

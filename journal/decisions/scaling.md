@@ -141,3 +141,14 @@ These costs of one node grow with the cluster:
 | An idle connection from each manager to each node | Always. |
 | A status of every node | For each `status`. The leader answers 16 a second at 3,000 nodes, so start a large cluster with [`up --no-wait`](../../docs/cli.md#up). |
 | The leader's list of every silent pair of servers | Only when it bans a server for a broken link. |
+
+## The model of `scale`
+
+`worldcut-sim scale` runs the real state machines and routers. A thread pays 60 µs for each socket read or write, and the CPU time that
+its code takes in the simulator, times `--cpu-factor`. A new connection costs each end 1 ms. The threads of a machine share its cores,
+and a link takes 1 ms on average. `--tick-cpu-ms`, `--indivisible` and `--slow-packet-fraction` add game logic and late packets. There are no clients or TCP acknowledgements, and the world is nearly empty, so loading a
+shard takes no time. Each row is one run, on a busy AMD EPYC virtual machine.
+
+Each machine has 8 servers and 8 cores. [The journal](scaling.md#large-clusters-in-the-simulator) has runs with `--event`, which adds a drain or a failure.
+
+The run with 10,000 servers took 40 GB and 10 minutes.

@@ -159,3 +159,48 @@ Public bug reports of games and snapshot systems fall into the kinds below. Test
 | The save at shutdown fails | `down_saves_an_action_that_no_periodic_snapshot_has` in `lumen-reach` |
 | A client diverges after a reconnect | The `ClientProtocol` check, and the SDKs' conformance suite |
 | A patch destroys items | `patch.rs` in `worldcut`, and `an_exploit_is_found_and_undone` in `lumen-reach` |
+
+## The faults of a seed
+
+The game has payments over several hops, gifts, escrow, timers, migrations, mirrors and failing handlers.
+Each step of an action leaves a receipt in its object, so a snapshot shows which steps it holds.
+
+| Area | Faults |
+|---|---|
+| Network | Delay, reordering, duplication, loss, connection resets, and outages of a machine's routed traffic. Full, one-way and partial partitions that drop or buffer. |
+| Processes | Pauses, crashes with refused connections, and silent power loss, of a node, a machine or the cluster. A stop can fall between the writes of one job. Slow jobs. |
+| Disks | Lost and torn unsynced writes, failed writes and syncs, flipped bits, and empty or stale disks. |
+| Storage, in four seeds of ten | Full disks; reads that fail, hang or return wrong bytes; damaged sync markers; files that are missing for a time or for good. Several kinds at once strike one disk, a replica group or every store, across restarts. |
+| Clients | Reconnects, with the old connection's `hello` and actions arriving late. |
+| Operator | Create, `--full`, pin, delete and restore snapshots; drain or add a server; add or replace a machine. |
+
+Random faults stay within what the design tolerates: one manager loses its disk, and a second store loses data
+only after the first is in sync again, unless the group together keeps every block. Scenarios in `outages.rs` go beyond that, and expect the cluster to block.
+Those in `partitions.rs` have partitions and backlogs that last for up to 70 s.
+
+## What each check requires
+
+The checkers see messages, disks and client frames, and no node's memory. They read the stores' files with a
+reader of their own, and only the bytes that a power loss cannot take.
+
+| Promise | Check | What must hold |
+|---|---|---|
+| P1 | `Replication` | Two machines hold each shard's whole chain durably when a snapshot is announced. While it is kept, no store's removal of a file leaves fewer. |
+| P1 | `LastCopy` | No removal of a file leaves all disks together without a shard of a kept snapshot, whatever faults have done to its other copies. |
+| P1 | `Catalog` | A version names one placement. A generation starts from the newest complete snapshot, and no older generation completes one afterwards. |
+| P1 | `ReplicaContents` | At the end, each replica of each kept snapshot yields the rows that it had at completion. |
+| P2 | `Conservation` | In every snapshot, currencies and items match both the game's receipts and the ledger, and the messages in flight are those sent and not applied. |
+| P2 | `ConsistentCut` | Each step is applied or in flight at most once, and only with the steps that caused it or that it read. |
+| P2 | `ClientCausality` | No snapshot has an action without the results that clients had seen before it was sent. |
+| P3 | `ObjectCount` | Each object appears once, in a shard or in flight. |
+| P4 | `TickGap` | No server goes 100 ms without a tick, outside its own faults, rollbacks and handoffs. |
+| P5 | `DurableResult` | A durable result equals the one in a complete snapshot, and in every snapshot that descends from it. After each `sync`, the world has every durable action that the client has not been told to give up. |
+| P5 | `LostAction` | A lost or failed action is in no snapshot, and a revoked one is not in the world. |
+| P5 | `Balances` | Each player's final gold and items equal the sum of the results. |
+| P5 | `IdReuse` | No two actions get the same object or item id, across rollbacks too. |
+| P5 | `ClientProtocol` | No frame contradicts an earlier one, and no outcome is unknown without a restore or a fork. |
+| P6 | `RollbackCause` | Each rollback follows an operator's command, a stopped server, or pauses and outages of servers that add up to half the timeout. A rewrite of lost shards can cause one too. |
+| P6 | `Liveness` | Within 60 s of the repairs: every action and admin request has an outcome; no message, call or timer remains; every replica is in sync, and every lost file is repaired; the state is `running`. |
+| | `Patch` | The servers of a generation have the same stored types. A generation that a patch starts undoes no result of the one before. |
+| | `CommitAudit` | The manager's own audit never objects. |
+| | `NodeInvariant` | No node panics or reports an inconsistency. |
