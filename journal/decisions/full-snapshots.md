@@ -55,8 +55,8 @@ With the signal, stores stayed at their floor of 13 MB/s in two runs. **That sho
 
 ## Shards that move
 
-On 125 hosts, probation moved about 18 shards every 10 to 20 s, and a full snapshot took about 505 s instead of 240. It ended after the first
-44 s without a move. The code had three causes:
+On 125 hosts, probation moved about 18 shards every 10 to 20 s, and a full snapshot had not finished after 570 s, although the players had left
+after 130 s. The code had three causes:
 
 | Cause | Change |
 |---|---|
