@@ -120,3 +120,18 @@ No run at 50,000/s or of `customer-slice` has series long enough for a second th
 - On real hosts, 480 players took 0.16 cores of the old generator, and their 13,000 packets a second took 0.20 in the tunnel. Half of those packets are acknowledgements.
   Sharing one connection among players would remove most of them, and with them the gateways' real cost, so it was not built.
 - A gateway's time for each payment falls at high rates, since a pass then finds several of one client. The servers limit the rate: at 250,000/s each took 0.97 cores.
+
+## How long a gateway waits
+
+A busy gateway trades latency for CPU time in two ways, and
+`gateway.max_linger_us = 0` turns both off.
+
+| The gateway | For how long | At most |
+|---|---|---|
+| Sleeps between passes over its sockets | 0.8 ms for each 1,000 frames a second that it sends beyond the first 1,000 | 6 µs for each client, and `gateway.max_linger_us` |
+| Holds a small result until its client gets another frame, normally its `durable` | 2 ms for each 1,000 results a second, but only while `durable` has been following within that time | 20 µs for each client, and ten times `gateway.max_linger_us` |
+
+With a snapshot every 15 ms, results are held from about 7,000 a second on each gateway. No `durable` is ever held.
+
+A series of 512 writes or more, such as a chat line to all clients, is shared among up to four threads. A gateway uses no more of them than its
+share of the host's cores, and leaves one core for each server.

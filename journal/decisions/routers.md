@@ -205,3 +205,12 @@ The simulated round of 250 healthy hosts stayed at 36.7 ms.
 
 That is not the whole cause. Trials of 20 s on those hosts, one run each, had seals of 48 to 71 ms with the changes of the last section and 52 ms without them. Each had other
 hosts with heavy steal time, so they show no gain. A slow owner still delays a round at its cut, as the forwarder of its row's markers, and at its seal.
+
+## Routes and lingers
+
+Routers form a nearly square grid in rack order. A message goes along the sender's row and then down the receiver's column, so it
+crosses the network twice, or three times to avoid hosts without shards, which may be slow. Routers measure their links every 100 ms, and take another route if that is twice as fast and gains two lingers. They also add up the servers' batch counts in
+[markers](../../ARCHITECTURE.md#one-snapshot), which take the same routes as the batches.
+
+A router collects messages for a busy link, so that its writes use at most an eighth of the host's cores. That time, the *linger*, is 3.4 ms on 64 hosts
+with 4 cores, and 14 ms on 250 hosts with 2. An idle link, a marker, and a message from the leader do not wait.

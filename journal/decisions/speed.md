@@ -279,3 +279,20 @@ virtual machines, so a difference includes the host's noise. `8b76840` and `c344
 The short run of `local-1000` met its target of 500 ms, and the whole run missed it in the window from 80 to 90 s.
 That is the window in which [compaction once delayed `local-250`](#what-the-full-runs-added), but this guess is untested. A run of 200 s, to see whether it lasts,
 gave no result, because I had set its timeout too low.
+
+## The gain from `0d98a56` to `954ff9f`
+
+`local-250` at its full rates, with 600,000 objects, for 30 s after 10 s of warm-up, with its crash at 15 s.
+The commits alternated, and every run was valid.
+
+| | `954ff9f` | `0d98a56` | Target |
+|---|---|---|---|
+| Main number, ms | 157 / 157 / 153 | 205 / 209 / 209 | 250 |
+| Window with the rollback, ms | 470 / 419 / 450 | 545 / 559 / 588 | |
+| Median to the result, ms | 27.6 / 27.1 / 26.9 | 53.0 / 53.1 / 53.5 | 35 |
+| Cores | **14.9 / 14.1 / 13.8** | 18.5 / 18.1 / 18.3 | Two thirds: 12.2 |
+| Resume, ms | 664 / 564 / 570 | 802 / 794 / 762 | 1,000 |
+| Longest tick gap, ms | 84 / 85 / 97 | 80 / 73 / 84 | 100 |
+| Peak memory, GB | 24.2 / 24.2 / 24.6 | 20.9 / 22.1 / 22.0 | |
+
+Each commit ran its own load generator. The newer one uses more workers, which shortens resume times, so that gain is not all the engine's.
