@@ -422,3 +422,14 @@ A store keeps a transfer's files until it ends, or has had no request for 30 s.
 | When | At 4 frames a second or more, 32 in `store.segment_age_ms`, and up to 16 MiB/s, unless `store.prewrite_logs` is false. |
 | Source of a file | A log that compaction has emptied. The first two logs under load are therefore appended, which takes about 45 s. Only if frames average at most 16 KiB does the store write files of filler at once, within compaction's share of the [bulk budget](../../docs/archive-format.md#the-bulk-budget). |
 | Space | Up to four times `store.segment_bytes`, and usually two logs. The store frees it before space is low, after a read fault or a disk error, and once it has been idle for `store.segment_age_ms`. |
+
+## The limits of a store's queues
+
+### Limits
+
+| Limit | Value |
+|---|---|
+| Queued writes, for deltas and for bases each | 128 MiB; further writes are dropped, and retransmitted |
+| Writes that wait for a placement | 64 MiB, for 2 s each |
+| Concurrent repairs; concurrent chunk reads; open transfers | 8; 8, or 16 with misses; 8,192 |
+| A merge's memory | The final changes of one shard's unpaged layers, and two blocks of each paged one |

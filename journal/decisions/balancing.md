@@ -112,3 +112,18 @@ the available memory of the host or of its gateway's control group. A drain then
 
 `manager.balance=false` turns off the last two rules. If a shard is too busy by itself and its zone cannot be split,
 the others move away from it.
+
+## When replicas move
+
+| Event | Response |
+|---|---|
+| A store is down or failing for 5 `T`, or for `T` if its group has lost its quorum | A store of a machine outside the group replaces it. If it returns before that has finished, it takes its groups back. |
+| A disk is slow or has errors for 15 `T` in all | Its replicas move to [healthier disks](disk-scores.md), if there are any. |
+| No running store has the newest snapshot of some shards for `T` | Their servers write them again from memory. |
+| A store's disk is full | Other stores take over enough groups to bring it down to two thirds. |
+| A store is added | It takes replicas from the stores with the most groups. |
+| Two stores of a group share a rack, or are on machines that are on [probation](../../docs/manager.md#probation) | Another store replaces one of them. |
+| Machines are drained | Every group keeps two members on the other machines. |
+| A machine is removed | Each successor copies the data before the old store leaves. The command and `status` name any failed store that this waits for. |
+
+A replaced store keeps its data, and serves reads, until all the group's stores hold everything that it may have.

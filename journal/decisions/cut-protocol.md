@@ -216,3 +216,33 @@ can recheck it from stored bytes. An injected message is simply still outstandin
   counts 512 bytes, which keeps the backlog near one tick.
 - **One empty snapshot means an idle world.** At 15 ms most epochs have no tick, so cuts would pause and resume at each one. A requested
   snapshot was also followed by others, since cuts ran until its audit. A backup test found that. Cuts now pause after two ticks without a change.
+
+## The interval between cuts
+
+The leader cuts at the longest of these intervals, and keeps at most 16 snapshots open.
+
+| Interval | Reason |
+|---|---|
+| `snapshot.interval_ms` | |
+| The interval at which rounds take an eighth of the most crowded host's cores; at most 150 ms | A round costs a fixed CPU time for each server and packet. That gives 21 ms on 64 hosts with 4 cores and 4 servers each, and 94 ms on 1,000 hosts with one of each. |
+| 0.06 ms for each server of the cluster; at most 150 ms | The leader is one thread. |
+| Three times the queue delay to the median server and back, once it has lasted for a second; at most 300 ms | Rounds would add to the queues of a saturated cluster. A delay that a shorter interval does not increase stops counting after 10 s. |
+| A fifth of the age of the oldest open snapshot | Slow rounds get evenly spaced cuts. |
+
+Each snapshot also writes about 30 bytes for each replica of an unchanged shard. A longer interval saves those writes,
+CPU time and the stores' memory. The [snapshot trace](../../docs/monitoring.md#snapshot-trace) shows what rounds wait for.
+
+## The conditions for a cut on demand
+
+A small, lightly loaded cluster cuts as soon as an action has its result, if at most one snapshot is open. Such a cut follows the last one by
+at least 1 ms for each server, 0.06 ms for each shard, and the intervals above other than `snapshot.interval_ms`. There are none
+if that is over two thirds of `snapshot.interval_ms`, or while a server spends a tenth of its time in handlers.
+
+## Cuts around long systems
+
+A server cuts, seals and uploads only between two handlers or systems, so a round waits for the longest that is running anywhere. Servers with a
+system of over 4 ms therefore start their ticks together, on the leader's clock, and rounds advance while all of them are idle. That needs two cores
+for each server of the host. Other servers spread their ticks over the period.
+
+If a round fits between two such ticks and the interval is 12.5 to 16.7 ms, the leader places three cuts in each period around them, instead of spacing the cuts
+evenly. With 20 ms of game logic on ten servers of one host, the median and p99 to `durable` are 24 and 46 ms in one system, and 22 and 33 ms in slices.

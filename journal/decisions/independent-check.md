@@ -590,3 +590,15 @@ A scratch build enabled one deliberate defect in each run, under faults that wer
 | Interface | The commands, actions and JSON shapes that a player or a fault needs; views without a repeated object; replaced and evicted sessions; bad tokens, frames, actions, commands and configuration. |
 
 Its unit tests falsify a correct history in 82 ways, so that each check fails at least once.
+
+## The checker's faults
+
+| Area | Faults |
+|---|---|
+| Processes | Kills and pauses of each role, a machine, a majority of the voters, and every node; clock steps |
+| Game code | Panics, aborts and hangs in actions, requests, saved timers and systems |
+| Disks | Wiped, stale, corrupt, slow, hung, unreadable and full ones; power loss |
+| Network | Full and partial partitions and packet loss, by hook or, with `hosts`, by the kernel |
+| Operations | Drains, machine changes, zone splits, repairs, restores, backups and `manager recover`, also during other faults |
+| Patches | In each of five stages: a kill of the command, the leader, an old server, a standby, a store or a gateway; a power failure; an old server's partition. `up` then runs with either binary. |
+| Overload | Clients that flood or stop reading, full queues, and all nodes on one core |

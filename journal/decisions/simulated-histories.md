@@ -51,3 +51,16 @@ second store.
   choice then does not give up that store's branch, and blocking again loses nothing.
 - Two of those further seeds failed a check that was wrong: it allowed for a restore before the fork only if no cold start had followed it.
   The check now allows that, and also requires the fork to continue the chosen history or the restored snapshot.
+
+## The disasters
+
+Each starts at a random instant of the load and faults, while some players are offline.
+
+| Disaster | What happens |
+|---|---|
+| `lost-quorum` | The managers stop, with current, stale or empty disks. None, some or all other nodes lose power, and one store may stay off. `manager recover` follows, up to three times in a row. From four machines up, the replica groups then move to two stores, without which it must refuse. |
+| `stale-cold-start` | All machines start from old disks, without one store. That store returns and proves the fork, and an operator chooses either branch. |
+| `restore-tree` | Up to six restores of any retained snapshot undo and redo each other. |
+| `lagging-catalog` | A cold start in which each manager's disk is empty or a few snapshots old. Every store is current, or only one. No complete or retained snapshot may be lost. |
+| `storage-outage` | Every store has the same transient storage faults for 10 s to 17 minutes. |
+| `lost-cluster` | Up to three new clusters start from one backup, with the same clients. |

@@ -83,3 +83,21 @@ can all find that. So can a probe, which reads the first directory of one file f
 | A read-only file system | Serves its archive, and writes again once it can. |
 | Another directory at its path, as after a late mount | Changes nothing there, and exits within a second, so that its next start reads that directory. A manager does too. |
 | An old or empty disk, missed writes, or a new replica | Fetches from the group's other stores, from the newest snapshot that it has. |
+
+## Torn and damaged frames
+
+A frame is written only after the previous one was synced, so only a file's last frame can be torn.
+A closed file ends with a frame that has no entries.
+
+An appended frame is acknowledged only after `FILE.synced` durably counts it. An invalid last frame is *torn* if that file exists
+and does not count it, and the frame is cut short, has a 512-byte sector of zeros, or is not recognizable. Anything else is [damage](../../docs/archive-format.md#damage).
+A misread can look like a torn frame, so the store keeps the file until it has a [proof](../../docs/archive-format.md#deletion-proofs).
+
+## What a store does with a damaged file
+
+A read that fails twice, or twice returns invalid bytes, marks its file as *damaged*. Only its verified blocks then count toward an acknowledgement
+or a replica. The store fetches the layers with bad blocks from its peers, and reads back everything that it writes. A file that becomes readable again loses its mark,
+and only a [proof](../../docs/archive-format.md#deletion-proofs) deletes one. While the damage may hide its newest snapshot, the store reports `read_error`.
+
+A store that has no space to move the blocks behind a damaged frame is no replica of them until it gets that space.
+Repair joins whole layers. If every replica has a bad block in the same layer, the files stay, and the snapshots that need it cannot be loaded.
