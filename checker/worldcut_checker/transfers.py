@@ -1,13 +1,15 @@
 """Copies the transfer log into the history, with a consumer that keeps crashing."""
 
 import asyncio
+import re
 from random import Random
 
-from .cluster import Cluster, wait_until
+from .cluster import Cluster, CommandError, parse_output, wait_until
 from .history import Json, get_transfers_path, read_json_lines
 
 MEAN_FOLLOWER_LIFETIME_S = 3.0
 COMPARED_OBJECT_COUNT = 3
+EXPIRY_WARNING = re.compile(r"epochs (\d+) to (\d+) have expired")
 
 
 async def run_follower(cluster: Cluster, timeout_s: float | None, *options: str) -> bool:
@@ -56,7 +58,13 @@ async def finish_transfers(cluster: Cluster) -> None:
 
 
 async def compare_query(cluster: Cluster, expected: list[Json], *arguments: str) -> None:
-    found = {record["id"] for record in await cluster.query_json(*arguments)}
+    """Full disks expire records that the consumer has already read, and the query must say so."""
+    result = await cluster.try_command(*arguments, "--json")
+    if result.exit_status != 0:
+        raise CommandError(f"`{' '.join(arguments)}` failed: {result.stderr}")
+    for first, last in EXPIRY_WARNING.findall(result.stderr):
+        expected = [record for record in expected if not int(first) <= record["epoch"] <= int(last)]
+    found = {record["id"] for record in parse_output(result.stdout)}
     missing = sorted({record["id"] for record in expected} - found)
     subject = f"records that `{' '.join(arguments)}` misses"
     cluster.history.record_observation("transfers", subject, missing, [[]])

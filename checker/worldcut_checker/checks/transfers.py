@@ -45,6 +45,15 @@ class TransferLog:
         self._epochs = [record["epoch"] for record in self.records]
         self._tree = tree
 
+    def add_lost_tail(self, restored_id: int, first_id: int) -> None:
+        """Adds a gap for what the consumer had not read when the cluster was lost.
+
+        No line reports it, since a backup has no record of the epochs after `restored_id`.
+        """
+        last_read = max((epoch for epoch in self._epochs if epoch < first_id), default=0)
+        first_epoch = max(last_read, restored_id + 1)
+        self.gaps.append({"first_epoch": first_epoch, "last_epoch": first_id - 1})
+
     def has_gap(self, first_epoch: int, last_epoch: int) -> bool:
         return any(
             gap["first_epoch"] <= last_epoch and first_epoch <= gap["last_epoch"]
@@ -78,6 +87,8 @@ def check_transfers(
     )
     for gap in log.gaps:
         report.require(may_have_gaps or gap["expired"], PROMISE, f"the log has the gap {gap}")
+    for event in (event for event in events if event.get("is_backup")):
+        log.add_lost_tail(event["snapshot"], event["first_id"])
     check_revocations(log, [line for line in lines if line["type"] == "restore"], tree, report)
 
     baseline_id = tree.branches[0].origin_id

@@ -39,9 +39,8 @@ async def restore_backup(nemesis: Nemesis) -> None:
     await cluster.run_command("backup", "push", location)
     nemesis.kill_nodes(await cluster.list_nodes())
     await cluster.replace_directory("backup", "restore", location, "--snapshot", target_id)
-    cluster.history.record_event(
-        "restore", snapshot=target_id, first_id=target_id + MIN_SNAPSHOT_ID_GAP
-    )
+    first_id = target_id + MIN_SNAPSHOT_ID_GAP
+    cluster.history.record_event("restore", snapshot=target_id, first_id=first_id, is_backup=True)
     await nemesis.players.renew_tokens()
     await nemesis.start_cluster()
 
