@@ -2,6 +2,7 @@
 
 use worldcut_protocol::ids::ObjectId;
 
+use crate::disasters::Disaster;
 use crate::plan::Plan;
 use crate::random::{Random, Stream};
 
@@ -28,7 +29,9 @@ impl Plan {
     /// Gives a limit to half of the plans that load lazily.
     pub fn draw_resident_limit(self) -> Self {
         let random = &mut Random::new(self.seed.rotate_left(32), Stream::Plan);
-        match self.stream_delay.is_some() && random.draw_bool(0.5) {
+        // That disaster loses whole replica groups, so it is skipped under a limit.
+        let needs_all_rows = self.disasters.contains(&Disaster::LostQuorum);
+        match self.stream_delay.is_some() && !needs_all_rows && random.draw_bool(0.5) {
             true => self.with_random_resident_limit(),
             false => self,
         }
