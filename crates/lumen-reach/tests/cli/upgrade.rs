@@ -3,6 +3,7 @@
 //! The world changed between the snapshots `restored`, `revoked` and `final`, and
 //! `restored` was restored after `revoked`. Never regenerate these files.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
 
@@ -10,6 +11,8 @@ use serde_json::Value;
 
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
 
+/// It also has a transfer log, and a ledger of which deltas store only the changes.
+const FORMAT_6: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-6");
 /// It also has a ban and merged layers.
 const FORMAT_5_MERGED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-5-merged");
 const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-5");
@@ -102,6 +105,20 @@ fn data_of_format_1_takes_no_part_in_another_world_and_is_not_changed() {
     }
 }
 
+/// Compares the whole log, and the records that a query by object finds, with the recorded lines.
+fn check_transfer_log(fixture: &str, cluster: &TestCluster) {
+    let expected = parse_export(&fs::read_to_string(format!("{fixture}/transfers.jsonl")).unwrap());
+    let cursor = cluster.get_directory().join("transfers.cursor");
+    let command = format!("transfers follow --once --cursor {}", cursor.display());
+    assert_eq!(parse_export(&cluster.run_command(&command)), expected);
+    let records: Vec<Value> =
+        serde_json::from_value(cluster.run_json("transfers list --object 16384")).unwrap();
+    let list_ids = |records: &[Value]| {
+        BTreeSet::from_iter(records.iter().filter_map(|it| it["id"].as_str().map(str::to_owned)))
+    };
+    assert_eq!((records.len(), list_ids(&records)), (16, list_ids(&expected)));
+}
+
 /// Checks what `scripts/write-golden-cluster` has left in the world and in the catalog.
 fn check_golden_cluster(fixture: &str, cluster: &TestCluster) {
     assert_export_equals(fixture, cluster, &cluster.run_json("snapshot create")["id"], "final");
@@ -117,8 +134,11 @@ fn check_golden_cluster(fixture: &str, cluster: &TestCluster) {
         assert_export_equals(fixture, cluster, &expected["id"], export_name);
     }
     assert_eq!(cluster.get_node("server-2")["drained"], true);
-    let bans = Vec::from_iter((fixture == FORMAT_5_MERGED).then_some("1638400"));
+    let bans = Vec::from_iter([FORMAT_5_MERGED, FORMAT_6].contains(&fixture).then_some("1638400"));
     assert_eq!(cluster.run_json("player bans"), Value::from(bans));
+    if fixture == FORMAT_6 {
+        check_transfer_log(fixture, cluster);
+    }
     let handlers = cluster.run_json("status")["quarantined_handlers"].take();
     assert_eq!(handlers[0]["quarantined_by_operator"], true);
     // The leader learns the names of the handlers from the servers.
@@ -174,4 +194,14 @@ fn a_cluster_directory_of_format_5_with_merged_layers_and_a_ban_opens_whole() {
 #[test]
 fn the_stores_of_format_5_with_merged_layers_and_a_ban_suffice_to_reconstruct_the_catalog() {
     check_catalog_reconstruction(FORMAT_5_MERGED);
+}
+
+#[test]
+fn a_cluster_directory_of_format_6_opens_whole_with_its_transfer_log() {
+    check_cold_start(FORMAT_6);
+}
+
+#[test]
+fn the_stores_of_format_6_suffice_to_reconstruct_the_catalog() {
+    check_catalog_reconstruction(FORMAT_6);
 }

@@ -76,7 +76,21 @@ fn a_backup_with_blocks_of_format_5_restores_whole_and_takes_further_pushes() {
 
 #[test]
 fn the_segments_and_the_ban_of_a_backup_with_blocks_of_format_5_are_restored() {
-    let (source, backup) = copy_golden_backup("format-2-blocks-5-segments");
+    check_golden_segments("format-2-blocks-5-segments");
+}
+
+#[test]
+fn the_segments_and_the_ban_of_a_backup_with_blocks_of_format_6_are_restored() {
+    check_golden_segments("format-2-blocks-6");
+}
+
+#[test]
+fn a_backup_with_blocks_of_format_6_restores_whole_and_takes_further_pushes() {
+    check_golden_backup("format-2-blocks-6", &["base", "delta", "before-restore-of-9", "restored"]);
+}
+
+fn check_golden_segments(name: &str) {
+    let (source, backup) = copy_golden_backup(name);
     let cluster = TestCluster::new();
     cluster.run_command(&format!("backup verify {backup}"));
     cluster.run_command(&format!("backup restore {backup}"));
