@@ -46,7 +46,19 @@ file lacks was rejected, because an outdated copy of the file would then cause a
 
 The restart lease became a set. A machine joins it if the set then has one rack, one manager and one store of each group at most, and the other
 servers have the memory and the CPU time. So a rack costs no more redundancy than one machine. The first restart's check of the build read the whole world from one host.
-It now reads every shard's types and at most 1 GiB of values, since a server checks a shard before it takes it from another build.
+A limit of 1 GiB was tried, since a server checks a shard before it takes it from another build. On a world of 1.9 GiB, a build that could not read
+one row was then installed on three of four machines, each with exit status 0. The fourth stayed drained, with the only server that could run that shard,
+and nothing checks an object that migrates to the new build. So the first restart reads the whole world again, once for each build.
+
+## Which executable `up` falls back to
+
+Three defects showed on running clusters.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| With a poll period of 18 s, as at 250 hosts, two rebooted machines kept their refused servers. | A second loop polled at twice the period, and ended when the world was found running. | The one loop of `up` passes each status on. |
+| A build that `down` and `up`, or `machine restart`, had replaced came back. | The record of the patch stayed for good. | `machine restart` rewrites it, and `up` removes it once the world runs on another executable. |
+| An aborted patch of only code ran. | The new executable came first in the record. | It comes last. |
 
 ## The pause under `customer-slice`
 

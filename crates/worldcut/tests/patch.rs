@@ -27,6 +27,9 @@ use worldcut_store::ArchiveReader;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 const GOLD: u64 = 500;
+/// With 3 servers, a reader has over 1 GiB of rows before it requests the last shard.
+const LARGE_SHARDS_PER_SERVER: u16 = 24;
+const LARGE_SHARD_MIB: usize = 18;
 
 /// Passes all the gold between two objects for ever, so every snapshot has one in flight.
 #[derive(Serialize, Deserialize, Message)]
@@ -193,6 +196,25 @@ fn register_levels(game: &mut Game) {
             created.expect("the object is small");
         });
     }
+    if get_release_name().starts_with("large") {
+        struct Payload;
+        impl worldcut::Blob for Payload {
+            const TAG: u32 = 4;
+        }
+
+        game.add_blob::<Payload>();
+        game.set_genesis(|zone| {
+            let is_last_shard = zone.get_shard().0 == 3 * LARGE_SHARDS_PER_SERVER - 1;
+            for _ in 0..LARGE_SHARD_MIB {
+                let created = zone.create_object("mule", |context| {
+                    context.set_blob::<Payload>(0, &vec![0; 1 << 20]);
+                    context.set((), Level(if is_last_shard { STORED_LEVEL } else { 0 }));
+                    Ok(())
+                });
+                created.expect("the object is below the size limit");
+            }
+        });
+    }
     game.add_operator_action("start", |context, Start| {
         (0..3).try_for_each(|shard| context.send(get_zone(shard), Start, &[]))?;
         context.reply(())
@@ -320,6 +342,15 @@ fn check_unreadable_cold_rows(root: &Path) -> Result<()> {
     lenient.run_json("down")?;
     let strict = Release::install(root, "cold-strict")?;
     strict.expect_error("up --detach --no-restart", "cannot read the stored world").map(drop)
+}
+
+/// The only unreadable values are in the last shard, which the restarted server need not take.
+fn check_restart_of_large_world(root: &Path) -> Result<()> {
+    let lenient = Release::install(root, "large-lenient")?;
+    let strict = Release::install(root, "large-strict")?;
+    let setting = format!("cluster.shards_per_server={LARGE_SHARDS_PER_SERVER}");
+    lenient.run_json(&format!("up --detach --set {setting}"))?;
+    strict.expect_error("machine restart machine-0", "cannot read the stored world").map(drop)
 }
 
 /// The `up` of the one machine with a working binary fails, and does not stop its nodes.
@@ -677,6 +708,7 @@ fn main() -> ExitCode {
         Some("lenient" | "strict" | "cold-lenient" | "cold-strict") => {
             worldcut::run_cli(register_levels)
         }
+        Some("large-lenient" | "large-strict") => worldcut::run_cli(register_levels),
         Some("first") => worldcut::run_cli(register_code::<1>),
         Some("second") => worldcut::run_cli(register_code::<2>),
         Some("broken") => worldcut::run_cli(register_broken),
@@ -709,6 +741,10 @@ fn main() -> ExitCode {
                     check_outdated_first_machine,
                 ),
                 build_trial("another_build_checks_every_cold_row", check_unreadable_cold_rows),
+                build_trial(
+                    "a_restart_checks_every_shard_of_a_large_world",
+                    check_restart_of_large_world,
+                ),
                 build_trial("the_pin_of_an_outdated_store_skips_no_check", check_outdated_pin),
                 build_trial(
                     "an_outdated_pin_in_an_idle_world_skips_no_check",

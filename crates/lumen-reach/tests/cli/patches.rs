@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use worldcut::Game;
+use serde_json::{Value, json};
 use worldcut::cluster::{Cluster, Signal};
 use worldcut::runtime::Faults;
 
@@ -152,24 +152,91 @@ fn a_catalog_reconstruction_keeps_the_types_against_a_majority() {
     assert!(!owners.is_empty() && owners.iter().all(|it| it["build"] == *old_build), "{owners:?}");
 }
 
+/// Returns a copy of `source` that has the same types and another hash.
+fn install_rebuild(source: &Path, name: &str) -> PathBuf {
+    let path = source.with_file_name(name);
+    let script =
+        r#"{ head -c -16 "$0" && printf %s "$1" && tail -c 16 "$0"; } >"$1" && chmod +x "$1""#;
+    expect_success(
+        Command::new("sh").args(["-c", script]).arg(source).arg(&path).output().unwrap(),
+    );
+    path
+}
+
+/// Returns a cluster in which the returned release is active after a live patch.
+fn start_patched_cluster() -> (TestCluster, PathBuf) {
+    let cluster = TestCluster::start("");
+    let release = install_release(&cluster);
+    for command in ["patch prepare", "patch activate"] {
+        expect_success(run_release(&release, &cluster, command));
+    }
+    (cluster, release)
+}
+
 #[test]
-fn a_check_without_a_byte_budget_compares_types_and_reads_no_other_object() {
-    let test_cluster = TestCluster::start("");
-    let cluster = Cluster::open(test_cluster.get_directory()).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let check_game = |register: fn(&mut Game), max_bytes| {
-        let mut game = Game::new(cluster.get_config().get_parameters());
-        register(&mut game);
-        game.set_build(1);
-        let check = async {
-            let reader = cluster.connect_admin().await?.open_snapshot(None).await?;
-            reader.check_game_within(game.into(), max_bytes).await
-        };
-        let (report, has_same_types) = runtime.block_on(check).unwrap();
-        (format!("{report:?}"), report.describe_failure().is_none(), has_same_types)
-    };
-    assert!(matches!(check_game(lumen_reach::game::register, 0), (_, true, true)));
-    // A game without types can read none of the objects' items and payloads.
-    let [partial, whole] = [0, u64::MAX].map(|max_bytes| check_game(|_| (), max_bytes));
-    assert!(!partial.2 && partial.0.len() < whole.0.len(), "{partial:?} {whole:?}");
+fn up_does_not_return_to_a_patch_that_a_later_build_has_replaced() {
+    let (cluster, release) = start_patched_cluster();
+    cluster.run_command("down");
+    expect_success(run_release(&install_rebuild(&release, "rebuild"), &cluster, "up --detach"));
+    cluster.stop_nodes();
+    cluster.expect_error("up --detach", "other stored types or handlers than the world's");
+}
+
+#[test]
+fn up_restarts_refused_servers_from_the_build_of_machine_restart() {
+    let (cluster, release) = start_patched_cluster();
+    let rebuild = install_rebuild(&release, "rebuild");
+    for index in 0..cluster.list_nodes().iter().filter(|node| node["role"] == "store").count() {
+        expect_success(run_release(
+            &rebuild,
+            &cluster,
+            &format!("machine restart machine-{index}"),
+        ));
+    }
+    let expected = wait_for_common_build(&cluster);
+    cluster.stop_nodes();
+    cluster.run_command("up --detach");
+    assert_eq!(wait_for_common_build(&cluster), expected);
+}
+
+#[test]
+fn up_does_not_start_the_build_of_an_aborted_patch() {
+    let (cluster, release) = start_patched_cluster();
+    let (expected, rebuild) =
+        (wait_for_common_build(&cluster), install_rebuild(&release, "rebuild"));
+    for command in ["patch prepare", "patch abort"] {
+        expect_success(run_release(&rebuild, &cluster, command));
+    }
+    cluster.stop_nodes();
+    cluster.run_command("up --detach");
+    assert_eq!(wait_for_common_build(&cluster), expected);
+}
+
+#[test]
+fn up_restarts_refused_servers_of_a_running_world_despite_a_long_poll_period() {
+    /// Hosts without nodes lengthen the period to 12 s, which 200 real hosts would have.
+    const HOST_AND_NODE_PAIR_COUNT: usize = 480_000;
+
+    let hosts = Hosts::start(3, "");
+    let (release, machine) = (install_release(&hosts.operator), &hosts.machines[2]);
+    for machine in &hosts.machines {
+        expect_success(run_release(&release, machine, "patch prepare"));
+    }
+    expect_success(run_release(&release, &hosts.operator, "patch activate"));
+    let expected = wait_for_common_build(&hosts.operator);
+    machine.stop_nodes();
+    wait_until(|| {
+        let status = hosts.operator.run_json("status");
+        status["state"] == "running" && status["generation"].as_u64() > Some(2)
+    });
+
+    let path = machine.get_directory().join("topology.json");
+    let mut topology: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    for index in 0..HOST_AND_NODE_PAIR_COUNT / topology["nodes"].as_object().unwrap().len() {
+        let host = format!("127.255.{}.{}", index / 250, index % 250 + 1);
+        topology["machines"][(100 + index).to_string()] = json!({"host": host, "rack": 0});
+    }
+    std::fs::write(&path, topology.to_string()).unwrap();
+    machine.run_command("up --detach --machine machine-2");
+    assert_eq!(wait_for_common_build(&hosts.operator), expected);
 }

@@ -1,7 +1,6 @@
 //! `snapshot check`: a dry run of one build of a game against a snapshot.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use tokio::task::spawn_blocking;
@@ -22,26 +21,10 @@ impl SnapshotReader {
     /// Checks every stored value as a server that runs `game` would before it starts. Also returns
     /// whether every shard was last run by a build with the same types and handlers.
     pub async fn check_game(&self, game: Arc<Game>) -> Result<(CompatibilityReport, bool)> {
-        self.check_game_within(game, u64::MAX).await
-    }
-
-    /// Like [`Self::check_game`], but once it has read `max_bytes` of rows, it checks only the zone
-    /// object of each further shard. That has the shard's type hash and layouts.
-    pub async fn check_game_within(
-        &self,
-        game: Arc<Game>,
-        max_bytes: u64,
-    ) -> Result<(CompatibilityReport, bool)> {
-        let read_bytes = Arc::new(AtomicU64::new(0));
         let check_shard = |reader: Self, shard: ShardId| {
-            let (game, read_bytes) = (game.clone(), read_bytes.clone());
+            let game = game.clone();
             async move {
-                let image = match read_bytes.load(Ordering::Relaxed) < max_bytes {
-                    true => reader.read_shard(shard).await?,
-                    false => reader.read_zone_object(shard).await?,
-                };
-                let byte_count = image.rows.values().map(|row| row.len() as u64).sum();
-                read_bytes.fetch_add(byte_count, Ordering::Relaxed);
+                let image = reader.read_shard(shard).await?;
                 let check_image = move || {
                     let rows = image.rows.iter().map(|((id, key), row)| (*id, *key, &row[..]));
                     let report =

@@ -54,11 +54,9 @@ pub(super) async fn check_snapshot(
 /// Fails unless `game` can run beside the build that wrote the newest snapshot. It checks only if no
 /// member runs that build yet, so once for all machines.
 ///
-/// It reads the types of every shard, but the values of only a part of a large world. Each server
-/// checks a shard's values before it takes that shard from another build.
+/// It reads every shard. A server's own check covers only the shards that it takes, and not the
+/// objects that later migrate to it, or the shards that it must take after a failure.
 pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Result<()> {
-    const MAX_CHECKED_BYTES: u64 = 1 << 30;
-
     let status = admin.get_status().await?;
     let program_hash = game.get_build().context("the game has no build")?.program_hash;
     let placement = require_placement(&status)?;
@@ -72,7 +70,7 @@ pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Re
         return Ok(());
     }
     let (report, has_same_types) =
-        open_snapshot(admin, None).await?.check_game_within(game.into(), MAX_CHECKED_BYTES).await?;
+        open_snapshot(admin, None).await?.check_game(game.into()).await?;
     if let Some(cause) = report.describe_failure() {
         bail!("this build cannot read the stored world: {cause}");
     }

@@ -210,7 +210,7 @@ async fn restore_once(cluster: &Cluster, admin: &AdminClient, id: Epoch) -> Resu
     // The leader refuses a restore until the servers and stores have reported.
     cluster
         .get_startup()
-        .wait_for_readiness(admin, cluster.get_startup().compute_poll_period())
+        .wait_for_readiness(admin, cluster.get_startup().compute_poll_period(), |_| false)
         .await?;
     let admin = admin.with_progress(start_progress("restoring"));
     let result = match cluster.get_certificates().get_certificate().role {
@@ -289,11 +289,11 @@ async fn wait_for_world(
     up: UpOptions,
 ) -> Result<Readiness> {
     let admin = admin.with_progress(start_progress("loading shards"));
-    let (nodes, startup) = (cluster.list_nodes(up.machine)?, cluster.get_startup());
-    let readiness = tokio::select! {
-        readiness = startup.wait_for_readiness(&admin, startup.compute_poll_period()) => readiness,
-        never = PatchExecutables::replace_refused_servers(cluster, &admin, &nodes) => never,
-    }?;
+    let mut executables = PatchExecutables::load(cluster, cluster.list_nodes(up.machine)?);
+    let restart_nodes = |status: &_| executables.replace_refused_servers(status);
+    let startup = cluster.get_startup();
+    let readiness =
+        startup.wait_for_readiness(&admin, startup.compute_poll_period(), restart_nodes).await?;
     if let Readiness::Blocked { cause: BlockedCause::IncompatibleBuild, reason } = &readiness
         && !is_excluded(cluster, &admin, up).await?
     {

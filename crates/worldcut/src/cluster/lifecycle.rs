@@ -56,6 +56,7 @@ impl Startup<'_> {
             .wait_for_readiness(
                 admin,
                 MIN_POLL_PERIOD.max(self.compute_poll_period() / HOSTS_PER_TOOL),
+                |_| false,
             )
             .await?
         {
@@ -64,11 +65,13 @@ impl Startup<'_> {
         }
     }
 
-    /// Waits until the world takes actions or has been blocked for a while.
+    /// Waits until the world takes actions or has been blocked for a while. `restart_nodes` gets each
+    /// status, and returns whether it has restarted a node. The wait then starts again.
     pub(crate) async fn wait_for_readiness(
         &self,
         admin: &AdminClient,
         poll_period: Duration,
+        mut restart_nodes: impl FnMut(&ClusterStatus) -> bool,
     ) -> Result<Readiness> {
         let node_count = self.cluster.get_topology().nodes.len() as u32;
         let blocked_timeout = BLOCKED_TIMEOUT + BLOCKED_TIMEOUT_PER_NODE * node_count;
@@ -80,6 +83,9 @@ impl Startup<'_> {
         loop {
             self.cluster.supervisors.check_started_nodes()?;
             let status = admin.with_timeout(status_timeout).get_status().await;
+            if status.as_ref().is_ok_and(&mut restart_nodes) {
+                (unblocked_at, running_since) = (Instant::now(), None);
+            }
             let blocking_reason = match &status {
                 Ok(status) => self.follow_start(status, admin)?,
                 Err(error) => Some(format!("{error:#}")),

@@ -8,7 +8,7 @@ use worldcut_protocol::protocol::admin::SnapshotInfo;
 use worldcut_protocol::topology::MachineIndex;
 
 use super::restart::RestartingMachine;
-use super::{Cluster, CommandEnvironment, format_machine};
+use super::{Cluster, CommandEnvironment, PatchExecutables, format_machine};
 use crate::admin::AdminClient;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -75,7 +75,8 @@ impl Operations<'_> {
             machine,
             timeout,
         )
-        .await
+        .await?;
+        PatchExecutables::refresh_record(self.cluster)
     }
 
     /// Moves every shard, replica and vote off `machine`, stops its nodes, and revokes its

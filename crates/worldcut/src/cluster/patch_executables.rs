@@ -8,18 +8,18 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use worldcut_protocol::ids::{NodeId, Role};
-use worldcut_protocol::protocol::admin::ClusterStatus;
+use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus};
 
 use super::directory::ClusterDirectory;
-use super::{Cluster, is_present, read_file, write_durably};
-use crate::admin::AdminClient;
+use super::{Cluster, is_present, read_file, remove_if_present, write_durably};
 use crate::runtime::hash_file;
 
 const RECORD_FILE: &str = "run/patch-executables.json";
 
-/// The executables of the last live patch that was prepared from a directory, the new one first.
+/// The executables of the last live patch that was prepared from a directory, the new one last.
 pub(crate) struct PatchExecutables<'a> {
     cluster: &'a Cluster,
+    servers: Vec<NodeId>,
     /// Each path with the hash of its file.
     candidates: Vec<(PathBuf, u64)>,
     /// The hashes of the executables whose servers the leader has refused.
@@ -29,42 +29,74 @@ pub(crate) struct PatchExecutables<'a> {
 }
 
 impl<'a> PatchExecutables<'a> {
-    /// Records this command's executable, and those of the local servers.
+    /// Records the executables of the local servers, and then this command's. If they have the same
+    /// types, `up` takes the first, since the patch may never be activated.
     pub(super) fn write_record(cluster: &Cluster) -> Result<()> {
-        let mut paths = vec![cluster.supervisors.get_executable()];
+        let (mut paths, new_path) = (Vec::new(), cluster.supervisors.get_executable());
         for server in cluster.get_topology().list_nodes(Role::Server) {
             let path = std::fs::read_link(cluster.directory.get_executable_link(server)).ok();
-            paths.extend(path.filter(|path| !paths.contains(path)));
+            paths.extend(path.filter(|path| *path != new_path && !paths.contains(path)));
         }
+        paths.push(new_path);
         write_durably(&cluster.directory.join(RECORD_FILE), &serde_json::to_string(&paths)?)
     }
 
-    /// Restarts each of `nodes` that the leader refuses for its types, from a recorded executable
-    /// that it has not refused yet. Never returns.
-    pub(crate) async fn replace_refused_servers<T>(
-        cluster: &'a Cluster,
-        admin: &AdminClient,
-        nodes: &[NodeId],
-    ) -> T {
+    /// Updates an existing record after `machine restart` has replaced executables.
+    pub(super) fn refresh_record(cluster: &Cluster) -> Result<()> {
+        match is_present(&cluster.directory.join(RECORD_FILE))? {
+            true => Self::write_record(cluster),
+            false => Ok(()),
+        }
+    }
+
+    /// Reads the record for the servers among `nodes`. An invalid record counts as empty.
+    pub(crate) fn load(cluster: &'a Cluster, mut nodes: Vec<NodeId>) -> Self {
         let paths = read_record(&cluster.directory).inspect_err(|it| tracing::warn!("{it:#}"));
         let add_hash = |path: PathBuf| hash_file(&path).ok().map(|hash| (path, hash));
         let candidates = paths.unwrap_or_default().into_iter().filter_map(add_hash).collect();
         let (refused_builds, started_builds) = Default::default();
-        let mut executables = Self { cluster, candidates, refused_builds, started_builds };
-        while !executables.candidates.is_empty() {
-            tokio::time::sleep(2 * cluster.get_startup().compute_poll_period()).await;
-            let Ok(status) = admin.get_status().await else { continue };
-            for &node in nodes {
-                let result = executables.replace_if_refused(&status, node);
-                result.unwrap_or_else(|error| tracing::warn!("{error:#}"));
-            }
-        }
-        std::future::pending().await
+        nodes.retain(|node| node.role == Role::Server);
+        Self { cluster, servers: nodes, candidates, refused_builds, started_builds }
     }
 
-    fn replace_if_refused(&mut self, status: &ClusterStatus, server: NodeId) -> Result<()> {
+    /// Restarts each server that the leader refuses for its types, from a recorded executable that
+    /// it has not refused yet. Returns whether it has restarted any.
+    pub(crate) fn replace_refused_servers(&mut self, status: &ClusterStatus) -> bool {
+        if self.candidates.is_empty() {
+            return false;
+        }
+        let mut results = Vec::new();
+        for server in self.servers.clone() {
+            results.push(self.replace_if_refused(status, server));
+        }
+        results.push(self.remove_outdated_record(status).map(|()| false));
+        results.iter().filter_map(|it| it.as_ref().err()).for_each(|it| tracing::warn!("{it:#}"));
+        results.iter().any(|result| matches!(result, Ok(true)))
+    }
+
+    /// Removes the record if the world runs on local servers whose executables it lacks. Those were
+    /// installed after the patch, whose executables must not return.
+    fn remove_outdated_record(&self, status: &ClusterStatus) -> Result<()> {
+        let Some(placement) = &status.placement else { return Ok(()) };
+        let has_later_build = |server: &NodeId| {
+            let node = status.nodes.get(server).filter(|it| it.is_up && !it.has_other_types);
+            let build = node.and_then(|node| node.build);
+            placement.members.contains_key(server)
+                && build.is_some_and(|build| self.candidates.iter().all(|it| it.1 != build))
+        };
+        let is_outdated = status.state == ClusterState::Running
+            && status.nodes.values().all(|node| node.standby.is_none())
+            && !self.servers.is_empty()
+            && self.servers.iter().all(has_later_build);
+        match is_outdated {
+            true => remove_if_present(&self.cluster.directory.join(RECORD_FILE)),
+            false => Ok(()),
+        }
+    }
+
+    fn replace_if_refused(&mut self, status: &ClusterStatus, server: NodeId) -> Result<bool> {
         let refused = status.nodes.get(&server).filter(|node| node.has_other_types);
-        let Some(refused_build) = refused.and_then(|node| node.build) else { return Ok(()) };
+        let Some(refused_build) = refused.and_then(|node| node.build) else { return Ok(false) };
         let link = self.cluster.directory.get_executable_link(server);
         let running_build = match self.started_builds.get(&server) {
             Some(build) => *build,
@@ -72,12 +104,12 @@ impl<'a> PatchExecutables<'a> {
         };
         // The status may be about an earlier process.
         if running_build != refused_build {
-            return Ok(());
+            return Ok(false);
         }
         self.refused_builds.insert(refused_build);
         let mut candidates = self.candidates.iter();
         let Some((path, build)) = candidates.find(|it| !self.refused_builds.contains(&it.1)) else {
-            return Ok(());
+            return Ok(false);
         };
         eprintln!(
             "note: {server} has other types than the world, so it restarts from {}",
@@ -85,7 +117,8 @@ impl<'a> PatchExecutables<'a> {
         );
         self.started_builds.insert(server, *build);
         self.cluster.stop_nodes(&[server])?;
-        self.cluster.clone().with_executable(path).start_node(server)
+        self.cluster.clone().with_executable(path).start_node(server)?;
+        Ok(true)
     }
 }
 
