@@ -39,15 +39,15 @@ pub(super) struct ObjectArguments {
     snapshot: Option<Epoch>,
     /// Read the last retained snapshot up to this time in UTC, such as 2027-01-09T21:30:00Z
     #[arg(long, value_name = "TIME", conflicts_with = "snapshot")]
-    at: Option<humantime::Timestamp>,
+    #[arg(value_parser = parse_max_time_ms)]
+    at: Option<u64>,
 }
 
 impl ObjectArguments {
     /// Returns `None` for the newest snapshot.
     async fn resolve_snapshot(&self, admin: &AdminClient) -> Result<Option<Epoch>> {
         let Some(time) = &self.at else { return Ok(self.snapshot) };
-        let unix_time_s = time.duration_since(std::time::UNIX_EPOCH)?.as_secs();
-        choose_snapshot(&admin.list_snapshots().await?, unix_time_s)
+        choose_snapshot(&admin.list_snapshots().await?, *time)
     }
 }
 
@@ -93,16 +93,23 @@ async fn show_object(
     }
 }
 
-/// Returns the last of `snapshots` up to the end of second `unix_time_s`, which is the precision of
-/// `snapshot list`. `None` stands for the newest one, which no id can name unless it is retained.
-fn choose_snapshot(snapshots: &[SnapshotInfo], unix_time_s: u64) -> Result<Option<Epoch>> {
-    let is_before = |info: &SnapshotInfo| info.unix_time_ms / 1_000 <= unix_time_s;
+/// Returns the last Unix time, in milliseconds, that `text` covers. A time of `snapshot list` covers a
+/// whole second. One of the transfer log has a fraction, and is exact.
+fn parse_max_time_ms(text: &str) -> Result<u64> {
+    let time = humantime::parse_rfc3339_weak(text)?.duration_since(std::time::UNIX_EPOCH)?;
+    Ok(u64::try_from(time.as_millis())? + if text.contains('.') { 0 } else { 999 })
+}
+
+/// Returns the last of `snapshots` up to `max_time_ms`. `None` stands for the newest one, which no id
+/// can name unless it is retained.
+fn choose_snapshot(snapshots: &[SnapshotInfo], max_time_ms: u64) -> Result<Option<Epoch>> {
+    let is_before = |info: &SnapshotInfo| info.unix_time_ms <= max_time_ms;
     if snapshots.last().is_some_and(is_before) {
         return Ok(None);
     }
     let info = snapshots.iter().rfind(|info| info.is_retained && is_before(info));
     let info = info.with_context(|| {
-        let time = format_time(unix_time_s.saturating_mul(1_000));
+        let time = format_time(max_time_ms);
         format!("no retained snapshot is as old as {time}; see `snapshot list`")
     })?;
     Ok(Some(info.id))
@@ -188,7 +195,13 @@ mod tests {
             is_retained,
             ..SnapshotInfo::default()
         });
-        let actual = [9, 10, 29, 39, 40].map(|time| choose_snapshot(&snapshots, time).ok());
+        let select_snapshot = |seconds: &str| {
+            let time = parse_max_time_ms(&format!("1970-01-01T00:00:{seconds}Z")).unwrap();
+            choose_snapshot(&snapshots, time).ok()
+        };
+        let actual = ["09", "10", "29", "39", "40"].map(select_snapshot);
         assert_eq!(actual, [None, Some(Some(1)), Some(Some(1)), Some(Some(3)), Some(None)]);
+        let actual = ["10.000", "10.899", "10.900"].map(select_snapshot);
+        assert_eq!(actual, [None, None, Some(Some(1))]);
     }
 }
