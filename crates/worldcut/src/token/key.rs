@@ -90,6 +90,10 @@ pub(crate) fn read_public_key(path: &Path) -> Result<String> {
 }
 
 fn parse_public_key(pem: &str) -> Result<String> {
+    for label in ["PUBLIC", "PRIVATE"] {
+        let key_count = pem.matches(&format!("-----BEGIN {label} KEY-----")).count();
+        ensure!(key_count <= 1, "the file has {key_count} keys; add each from a file of its own");
+    }
     let Ok(der) = SubjectPublicKeyInfoDer::from_pem_slice(pem.as_bytes()) else {
         return Ok(TokenKey::from_pem(pem)?.public_key);
     };
@@ -102,4 +106,21 @@ fn parse_public_key(pem: &str) -> Result<String> {
         "the key is not an Ed25519 key"
     );
     Ok(BASE64_URL_SAFE_NO_PAD.encode(bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_with_two_keys_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let generate_pem = || {
+            TokenKey::generate().unwrap().save(directory.path()).unwrap();
+            std::fs::read_to_string(directory.path().join(KEY_FILE)).unwrap()
+        };
+        assert!(parse_public_key(&generate_pem()).is_ok());
+        let error = parse_public_key(&(generate_pem() + &generate_pem())).unwrap_err();
+        assert!(error.to_string().contains("has 2 keys"), "{error}");
+    }
 }
