@@ -23,6 +23,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A cold start completes the newest stored epoch](decisions/cold-start.md)
 - [Columns for gold and positions](decisions/columns.md)
 - [Consensus and the restart rule](decisions/consensus.md)
+- [Continents](decisions/continents.md)
 - [A continuous backup is segments on top of ordinary copies](decisions/continuous-backup.md)
 - [Correlated storage faults in the simulator](decisions/correlated-storage-faults.md)
 - [What the fixes of the fourth to sixth releases cost together](decisions/cost-of-the-fixes.md)
@@ -58,6 +59,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Overload, and the burst after a long rollback](decisions/overload.md)
 - [Paged layers: reading one object, or only the hot rows](decisions/paged-layers.md)
 - [Checking a patch against the stored world](decisions/patches.md)
+- [One sync for each frame](decisions/prewritten-logs.md)
 - [Knowing which nodes run, and stopping them](decisions/process-supervision.md)
 - [Public ports and DNS](decisions/public-ports.md)
 - [Quarantining a handler before the rollback](decisions/quarantine.md)
@@ -71,8 +73,10 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Resuming after a lost machine](decisions/restore.md)
 - [The actions that follow a rollback](decisions/resubmission.md)
 - [Flow control for results](decisions/result-flow-control.md)
+- [A client carries the record of its lost actions](decisions/revived-actions.md)
 - [The latency of a round](decisions/round-latency.md)
 - [Routers on a grid](decisions/routers.md)
+- [Evicting cold rows](decisions/row-eviction.md)
 - [Scaling](decisions/scaling.md)
 - [The tick thread is scheduled by time](decisions/scheduler.md)
 - [A second game, and a page to play on](decisions/second-game.md)
@@ -91,11 +95,15 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The supervisor owns the processes, and SIGTERM drains](decisions/supervisor.md)
 - [Identifying systems across patches](decisions/system-identity.md)
 - [Metadata is stored with its names](decisions/tagged-metadata.md)
+- [Deltas store only the changes to their tails](decisions/tail-changes.md)
+- [Client tokens have Ed25519 signatures, and their public keys are part of the trust](decisions/token-keys.md)
+- [The transfer log](decisions/transfer-log.md)
 - [Transport](decisions/transport.md)
 - [Which tuning mechanisms stay](decisions/tuning.md)
 - [Recording the layouts of stored types](decisions/type-layouts.md)
 - [A budget for the searches of a view refresh](decisions/view-budget.md)
 - [Views and replicas across borders](decisions/views.md)
+- [The customer's whole world on separate machines](decisions/whole-world-runs.md)
 - [A world's identity](decisions/world-identity.md)
 - [Splitting a crowded zone](decisions/zone-splitting.md)
 
@@ -194,6 +202,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`down` took a machine between two restarts for stopped](bugs/commands/down-misses-restarting-machine.md)
 - [`down` exited with 0 while a machine with a full disk kept running](bugs/commands/down-on-full-disk.md)
 - [The dry run of a patch kept crashed servers from restarting](bugs/commands/dry-run-valid-config.md)
+- [A copy of the transfer log kept records that the world had lost](bugs/commands/follower-kept-lost-records.md)
 - [A foreground `up` stopped the world after an error of its own](bugs/commands/foreground-up-stops-world.md)
 - [A host kept a wrong `transport.mode` after its file was corrected](bugs/commands/host-keeps-wrong-transport-mode.md)
 - [Hosts start with different transport modes](bugs/commands/hosts-start-with-different-transport-modes.md)
@@ -429,7 +438,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A handoff, or a rollback's second choice, gave shards to a server that could not write to their stores](bugs/servers-and-transport/shards-move-to-server-without-stores.md)
 - [Two servers that dialed each other at once could deadlock their link](bugs/servers-and-transport/simultaneous-dials-deadlock.md)
 - [Two slow disks of one group got healthy servers banned](bugs/servers-and-transport/slow-disks-ban-servers.md)
-- [A rollback stays with a store whose reads are slow (partly open)](bugs/servers-and-transport/slow-reads-stall-rollback.md)
+- [A rollback stays with a store whose reads are slow](bugs/servers-and-transport/slow-reads-stall-rollback.md)
 - [Actions behind a small queue limit took minutes](bugs/servers-and-transport/small-queue-limit.md)
 - [Snapshots lag while the world changes faster than the disks write (reduced, open)](bugs/servers-and-transport/snapshots-lag-behind-disks.md)
 - [Machines kept using a shared router that stalled](bugs/servers-and-transport/stalling-shared-router.md)
@@ -535,6 +544,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`TestWorld` called a destroyed actor's durable actions lost](bugs/ticks-and-game-api/test-world-loses-durable-actions.md)
 - [An object's tick decreased when it migrated to a zone that was behind](bugs/ticks-and-game-api/tick-decreases-in-migration.md)
 - [An object's tick went back after a pause](bugs/ticks-and-game-api/tick-goes-backward.md)
+- [A timer waited for itself after a rollback](bugs/ticks-and-game-api/timer-waits-for-itself.md)
 - [An unpredicted handler stretches a tick gap](bugs/ticks-and-game-api/unpredicted-handler.md)
 
 ## Bugs: views

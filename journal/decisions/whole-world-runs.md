@@ -12,3 +12,59 @@ three questions which it cannot answer, because its hosts share one kernel, one 
    measurement, and 80 load hosts. The same cluster gives the resume after a silent loss, the time at two replicas and the cold restart.
 3. Does saving survive a machine and then a zone on half-full disks (`customer-zones.toml`, 63 hosts of 8 cores)? That stopped the last release for good,
    and the fix has run only in the simulator and with a twenty-fifth of the data.
+
+No host was selected or replaced, and each run happened once. The clusters took 477 core-hours: 10, 352 and 115.
+
+## Six hosts (`2becd8e6`)
+
+Twelve full-size servers, a silent loss and a full snapshot: valid, with medians of 40 to 82 ms and windows of 124 to 264 ms. The world ran again 2.41 s after the loss.
+So the features work between hosts. The full snapshot took about 270 s although the players had left after 25 s, which showed the [bulk budget](bulk-budget.md) at its floor.
+
+## 125 hosts (`5153c45f`)
+
+The main number was 1,605 ms, twice the 822 of the last measurement, which had other hosts. [The manual](../../docs/performance-cluster.md#the-customers-world) has the figures.
+
+| A round at the median server, ms | Cut | Seal | Write | Commit |
+|---|---|---|---|---|
+| Before the full snapshot | 17–22 | **82–127** | 12–72 | 6–17 |
+
+The seal waits for every server's marker. A tenth of the hosts lost over 0.65 of their 4 cores to the hypervisor, and the worst 2.5. Which ones changed within
+a minute, so probation emptied one machine after another, and each handoff stops the cuts for a round.
+
+| Guess | Evidence | Result |
+|---|---|---|
+| Lost packets: each host retransmitted 20 segments a second | Nearly all were loss probes that the peer already had. | Wrong |
+| The hypervisor swaps out cold pages, which would explain handlers with several times their CPU time and no page fault | On 123 hosts, a first read of 2,000 random pages of a server took 8 ms at the median and 24 at most, and a second about 5. That was one sample of each host. | Not supported; the cause is unknown |
+| Late tick threads keep the real-time class, and starve the kernel threads that carry packets | Reproduced on one machine. The trials below are inconclusive. | The boost now pauses |
+| Hosts that probation has emptied are the only forwarders of some pairs | Reproduced in a router test. | Such pairs now take three hops |
+| Refills return shards to hosts that are still slow | 8 of 29 probations were relapses. | Such a server stays empty for five minutes |
+
+Trials on the same hosts had the full rates, a million objects of 2 kB and 20 s each. The means include the seconds before the load.
+
+| Trial | Cut | Seal | Write | Commit | TCP segments/s from the median host | Cores stolen from the worst two hosts |
+|---|---|---|---|---|---|---|
+| `5153c45f` | 20 | 71 | 11 | 16 | 31,500 | 1.7, 1.6 |
+| That, without the boost | 19 | 48 | 10 | 16 | 33,000 | 2.3, 1.8 |
+| That, with the boost and a cut every 70 ms | 18 | 55 | 20 | 35 | 29,000 | 1.8, 1.6 |
+| `2becd8e6` | 18 | 52 | 11 | 17 | 32,200 | 1.9, 1.6 |
+| `f1e8a45c`, whose boost pauses | 19 | 66 | 12 | 9 | 32,200 | 2.3, 1.9 |
+
+**No trial shows a gain of the newer code,** and a regression since `2becd8e6` is not excluded: the slow hosts differed in each. The last trial had windows of 511 and 330 ms, so
+even a small world misses the target on these hosts. Fewer cuts hardly reduce the packets, most of which are the players' and the routers'.
+
+## 63 hosts in three zones (`1e35a0ef`)
+
+Saving survived, with one rollback, and no disk had less than 9.4 GB free afterwards. These hosts were far worse: the median one lost 1.2 of 8 cores, and a tenth over 4.
+Steady windows had 0.7 to 1.5 s. Seven groups lacked a replica from the world's creation on, and `status` said that the loss of a zone would stop saving.
+
+## Mistakes of the method
+
+- I queued the next steps behind a wait with a timeout, and so killed the 125 hosts while their full snapshot was unfinished. Its duration is only known to exceed 570 s.
+- Controls ran on a quarter of the hosts or more, at 0.4 cores each, but my script lost their files in both large runs. They attribute nothing.
+- The first four trials gave the merge 20 s, and it needs 34. They have no latencies.
+- The first cold restart started 54 hosts 10 s before the others, and was repeated.
+
+## What should come next
+
+A round crosses each owner twice and waits for the slowest of all, so its tail is that of the worst host at each moment. Evacuation takes seconds, and slow hosts
+change about as fast. On such hosts only a design in which a late server delays just the actions that depend on it could reach 250 ms. None is built.
