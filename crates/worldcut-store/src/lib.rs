@@ -168,7 +168,7 @@ impl Store {
             ),
             streams: Streams::new(random.random(), config.settings.failure.get_timeout()),
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
-            maintenance: Maintenance::new(&config.settings, random),
+            maintenance: Maintenance::new(&config, random),
             pacer: Pacer::new(&config.settings.store),
             heartbeat_count: 0,
             next_heartbeat: Time::ZERO,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_pcg::Pcg64Mcg;
 use worldcut_protocol::bulk::{Budget, Work};
-use worldcut_protocol::node::{Effects, JobClass, Time};
-use worldcut_protocol::settings::Settings;
+use worldcut_protocol::ids::Role;
+use worldcut_protocol::node::{Effects, JobClass, NodeConfig, Time};
 
 use super::archive::Archive;
 use super::cluster_view::ClusterView;
@@ -26,6 +26,17 @@ const SWEEPS_PER_SEGMENT: u64 = 4;
 /// How long servers count as loading after a rollback or a fetch. Clients resubmit in this time.
 pub(super) const LOADING_DURATION: Duration = Duration::from_secs(2);
 
+/// About the CPU time that compacting a small log takes.
+const JITTER_PER_STORE_MS: u64 = 250;
+
+/// Returns the longest delay of compaction after a rollback. The bulk budget cannot spread the work of
+/// stores that share a host, because each has its own minimum rate (`journal/decisions/server-cost.md`).
+fn compute_max_jitter_ms(NodeConfig { id, topology, settings, .. }: &NodeConfig) -> u64 {
+    let stores = topology.list_host_nodes(*id).filter(|node| node.role == Role::Store);
+    let spread_ms = JITTER_PER_STORE_MS * (stores.count() as u64).saturating_sub(1);
+    spread_ms.min(settings.store.segment_age_ms).max(settings.store.merge_delay_ms)
+}
+
 pub(super) struct Maintenance {
     pub compactor: Compactor,
     pub scrubber: Scrubber,
@@ -33,12 +44,14 @@ pub(super) struct Maintenance {
     removal_count: usize,
     /// The number of heartbeats in which garbage collection visits every shard.
     sweep_heartbeat_count: u64,
-    merge_delay_ms: u64,
+    /// See [`compute_max_jitter_ms`].
+    max_jitter_ms: u64,
     random: Pcg64Mcg,
 }
 
 impl Maintenance {
-    pub(super) fn new(settings: &Settings, random: Pcg64Mcg) -> Self {
+    pub(super) fn new(config: &NodeConfig, random: Pcg64Mcg) -> Self {
+        let settings = &config.settings;
         let sweep_ms = settings.store.segment_age_ms / SWEEPS_PER_SEGMENT;
         let heartbeat_ms = settings.failure.get_heartbeat_period().as_millis() as u64;
         Self {
@@ -46,7 +59,7 @@ impl Maintenance {
             scrubber: Scrubber::new(settings),
             removal_count: 0,
             sweep_heartbeat_count: (sweep_ms / heartbeat_ms).max(1),
-            merge_delay_ms: settings.store.merge_delay_ms,
+            max_jitter_ms: compute_max_jitter_ms(config),
             random,
         }
     }
@@ -154,7 +167,7 @@ impl Maintenance {
     /// Leaves the processors to the clients' backlog. A rollback also makes every closed log old
     /// enough to merge, so each store draws its own delay, or all would compact at once.
     pub(super) fn yield_to_rollback(&mut self, now: Time, pacer: &mut Pacer) {
-        let jitter_ms = self.random.random_range(0..=self.merge_delay_ms);
+        let jitter_ms = self.random.random_range(0..=self.max_jitter_ms);
         self.compactor.pause_until(now + LOADING_DURATION + Duration::from_millis(jitter_ms));
         self.yield_to_loads(now, pacer);
     }
