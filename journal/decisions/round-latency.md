@@ -16,7 +16,7 @@ worldcut-sim scale --servers 250 --servers-per-machine 4 --cores 8 --link-delay-
     --cpu-factor 0 --settling-ms 2000 --duration-ms 1500 --tick-cpu-ms 20 [--indivisible]
 ```
 
-**Nothing here has run on many real hosts.**
+Only [the last section but one](#the-seal-on-125-hosts) has figures from many real hosts.
 
 ## The roofline
 
@@ -95,8 +95,7 @@ A round costs about 0.9 ms for each server, so the same policy on `customer-slic
 whose servers are nearly idle. My first version never saw a server as busy, because the leader takes the load out of a status before the rounds read it.
 That is why the sliced runs above had an interval of 10 ms. `a_busy_cluster_keeps_its_interval` now covers it.
 
-The simulator's plans turn it off unless a test asks for it. Their handlers take no time, so every run had four times the rounds, and the checker's
-recursive search overflowed its stack on the longer chains.
+A fifth of the simulator's random plans have it on. Their handlers take no time, so such a run has four times the rounds.
 
 ### The pacer
 
@@ -117,6 +116,31 @@ The alternative was to give the managers' machines no servers. But 250 servers o
 would wait for those. Instead the first leader creates the world without its machine, whose shards go one each to other machines. The simulator gives
 each thread of a machine a free core, so it understates the gain; a model fitted to 125 real hosts predicts 16 to 30 ms.
 
+## The seal on 125 hosts
+
+The customer's whole world ran on 125 hosts of 4 cores at `5153c45f`. For the median server a round took: cut 18 ms, **seal 82 to 127**, write 20 and commit 7.
+
+| Suspect | Evidence | Verdict |
+|---|---|---|
+| Lost packets: each host retransmitted 20 segments a second | On the host that I looked at, 5,006 of 5,316 were loss probes, and 4,881 were reported as duplicates | A symptom of late peers |
+| The channel's retransmission after 350 ms | Some servers' highest `seal` lateness was 336 to 413 ms. But most of them shared a column of the grid with a slow host, and slow hosts had such delays in `cut` too. | Probably a coincidence |
+| Hosts that lose CPU time | Several at a time lost 1.7 to 2.2 of their 4 cores for 10 to 20 s, and then had no idle time. Their mean lateness over a minute was 15 to 25 ms, so about 75 in such a period, and up to 500. | Yes. But a real-time thread there mostly stalled for only 7 to 20 ms. |
+| Our own boost of late ticks | On such a host every tick is late, so both tick threads were real-time for 40 of every 45 ms. The profiles show that packets pass through kernel workers that are bound to cores 2 and 3, for 0.3 cores. | The likely amplifier |
+
+To test the last one, I bound an always-late tick thread (`tick_cpu_ms = 60`) to one core, beside a normal thread that slept for random times of up to 2 ms.
+Three alternating runs on a busy 32-core machine:
+
+| A boost | Mean wait of a packet that needs that thread, ms | p99 of its wake-ups, ms |
+|---|---|---|
+| 40 ms at a stretch | 17.9 / 18.1 / 17.6 | 42.5 / 43.7 / 41.6 |
+| 2 ms, with breaks of 1 ms in the normal class | 0.6 / 0.6 / 0.5 | 5.3 / 5.3 / 4.7 |
+
+A round visits each owner twice, and each visit receives and sends. The price is that a late tick is sure of two thirds of its core, and not of nine tenths.
+I had no run on many hosts with the change, and the simulator has no scheduler, so its effect on the seal is an inference.
+
+A handoff also stops the cuts until its last snapshot is complete and the target has loaded it. The actions of that time wait for two rounds. Probation started 58 times
+in this run, so most windows of 10 s had such a pause. That is unchanged.
+
 ## Not built
 
 | Option | Most that it could gain | Why not |
@@ -124,4 +148,4 @@ each thread of a machine a free core, so it understates the gain; a model fitted
 | A network thread that cuts during a system | Emulated earlier: 29; 60 ms, where aligned ticks gave 30; 51 | An action must wait for the system in any case. In the simulation of many hosts, aligned indivisible ticks are as fast as sliced ones. Every write of a system would need a second journal. |
 | One sync for each frame, into a prewritten file ([built later](prewritten-logs.md)) | Without the marker's sync: 5.6 / 5.1 / 5.1 ms for 5.7 / 5.4 / 5.5, and 0.03 to 0.1 cores for three stores at 270 cuts a second. The model of 125 hosts predicts 5 of 165 ms. | A torn frame would be one that still has sectors of a filler pattern. That replaces the rule which tells lost data from a torn write, and a power loss could no longer be emulated by truncation, as every outside test does. It is worth more on disks whose sync takes milliseconds. |
 | A list of a part's unchanged shards | 160 bytes for each idle shard and replica | Every reader of a layer takes the shard's tail from it. In the customer's world nearly every shard changes in every epoch. |
-| Cuts at times that the leader announces ahead | 4 to 10 of 165 ms, in the model | The slowest host's messages still have to arrive. |
+| Cuts at times that the leader announces ahead | 4 to 10 of 165 ms, in the model | The slowest host must still receive its markers and send its part, so with one slow host it gains nothing. Tickets would have to wait for the announced cuts. |
