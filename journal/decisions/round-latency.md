@@ -125,7 +125,7 @@ The customer's whole world ran on 125 hosts of 4 cores at `5153c45f`. For the me
 | Lost packets: each host retransmitted 20 segments a second | On the host that I looked at, 5,006 of 5,316 were loss probes, and 4,881 were reported as duplicates | A symptom of late peers |
 | The channel's retransmission after 350 ms | Some servers' highest `seal` lateness was 336 to 413 ms. But most of them shared a column of the grid with a slow host, and slow hosts had such delays in `cut` too. | Probably a coincidence |
 | Hosts that lose CPU time | Several at a time lost 1.7 to 2.2 of their 4 cores for 10 to 20 s, and then had no idle time. Their mean lateness over a minute was 15 to 25 ms, so about 75 in such a period, and up to 500. | Yes. But a real-time thread there mostly stalled for only 7 to 20 ms. |
-| Our own boost of late ticks | On such a host every tick is late, so both tick threads were real-time for 40 of every 45 ms. The profiles show that packets pass through kernel workers that are bound to cores 2 and 3, for 0.3 cores. | The likely amplifier |
+| Our own boost of late ticks | On such a host every tick is late, so both tick threads were real-time for 40 of every 45 ms. The profiles show that packets pass through kernel workers that are bound to cores 2 and 3, for 0.3 cores. | It delays packets; see below |
 
 To test the last one, I bound an always-late tick thread (`tick_cpu_ms = 60`) to one core, beside a normal thread that slept for random times of up to 2 ms.
 Three alternating runs on a busy 32-core machine:
@@ -136,7 +136,18 @@ Three alternating runs on a busy 32-core machine:
 | 2 ms, with breaks of 1 ms in the normal class | 0.6 / 0.6 / 0.5 | 5.3 / 5.3 / 4.7 |
 
 A round visits each owner twice, and each visit receives and sends. The price is that a late tick is sure of two thirds of its core, and not of nine tenths.
-I had no run on many hosts with the change, and the simulator has no scheduler, so its effect on the seal is an inference.
+The simulator has no scheduler, so it cannot show the effect.
+
+**Runs on those hosts did not confirm it.** Each had a small world at the full rates, for 20 s, and two to four other hosts that lost 1.5 to 2.3 cores:
+
+| Build, one run each | Boost | The median server's seal, ms |
+|---|---|---|
+| `2becd8e6` | 40 ms at a stretch | 52 |
+| `5153c45f` | 40 ms at a stretch | 71 |
+| `5153c45f` | Off | 48 |
+| `f1e8a45c` | With breaks | 66 |
+
+Runs with the same boost differ as much as any two. The breaks stay for the wait that they remove on one core, but a host without enough CPU time delays the seal in any case.
 
 A handoff also stops the cuts until its last snapshot is complete and the target has loaded it. The actions of that time wait for two rounds. Probation started 58 times
 in this run, so most windows of 10 s had such a pause. That is unchanged.

@@ -1,0 +1,92 @@
+# The CPU time of servers and of the leader
+
+## Problem
+
+`local-250` took 16 cores, of which servers took 9, where the target is 11.5. `local-1000` had 947 ms after its crash, for no known reason. In the simulator,
+the leader of 4,000 servers took over half a core.
+
+Unless stated, figures are from a quiet 32-core machine and thin LTO, with the commits of this entry on top of `ddaf9091`.
+
+## Where a server's time goes
+
+Shares of the samples of `perf record -e cpu-clock --call-graph dwarf`, one run each. Sampling inflates the share of sleeping.
+
+| Percent | 32 servers with the load of `local-250`, on a busy machine | `local-1000` | `customer-slice` without its game logic, on a busy machine |
+|---|---|---|---|
+| Tick tasks, mostly the benchmark's transfers and views | 14 | 17 | 23 |
+| Actions, and their calls and replies | 25 | 11 | 13 |
+| The scheduler, and credits | 13 | 11 | 8 |
+| Sleeping and waking | 15 | 17 | 3 |
+| Reading and decoding frames | 7 | 6 | 5 |
+| Encoding parts | 3 | 3 | 7 |
+| Encoding frames, and writing to the stores' sockets | 5 | 7 | 7 |
+| Other threads | 1 | 8 | 9 |
+
+In `local-250` itself no function of the engine has over 5%. The allocator has 5%, spread over dozens of callers.
+
+**Roofline.** With warm caches a transfer takes about 1 µs and an action about 16, so the work of `local-250` is 3.3 cores. Most of the other 5.7 is the price of
+250 processes that each wake over 100 times a second with cold caches. Only fewer wake-ups remove that, and each one that goes adds latency ([speed.md](speed.md#spending-the-slack)).
+
+## Changes
+
+Each gain alone is its share of the profile before the change, and so an upper bound.
+
+| Change | Share, and where |
+|---|---|
+| The thread that watches for a standby's retirement parses `topology.json` only when the file has changed | 5% in `local-1000` |
+| The booster counts the host's cores every 500 ms, and not for each boost | 3% in `customer-slice`, while ticks are late |
+| A short action is parsed from its text, without a JSON tree | 3% with 32 servers |
+| Uploads are scanned only after an input or at a deadline | 1 to 2% |
+| A tick reads its page faults with `getrusage`, and not from `/proc` | 1% |
+| Request queues are reused | Under 1% |
+
+**Together they show no gain in `local-250`.** With 600,000 objects, for 8 s, alternately:
+
+| | Servers' cores | All roles | Main number, ms |
+|---|---|---|---|
+| Without them; the first run had steal time | 9.74 / 9.51 / 8.87 | 18.6 / 16.3 / 15.2 | 175 / 155 / 152 |
+| With them | 9.27 / 8.98 / 9.41 | 16.1 / 15.5 / 16.3 | 155 / 153 / 155 |
+
+The servers of `local-1000` took 12.5 cores, where two earlier runs on other machines had 14.0 and 13.5. `customer-slice`, its indivisible variant and 50,000 payments a second ran
+once, side by side. The engine took 2.4 cores on the first, of which servers had 0.9 and managers 0.2. The indivisible variant had 1.34 times its p99, 48.7 ms for 36.4.
+A payment took 30 µs without the gateway, and 18 of those in servers. `local-250-double` saturated the machine in both of two runs, with 3.3 and 4.1 s.
+
+## The leader
+
+Its profile at 4,000 servers was searches of `BTreeMap`s by node, for each status and in scans of all nodes every 20 and 50 ms. The three busiest maps are now arrays,
+node ids compare in one step, and the periods of the scans grow with the cluster. These were not measured apart.
+
+`worldcut-sim scale --servers 4000 --shards-per-server 1 --messages-per-s 100 --cpu-factor 0.6 --duration-ms 1200` ran once for both builds at the same time, on a busy machine:
+
+| | Leader's cores | Its longest step, ms | Median round, ms |
+|---|---|---|---|
+| Before | 0.83 | 28 | 82 |
+| After, with unrelated changes to the routers | 0.57 | 15 | 67 |
+
+The target of 0.5 is missed there. An earlier run of the old code on another day gave 0.60, so the figure depends on the machine's load. What is left is the cost of 130,000 messages a second, with their
+tags. Adding up statuses in the routers would remove that, and was not built: the leader would no longer hear from each node itself, on which failure detection and the tags rely.
+
+## `local-1000` after its crash
+
+A whole run of `2becd8e6` had 413 to 545 ms before the crash, and 9.2 s in the window after the rollback's. It left five cores idle, and requests for the status added some load. From 8 to 14 s
+after the crash the stores took 7.9 cores for their usual 4. The machine saturated, and the leader gave up its role.
+
+| Guess | Test | Result |
+|---|---|---|
+| Repair sends many placements to 1,250 nodes | The leader's log | Wrong: there were two. |
+| The crash alone causes it | The crash at 20 s and not at 60 | Wrong: stores stayed under 4.3 cores, and the main number was 525 ms. |
+| Bursts of compaction | Eight such stores, sampled every 3 s on a busy machine | Their load, scaled to 125, was 2.6 cores at first and 3 to 5 once logs closed. It was over 7 twice after the crash, at least partly for repair. |
+
+So the peak most likely needs both: the deltas reach the size of the bases after about 110 s, and a rollback makes every store compact within 10 s. The bulk budget cannot slow that, because its minimum of
+4 MiB/s is for each store, and so 500 MiB/s on that host. Stores that share a host now spread that compaction over 250 ms for each of them, up to `store.segment_age_ms`.
+
+One whole run then had 372 to 391 ms before the crash, and 509 and 427 after the rollback's window. One run does not prove the cause, and it had the other changes too. The target of 300 ms is missed even before
+the crash: the p99 of a result is 175 ms, because a server reads its messages about once in a tick, and the interval is 150.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Reading often only before each cut | It would lower the main number and the wake-ups, by delaying most provisional results. |
+| A network thread for indivisible game logic | On one host the ratio is near its target. On many, the seal waits for hosts that lack CPU time, and a further thread gets none either. |
+| A minimum bulk rate that a host's stores share | A plan of 8 MiB starts without waiting for tokens, so the first plans would still coincide. |
