@@ -23,6 +23,7 @@ const MIN_SEGMENT_COUNT: u64 = 8;
 pub(super) const TARGET_FRAME_BYTES: usize = 1 << 20;
 /// While writes fail, unsaved entries beyond this size are dropped, and later repaired from peers.
 const MAX_UNSAVED_BYTES: usize = 64 << 20;
+pub(super) const DAY_MS: u64 = 24 * 3600 * 1000;
 /// The name of an empty file, which ends with [`Contents::expired_epoch`].
 const EXPIRY_MARKER_PREFIX: &str = "transfers-expired-";
 
@@ -183,10 +184,7 @@ impl LogFiles {
     fn expire_segments(&mut self, Limits { max_bytes, max_age_ms }: Limits) -> io::Result<()> {
         let mut segments = self.contents.segments.clone();
         segments.sort_by_cached_key(|segment| segment.coverage.find_last_epoch());
-        // A store has no wall clock. One server's fast clock does not advance a segment's earliest time.
-        let times = segments.iter().map(|segment| segment.times.as_ref());
-        let now_ms = times.clone().flatten().map(|times| *times.start()).max().unwrap_or(0);
-        let ages = times.map(|times| times.map(|times| now_ms.saturating_sub(*times.end())));
+        let ages = compute_ages(&segments).into_iter();
         let ages = Vec::from_iter(ages.take_while(|age| age.is_none_or(|age| age > max_age_ms)));
         let old_count = ages.iter().rposition(Option::is_some).map_or(0, |index| index + 1);
 
@@ -224,4 +222,22 @@ impl LogFiles {
             _ = remove_file(&*self.disk, &format!("{EXPIRY_MARKER_PREFIX}{old_epoch}"));
         }
     }
+}
+
+/// Returns the age in milliseconds of the newest record of each of the `segments`, which are oldest first.
+///
+/// A store has no wall clock, so the present is the latest start of a segment. A server's clock can be
+/// wrong, so each segment makes the earlier ones older by at most a day.
+fn compute_ages(segments: &[Arc<Segment>]) -> Vec<Option<u64>> {
+    let (mut now_ms, mut elapsed_ms) = (0, 0);
+    let segment_ends = Vec::from_iter(segments.iter().map(|segment| {
+        let times = segment.times.as_ref()?;
+        elapsed_ms += times.start().saturating_sub(now_ms).min(DAY_MS);
+        now_ms = now_ms.max(*times.start());
+        Some((*times.end(), elapsed_ms))
+    }));
+    let compute_age = |(end_ms, earlier_elapsed_ms): (u64, u64)| {
+        now_ms.saturating_sub(end_ms).min(elapsed_ms - earlier_elapsed_ms)
+    };
+    segment_ends.into_iter().map(|end| end.map(compute_age)).collect()
 }

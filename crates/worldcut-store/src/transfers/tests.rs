@@ -14,7 +14,7 @@ use worldcut_protocol::transfers::{
     Batch, Carrier, Cause, Coverage, Entry, Key, Movement, Record, RecordId, Span,
 };
 
-use super::files::{Limits, LogFiles};
+use super::files::{DAY_MS, Limits, LogFiles};
 
 const HISTORY: HistoryId = HistoryId(1);
 const SHARD: ShardId = ShardId(0);
@@ -150,6 +150,20 @@ fn old_segments_expire_and_a_restart_remembers_that() {
         (5, &build_coverage(6, 10))
     );
     assert_eq!(disk.list_files().unwrap().len(), 5 + 4 + 1);
+}
+
+#[test]
+fn a_step_of_a_clock_expires_at_most_one_day_of_records() {
+    let (disk, day_epoch_count) = (Arc::new(MemoryDisk::new(1)), DAY_MS / EPOCH_MS);
+    let limits = Limits { max_age_ms: 7 * DAY_MS / 2, ..UNLIMITED };
+    for day in [1, 2, 3, 4, 400] {
+        let mut files = LogFiles::open(disk.clone()).unwrap();
+        files.add_batch(&build_batch(day * day_epoch_count, 10, 30));
+        files.save(limits).unwrap();
+    }
+    let mut files = LogFiles::open(disk).unwrap();
+    files.save(limits).unwrap();
+    assert_eq!(files.contents.expired_epoch, day_epoch_count);
 }
 
 /// Writes a log of `WORLDCUT_RECORD_COUNT` records to the directory `WORLDCUT_TRANSFER_LOG`, for

@@ -9,13 +9,12 @@ use worldcut_protocol::settings::RetentionSettings;
 use worldcut_protocol::transfers::Batch;
 
 use super::extraction::{Completions, Piece, extract_entries};
-use super::files::{Contents, Limits, LogFiles};
+use super::files::{Contents, DAY_MS, Limits, LogFiles};
 use crate::file::StoredBlock;
 use crate::space::Space;
 
 /// An unreadable delta keeps its file for this many jobs, which run about once a second.
 const MAX_READ_ATTEMPT_COUNT: u32 = 60;
-const DAY_MS: u64 = 24 * 3600 * 1000;
 
 /// The input of one job.
 pub(super) struct Task {
