@@ -80,6 +80,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Scaling](decisions/scaling.md)
 - [The tick thread is scheduled by time](decisions/scheduler.md)
 - [A second game, and a page to play on](decisions/second-game.md)
+- [The CPU time of servers and of the leader](decisions/server-cost.md)
 - [Player sessions](decisions/sessions.md)
 - [Shard placement: memory limits and concurrent handoffs](decisions/shard-placement.md)
 - [Histories in the simulator](decisions/simulated-histories.md)
@@ -451,6 +452,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Past corruption of every first frame stopped saving until the log rotated](bugs/store/corrupt-first-frames-stop-saving.md)
 - [A corrupt last write counted as a torn one](bugs/store/corrupt-last-write.md)
 - [Stores that started on each other's volumes erased the world](bugs/store/exchanged-volumes-are-erased.md)
+- [One fast clock expired the whole transfer log](bugs/store/fast-clock-expired-transfer-log.md)
 - [An export never finished while one store's reads failed](bugs/store/fetch-stays-with-unreadable-store.md)
 - [A full store stayed full after every snapshot was deleted](bugs/store/full-store-stays-full.md)
 - [One hung disk stopped rollbacks, restores, rebuilds and backups](bugs/store/hung-disk-blocks-fetches.md)

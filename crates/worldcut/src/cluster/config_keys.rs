@@ -134,7 +134,7 @@ mod tests {
             ("[tls]\ncertificate = 'a'", "tls.certificate"),
             ("[[gateways]]\ntls_key = 'a'", "gateways.tls_key"),
             ("[server]\ntls_key = 'a'", "tls_key"),
-            ("[Gateway]\nmax_connections = 1\nport = 2", "port"),
+            ("[Gateway]\nmax_connections = 1\ncolor = 2", "color"),
             ("[Snapshots]\ninterval_ms = 1", "[snapshot]"),
             ("snapshot.interval_ms = 1\nSnapshot.interval_ms = 2", "given twice"),
         ] {
