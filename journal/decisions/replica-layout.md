@@ -107,10 +107,30 @@ target to chance.
 | **The leader sends each target and source the rate that ends the copy within 30 s** | Built, for up to two lost stores. |
 
 By calculation a target then writes at least 8 MB/s with 250 machines, and 33 MB/s with 63, and both end 40 s after the loss. A copy that is ahead
-needs no minimum, so the budget alone decides on a machine with spare capacity.
+needed no minimum at first; the next section changes that.
 
 In one run of the customer's world on 125 hosts, twelve successors started 10 s after the loss, and the leader released the last group of the lost store 48 s after it.
 There is no run at that size without the deadline.
+
+## Copies that replace no lost store
+
+In a run of `customer-zones.toml` on 63 hosts, one host was slow while the world was created, and its store lacked data of seven groups from then on. It did copy,
+and so did the fourth members that its probation caused. But only the replacement of a lost store had a minimum rate. The disks of three successors grew by 4 to 6 MB/s more than the median,
+which is about the budget's floor. At that rate a group of 1 GB takes four minutes. The stores log no rates, so this is inferred from their sizes.
+
+Now every copy of a base in a group with under three finished replicas has a *nominal rate*: the group's size in 30 s, within the same 40 MiB/s.
+It needs no start time, so a change of leader does not affect it, and it does not expire. It ignores the bytes that the target holds, since those include the partial layers of
+abandoned fetches. It is not applied if more groups are degraded than two average stores hold, for the same reason that a zone has no deadline.
+
+The same run then lost a machine and, a minute later, a zone. The first snapshot after that took 14 s. I first suspected the seven groups, but their slow store was in the lost zone,
+and six of them kept two replicas. The groups that were left with one were five of the lost machine's:
+
+| Groups | Cause | Change |
+|---|---|---|
+| Two | They had a fourth member, in the zone of the slow store that it was to replace. It took the lost store's position instead, so two members shared a zone. | The lost store gets a successor in its own zone. |
+| Three | Their copies were unfinished 20 s after the deadline. | The nominal rate is also the floor of a copy with a deadline. That this was their limit is not shown. |
+
+Neither change has run on real hosts.
 
 ## The layout of groups
 
@@ -151,4 +171,4 @@ each machine's shards are divided among up to `store.groups_per_machine` groups,
 Other clusters have larger groups, which the leader splits when it replaces one of their stores, up to 1,024 groups in all.
 
 Repair yields to play, but the copies of one or two lost stores have a deadline, 30 s after they start. To meet it, a store writes up to 40 MiB/s
-whatever that costs, within `store.repair_bytes_per_s`. The repair of a zone has no deadline.
+whatever that costs, within `store.repair_bytes_per_s`. A few groups that lack a replica for another reason are copied at their size in 30 s. The repair of a zone has no deadline.

@@ -1,6 +1,7 @@
 //! Replaces failed, full and departing stores, as far as the remaining disks have the space.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use worldcut_protocol::capacity::CopyClass;
@@ -113,7 +114,7 @@ impl ReplicaPlanner<'_> {
         failed_stores.sort_by_key(|store| self.is_full(*store));
         for failed in failed_stores {
             let others = self.list_members(index, |store| store != failed);
-            if others.len() >= self.group_size {
+            if others.len() >= self.group_size && !self.can_restore_rack(index, failed, &others) {
                 self.retire_store(index, failed);
             } else if self.get_next_class(index) == class
                 && (class == CopyClass::Quorum || !self.is_releasing_enough(failed))
@@ -125,6 +126,20 @@ impl ReplicaPlanner<'_> {
                 self.add_store(index, successor, class);
             }
         }
+    }
+
+    /// Returns whether `failed` is down, `others` span fewer racks than the group at `index` should,
+    /// and a successor would add a rack.
+    ///
+    /// A further member shares the rack of the one that it is to replace. If it replaced `failed`
+    /// instead, the loss of that rack would leave one replica.
+    fn can_restore_rack(&self, index: usize, failed: NodeId, others: &[NodeId]) -> bool {
+        let racks = BTreeSet::from_iter(others.iter().map(|store| self.stores[store].rack));
+        !self.context.health.is_up(failed)
+            && racks.len() < self.group_size
+            && self
+                .choose_store(index, others, self.get_next_class(index))
+                .is_some_and(|successor| !self.shares_rack(successor, others))
     }
 
     /// Returns whether too few of the committed members of the group at `index` can write.

@@ -2,6 +2,7 @@
 
 mod group_splits;
 mod large_cluster;
+mod unfinished_copies;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

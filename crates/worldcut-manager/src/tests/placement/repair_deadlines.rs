@@ -1,4 +1,5 @@
-//! The rates that the leader demands of the successors and sources of a lost store.
+//! The rates that the leader demands of the successors and sources of a lost store, and of stores that
+//! lack bases.
 
 use std::time::Duration;
 
@@ -55,7 +56,8 @@ fn the_repair_of_one_store_accelerates_until_its_deadline_is_out_of_reach() {
     let (write, read) = measure_rates(&mut cluster, replacement_delay + SECOND);
     assert!(write == 10 && (10..=21).contains(&read), "{write} and {read} MiB/s");
     assert_eq!(measure_rates(&mut cluster, 30 * SECOND), (40, 80));
-    assert_eq!(measure_rates(&mut cluster, 40 * SECOND), (0, 0));
+    let (write, read) = measure_rates(&mut cluster, 40 * SECOND);
+    assert!(write == 10 && [10, 20].contains(&read), "{write} and {read} MiB/s");
 }
 
 #[test]
@@ -64,4 +66,30 @@ fn the_repair_of_many_stores_has_no_deadline() {
     let replacement_delay = 5 * cluster.settings.failure.get_timeout();
     assert_eq!(measure_rates(&mut cluster, replacement_delay + SECOND), (0, 0));
     assert!(cluster.get_placement().groups.iter().any(|group| !group.retiring.is_empty()));
+}
+
+/// Returns a cluster whose groups have 300 MiB, and in which `store_count` stores report that size
+/// for each of their three groups, but no base.
+fn remove_bases(store_count: u32) -> Cluster {
+    let mut cluster = lose_stores(0);
+    for store in (0..store_count).map(|index| to_store(3 * index)) {
+        cluster.edit_store_status(store, |status| {
+            status.replicas.values_mut().for_each(|replica| replica.newest_epoch = None);
+            let usage = GroupUsage { byte_count: 300 * MIB, min_epoch: 0, max_epoch: 1 };
+            status.group_usage = status.replicas.keys().map(|index| (*index, usage)).collect();
+        });
+    }
+    cluster
+}
+
+#[test]
+fn a_member_that_lacks_bases_keeps_a_minimum_rate_although_no_store_is_lost() {
+    let mut cluster = remove_bases(1);
+    assert_eq!(measure_rates(&mut cluster, SECOND).0, 30);
+    assert_eq!(measure_rates(&mut cluster, 100 * SECOND).0, 30);
+}
+
+#[test]
+fn many_members_that_lack_bases_have_no_minimum_rate() {
+    assert_eq!(measure_rates(&mut remove_bases(6), SECOND), (0, 0));
 }
