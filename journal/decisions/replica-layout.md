@@ -92,7 +92,9 @@ without a snapshot, and their return cost none. A shard has 100 kB there, so tho
 two zones for good: the emptiest store of the third had many small groups, the limit on groups rejected it, and no other store was tried.
 
 A store that returns empty takes part in one balancing move at a time, of about 9 s each there. In the run that loses a zone and then a machine, every group spans the zones
-after 35 s, but two stores are refilled for about 110 s. That exceeds the test's limit of 90 s, and is open.
+after 35 s, but two stores are refilled for about 110 s. That exceeded the test's limit of 90 s. A store that is more than two groups below the mean now copies three at once.
+The three runs at that size then pass, two of them within a few seconds of the limit, and one ends later than without the change. So the order of the moves matters more than their number:
+a store that gives up a group often takes another one afterwards, and each step waits for the last change to settle.
 
 ## A deadline
 
@@ -156,7 +158,7 @@ then the store with the fewest copies, then the emptiest. The store enforces the
 | A store's disk is full | It drops its unfinished copies. Other stores take over only as many groups as bring it down to two thirds, and those that lack a quorum. |
 | A store with more than its share of groups passes 83% | It gives up replicas of groups that have two others. |
 | A replaced store returns before its successor has finished | It takes its groups back, and fetches what it has missed. |
-| A store is added, or returns later | It takes replicas from the stores with the most groups, one at a time, unless its disk has filled within ten minutes. |
+| A store is added, or returns later | It takes replicas from the stores with the most groups, up to three at a time, unless its disk has filled within ten minutes. |
 | Two stores of a group share a rack | A store of another rack replaces one after it has copied the data, unless it has a third more groups than the mean, or has just been full and would be low on space. |
 | Two stores of a group are on machines that are on [probation](../../docs/manager.md#probation) for slowness | A fourth joins, and one of the two leaves once it has copied the data. |
 | A machine is removed | Each successor joins as a fourth member and copies the data before the old store leaves. A dead or failing one leaves once a quorum has the data, even if the third store is dead or failing too. A working one waits for a failed store if fewer than three others work; the command and `status` name it. |

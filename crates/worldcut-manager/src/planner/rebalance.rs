@@ -14,6 +14,8 @@ use super::usage::{LOW_SPACE_PERCENT, is_in_sync};
 const CLASS: CopyClass = CopyClass::Redundancy;
 /// The most groups that a store copies at once so that they span racks again.
 const MAX_RACK_COPY_COUNT: usize = 4;
+/// The most groups that a store copies at once while it has far fewer than the mean.
+const MAX_REFILL_COPY_COUNT: usize = 3;
 /// The most stores for which one plan searches all groups for a replica to take over.
 const MAX_TARGET_COUNT: usize = 8;
 
@@ -62,7 +64,7 @@ impl ReplicaPlanner<'_> {
     }
 
     /// A store takes part in one such move at a time, so the counts that chose a move also choose its
-    /// surplus store.
+    /// surplus store. Only a target that stays below `mean_count` takes several groups at once.
     fn equalize_group_counts(&mut self, steady: &[usize], mut move_counts: MoveCounts) {
         let health = self.context.health;
         let max_count = self.stores.values().map(|info| info.group_count).max().unwrap_or(0);
@@ -85,10 +87,12 @@ impl ReplicaPlanner<'_> {
         for (group, weight) in self.groups.iter().zip(&weights) {
             group.stores.iter().for_each(|store| *loads.entry(*store).or_default() += weight);
         }
+        let mean_count = self.groups.len() * self.group_size / self.stores.len();
         for (group_count, target) in targets.into_iter().take(MAX_TARGET_COUNT) {
+            let max_move_count = if group_count + 2 < mean_count { MAX_REFILL_COPY_COUNT } else { 1 };
             let index = steady.iter().copied().find(|&index| {
                 let members = &self.groups[index].stores;
-                move_counts.are_idle(&[target])
+                move_counts.get_count(target) < max_move_count
                     && move_counts.are_idle(members)
                     && members.iter().any(|it| self.stores[it].group_count > group_count + 1)
                     && !self.shares_machine(target, members)
