@@ -89,7 +89,8 @@ impl ReplicaPlanner<'_> {
         }
         let mean_count = self.groups.len() * self.group_size / self.stores.len();
         for (group_count, target) in targets.into_iter().take(MAX_TARGET_COUNT) {
-            let max_move_count = if group_count + 2 < mean_count { MAX_REFILL_COPY_COUNT } else { 1 };
+            let max_move_count =
+                if group_count + 2 < mean_count { MAX_REFILL_COPY_COUNT } else { 1 };
             let index = steady.iter().copied().find(|&index| {
                 let members = &self.groups[index].stores;
                 move_counts.get_count(target) < max_move_count

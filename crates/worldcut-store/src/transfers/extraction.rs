@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use worldcut_protocol::archive::{Block, LayerId};
 use worldcut_protocol::codec::{self, DecodeError};
 use worldcut_protocol::ids::{Epoch, Generation};
-use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::lineage::{HistoryId, Lineage};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::transfers::{Batch, Record, RecordId, SectionHeader, Span};
 
@@ -94,7 +94,8 @@ pub(super) fn extract_entries(
         .chunk_by_mut(|left, right| (left.history, left.layer) == (right.history, right.layer));
     let sections = Vec::from_iter(layers.filter_map(Section::join));
     completions.insert((current, placement.generation), complete);
-    trace_ancestors(&sections, placement, completions);
+    let epochs = (placement.base, placement.first_epoch);
+    trace_ancestors(&sections, &placement.lineage, epochs, completions);
 
     let (mut batches, mut spans, mut entries) = (Vec::new(), Vec::<Span>::new(), Vec::new());
     for section @ &Section { history, layer, header, .. } in &sections {
@@ -127,14 +128,26 @@ pub(super) fn extract_entries(
 }
 
 /// Adds the ends of earlier generations to `completions`. A base was complete, the parent of a complete
-/// epoch was too, and so was every earlier epoch of the same generation.
-fn trace_ancestors(sections: &[Section], placement: &Placement, completions: &mut Completions) {
-    let lineage = &placement.lineage;
+/// epoch was too, and so was every earlier epoch of the same generation. `base` and `first_epoch` are
+/// those of the current generation.
+fn trace_ancestors(
+    sections: &[Section],
+    lineage: &Lineage,
+    (base, first_epoch): (Epoch, Epoch),
+    completions: &mut Completions,
+) {
     let bases = lineage.list_histories().iter().map(|history| history.base);
-    let bases = bases.chain([lineage.locate(placement.base)]).map(|it| (it.history, it.epoch));
+    let bases = bases.chain([lineage.locate(base)]).map(|it| (it.history, it.epoch));
     let ends = lineage.list_histories().iter().filter_map(|it| Some((it.id, it.end?.1)));
     let mut snapshots = BTreeSet::from_iter(bases.chain(ends));
-    let earlier = sections.iter().filter(|section| section.layer.to < placement.first_epoch);
+    // The sections that lead to the end of a history may have been extracted by an earlier job.
+    for (history, (generation, epoch)) in
+        lineage.list_histories().iter().filter_map(|it| Some((it.id, it.end?)))
+    {
+        let complete = completions.entry((history, generation)).or_default();
+        *complete = epoch.max(*complete);
+    }
+    let earlier = sections.iter().filter(|section| section.layer.to < first_epoch);
     let mut earlier = Vec::from_iter(earlier);
     earlier.sort_by_key(|section| std::cmp::Reverse(section.layer.to));
     for &Section { history, layer, header, .. } in earlier {
@@ -143,5 +156,22 @@ fn trace_ancestors(sections: &[Section], placement: &Placement, completions: &mu
             *complete = layer.to.max(*complete);
             snapshots.insert((lineage.locate(layer.from).history, layer.from));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_protocol::lineage::Restore;
+
+    use super::*;
+
+    #[test]
+    fn the_last_generation_of_a_history_is_complete_up_to_its_end_without_any_section() {
+        let (history, mut completions) = (HistoryId(1), Completions::new());
+        let mut lineage = Lineage::new(history);
+        lineage.add_restore(HistoryId(2), Restore { snapshot: 2, generation: 5, first_epoch: 100 });
+        lineage.set_end(history, Some((4, 9)));
+        trace_ancestors(&[], &lineage, (2, 100), &mut completions);
+        assert_eq!(completions, [((history, 4), 9)].into());
     }
 }
