@@ -141,6 +141,8 @@ fn a_new_leader_knows_whether_the_world_has_changed_since_a_backup() -> Result {
         assert!(age_ms < 1_000, "{age_ms}");
         simulation.run_for(milliseconds(5_000))?;
     }
+    // The age compares the wall clocks of two leaders, which differ by up to 10 s.
+    simulation.run_for(milliseconds(10_000))?;
     let action = submit_loot(&mut simulation, 0);
     wait_for_outcome(&mut simulation, action)?;
     simulation.run_for(milliseconds(1_000))?;
