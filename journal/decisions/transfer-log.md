@@ -52,20 +52,36 @@ Each random schedule ends by reading the whole log as a tool does. The sums were
 Retrying an unreadable delta at first kept a corrupt file for a minute after its repair. The retry now ends once the archive knows of the damage.
 A removed machine used to leave as soon as its snapshots were copied; `machine remove` now also waits for the log.
 
+## Disk space
+
+At first the log always left a quarter of the disk free. Another program that filled the disk for a moment thus deleted the whole log, and the store never fetched it again.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How much expires at once | Twice compaction's reserve stays free, or what a refused write has asked for, if the log's expiry can provide it. The quarter applies after 10 minutes. | Only the delay: a repair would wait for it. |
+| A disk too full even without the log | Nothing expires. | Expiry gains no write. |
+| The order of a refill | The floor falls in steps, until the log has three quarters of its share. | All gaps at once: peers send the oldest first, so a log that fills again would have a hole in the middle. |
+| Old records | Expiry by age has its own marker. | With one marker, each restart would fetch them back from a peer. |
+
+A nearly full store also released the archive's files before it had saved their records or a marker, so a crash of all three left a gap that no query called expired.
+It now holds them for up to 500 ms, and syncs the directory after a marker.
+
 ## Cost
 
-The figures are in [the docs](../../docs/performance-operations.md#the-transfer-log). The baseline was the same commit with records, traces, sections and the store's jobs
-removed. The target of 5% is missed, and so far unexplained in two ways:
+The baseline has no records, traces, sections or jobs of the store. A first series had 0.28 cores more with the log, and main numbers of 367, 129 and 34 ms against 33.
+But the managers, which have no more work, also took 10% more, and the machine's cores waited 0.8 to 4.1 s for the host in the runs with the log, against 0.3 to 0.8 s.
 
-| Cores, median of three runs | Without | With |
+The suspect was the log's sync, so [a second series](../../docs/performance-operations.md#the-transfer-log) timed each disk call. It had neither the cores nor the long stalls:
+
+| In the last 30 s of each of three runs | Without the log | With it |
 |---|---|---|
-| Servers | 4.89 | 4.97 |
-| Stores | 0.40 | 0.46 |
-| Gateways, which run no code of the log, but whose routers carry the longer envelopes | 0.78 | 0.86 |
-| Managers, which have no more work | 0.20 | 0.22 |
+| The cores' wait for the host in a whole run, in s | 0.3 to 1.4 | 0.2 to 0.8 |
+| Episodes in which the archive's syncs took 30 to 54 ms, mostly on all five stores | 3 | 4 |
+| Those within 0.4 s after a sync of the log | | 1 |
+| The log's 75 syncs | | Median 0.9 ms, at most 6 |
+| A store's background jobs for the log | | About 22 ms in 5 s |
 
-- The managers' share suggests that some of the difference is the host. The machine's cores waited 0.8 to 4.1 s for it in the runs with the log, and 0.3 to 0.8 s without.
-- Two runs with the log each stalled for 200 to 400 ms, and none without it. No trace of those runs was kept. The first suspect is the log's sync, which commits the
-  file system's journal every 5 s on each store; the second is the host.
+So the shared disk stalls with or without the log. The host is the likely cause of the first series, but no trace of it exists, and other changes lie between the two.
+The trace did show that all stores synced the log within 40 ms of each other, which a quorum cannot hide. The period is now random, from 3.75 to 5 s; that was not measured.
 
 A query's time follows the pages that match, not the size of the log: each costs about 0.25 ms at `opt-level` 1, since all of its records are decoded.

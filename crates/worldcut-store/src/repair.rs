@@ -350,7 +350,7 @@ impl Repairer {
                         }
                         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
                         let pending_bytes = (bulk.get_pending_bytes() + byte_count) as u64;
-                        if !repair.is_catch_up && !space.admits_copy(repair.class, pending_bytes) {
+                        if !repair.is_catch_up && !space.request_copy(repair.class, pending_bytes) {
                             refused_ids.push(*fetch_id);
                             break;
                         }

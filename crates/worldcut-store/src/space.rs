@@ -3,7 +3,7 @@
 //! Freeing space takes space: the managers must commit the release of a snapshot, and compaction
 //! must copy what is still live. So as free space shrinks, its users stop in this order:
 //!
-//! 1. The transfer log expires ([`Space::get_max_transfer_bytes`]).
+//! 1. The transfer log expires ([`Space::get_transfer_quota`]).
 //! 2. Retention removes periodic snapshots ([`is_low_on_space`]).
 //! 3. Copies from other stores stop, one [`CopyClass`] after the other, and so do full snapshots.
 //! 4. The store refuses deltas, and reports a disk error.
@@ -27,12 +27,24 @@ const FILES_PER_RESERVE: u64 = 8;
 const MIN_FILE_BYTES: u64 = 4 << 10;
 const UNLIMITED: u64 = u64::MAX;
 
+/// What the transfer log may do with the disk.
+#[derive(Clone, Copy)]
+pub(super) struct TransferQuota {
+    /// Above this size it takes bytes that the archive needs now.
+    pub max_bytes: u64,
+    /// It is false while the store refuses deltas, and would do so without the log too.
+    pub can_append: bool,
+}
+
 /// Shared by a store's files. Measuring may block, so the jobs that write and remove files do it.
 pub(super) struct Space {
     free_bytes: AtomicU64,
     archive_bytes: AtomicU64,
     /// The size of the transfer log.
     transfer_bytes: AtomicU64,
+    /// The most free bytes that a refused write has needed since [`Self::clear_demand`], and that the
+    /// expiry of the transfer log can provide.
+    demanded_bytes: AtomicU64,
     /// The calls of [`Self::expire_measurement`] since `free_bytes` was measured.
     measurement_age: AtomicU64,
 }
@@ -43,6 +55,7 @@ impl Default for Space {
             free_bytes: UNLIMITED.into(),
             archive_bytes: 0.into(),
             transfer_bytes: 0.into(),
+            demanded_bytes: 0.into(),
             measurement_age: 1.into(),
         }
     }
@@ -70,9 +83,43 @@ impl Space {
     /// Returns whether a copy of `class` may add `byte_count` bytes.
     pub(super) fn admits_copy(&self, class: CopyClass, byte_count: u64) -> bool {
         let free_bytes = self.free_bytes.load(Relaxed);
+        free_bytes >= self.compute_copy_bytes(class, free_bytes, byte_count)
+    }
+
+    /// Returns the free bytes that a copy of `byte_count` bytes needs, on a disk with `free_bytes`.
+    fn compute_copy_bytes(&self, class: CopyClass, free_bytes: u64, byte_count: u64) -> u64 {
         let capacity = compute_capacity_bytes(free_bytes, self.archive_bytes.load(Relaxed));
-        let headroom_bytes = capacity - class.get_max_archive_bytes(capacity);
-        free_bytes >= SHARED_RESERVE_BYTES + headroom_bytes + byte_count
+        SHARED_RESERVE_BYTES + (capacity - class.get_max_archive_bytes(capacity)) + byte_count
+    }
+
+    /// Like [`Self::admits_copy`], and the transfer log makes room after a refusal.
+    pub(super) fn request_copy(&self, class: CopyClass, byte_count: u64) -> bool {
+        let available_bytes = self.get_available_bytes().unwrap_or(UNLIMITED);
+        let is_admitted = self.admits_copy(class, byte_count);
+        if !is_admitted {
+            self.record_demand(self.compute_copy_bytes(class, available_bytes, byte_count));
+        }
+        is_admitted
+    }
+
+    /// Returns whether a base may add `byte_count` bytes. The transfer log makes room after a refusal.
+    pub(super) fn request_base(&self, byte_count: u64) -> bool {
+        let is_admitted = byte_count <= self.get_unreserved_bytes();
+        if !is_admitted {
+            self.record_demand(self.get_reserved_bytes() + byte_count);
+        }
+        is_admitted
+    }
+
+    fn record_demand(&self, needed_bytes: u64) {
+        if Some(needed_bytes) <= self.get_available_bytes() {
+            let margin_bytes = self.get_compaction_reserve() / 2;
+            self.demanded_bytes.fetch_max(needed_bytes + margin_bytes, Relaxed);
+        }
+    }
+
+    pub(super) fn clear_demand(&self) {
+        self.demanded_bytes.store(0, Relaxed);
     }
 
     pub(super) fn set_archive_bytes(&self, archive_bytes: u64) {
@@ -88,17 +135,37 @@ impl Space {
         self.transfer_bytes.store(transfer_bytes, Relaxed);
     }
 
-    /// The transfer log takes at most half of the available bytes, and leaves a quarter of the capacity
-    /// free. That is more than any [`CopyClass`] needs, and less than retention leaves.
-    pub(super) fn get_max_transfer_bytes(&self) -> u64 {
+    /// In the long term the transfer log takes at most half of the available bytes, and leaves a quarter of
+    /// the capacity free. That is more than any [`CopyClass`] needs, and less than retention leaves.
+    pub(super) fn get_target_transfer_bytes(&self) -> u64 {
         let Some(available_bytes) = self.get_available_bytes() else { return UNLIMITED };
         let capacity = compute_capacity_bytes(available_bytes, self.archive_bytes.load(Relaxed));
         let unreserved_bytes = available_bytes.saturating_sub(SHARED_RESERVE_BYTES);
         (unreserved_bytes / 2).min(unreserved_bytes.saturating_sub(capacity / 4))
     }
 
-    pub(super) fn has_excess_transfers(&self) -> bool {
-        self.transfer_bytes.load(Relaxed) > self.get_max_transfer_bytes()
+    pub(super) fn exceeds_transfer_target(&self) -> bool {
+        self.transfer_bytes.load(Relaxed) > self.get_target_transfer_bytes()
+    }
+
+    /// The log yields only bytes that let a write proceed: those of deltas and of refused writes, or else
+    /// of compaction. If another program has taken even those, the log's expiry would gain nothing.
+    pub(super) fn get_transfer_quota(&self) -> TransferQuota {
+        let available_bytes = self.get_available_bytes().unwrap_or(UNLIMITED);
+        let reserve = self.get_compaction_reserve();
+        let can_append = available_bytes >= SHARED_RESERVE_BYTES + reserve;
+        let max_bytes = if can_append {
+            let delta_bytes = SHARED_RESERVE_BYTES + 2 * reserve;
+            available_bytes.saturating_sub(delta_bytes.max(self.demanded_bytes.load(Relaxed)))
+        } else {
+            let compaction_bytes = SHARED_RESERVE_BYTES + self.get_max_reclaimable_bytes();
+            available_bytes.checked_sub(compaction_bytes).unwrap_or(UNLIMITED)
+        };
+        TransferQuota { max_bytes, can_append }
+    }
+
+    pub(super) fn exceeds_transfer_quota(&self) -> bool {
+        self.transfer_bytes.load(Relaxed) > self.get_transfer_quota().max_bytes
     }
 
     pub(super) fn is_low(&self) -> bool {
@@ -123,8 +190,11 @@ impl Space {
     /// Returns the free bytes that a new base may take. It frees nothing while a pin needs the old
     /// one, so it leaves half of compaction's reserve for new layers.
     pub(super) fn get_unreserved_bytes(&self) -> u64 {
-        let reserved_bytes = SHARED_RESERVE_BYTES + self.get_compaction_reserve() * 3 / 2;
-        self.free_bytes.load(Relaxed).saturating_sub(reserved_bytes)
+        self.free_bytes.load(Relaxed).saturating_sub(self.get_reserved_bytes())
+    }
+
+    fn get_reserved_bytes(&self) -> u64 {
+        SHARED_RESERVE_BYTES + self.get_compaction_reserve() * 3 / 2
     }
 
     /// Returns the size at which a file is closed. A full store gains space only by emptying a whole
@@ -164,6 +234,7 @@ impl Space {
             };
         let free_bytes = self.measure_free_bytes(disk);
         if free_bytes < needed_bytes {
+            self.record_demand(needed_bytes);
             let message = format!(
                 "No space left on device: {free_bytes} bytes are free, and a write needs {needed_bytes}"
             );

@@ -192,8 +192,7 @@ impl Writer {
         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
         let graph = archive.index.get_graph(blocks[0].layer.shard);
         let head = view.requirements.as_ref().and_then(|it| it.find_head(graph));
-        head.is_none_or(|epoch| epoch == 0)
-            || byte_count as u64 <= archive.files.space.get_unreserved_bytes()
+        head.is_none_or(|epoch| epoch == 0) || archive.files.space.request_base(byte_count as u64)
     }
 
     /// Indexes the blocks of a frame. Returns its waiters, or `None` if the write has failed.

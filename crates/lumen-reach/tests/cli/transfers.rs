@@ -156,3 +156,25 @@ fn a_follower_misses_no_record_after_a_crash_and_reports_a_restore() {
         "belongs to world",
     );
 }
+
+#[test]
+#[should_panic(expected = "the period has no unrecorded amount")]
+fn known_issue_the_unrecorded_amount_needs_no_retained_snapshot_in_the_period() {
+    let cluster = TestCluster::start("");
+    let objects = cluster.export_snapshot(&cluster.run_json("snapshot create")["id"]);
+    let (url, token) = find_endpoint(&cluster);
+    let get_report = |chest: &Value| -> Value {
+        let url = format!("{url}/api/objects/{}?since=2s", get_id(chest));
+        serde_json::from_str(&send_request("GET", &url, &token, "").1).unwrap()
+    };
+    wait_until(|| {
+        let chests = objects.iter().filter(|record| record["kind"] == "chest").take(10);
+        Vec::from_iter(chests.map(|chest| (chest, get_report(chest)))).iter().any(|(chest, old)| {
+            let new = get_report(chest);
+            let has_changed = new["object"]["gold"] != old["object"]["gold"];
+            let is_unexplained = has_changed && new["records"] == json!([]);
+            assert!(!is_unexplained, "the period has no unrecorded amount");
+            false
+        })
+    });
+}

@@ -40,5 +40,6 @@ mod splits;
 mod starvation;
 mod subscriptions;
 mod support;
+mod transfer_space;
 mod transfers;
 mod zones;

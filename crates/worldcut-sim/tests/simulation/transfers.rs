@@ -12,7 +12,7 @@ use worldcut_sim::{Fault, Plan, Simulation, StopMode, TransferLog};
 use crate::support::*;
 
 /// Longer than a store takes to extract, repair and save its records.
-const SETTLING_TIME: Duration = Duration::from_secs(8);
+pub const SETTLING_TIME: Duration = Duration::from_secs(8);
 
 fn check_whole_log(simulation: &mut Simulation) -> Result<TransferLog> {
     simulation.finish()?;
@@ -31,7 +31,7 @@ fn check_replica(simulation: &mut Simulation, store: NodeId) -> Result {
 }
 
 /// Returns a plan whose stores merge and remove deltas long before they would save their records.
-fn build_merging_plan() -> Plan {
+pub fn build_merging_plan() -> Plan {
     let mut plan = Plan::without_faults(1);
     (plan.settings.store.segment_age_ms, plan.settings.store.merge_delay_ms) = (200, 100);
     plan
@@ -65,11 +65,10 @@ fn a_rollback_discards_records_with_their_effects() -> Result {
     Ok(())
 }
 
-#[test]
-fn a_full_snapshot_does_not_replace_deltas_that_no_store_has() -> Result {
+fn hold_deltas_during_full_snapshot(duration: Duration) -> Result<TransferLog> {
     let mut simulation = start_loaded_cluster(Plan::without_faults(1))?;
     let lost_epoch = simulation.get_server_epoch(SERVERS[0]) + 1;
-    let end_time = simulation.get_time() + milliseconds(1_000);
+    let end_time = simulation.get_time() + duration;
     simulation.hold_messages(move |_, _, message| match message {
         Message::Write(write) => !write.is_bulk() && write.blocks[0].layer.to == lost_epoch,
         _ => false,
@@ -78,7 +77,15 @@ fn a_full_snapshot_does_not_replace_deltas_that_no_store_has() -> Result {
     request_retained_snapshot(&mut simulation, true);
     simulation.run_for(end_time - simulation.get_time())?;
     simulation.discard_messages();
-    check_whole_log(&mut simulation).map(drop)
+    simulation.finish()?;
+    simulation.check_transfer_log()
+}
+
+#[test]
+fn a_full_snapshot_does_not_replace_deltas_that_no_store_has() -> Result {
+    let log = hold_deltas_during_full_snapshot(milliseconds(1_000))?;
+    assert!(log.missing.is_empty(), "{:?}", log.missing);
+    Ok(())
 }
 
 #[test]
@@ -126,8 +133,7 @@ fn a_removal_waits_until_the_successors_have_copied_the_records() -> Result {
     stores.into_iter().try_for_each(|store| check_replica(&mut simulation, store))
 }
 
-#[test]
-fn a_damaged_segment_is_replaced_from_other_stores() -> Result {
+fn start_cluster_with_damaged_segment() -> Result<Simulation> {
     let mut simulation = start_loaded_cluster(build_merging_plan())?;
     simulation.finish()?;
     // A restart gives the first segment its index, so that no later start reads its entries.
@@ -142,6 +148,12 @@ fn a_damaged_segment_is_replaced_from_other_stores() -> Result {
     simulation.replace_disks(&STORES[..1], Some(&images));
     simulation.power_on(&STORES[..1], Duration::ZERO);
     simulation.finish()?;
+    Ok(simulation)
+}
+
+#[test]
+fn a_damaged_segment_is_replaced_from_other_stores() -> Result {
+    let mut simulation = start_cluster_with_damaged_segment()?;
     assert!(!simulation.read_transfers(None, Some(STORES[0]))?.missing.is_empty());
     simulation.run_for(SETTLING_TIME)?;
     check_replica(&mut simulation, STORES[0])
@@ -248,4 +260,40 @@ fn a_reader_that_never_takes_its_replies_delays_no_snapshot() -> Result {
     };
     assert!(measure_snapshot_rate(true)? > 0.98 * measure_snapshot_rate(false)?);
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "nothing has scrubbed the segment")]
+fn known_issue_damage_is_repaired_before_a_query_reads_it() {
+    let mut simulation = start_cluster_with_damaged_segment().unwrap();
+    simulation.run_for(4 * SETTLING_TIME).unwrap();
+    let log = simulation.read_transfers(None, Some(STORES[0])).unwrap();
+    assert!(log.missing.is_empty(), "nothing has scrubbed the segment");
+}
+
+#[test]
+#[should_panic(expected = "the records have not outlived their stores")]
+fn known_issue_a_store_with_a_new_disk_has_the_records_once_it_has_the_snapshots() {
+    let run_scenario = || -> Result<TransferLog> {
+        let mut simulation = start_loaded_cluster(build_merging_plan())?;
+        simulation.finish()?;
+        simulation.run_for(SETTLING_TIME)?;
+        // It stands for a log whose copy takes much longer than that of the snapshots.
+        simulation.hold_messages(|_, _, message| matches!(message, Message::TransferReply(_)));
+        for store in STORES {
+            simulation.inject_fault(Fault::WipeDisk(store), milliseconds(300));
+            simulation.run_for(SETTLING_TIME)?;
+        }
+        simulation.discard_messages();
+        simulation.check_transfer_log()
+    };
+    let log = run_scenario().unwrap();
+    assert!(log.missing.is_empty(), "the records have not outlived their stores");
+}
+
+#[test]
+#[should_panic(expected = "a base has replaced the deltas")]
+fn known_issue_a_full_snapshot_does_not_replace_deltas_that_no_store_has_for_5_s() {
+    let log = hold_deltas_during_full_snapshot(Duration::from_secs(5)).unwrap();
+    assert!(log.missing.is_empty(), "a base has replaced the deltas");
 }

@@ -9,9 +9,9 @@ use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::transfers::{Batch, Coverage};
 
+use super::marker::Marker;
 use super::segment::{
-    Segment, format_entries_name, format_index_name, parse_segment_number, remove_file,
-    remove_segment_files,
+    Segment, format_entries_name, format_index_name, parse_segment_number, remove_segment_files,
 };
 
 /// A segment ends at either limit. A query reads one page of each, and a start reads the whole last one.
@@ -24,8 +24,8 @@ pub(super) const TARGET_FRAME_BYTES: usize = 1 << 20;
 /// While writes fail, unsaved entries beyond this size are dropped, and later repaired from peers.
 const MAX_UNSAVED_BYTES: usize = 64 << 20;
 pub(super) const DAY_MS: u64 = 24 * 3600 * 1000;
-/// The name of an empty file, which ends with [`Contents::expired_epoch`].
-const EXPIRY_MARKER_PREFIX: &str = "transfers-expired-";
+/// A refill extends the log by at least this many epochs at a time.
+const MIN_REFILL_EPOCH_COUNT: Epoch = 1024;
 
 /// What the log has at one time.
 #[derive(Clone, Default)]
@@ -36,8 +36,10 @@ pub(super) struct Contents {
     pub unsaved: Vec<Batch>,
     /// That of `unsaved` and of the segments that are not damaged.
     pub coverage: Coverage,
-    /// The store does not repair gaps up to this epoch.
+    /// A gap up to this epoch is due to age or to a lack of space.
     pub expired_epoch: Epoch,
+    /// The store neither adds nor repairs entries up to this epoch. A refill lowers it.
+    pub floor_epoch: Epoch,
 }
 
 /// The size and the age above which the oldest segments expire.
@@ -45,6 +47,8 @@ pub(super) struct Contents {
 pub(super) struct Limits {
     pub max_bytes: u64,
     pub max_age_ms: u64,
+    /// Without it the unsaved entries stay in memory.
+    pub can_append: bool,
 }
 
 pub(super) struct LogFiles {
@@ -55,6 +59,12 @@ pub(super) struct LogFiles {
     last_number: u64,
     /// The last segment takes further frames.
     is_appending: bool,
+    /// The last epoch that has exceeded `max_age_ms`. No refill goes below it.
+    age_marker: Marker,
+    /// The last epoch that may have been lost for lack of space.
+    space_marker: Marker,
+    /// The `max_bytes` at which entries last expired, or 0 since the start.
+    exhausted_bytes: u64,
 }
 
 impl LogFiles {
@@ -65,14 +75,18 @@ impl LogFiles {
         let unopened = BTreeMap::from_iter(numbers.map(|number| {
             (number, [format_entries_name(number), format_index_name(number)].map(get_length))
         }));
-        let markers = lengths.keys().filter_map(|name| name.strip_prefix(EXPIRY_MARKER_PREFIX));
-        let expired_epoch = markers.filter_map(|epoch| epoch.parse().ok()).max().unwrap_or(0);
+        let [age_marker, space_marker] = ["transfers-expired-", "transfers-evicted-"]
+            .map(|prefix| Marker::parse(prefix, lengths.keys()));
+        let expired_epoch = age_marker.epoch.max(space_marker.epoch);
         let mut files = Self {
             disk,
-            contents: Contents { expired_epoch, ..Contents::default() },
+            contents: Contents { expired_epoch, floor_epoch: expired_epoch, ..Contents::default() },
             last_number: unopened.keys().copied().max().unwrap_or(0),
             unopened,
             is_appending: false,
+            age_marker,
+            space_marker,
+            exhausted_bytes: 0,
         };
         files.open_segments();
         files.update_coverage();
@@ -107,8 +121,8 @@ impl LogFiles {
 
     /// Adds the part of `batch` that the log lacks, in memory.
     pub(super) fn add_batch(&mut self, batch: &Batch) {
-        let Contents { unsaved, coverage, expired_epoch, .. } = &mut self.contents;
-        let epochs = batch.coverage.subtract(coverage).clip(*expired_epoch + 1..=Epoch::MAX);
+        let Contents { unsaved, coverage, floor_epoch, .. } = &mut self.contents;
+        let epochs = batch.coverage.subtract(coverage).clip(*floor_epoch + 1..=Epoch::MAX);
         let Some(batch) = batch.restrict(&epochs).ok().filter(|_| !epochs.is_empty()) else {
             return;
         };
@@ -126,7 +140,11 @@ impl LogFiles {
     pub(super) fn save(&mut self, limits: Limits) -> io::Result<()> {
         self.open_segments();
         let expiry = self.expire_segments(limits);
-        let result = self.append_unsaved(limits).and(expiry).and(self.write_indexes());
+        self.save_markers();
+        let result = match limits.can_append {
+            true => self.append_unsaved(limits).and(expiry).and(self.write_indexes()),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        };
         let unsaved = &mut self.contents.unsaved;
         if unsaved.iter().map(|batch| batch.entries.len()).sum::<usize>() > MAX_UNSAVED_BYTES {
             unsaved.clear();
@@ -181,14 +199,15 @@ impl LogFiles {
     }
 
     /// Removes the oldest segments until the others and the unsaved entries are within `limits`.
-    fn expire_segments(&mut self, Limits { max_bytes, max_age_ms }: Limits) -> io::Result<()> {
+    fn expire_segments(&mut self, limits: Limits) -> io::Result<()> {
+        let Limits { max_bytes, max_age_ms, can_append } = limits;
         let mut segments = self.contents.segments.clone();
         segments.sort_by_cached_key(|segment| segment.coverage.find_last_epoch());
         let ages = compute_ages(&segments).into_iter();
         let ages = Vec::from_iter(ages.take_while(|age| age.is_none_or(|age| age > max_age_ms)));
         let old_count = ages.iter().rposition(Option::is_some).map_or(0, |index| index + 1);
 
-        let unsaved = self.contents.unsaved.iter();
+        let unsaved = self.contents.unsaved.iter().filter(|_| can_append);
         let unsaved_bytes: u64 = unsaved.map(|batch| batch.entries.len() as u64 + 1).sum();
         let is_full = |files: &Self| files.get_disk_bytes() + unsaved_bytes > max_bytes;
         while let Some(&number) = self.unopened.keys().next().filter(|_| is_full(self)) {
@@ -198,28 +217,62 @@ impl LogFiles {
             if index >= old_count && !is_full(self) {
                 break;
             }
+            let last_epoch = segment.coverage.find_last_epoch();
+            if index < old_count {
+                self.age_marker.epoch = self.age_marker.epoch.max(last_epoch);
+                self.contents.floor_epoch = self.contents.floor_epoch.max(last_epoch);
+            } else {
+                self.evict_epochs(last_epoch, max_bytes);
+            }
+            self.save_markers();
             self.remove_segment(segment.number)?;
-            self.raise_expired_epoch(segment.coverage.find_last_epoch());
         }
-        if is_full(self) {
+        if is_full(self) && can_append {
             for batch in std::mem::take(&mut self.contents.unsaved) {
-                self.raise_expired_epoch(batch.coverage.find_last_epoch());
+                self.evict_epochs(batch.coverage.find_last_epoch(), max_bytes);
             }
         }
         Ok(())
     }
 
-    pub(super) fn raise_expired_epoch(&mut self, epoch: Epoch) {
-        self.set_expired_epoch(epoch.max(self.contents.expired_epoch));
+    /// Stops repairing the epochs up to `last_epoch`, which do not fit in `max_bytes`.
+    pub(super) fn evict_epochs(&mut self, last_epoch: Epoch, max_bytes: u64) {
+        self.mark_lack_of_space(last_epoch);
+        self.contents.floor_epoch = self.contents.floor_epoch.max(last_epoch);
+        self.exhausted_bytes = max_bytes;
     }
 
-    /// If the marker is lost, a restarted store only repairs what it then expires again.
-    pub(super) fn set_expired_epoch(&mut self, epoch: Epoch) {
-        let old_epoch = std::mem::replace(&mut self.contents.expired_epoch, epoch);
-        if old_epoch != epoch
-            && self.disk.append(&format!("{EXPIRY_MARKER_PREFIX}{epoch}"), &[]).is_ok()
-        {
-            _ = remove_file(&*self.disk, &format!("{EXPIRY_MARKER_PREFIX}{old_epoch}"));
+    /// From the next save on, readers attribute any gap up to `last_epoch` to expiry.
+    pub(super) fn mark_lack_of_space(&mut self, last_epoch: Epoch) {
+        self.space_marker.epoch = self.space_marker.epoch.max(last_epoch);
+    }
+
+    /// Forgets the expiry of all epochs after `last_epoch`.
+    pub(super) fn limit_expiry(&mut self, last_epoch: Epoch) {
+        let Self { age_marker, space_marker, contents, .. } = self;
+        for epoch in [&mut age_marker.epoch, &mut space_marker.epoch, &mut contents.floor_epoch] {
+            *epoch = last_epoch.min(*epoch);
+        }
+        self.save_markers();
+    }
+
+    fn save_markers(&mut self) {
+        self.contents.expired_epoch = self.age_marker.epoch.max(self.space_marker.epoch);
+        self.age_marker.save(&*self.disk);
+        self.space_marker.save(&*self.disk);
+    }
+
+    /// Lowers the floor by one step if `max_bytes` has room for it, so that the newest of the evicted
+    /// entries are repaired first. `complete` is the newest epoch.
+    pub(super) fn start_refill(&mut self, complete: Epoch, max_bytes: u64) {
+        let unsaved_bytes = self.contents.unsaved.iter().map(|batch| batch.entries.len() as u64);
+        let used_bytes = self.get_disk_bytes() + unsaved_bytes.sum::<u64>();
+        let has_grown = max_bytes - max_bytes / 8 > self.exhausted_bytes;
+        if has_grown && used_bytes < max_bytes / 4 * 3 {
+            let floor_epoch = self.contents.floor_epoch;
+            let divisor = if used_bytes < max_bytes / 8 * 3 { 1 } else { 4 };
+            let step = (complete.saturating_sub(floor_epoch) / divisor).max(MIN_REFILL_EPOCH_COUNT);
+            self.contents.floor_epoch = floor_epoch.saturating_sub(step).max(self.age_marker.epoch);
         }
     }
 }

@@ -7,6 +7,7 @@
 
 mod extraction;
 mod files;
+mod marker;
 mod page;
 mod query;
 mod repair;
@@ -20,6 +21,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
 use worldcut_protocol::archive::Block;
 use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
@@ -43,7 +46,7 @@ use super::{Event, StoreEvent};
 
 /// The time between two extractions, after each of which the log looks for gaps.
 const EXTRACTION_PERIOD: Duration = Duration::from_secs(1);
-/// The time between two saves, unless [`SAVE_BYTES`] accumulate sooner.
+/// The longest time between two saves, unless [`SAVE_BYTES`] accumulate sooner.
 const SAVE_PERIOD: Duration = Duration::from_secs(5);
 const SAVE_BYTES: usize = 8 << 20;
 /// While a job hangs or nothing completes, sections beyond this size are dropped.
@@ -51,6 +54,10 @@ const MAX_PENDING_BYTES: usize = 128 << 20;
 const MAX_STORED_BLOCK_COUNT: usize = 4 << 20;
 /// If saves fail for this long, the archive may remove the files that they would have released.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(60);
+/// How long a nearly full store waits for a save before it removes such a file.
+const URGENT_HOLD_DURATION: Duration = Duration::from_millis(500);
+/// For this long the log may exceed its share of the disk, and yields only what the archive needs.
+const MAX_EXCESS_DURATION: Duration = Duration::from_secs(600);
 /// How long a query waits for the extraction of its [`TransferRequest::min_epoch`]. One by key then gets
 /// what there is. One by epochs is dropped, since its reader would take the answer as proof of a gap.
 const MAX_QUERY_DELAY: Duration = Duration::from_secs(1);
@@ -100,10 +107,15 @@ pub(super) struct TransferLog {
     /// The size of the pieces and the repaired entries since the last save began.
     pending_bytes: usize,
     completions: Completions,
-    /// The archive's log files with sections that are not saved, each with the time since when.
+    /// The archive's log files with sections that are not saved, each with the time of its release.
     held_files: Vec<(Arc<File>, Time)>,
     extraction_time: Time,
     save_time: Time,
+    random: Pcg64Mcg,
+    /// Since when the log has exceeded its share of the disk.
+    excess_start_time: Option<Time>,
+    /// The last search for gaps has found none that another store can fill.
+    is_repaired: bool,
     queries: VecDeque<(Time, NodeId, TransferRequest)>,
     /// The sender, reader and sequence number of the query that is in a job.
     running_query: Option<(NodeId, u64, u64)>,
@@ -131,6 +143,9 @@ impl TransferLog {
             held_files: Vec::new(),
             extraction_time: Time::ZERO,
             save_time: Time::ZERO,
+            random: Pcg64Mcg::seed_from_u64(!config.incarnation),
+            excess_start_time: None,
+            is_repaired: false,
             queries: VecDeque::new(),
             running_query: None,
             repair: GapRepair::new(config),
@@ -173,7 +188,7 @@ impl TransferLog {
             || self.worker.is_none()
             || !self.contents.unsaved.is_empty();
         if has_unsaved && !self.held_files.iter().rev().any(|(held, _)| Arc::ptr_eq(held, file)) {
-            self.held_files.push((file.clone(), now));
+            self.held_files.push((file.clone(), now + MAX_HOLD_DURATION));
         }
     }
 
@@ -233,9 +248,12 @@ impl TransferLog {
         if self.contents.unsaved.is_empty() {
             let saved_epoch = closed_epoch.min(self.first_pending_epoch - 1);
             self.held_files.retain(|(file, _)| file.max_epoch.load(Relaxed) > saved_epoch);
-            self.held_files.iter_mut().for_each(|(_, start_time)| *start_time = now);
+            let end_times = self.held_files.iter_mut().map(|(_, end_time)| end_time);
+            for end_time in end_times.filter(|time| **time > now + URGENT_HOLD_DURATION) {
+                *end_time = now + MAX_HOLD_DURATION;
+            }
         }
-        self.repair.skip_expired(self.contents.expired_epoch);
+        self.repair.skip_expired(self.contents.floor_epoch);
         if has_failed {
             self.assignment.lacking_shards = Some(BTreeSet::new());
         } else if let Some(requirements) = view.get_current_requirements() {
@@ -256,10 +274,11 @@ impl TransferLog {
         let ranges = list_complete_spans(&requirements.placement.lineage, last_epoch);
         let expected = Coverage::from_ranges(ranges, assignment.shards.iter().copied());
         let gaps =
-            expected.clip(contents.expired_epoch + 1..=last_epoch).subtract(&contents.coverage);
+            expected.clip(contents.floor_epoch + 1..=last_epoch).subtract(&contents.coverage);
         let old_gaps = gaps.clip(0..=assignment.epoch).subtract(repair.get_unavailable());
         assignment.lacking_shards = Some(old_gaps.list_spans().map(|span| span.shard).collect());
         let has_snapshot = |shard| requirements.find_head(archive.index.get_graph(shard)).is_some();
+        self.is_repaired = gaps.subtract(repair.get_unavailable()).is_empty();
         let gaps = gaps.list_spans().filter(|span| has_snapshot(span.shard));
         repair.start_attempt(now, gaps.collect(), &requirements.placement);
     }
@@ -277,12 +296,20 @@ impl TransferLog {
 
     /// Brings the next save forward if the archive needs the space of the log, or a file that it holds.
     pub(super) fn run_heartbeat(&mut self, now: Time, files: &FileTable) {
-        let is_urgent = files.space.is_nearly_full();
-        self.held_files
-            .retain(|(_, start_time)| !is_urgent && now < *start_time + MAX_HOLD_DURATION);
-        // The other reference is that of the file table.
-        let delays_removal = self.held_files.iter().any(|(file, _)| Arc::strong_count(file) == 2);
-        if delays_removal && files.space.is_low() || files.space.has_excess_transfers() {
+        let space = &files.space;
+        self.excess_start_time =
+            self.excess_start_time.or(Some(now)).filter(|_| space.exceeds_transfer_target());
+        self.held_files.retain(|(_, end_time)| now < *end_time);
+        for (file, end_time) in &mut self.held_files {
+            // The other reference is that of the file table.
+            if Arc::strong_count(file) == 2 && (space.is_low() || space.is_nearly_full()) {
+                self.save_time = now;
+                if space.is_nearly_full() {
+                    *end_time = (*end_time).min(now + URGENT_HOLD_DURATION);
+                }
+            }
+        }
+        if space.exceeds_transfer_quota() {
             self.save_time = now;
         }
     }
@@ -343,7 +370,9 @@ impl TransferLog {
         self.pending_bytes +=
             repaired_batches.iter().map(|batch| batch.entries.len()).sum::<usize>();
         if must_save {
-            (self.save_time, self.pending_bytes) = (now + SAVE_PERIOD, 0);
+            // Replicas that sync at one instant would all delay the same snapshot.
+            let period = SAVE_PERIOD.mul_f64(self.random.random_range(0.75..=1.0));
+            (self.save_time, self.pending_bytes) = (now + period, 0);
         }
         let task = Task {
             placement: placement.clone(),
@@ -353,6 +382,8 @@ impl TransferLog {
             stored_blocks,
             repaired_batches,
             must_save,
+            must_shrink: self.excess_start_time.is_some_and(|it| now >= it + MAX_EXCESS_DURATION),
+            can_refill: std::mem::take(&mut self.is_repaired),
         };
         self.first_pending_epoch = Epoch::MAX;
         self.extraction_time = now + EXTRACTION_PERIOD;

@@ -18,7 +18,7 @@ use super::files::{DAY_MS, Limits, LogFiles};
 
 const HISTORY: HistoryId = HistoryId(1);
 const SHARD: ShardId = ShardId(0);
-const UNLIMITED: Limits = Limits { max_bytes: u64::MAX, max_age_ms: u64::MAX };
+const UNLIMITED: Limits = Limits { max_bytes: u64::MAX, max_age_ms: u64::MAX, can_append: true };
 const EPOCH_MS: u64 = 1_000;
 
 fn build_coverage(first: Epoch, last: Epoch) -> Coverage {
@@ -164,6 +164,34 @@ fn a_step_of_a_clock_expires_at_most_one_day_of_records() {
     let mut files = LogFiles::open(disk).unwrap();
     files.save(limits).unwrap();
     assert_eq!(files.contents.expired_epoch, day_epoch_count);
+}
+
+#[test]
+fn a_refill_starts_at_the_newest_evicted_epochs_and_stops_at_those_that_are_too_old() {
+    const STEP: Epoch = 10_000;
+    let disk = Arc::new(MemoryDisk::new(1));
+    let limits = Limits { max_age_ms: 7 * STEP * EPOCH_MS / 2, ..UNLIMITED };
+    for epoch in (1..=10).map(|index| index * STEP) {
+        let mut files = LogFiles::open(disk.clone()).unwrap();
+        files.add_batch(&build_batch(epoch, 100, 30));
+        files.save(limits).unwrap();
+    }
+    let mut files = LogFiles::open(disk.clone()).unwrap();
+    let (age_epoch, max_bytes) = (files.contents.expired_epoch, files.get_disk_bytes() / 2);
+    files.save(Limits { max_bytes, ..UNLIMITED }).unwrap();
+    let evicted_epoch = files.contents.floor_epoch;
+    assert!(0 < age_epoch && age_epoch < evicted_epoch && evicted_epoch < 10 * STEP);
+    files.start_refill(10 * STEP, max_bytes);
+    assert_eq!(files.contents.floor_epoch, evicted_epoch);
+
+    disk.lose_power();
+    let mut files = LogFiles::open(disk).unwrap();
+    let floors = [(); 5].map(|()| {
+        files.start_refill(10 * STEP, u64::MAX);
+        files.contents.floor_epoch
+    });
+    assert!(floors[0] < evicted_epoch && floors[0] > age_epoch, "{floors:?}");
+    assert_eq!((floors[4], files.contents.expired_epoch), (age_epoch, evicted_epoch));
 }
 
 /// Writes a log of `WORLDCUT_RECORD_COUNT` records to the directory `WORLDCUT_TRANSFER_LOG`, for

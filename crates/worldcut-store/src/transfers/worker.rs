@@ -11,7 +11,7 @@ use worldcut_protocol::transfers::Batch;
 use super::extraction::{Completions, Piece, extract_entries};
 use super::files::{Contents, DAY_MS, Limits, LogFiles};
 use crate::file::StoredBlock;
-use crate::space::Space;
+use crate::space::{Space, TransferQuota};
 
 /// An unreadable delta keeps its file for this many jobs, which run about once a second.
 const MAX_READ_ATTEMPT_COUNT: u32 = 60;
@@ -27,6 +27,10 @@ pub(super) struct Task {
     pub repaired_batches: Vec<Batch>,
     /// Without it the entries stay in memory, where queries find them too.
     pub must_save: bool,
+    /// The log has been above [`Space::get_target_transfer_bytes`] for so long that it must shrink.
+    pub must_shrink: bool,
+    /// No gap above the floor is left that another store can fill.
+    pub can_refill: bool,
 }
 
 pub(super) struct Worker {
@@ -69,14 +73,14 @@ impl Worker {
         let (files, lineage) = (self.files.as_mut()?, &task.placement.lineage);
         if files.contents.expired_epoch > task.complete.max(task.placement.first_epoch) {
             // The marker is from a history that a recovery has given up.
-            files.set_expired_epoch(lineage.get_current().first_epoch - 1);
+            files.limit_expiry(lineage.get_current().first_epoch - 1);
         }
         self.unread_blocks.extend(task.stored_blocks.into_iter().map(|block| (block, 0)));
         self.unread_blocks.retain_mut(|(block, attempt_count)| {
-            let (layer, Contents { coverage, expired_epoch, .. }) =
+            let (layer, Contents { coverage, floor_epoch, .. }) =
                 (block.entry.key.id, &files.contents);
             let history = lineage.locate(layer.to).history;
-            if layer.to <= *expired_epoch || coverage.contains(history, layer.shard, layer.to) {
+            if layer.to <= *floor_epoch || coverage.contains(history, layer.shard, layer.to) {
                 return false;
             }
             // The archive finds damage by itself, and offers the file's blocks again once they are verified.
@@ -94,20 +98,30 @@ impl Worker {
         if task.must_save {
             self.space.set_transfer_bytes(files.get_disk_bytes());
             self.space.measure_free_bytes(&*self.disk);
-            let max_bytes =
-                self.settings.max_transfer_bytes.min(self.space.get_max_transfer_bytes());
-            if max_bytes == 0 {
-                // The archive's files are no longer held either, which a reader must learn too.
-                files.raise_expired_epoch(task.complete);
+            let TransferQuota { mut max_bytes, can_append } = self.space.get_transfer_quota();
+            self.space.clear_demand();
+            if task.must_shrink && can_append {
+                max_bytes = max_bytes.min(self.space.get_target_transfer_bytes());
+            }
+            max_bytes = max_bytes.min(self.settings.max_transfer_bytes);
+            // In both cases the archive's files are no longer held, so a crash can leave a gap.
+            if !can_append {
+                files.mark_lack_of_space(task.complete);
+            } else if max_bytes == 0 {
+                files.evict_epochs(task.complete, max_bytes);
             }
             let max_age_ms = self.settings.transfer_days.saturating_mul(DAY_MS);
-            let result = files.save(Limits { max_bytes, max_age_ms });
+            let result = files.save(Limits { max_bytes, max_age_ms, can_append });
             if let (Err(error), false) = (&result, self.has_failed) {
                 tracing::warn!(%error, "cannot write the transfer log");
             }
             self.has_failed = result.is_err();
             self.space.set_transfer_bytes(files.get_disk_bytes());
             self.space.measure_free_bytes(&*self.disk);
+        }
+        if task.can_refill && !self.has_failed {
+            let target_bytes = self.space.get_target_transfer_bytes();
+            files.start_refill(task.complete, target_bytes.min(self.settings.max_transfer_bytes));
         }
         Some(files.contents.clone())
     }

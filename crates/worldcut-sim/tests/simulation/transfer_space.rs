@@ -1,0 +1,84 @@
+//! The transfer log on disks that are short of space.
+
+use std::time::Duration;
+
+use worldcut_protocol::capacity::SHARED_RESERVE_BYTES;
+use worldcut_protocol::ids::{Epoch, NodeId};
+use worldcut_sim::{Fault, Plan, Simulation, StopMode};
+
+use crate::support::*;
+use crate::transfers::{SETTLING_TIME, build_merging_plan};
+
+const AMPLE_CAPACITY_BYTES: u64 = 1 << 40;
+
+/// Returns a cluster whose stores have merged most deltas, and have several segments each.
+fn start_cluster_with_segments() -> Result<Simulation> {
+    let mut simulation = start_cluster(Plan { credits_per_tick: 5, ..build_merging_plan() })?;
+    for store in STORES.into_iter().cycle().take(12) {
+        simulation.run_for(Duration::from_secs(2))?;
+        simulation.inject_fault(Fault::Stop(vec![store], StopMode::Crash), milliseconds(100));
+    }
+    simulation.run_for(SETTLING_TIME)?;
+    Ok(simulation)
+}
+
+fn set_free_bytes(simulation: &mut Simulation, stores: &[NodeId], free_bytes: u64) {
+    for &store in stores {
+        simulation.set_disk_capacity(store, simulation.get_used_bytes(store) + free_bytes);
+    }
+}
+
+/// Checks that `store` alone supplies the whole log, which grows between the two reads.
+fn check_replica(simulation: &mut Simulation, store: NodeId) -> Result {
+    let expected = simulation.check_transfer_log()?;
+    let actual = simulation.read_transfers(None, Some(store))?;
+    assert!(expected.missing.is_empty(), "all stores lack {:?}", expected.missing);
+    assert!(actual.missing.is_empty(), "{store} lacks {:?}", actual.missing);
+    let expected = expected.list_entries();
+    assert!(expected.len() > 1_000 && actual.list_entries().starts_with(&expected));
+    Ok(())
+}
+
+#[test]
+fn disks_that_another_program_fills_keep_a_log_whose_expiry_would_not_help() -> Result {
+    let mut simulation = start_cluster_with_segments()?;
+    set_free_bytes(&mut simulation, &STORES, 0);
+    simulation.run_for(SETTLING_TIME)?;
+    set_free_bytes(&mut simulation, &STORES, AMPLE_CAPACITY_BYTES);
+    simulation.run_for(SETTLING_TIME)?;
+    STORES.into_iter().try_for_each(|store| check_replica(&mut simulation, store))
+}
+
+#[test]
+fn a_store_expires_only_its_oldest_records_for_deltas_and_then_fetches_them_again() -> Result {
+    let mut simulation = start_cluster_with_segments()?;
+    set_free_bytes(&mut simulation, &STORES[..1], SHARED_RESERVE_BYTES);
+    let full_epoch = simulation.get_newest_snapshot().epoch;
+    simulation.run_for(milliseconds(500))?;
+    set_free_bytes(&mut simulation, &STORES[..1], AMPLE_CAPACITY_BYTES);
+    let log = simulation.read_transfers(None, Some(STORES[0]))?;
+    assert!(!log.missing.clip(0..=1).is_empty(), "the oldest segment has not expired");
+    assert!(log.expired_epoch < full_epoch * 2 / 3, "{} of {full_epoch}", log.expired_epoch);
+    simulation.run_for(2 * SETTLING_TIME)?;
+    check_replica(&mut simulation, STORES[0])
+}
+
+#[test]
+fn a_crash_of_full_stores_leaves_no_gap_that_is_not_reported_as_expired() -> Result {
+    for (free_bytes, delay_ms) in [0, SHARED_RESERVE_BYTES]
+        .into_iter()
+        .flat_map(|free_bytes| [60, 120, 300, 900].map(|delay_ms| (free_bytes, delay_ms)))
+    {
+        let mut simulation = start_cluster(Plan { credits_per_tick: 5, ..build_merging_plan() })?;
+        simulation.run_for(Duration::from_secs(3))?;
+        set_free_bytes(&mut simulation, &STORES, free_bytes);
+        simulation.run_for(milliseconds(delay_ms))?;
+        simulation.inject_fault(Fault::Stop(STORES.into(), StopMode::PowerLoss), milliseconds(300));
+        set_free_bytes(&mut simulation, &STORES, AMPLE_CAPACITY_BYTES);
+        simulation.run_for(SETTLING_TIME)?;
+        let log = simulation.check_transfer_log()?;
+        let gaps = log.missing.clip(log.expired_epoch + 1..=Epoch::MAX);
+        assert!(gaps.is_empty(), "{free_bytes} free bytes for {delay_ms} ms: {gaps:?}");
+    }
+    Ok(())
+}
