@@ -56,6 +56,7 @@ even a small world misses the target on these hosts. Fewer cuts hardly reduce th
 
 Saving survived, with one rollback, and no disk had less than 9.4 GB free afterwards. These hosts were far worse: the median one lost 1.2 of 8 cores, and a tenth over 4.
 Steady windows had 0.7 to 1.5 s. Seven groups lacked a replica from the world's creation on, and `status` said that the loss of a zone would stop saving.
+I guessed that those caused the 26.6 s without `durable`, but they were [five other groups](replica-layout.md#copies-that-replace-no-lost-store), and only in part.
 
 ## Mistakes of the method
 
