@@ -111,7 +111,7 @@ class Nemesis:
         send_signal(self.cluster, nodes, signal.SIGCONT)
 
     def set_hooks(self, nodes: list[Json], faults: Json) -> None:
-        """Replaces the fault hooks of running `nodes`; see docs/transport.md."""
+        """Replaces the fault hooks of running `nodes`; see checker/README.md."""
         for node in nodes:
             path = self.cluster.directory / "run" / f"{node['name']}.faults"
             path.with_suffix(".new").write_text(json.dumps(faults))

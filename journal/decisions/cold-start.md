@@ -59,3 +59,16 @@ case. It is off because the promises require a cold start to succeed without one
 A fork retains the last stored epoch of each abandoned branch, which may never have been complete. The simulator found handlers running on
 one after `snapshot restore`. A generation whose base has no completion record now completes a snapshot of it first, as after `manager recover`.
 An audit during the fork was rejected: a damaged abandoned branch would then delay the chosen one.
+
+## What a cold start does with the stores' reports
+
+When no server has survived, nothing confirms that the managers' disks are current, so the leader compares its catalog with the stores.
+It waits for two stores of some replica group, and `T` for the others. While two stores of one group cannot
+read their newest logs, the cluster is `blocked` until they can, or until `manager recover --accept-data-loss`.
+
+| The stores have | Result |
+|---|---|
+| A placement or a completion that the catalog lacks | `blocked` until a newer catalog returns, or `manager recover` |
+| A later epoch, with at least one copy of every shard | The leader audits it, has it copied to a second store, and starts the world from it. |
+| The same, and no second store can copy it | `blocked` until one can, until the only holder is down, or until `manager recover --accept-data-loss` gives that epoch up |
+| A later epoch that fails its audit | It is discarded. |

@@ -246,3 +246,19 @@ for each server of the host. Other servers spread their ticks over the period.
 
 If a round fits between two such ticks and the interval is 12.5 to 16.7 ms, the leader places three cuts in each period around them, instead of spacing the cuts
 evenly. With 20 ms of game logic on ten servers of one host, the median and p99 to `durable` are 24 and 46 ms in one system, and 22 and 33 ms in slices.
+
+## The messages of a round
+
+Whatever the size of the cluster, a server exchanges seven messages for each snapshot.
+
+| Step | Messages | Size |
+|---|---|---|
+| Cut | A directive from the leader, and the number of batches sent to each peer | Two bytes for each peer that got a batch |
+| Seal | A marker with the total that the server must receive | A bit for each server |
+| Write | A write to each of three stores, and as many again for each further replica group | The changed rows and in-flight messages |
+| Complete | A status with the part's audit. The stores report their syncs to the leader. | Constant |
+
+## When a long interval drops
+
+A long interval drops to 250 ms while an outbox is an eighth full, an object has 4,096 unacknowledged actions or 4 MiB of their results, or a gateway has 64 MiB of new results.
+A quarter of `server.max_journal_bytes` forces an early snapshot. While a 256th of it waits over 1 s for the stores, no other snapshot starts.

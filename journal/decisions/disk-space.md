@@ -42,3 +42,8 @@ Three machines had a 96 MiB tmpfs each, for a 5 MB world that was rewritten at 5
 A pin that no reader has confirmed by its id ends after 5 s once a store fills half of its space. With one listing a second, 5 to 7 pins then
 exist after 30 s instead of 30. A fixed number of such pins was not built, because a script would evict the operator's. Nor was a shared pin,
 because the list would not show the newest snapshot.
+
+## When a store refuses writes
+
+A store refuses writes once its disk's free space is below 4 MiB plus an eighth of what it holds, or plus 2 GiB if that is less.
+That leaves space for compaction and for the managers.

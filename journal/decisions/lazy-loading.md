@@ -111,3 +111,32 @@ Loading every row first had 92 / 42 ms. The gain is within the noise, and the ti
 Items are hot, so they lengthen the resume. The payload does not: three servers of 10,000 objects resumed after 55 / 50 / 51 ms with 17 KB for each
 object, and after 55 / 56 / 104 ms with 68 KB. That was a development build on a busy host, and the last run was not valid.
 Three more with 68 KB, at twice the host's load, took 261 / 145 / 61 ms.
+
+## Eviction, components and large servers
+
+Commit `987ce87b` on a quiet 32-core machine, in a `quick` build. **Each column is one run**, and each was valid.
+
+| | Eviction: 20 GB of rows, and limits of 5.1 GB in all | Characters with 200 components and 100 items | 16 servers of 2 GB on 4 machines |
+|---|---|---|---|
+| Main number, ms | 36 | 32 | 71 |
+| Resume after a crash, ms | 153 | 263 | |
+| Resume after all nodes were killed for 0.1 s, with a warm page cache, ms | | 1,128 | |
+| Resume after a silent machine loss, with a timeout of 2,000 ms | | | 2,146 |
+| A drain of a machine of 8 GB: until it owns nothing, s | | | 1.2 |
+| Until every object is resident, s | | 9.0 | 12.8 |
+| Misses | 96,127 | 27,220 | 21,737 |
+| Their median; p99, ms | 2; 7 | 5; 35 | 5; 37 |
+| Longest tick gap, ms | 53 | 94 | 73 |
+| Peak memory of all nodes, GiB | 9.5 | 14.9 | 45.4 |
+
+```sh
+bench() { worldcut bench "$@" --set transport.mode=relay; }
+bench workloads/eviction-slice.toml --set server.max_resident_bytes=510000000 --set duration_s=30
+bench workloads/component-slice.toml --set warmup_s=4 --set duration_s=30 \
+  --set 'event=[{at_s=2,kind="kill",target="server:1"},{at_s=21,kind="kill",target="all",duration_s=0.1}]'
+bench workloads/lazy-slice.toml --set cluster.machines=4 --set cluster.servers=16 --set world.objects=1920000 \
+  --set load.tick_cpu_ms=10 --set duration_s=40 \
+  --set 'event=[{at_s=2,kind="drain",target="machine:3"},{at_s=24,kind="power_loss",target="machine:2"}]'
+```
+
+Items are hot, so they lengthen the resume. The payload [hardly does](#the-payloads-size-and-the-resume).

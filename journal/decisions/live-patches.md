@@ -73,3 +73,14 @@ Two of three runs [missed the 500 ms](../../docs/performance.md#a-live-patch). T
 The pause ends when 99% of the players have had a `durable` notice, which is 60 to 190 ms after the new build's first snapshot. That remainder follows the
 time of cold misses, so the likely cause is that the standbys hold only hot rows, and each player's first action waits for its character. That was not tested.
 Untried: loading the connected players' objects during the preparation, and a final check that covers only the last delta's objects.
+
+## What replaces the world's hash
+
+| What replaces the hash | With |
+|---|---|
+| `patch activate` | That of the standbys. |
+| The next start after `down`, or after SIGTERM to every machine | That of over half of the servers. Without such a majority, the stored one stays if a server has it. |
+| A restore | That of the running servers, or else as after `down`. |
+| `manager recover`, only if the stores' copy of the catalog is from an earlier generation or no running server has its hash | The most common one. |
+
+The first snapshot of the new generation fixes the hash again.

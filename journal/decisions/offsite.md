@@ -169,3 +169,7 @@ deltas outweigh its base or its chain is long. A push or a segment holds at most
 
 Manifests have format 2. Those of format 1 can be listed, verified and restored, but their chains are not extended, so the
 first push onto one copies the whole world.
+
+## The size of a restore's jump
+
+Generations start a random 1,024 to 5,119 above any that the backup knows, and snapshot ids a random 2^32 to 2^40 above. The first snapshot id is added to each object and item id too.

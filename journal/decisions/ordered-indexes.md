@@ -23,3 +23,15 @@ A stored index can disagree with a patched `get_key`, which a derived one cannot
 returns is compared with its entry, and a mismatch starts a rebuild. That alone left counts wrong, so the patch check also compares every index with its rows. The nodes use a tag of the game's, so a build without the index is refused, and cannot write rows behind its back.
 
 A build starts at the first read and not at the patch, which would have to load every cold object.
+
+## Measurements
+
+From `cargo bench -p worldcut-core --bench collections`, on a quiet 32-core machine: the worst of three runs. Each is a whole handler, and a request by key includes its delivery.
+
+| Operation | Median | p99 |
+|---|---|---|
+| A page of 20 rows and a count, among 100,000 rows | 12.0 µs | 16.2 µs |
+| A rank among them | 2.0 µs | 2.6 µs |
+| A change of one row's key | 7.5 µs | 9.5 µs |
+| A page by key, among a million listings in 1,000 objects | 13.4 µs | 20.7 µs |
+| A new listing there | 3.8 µs | 11.9 µs |

@@ -189,3 +189,25 @@ machine's load average was above 100, so the rows show only that neither design 
 |---|---|---|---|---|---|---|
 | Three rules | 1.3 | 0 | All 90,406 | 19% | 2.0 s | 641 ms |
 | One controller | 1.6 | 0 | All 90,420 | 22% | 2.2 s | 714 ms |
+
+## The conditions of each refusal
+
+A server refuses new work when its *queue delay* grows. That is the longest of three times: the wait in its inbox, in its
+[transport](../../docs/transport.md#failures), and of its tick for a core (counted up to 100 ms).
+
+| Condition | What fails with `overloaded` |
+|---|---|
+| The delay averages over 20 ms for about 12 ticks | The sends of a shard's timers, tick handlers and systems beyond a limit for each tick. That limit falls by a quarter in each delayed tick, to one at least, and otherwise rises by 5%. |
+| It exceeds 150 ms | Every send of a timer, tick handler or system. |
+| It exceeds 600 ms, or `server.max_queue_bytes` or `server.max_journal_bytes` is reached | New actions too, and a request whose reply exceeds 4 KiB, if neither its caller nor an earlier step has changed anything. Its handler then has no effect. |
+| Three times such a byte limit | The sends of request handlers too, and such a request whatever its caller has changed. Other replies, credits and migrations under way never fail. |
+
+The last three rows also apply to sends to a server whose inbox is in that state. Messages for an expensive object or of an
+expensive type wait in a queue of their own, whose delay refuses only new work for that queue. A reply has the type of its continuation.
+
+A refused timer stays due. A refused tick handler has no effect, so the same last ones may send nothing while the limit lasts.
+Actions wait rather than fail until a limit above or one of the [protocol's](../../docs/protocol.md#limits) is reached.
+
+## What `server.max_queue_bytes` counts
+
+Each message in the inbox counts 512 bytes beside its own. Gateways' requests that wait have the same limit, or 8 MiB if that is more, and are dropped and repeated beyond it.

@@ -75,3 +75,14 @@ same object and within 20 ticks: a rollback replays a fatal handler, while the w
 |---|---|---|
 | `abort` | 3 | 3.6 s |
 | `raise(SIGKILL)` | 9 | 11.0 s |
+
+## When each fault is quarantined
+
+| The handler | Rollbacks | It is [quarantined](../../docs/cli.md#handler) on its object |
+|---|---|---|
+| Aborts, calls `exit`, has a segmentation fault, or spins for 0.75 `T` | One | Before its server exits. If no leader answers within 0.75 `T`: after the server's restart, so a saved timer or message may end the shard's next owner too. |
+| Ends the process without notice, as by `_exit` or the out-of-memory killer | Three for each object | Once it has done so three times within 20 ticks. |
+| Spins on under half a core | One; a saved timer or message also stalls another server every `T` | Once it has used 0.375 `T` of CPU time. Until then it looks like a starved server. |
+| Blocks, as in a call to a service or a stalled log | One; at least two for a saved timer or message | Once it also blocks on the shard's next owner while most servers are not starved, or after 7.5 `T` (15 `T` without a leader). An uninterruptible wait, as for a disk, counts only after 7.5 `T`. |
+
+After three objects, the handler is quarantined on all.

@@ -367,3 +367,21 @@ With relays, the customer's world on 250 selected hosts and 22 relay hosts had 8
 
 - On 2-core hosts without real-time priority, ticks have gaps of up to 193 ms.
 - Loading a shard of 260 MB takes up to 2.7 s, where the failure timeout leaves 1.6.
+
+## The resources of one server
+
+Measured on the virtual machines with a tunnelled network of [performance-cluster.md](../../docs/performance-cluster.md),
+as the median of 125 hosts with 4 cores and two servers each. A server had 120,000 objects (2.08 GB), 160 players
+with 10 view updates/s each, 320 actions/s, 8,000 cross-server messages/s, and 20 ms of game logic in
+each tick, which is 0.4 cores.
+
+| For each server | Steady | During `snapshot create --full` | Provide |
+|---|---|---|---|
+| Cores: server, game logic included | 0.52 | 0.55 | |
+| Cores: gateway with its router, and store | 0.16 and 0.06 | 0.15 and 0.11 | |
+| Cores: whole host, tunnel included | 1.35 | 1.5 | 2 with [real-time priority](../../docs/deployment.md#scheduling), else 4 |
+| Memory: server | 2.4 GB | | 2 × live bytes, since it may inherit shards |
+| Memory: gateway and store | 0.1 GB | | 1 GB, and the rest as page cache |
+| Disk space, three replicas at 2:1 compression | About 3 GB, inferred | Up to 8.8 GB, with two full copies and a lost store's share | 6 × live bytes, plus retention |
+| Disk speed | | | 100 MB/s, and `fsync` in a few milliseconds |
+| Network, sent | 2 MB/s | 13 MB/s | 1 Gbit/s; a restore uses all that there is |

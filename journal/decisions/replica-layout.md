@@ -174,3 +174,7 @@ Other clusters have larger groups, which the leader splits when it replaces one 
 
 Repair yields to play, but the copies of one or two lost stores have a deadline, 30 s after they start. To meet it, a store writes up to 40 MiB/s
 whatever that costs, within `store.repair_bytes_per_s`. A few groups that lack a replica for another reason are copied at their size in 30 s. The repair of a zone has no deadline.
+
+## The sources of a lost host's shards
+
+In a cluster of 12 hosts or more, ten stores supply the shards of a lost host.

@@ -24,7 +24,7 @@ leader starts a new generation if the stores lose them.
 ## Results
 
 One run of `eviction-slice`, ten servers of 2 GB with limits of 510 MB, was valid with a main number of 36 ms. Its 96,127 misses had a p99 of 7 ms, and the
-nodes needed 9.5 GiB. [docs/loading.md](../../docs/loading.md#measurements) has the command. No other policy was built or timed.
+nodes needed 9.5 GiB. [docs/loading.md](lazy-loading.md#eviction-components-and-large-servers) has the command. No other policy was built or timed.
 
 ## What went wrong
 
@@ -38,3 +38,8 @@ nodes needed 9.5 GiB. [docs/loading.md](../../docs/loading.md#measurements) has 
 ## Not built
 
 After two lost disks, a third store may have an older snapshot that is still above an object's minimum epoch. A miss asks only for the newest.
+
+## Standbys, drains and full snapshots
+
+A patch's standby and a server with a limit read the cold rows for the check of another build, but do not keep them. A full server fetches cold rows only for misses.
+A full snapshot takes the evicted rows from the stores, without installing them.

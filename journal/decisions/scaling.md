@@ -152,3 +152,24 @@ shard takes no time. Each row is one run, on a busy AMD EPYC virtual machine.
 Each machine has 8 servers and 8 cores. [The journal](scaling.md#large-clusters-in-the-simulator) has runs with `--event`, which adds a drain or a failure.
 
 The run with 10,000 servers took 40 GB and 10 minutes.
+
+## From 250 to 10,000 servers in the simulator
+
+`worldcut-sim scale` runs the real state machines and routers on a [model of hosts and links](#the-model-of-scale), without clients
+and with a nearly empty world. `--cpu-factor` scales CPU time, `--tick-cpu-ms` and `--indivisible` add game logic, `--slow-packet-fraction` late packets, and `--event` a drain or a failure.
+Each row is one run on a busy AMD EPYC virtual machine, with 8 servers and 8 cores for each simulated machine.
+
+```sh
+target/release/worldcut-sim scale --servers 4000 --shards-per-server 1 --messages-per-s 100 --cpu-factor 0.6 --duration-ms 1200
+```
+
+| Servers | Interval, ms | Median round, ms | Longest wait for `durable`, ms | Leader's cores | Router's cores: median, busiest |
+|---|---|---|---|---|---|
+| 250 | 15 | 33 | 58 | 0.29 | 0.47, 0.81 |
+| 1,000 | 60 | 38 | 100 | 0.24 | 0.30, 0.64 |
+| 2,000 | 120 | 48 | 170 | 0.37 | 0.31, 0.72 |
+| 4,000 | 150 | 67 | 237 | 0.57 | 0.36, 0.79 |
+| 10,000 | About 250 | 508 | 774 | 0.99 | 0.49, 0.97 |
+
+Only the row for 4,000 servers has the leader's [indexed tables](server-cost.md#the-leader); the earlier code took 0.83 cores beside it.
+At 10,000 servers the leader and the busiest router are saturated. That run completed four snapshots.

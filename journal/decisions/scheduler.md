@@ -76,3 +76,10 @@ Servers take at most half of a host's processor time that way.
 | Off | With `server.boost_late_ticks = false`. |
 
 A server logs each tick gap above 100 ms [with its cause](../../docs/runbook.md#worldcutslowticks).
+
+## The ticks of an object that migrates
+
+| The object's new zone is | Effect |
+|---|---|
+| Behind the old one | Tick handlers and systems ignore the object until the zone has caught up. `run_handler` fails with `not_found`. |
+| Ahead | The tick handler first runs for each tick in between, which `cx.get_tick()` returns, unless there are over 200 or a system runs a handler on the object. |

@@ -28,3 +28,26 @@ continuation repeats it. A random test fails without that.
 ## Placement
 
 At first a new space took a random shard without pressure or a split. It now [prefers a lightly loaded server](continents.md#placement), and the balancer corrects the rest by moving shards.
+
+## Measurements
+
+`worldcut bench workloads/dungeons.toml` keeps 2,000 spaces open, each with 5 connected players and 40 monsters that search and move in every tick, and opens and closes 100 each second. These are three runs
+of the `quick` profile on a quiet 32-core machine, all valid.
+
+| Measure | Runs |
+|---|---|
+| p99 to `durable` in the worst 10 s | 49 / 48 / 49 ms |
+| The longest tick gap | 53 / 58 / 55 ms |
+| Cores of all roles | 8.7 / 8.7 / 8.9 |
+| Changed rows | 16 MB/s |
+
+`cargo bench -p worldcut-core --bench collections` runs a `TestWorld` in one thread. These are the medians of three runs on the same machine. An empty space writes no row.
+
+| Measure | Runs |
+|---|---|
+| A tick of 16 zones without spaces | 1.2 / 1.2 / 1.2 µs |
+| The same with a million empty spaces | 1.2 / 1.2 / 2.2 µs |
+| Two ticks of a continent of 2,000 by 2,000 units, with a view radius of 40 and 40,000 members that move in each tick, in one cell | 45 / 36 / 44 ms |
+| The same in 16 cells, with their mirrors and migrations: the sum of all cells | 83 / 77 / 68 ms |
+
+That is up to 2.6 ms for each cell and tick. A continent has not been measured on a cluster under load.

@@ -158,3 +158,21 @@ link's two polls started a second one; of three streams, one end may close the o
 keeps a link down, since each ends in a new attempt.
 
 With the test's process stopped three times for 300 ms at random moments, 4 of 600 runs failed before and none of 600 after.
+
+## Lanes
+
+Each pair of nodes has one connection for each lane, opened on first use.
+
+| Lane | Carries | Thread | Queue for each peer |
+|---|---|---|---|
+| Control | Directives, statuses, Raft, admin requests | The node's | 16 MiB |
+| World | Messages between servers and gateways | The node's; a direct link writes batches over 2 MiB on an I/O thread | 32 MiB |
+| Archive | Deltas and their acknowledgements | The node's; writes over 256 KiB use an I/O thread | 128 MiB |
+| Bulk | Bases, restores, repair | Up to four I/O threads, which also do handshakes | 128 MiB |
+
+A full queue drops new messages. An empty one takes any message up to the limit of 1 GiB.
+
+## Huge pages
+
+On Linux, a process turns transparent huge pages off if 64 MiB for each node of its host would
+exceed a quarter of the memory. A server also turns them off during `snapshot create --full`.

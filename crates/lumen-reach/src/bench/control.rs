@@ -88,7 +88,7 @@ impl ControlSummary {
     }
 }
 
-/// `docs/benchmark.md` defines each field.
+/// The README of this crate defines each field.
 #[derive(Debug, Serialize)]
 pub struct ControlReport {
     p99_gap_ms: Option<f64>,

@@ -7,7 +7,7 @@ use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::protocol::admin::ClusterStatus;
 use worldcut_protocol::protocol::telemetry::SentBytes;
 
-/// `docs/benchmark.md` defines each field.
+/// The README of this crate defines each field.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NetworkRates {
     pub between_machines: f64,

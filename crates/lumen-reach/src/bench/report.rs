@@ -18,7 +18,8 @@ use super::recording::{ActionCounts, ClientSummary, ClusterSummary, Interval, Ra
 use super::residency::ResidencyReport;
 use super::saturation::{GeneratorReport, HostHandshakes};
 
-/// `docs/benchmark.md` defines each field. One that nothing measured is `null`.
+/// `docs/benchmark.md` and the README of this crate define each field.
+/// One that nothing measured is `null`.
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub valid: bool,

@@ -17,7 +17,7 @@ pub struct ResidencyLog {
     max_partial_ms: u32,
 }
 
-/// `docs/benchmark.md` defines each field.
+/// The README of this crate defines each field.
 #[derive(Debug, PartialEq, Serialize)]
 pub struct ResidencyReport {
     resident_ms: u32,

@@ -100,7 +100,7 @@ impl HostHandshakes {
     }
 }
 
-/// `docs/benchmark.md` defines each field.
+/// `docs/benchmark.md` and the README of this crate define each field.
 #[derive(Debug, Default, Serialize)]
 pub struct GeneratorReport {
     pub is_limit: bool,
