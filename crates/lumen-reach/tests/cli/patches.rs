@@ -178,6 +178,8 @@ fn up_does_not_return_to_a_patch_that_a_later_build_has_replaced() {
     let (cluster, release) = start_patched_cluster();
     cluster.run_command("down");
     expect_success(run_release(&install_rebuild(&release, "rebuild"), &cluster, "up --detach"));
+    // After `down`, any types may start the world until a snapshot completes.
+    cluster.run_command("snapshot create");
     cluster.stop_nodes();
     cluster.expect_error("up --detach", "other stored types or handlers than the world's");
 }

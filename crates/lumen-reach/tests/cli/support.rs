@@ -135,23 +135,29 @@ impl TestCluster {
     }
 
     pub fn find_token_refusal(&self, token: &str) -> Option<GatewayError> {
-        self.try_connect(token).err().map(|error| match error {
-            ClientError::Refused(error) => error,
-            error => panic!("{error}"),
-        })
+        self.try_connect(token).err()
     }
 
-    fn try_connect(&self, token: &str) -> Result<Player, ClientError> {
+    fn try_connect(&self, token: &str) -> Result<Player, GatewayError> {
         let gateways = serde_json::from_value(self.run_json("status")["gateways"].take()).unwrap();
-        try_connect(gateways, token)
+        try_connect(ClientOptions::new(gateways, token.into()))
     }
 }
 
-pub fn try_connect(gateways: Vec<String>, token: &str) -> Result<Player, ClientError> {
-    let mut options = ClientOptions::new(gateways, token.into());
-    (options.resubmit_lost, options.connect_timeout) = (true, TIMEOUT);
+/// Opens a connection that the client keeps even if the gateway at `url` is slow.
+pub fn connect_to_gateway(url: &str, token: &str) -> Result<Player, GatewayError> {
+    let options = ClientOptions::new(vec![url.into()], token.into());
+    try_connect(ClientOptions { silence_timeout: TIMEOUT, ..options })
+}
+
+fn try_connect(options: ClientOptions) -> Result<Player, GatewayError> {
+    let options = ClientOptions { resubmit_lost: true, connect_timeout: TIMEOUT, ..options };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    Ok(Player { client: runtime.block_on(Client::connect(options))?, runtime })
+    match runtime.block_on(Client::connect(options)) {
+        Ok(client) => Ok(Player { client, runtime }),
+        Err(ClientError::Refused(error)) => Err(error),
+        Err(error) => panic!("{error}"),
+    }
 }
 
 impl Drop for TestCluster {
@@ -177,7 +183,10 @@ impl Player {
         self.run_with_timeout(async {
             let action = json!({"kind": "pay", "to": to["id"], "amount": amount});
             let mut handle = self.client.submit(&action).await.unwrap();
-            handle.wait_for_result().await.unwrap().value.unwrap();
+            match handle.wait_for_result().await {
+                Some(result) => _ = result.value.unwrap(),
+                None => panic!("{action} ended as {:?}", handle.wait_for_outcome().await),
+            }
             handle
         })
     }

@@ -7,6 +7,7 @@ use worldcut::token::TokenKey;
 
 use super::revocations::{renew_host, start_one_host};
 use super::*;
+use crate::support::connect_to_gateway;
 
 /// A player's HS256 token for actor 0 until the year 2100, under [`SECRET`], from another library.
 const HS256_TOKEN: &str = "\
@@ -98,13 +99,13 @@ fn a_rotation_reaches_every_gateway_and_outlasts_an_outdated_directory() {
     start_hosts(&hosts);
     let old_name = get_name(&operator.run_json("credentials token-key list")[0]);
     let old_token = issue_token(&outdated);
-    let gateways: Vec<String> =
-        serde_json::from_value(operator.run_json("status")["gateways"].take()).unwrap();
-    let is_accepted = |gateway: &String, token: &str| {
-        crate::support::try_connect(vec![gateway.clone()], token).is_ok()
-    };
+    let gateways = [0, 1, 2, 3, 4]
+        .map(|i| operator.get_node(&format!("gateway-{i}"))["url"].as_str().unwrap().to_owned());
+    let is_accepted = |gateway: &String, token: &str| connect_to_gateway(gateway, token).is_ok();
     let [payer, payee] = operator.find_characters();
-    let player = operator.connect_player(&payer);
+    // This token will be retired, so the player cannot reconnect, and needs a gateway that stays up.
+    let token = operator.run_command(&format!("token --actor {}", payer["id"].as_str().unwrap()));
+    let player = connect_to_gateway(&gateways[0], token.trim()).unwrap();
 
     operator.run_command("credentials token-key rotate");
     let new_token = issue_token(&operator);
