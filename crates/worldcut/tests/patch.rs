@@ -350,7 +350,16 @@ fn check_restart_of_large_world(root: &Path) -> Result<()> {
     let strict = Release::install(root, "large-strict")?;
     let setting = format!("cluster.shards_per_server={LARGE_SHARDS_PER_SERVER}");
     lenient.run_json(&format!("up --detach --set {setting}"))?;
-    strict.expect_error("machine restart machine-0", "cannot read the stored world").map(drop)
+    let list_pids = || -> Result<Vec<Value>> {
+        let status = lenient.run_json("status")?;
+        Ok(status["nodes"].as_array().unwrap().iter().map(|node| node["pid"].clone()).collect())
+    };
+    let expected_pids = list_pids()?;
+    strict.expect_error("machine restart machine-0", "cannot read the stored world")?;
+    // A restarted server that happens to get the last shard reports the same error, but too late.
+    let pids = list_pids()?;
+    ensure!(pids == expected_pids, "the pids have changed from {expected_pids:?} to {pids:?}");
+    Ok(())
 }
 
 /// The `up` of the one machine with a working binary fails, and does not stop its nodes.

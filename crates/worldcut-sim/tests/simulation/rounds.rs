@@ -136,9 +136,11 @@ fn a_new_leader_knows_whether_the_world_has_changed_since_a_backup() -> Result {
     let mut simulation = start_cluster(plan)?;
     simulation.run_for(milliseconds(5_000))?;
     let id = simulation.get_newest_snapshot().epoch;
+    let mut record_time = simulation.get_time();
     for _ in 0..2 {
         let age_ms = record_backup_with_new_leader(&mut simulation, id)?;
         assert!(age_ms < 1_000, "{age_ms}");
+        record_time = simulation.get_time();
         simulation.run_for(milliseconds(5_000))?;
     }
     // The age compares the wall clocks of two leaders, which differ by up to 10 s.
@@ -147,7 +149,8 @@ fn a_new_leader_knows_whether_the_world_has_changed_since_a_backup() -> Result {
     wait_for_outcome(&mut simulation, action)?;
     simulation.run_for(milliseconds(1_000))?;
     let age_ms = record_backup_with_new_leader(&mut simulation, id)?;
-    assert!(age_ms > 5_000, "{age_ms}");
+    let expected_ms = (simulation.get_time() - record_time).as_millis() as u64;
+    assert!(age_ms.abs_diff(expected_ms) <= 10_100, "age_ms = {age_ms}, expected {expected_ms}");
     Ok(())
 }
 

@@ -56,8 +56,7 @@ fn the_repair_of_one_store_accelerates_until_its_deadline_is_out_of_reach() {
     let (write, read) = measure_rates(&mut cluster, replacement_delay + SECOND);
     assert!(write == 10 && (10..=21).contains(&read), "{write} and {read} MiB/s");
     assert_eq!(measure_rates(&mut cluster, 30 * SECOND), (40, 80));
-    let (write, read) = measure_rates(&mut cluster, 40 * SECOND);
-    assert!(write == 10 && [10, 20].contains(&read), "{write} and {read} MiB/s");
+    assert_eq!(measure_rates(&mut cluster, 40 * SECOND), (10, 20));
 }
 
 #[test]
