@@ -69,6 +69,15 @@ groups:
         expr: max by (job, node) (worldcut_store_corrupt_blocks_total) > 0
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} has found corrupt blocks since it started. Check its disk." }
+      - alert: WorldcutTransferLogLacksSpace
+        expr: max by (job, node) (max_over_time(worldcut_store_transfers_lack_space[1h])) == 1
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} is expiring transfer records for lack of disk space." }
+      - alert: WorldcutTransferLogDamaged
+        expr: max by (job, node) (worldcut_store_damaged_transfer_segments) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} cannot repair {{ $value }} segments of the transfer log." }
       # This suits pushes up to 10 minutes apart. With `backup follow`, 120 s for 5m is enough.
       - alert: WorldcutBackupStale
         expr: >-

@@ -58,13 +58,35 @@ At first the log always left a quarter of the disk free. Another program that fi
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| How much expires at once | Twice compaction's reserve stays free, or what a refused write has asked for, if the log's expiry can provide it. The quarter applies after 10 minutes. | Only the delay: a repair would wait for it. |
+| How much expires at once | What the next delta or a refused write needs, if the log's expiry can provide it. The quarter applies after 10 minutes. | Only the delay: a repair would wait for it. |
 | A disk too full even without the log | Nothing expires. | Expiry gains no write. |
 | The order of a refill | The floor falls in steps, until the log has three quarters of its share. | All gaps at once: peers send the oldest first, so a log that fills again would have a hole in the middle. |
 | Old records | Expiry by age has its own marker. | With one marker, each restart would fetch them back from a peer. |
 
 A nearly full store also released the archive's files before it had saved their records or a marker, so a crash of all three left a gap that no query called expired.
 It now holds them for up to 500 ms, and syncs the directory after a marker.
+
+A small log could still expire whole. In the simulator, three stores with 4.3 MB of archive and 0.5 MB of log lacked 1,000 bytes for a delta, and each deleted all
+4,026 epochs. They now keep over half, as `transfer_space.rs` asserts. These causes were found:
+
+| Cause | Fix | Cost |
+|---|---|---|
+| The margin was a second reserve of compaction, an eighth of the archive, whatever the log's size. | It is an eighth of what the log may keep, and at most half a reserve. | With a tiny log a delta can be refused first. So the disk error now ends with the next write if the log could make room, not after a minute. |
+| A log under 64 MiB was one segment. | A segment also ends at an eighth of the log, from 64 KiB on. | Up to about 70 more segments while the log is young |
+| A third replica needs a fifth of the disk free, and took it from the log. So did any compaction, and a full snapshot that could never finish. | Only writes that a snapshot waits for make demands. A base compares the sizes of the unwritten shards' old bases with the space first. | Beside a log above its share, a third replica can wait 10 minutes, several times. |
+| The share was zero once the archive had three quarters of the disk. | It is at least a sixteenth of the disk, which the leader subtracts when it plans copies. | Third replicas stop at 75% of the disk, not 80%. |
+| On a disk too full for deltas, the log always left compaction its working space. | It does so once a plan needs it. | |
+| A refill shared segments with new records, so it outlived, and displaced, newer ones. | Entries that are 1,024 epochs older than the newest have segments of their own. | Twice the segments during a refill, since new entries must stay in the last one for a search in progress |
+
+Ages used the highest time of any segment as the present, so after a corrected forward step nothing aged. They now add up signed steps between segments, each
+limited to a day. Ignoring only the backward steps would let a server with a slow clock age the log by a day each time that its records cease.
+A forward step still expires records up to a day early: a store cannot tell it from downtime.
+
+## Scrubbing
+
+The log's scrub draws on the archive's budget, but has its own pass: 128 GiB take 4.5 hours at 8 MiB/s, for which a joint pass would not look at the archive.
+It checks only checksums, and stops at the last whole frame, since a torn one is no damage. A disk whose reads all fail for a minute would get hundreds of segments
+marked and copied again, so the scrub pauses for a period after each new fault, and clears the mark of a segment that verifies later.
 
 ## Cost
 

@@ -287,6 +287,12 @@ fn list_node_warnings(
             let count = store.corrupt_block_count;
             warnings.push(format!("{node} has found {count} unreadable or corrupt blocks"));
         }
+        if store.transfer_log.lacks_space {
+            warnings.push(format!("{node} is expiring transfer records for lack of disk space"));
+        }
+        if let count @ 1.. = store.transfer_log.damaged_segment_count {
+            warnings.push(format!("{node} has {count} damaged segments of the transfer log"));
+        }
         let settings = &observed.config.settings.retention;
         warnings.extend(retention::describe_excess(*node, store, settings));
     }

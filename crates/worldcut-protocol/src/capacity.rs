@@ -44,6 +44,11 @@ pub fn compute_capacity_bytes(free_bytes: u64, archive_bytes: u64) -> u64 {
     free_bytes.saturating_add(archive_bytes).saturating_sub(SHARED_RESERVE_BYTES)
 }
 
+/// Returns the size up to which the transfer log expires only for writes that a snapshot waits for.
+pub fn compute_min_transfer_bytes(capacity_bytes: u64) -> u64 {
+    capacity_bytes / 16
+}
+
 /// Returns whether `archive_bytes` is over two thirds of the capacity.
 pub fn is_low_on_space(free_bytes: u64, archive_bytes: u64) -> bool {
     free_bytes < SHARED_RESERVE_BYTES + archive_bytes / 2

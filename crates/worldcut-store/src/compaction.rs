@@ -22,7 +22,6 @@ use super::policy::{
 };
 use super::prefetch::Prefetch;
 use super::requirements::Requirements;
-use super::space::SHARED_RESERVE_BYTES;
 use super::{Event, StoreEvent};
 
 /// A plan takes no further shard once its inputs have this size. Each output file then holds a
@@ -130,8 +129,7 @@ impl Compactor {
         }
         self.invalid_shards.retain(|_, retry_time| now < *retry_time);
         // A plan frees nothing until all its output is written.
-        let free_bytes = files.space.get_free_bytes().unwrap_or(u64::MAX);
-        let free_bytes = free_bytes.saturating_sub(SHARED_RESERVE_BYTES);
+        let free_bytes = files.space.get_compaction_bytes();
         let max_bytes = (free_bytes / 2).min(files.space.get_max_file_bytes());
         self.fold_budget.free_bytes = files.space.get_unreserved_bytes();
         self.fold_budget.max_reclaimable_bytes = files.space.get_max_reclaimable_bytes();
@@ -145,6 +143,7 @@ impl Compactor {
             self.next_start = now + self.pass_delay;
             return;
         }
+        files.space.request_compaction(plan.input_bytes);
         let file = files.create_file(FileKind::Pack);
         self.running_plan = Some(RunningPlan { file: file.clone(), length: 0, progress_time: now });
         let writer = PackWriter {

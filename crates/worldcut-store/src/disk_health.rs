@@ -62,9 +62,9 @@ impl DiskHealth {
     /// one that only just fits while compaction frees space.
     pub(super) fn record_write_success(&mut self, now: Time, byte_count: usize, space: &Space) {
         self.read_failure = None;
-        self.write_failure.take_if(|failure| match space.is_nearly_full() {
-            true => now >= failure.time + NEARLY_FULL_EXPIRY,
-            false => byte_count >= failure.byte_count || now >= failure.time + WRITE_FAILURE_EXPIRY,
+        self.write_failure.take_if(|failure| match space.fits_after_expiry(0) {
+            false => now >= failure.time + NEARLY_FULL_EXPIRY,
+            true => byte_count >= failure.byte_count || now >= failure.time + WRITE_FAILURE_EXPIRY,
         });
     }
 

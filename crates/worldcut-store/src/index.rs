@@ -237,6 +237,14 @@ impl Graph {
         self.last_written_base.is_some_and(|last| last >= to)
     }
 
+    /// Returns the bytes that a base at `min_epoch` or later still lacks, if it has the size of the last one.
+    pub(super) fn estimate_unwritten_base_bytes(&self, min_epoch: Epoch) -> u64 {
+        let last_base = self.layers.iter().rfind(|layer| layer.key.id.from == 0);
+        let last_base = last_base.filter(|_| !self.has_written_base(min_epoch));
+        let partial_bytes = self.count_bytes() - self.layer_bytes;
+        last_base.map_or(0, |base| base.byte_count.saturating_sub(partial_bytes))
+    }
+
     pub(super) fn find_block(&self, entry: &Entry) -> Option<&Arc<StoredBlock>> {
         match self.search_layer(entry.key) {
             Ok(index) => self.layers[index].blocks.get(entry.index as usize),

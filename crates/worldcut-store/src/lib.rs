@@ -100,7 +100,7 @@ use self::scrub::ScrubStep;
 use self::spare_logs::Spare;
 use self::startup_scan::StartupScan;
 use self::streams::{ChunkRead, FetchContext, ReadClass, Streams};
-use self::transfers::{TransferEvent, TransferLog};
+use self::transfers::{SegmentScrub, TransferEvent, TransferLog};
 use self::urgency::{Pacer, classify_fetch};
 use self::void_epochs::VoidEpochs;
 use self::writer::Writer;
@@ -124,6 +124,7 @@ enum Event {
     /// Has the files whose removal failed.
     Removed(Vec<Arc<File>>),
     Transfers(TransferEvent),
+    TransfersScrubbed(SegmentScrub),
     /// A job with no result.
     Finished,
 }
@@ -269,6 +270,7 @@ impl Store {
     fn start_background_work(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
         let budget = &mut self.pacer.budget;
         self.maintenance.start_jobs(now, &mut self.archive, &self.view, budget, effects);
+        self.writer.transfers.start_scrub(now, budget, effects);
     }
 
     /// Writes an empty frame, which shows whether the disk can read back what it writes, and saves the
@@ -462,6 +464,9 @@ impl Node for Store {
                     (&self.archive, &self.view),
                     effects,
                 );
+            }
+            Event::TransfersScrubbed(scrub) => {
+                self.writer.transfers.finish_scrub(now, scrub, &mut self.pacer.budget);
             }
             Event::Finished => {}
         }

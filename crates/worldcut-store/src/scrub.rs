@@ -16,7 +16,7 @@ use super::frame::{Frame, ReadFault, verify_frame};
 use super::{Event, StoreEvent};
 
 /// One job reads frames until it has passed this size.
-const STEP_BYTES: u64 = 2 << 20;
+pub(super) const STEP_BYTES: u64 = 2 << 20;
 const PROBES_PER_TIMEOUT: u32 = 4;
 
 /// The outcome of a probe, or of one step of a pass.

@@ -49,6 +49,7 @@ impl Store {
             written_bytes: self.archive.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,
             corrupt_block_count: self.archive.damage.corrupt_block_count,
+            transfer_log: self.writer.transfers.build_status(&self.archive.files.space),
             has_slow_disk: self.writer.health.is_slow(),
             disk_error: self.writer.health.error.clone().or_else(|| self.view.describe_fence()),
             read_error: (self.view.catalog.describe_loss()).or_else(|| {

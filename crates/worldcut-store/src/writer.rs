@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use worldcut_protocol::archive::{Block, LayerId};
 use worldcut_protocol::defect::Defect;
-use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::node::{Effects, NodeConfig, Time};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::storage::{Write, Written};
@@ -41,6 +41,8 @@ pub(super) struct Writer {
     pub transfers: TransferLog,
     reports: Reports,
     pub health: DiskHealth,
+    /// The last `rewrite_id` of the leader, and the newest complete snapshot when it arrived.
+    rewrite: (u64, Epoch),
     /// The blocks that a scan has found and whose sync may have failed, until the log has them again.
     pub unconfirmed: Vec<Record>,
     /// The earlier copies of `unconfirmed` blocks. They keep their files until then.
@@ -66,6 +68,7 @@ impl Writer {
             transfers,
             reports: Reports::default(),
             health: DiskHealth::default(),
+            rewrite: (0, 0),
             unconfirmed: Vec::new(),
             displaced_blocks: Vec::new(),
             synced_watermark,
@@ -94,6 +97,9 @@ impl Writer {
 
     pub(super) fn run_heartbeat(&mut self, now: Time, view: &ClusterView) {
         self.pending_writes.expire_writes(now);
+        if let Some(directive) = view.get_directive().filter(|it| it.rewrite_id != self.rewrite.0) {
+            self.rewrite = (directive.rewrite_id, directive.complete);
+        }
         self.immutable_epochs.advance_time(now, view.watermark);
         // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
         let needs_frame = self.synced_watermark.0 < view.watermark
@@ -151,7 +157,7 @@ impl Writer {
         if !placement.is_some_and(|placement| is_authorized(placement, node, &write)) {
             return self.pending_writes.push_write(now, node, write);
         }
-        if is_bulk && !Self::has_space_for_base(&write.blocks, archive, view) {
+        if is_bulk && !self.has_space_for_base(&write.blocks, archive, view) {
             return;
         }
         let Write { history, generation, write_id, mut blocks, .. } = write;
@@ -188,11 +194,17 @@ impl Writer {
 
     /// A base of a shard whose deltas already extend a chain is optional, so it leaves space for deltas.
     /// Its server repeats the write until there is space.
-    fn has_space_for_base(blocks: &[Block], archive: &Archive, view: &ClusterView) -> bool {
+    fn has_space_for_base(&self, blocks: &[Block], archive: &Archive, view: &ClusterView) -> bool {
         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
         let graph = archive.index.get_graph(blocks[0].layer.shard);
         let head = view.requirements.as_ref().and_then(|it| it.find_head(graph));
-        head.is_none_or(|epoch| epoch == 0) || archive.files.space.request_base(byte_count as u64)
+        let estimate_remaining_bytes = || {
+            let shards = view.requirements.iter().flat_map(|it| &it.assigned_shards);
+            let graphs = shards.map(|shard| archive.index.get_graph(*shard));
+            graphs.map(|graph| graph.estimate_unwritten_base_bytes(self.rewrite.1 + 1)).sum()
+        };
+        head.is_none_or(|epoch| epoch == 0)
+            || archive.files.space.request_base(byte_count as u64, estimate_remaining_bytes)
     }
 
     /// Indexes the blocks of a frame. Returns its waiters, or `None` if the write has failed.

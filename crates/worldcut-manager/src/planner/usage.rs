@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use worldcut_protocol::capacity::{CopyClass, GroupUsage, compute_capacity_bytes};
+use worldcut_protocol::capacity::{
+    CopyClass, GroupUsage, compute_capacity_bytes, compute_min_transfer_bytes,
+};
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::placement::ReplicaGroup;
 use worldcut_protocol::replicas::Requirement;
@@ -25,6 +27,8 @@ const STALL_TIMEOUT_MS: u64 = 1_000;
 pub(super) struct StoreSpace {
     capacity_bytes: u64,
     archive_bytes: u64,
+    /// The part of `capacity_bytes` that the transfer log yields only to a [`CopyClass::Quorum`].
+    transfer_bytes: u64,
     /// The bytes that unfinished copies still have to write, indexed by [`CopyClass`].
     incoming_bytes: [u64; 3],
     /// The part of `archive_bytes` that is neither garbage nor of a group which the store has left.
@@ -42,7 +46,8 @@ impl StoreSpace {
     /// Returns the bytes that further copies of `class` may take, or `None` if those that have been
     /// assigned exceed its limit.
     pub(super) fn get_available_bytes(&self, class: CopyClass) -> Option<u64> {
-        let max_bytes = class.get_max_archive_bytes(self.capacity_bytes);
+        let transfer_bytes = if class == CopyClass::Quorum { 0 } else { self.transfer_bytes };
+        let max_bytes = class.get_max_archive_bytes(self.capacity_bytes - transfer_bytes);
         max_bytes.checked_sub(self.get_projected_bytes(class))
     }
 
@@ -95,9 +100,12 @@ impl DiskUsage {
             };
             let retained = status.group_usage.iter().filter(|(index, _)| !has_left(**index));
             let free_bytes = status.free_bytes.unwrap_or(u64::MAX);
+            let capacity_bytes = compute_capacity_bytes(free_bytes, status.disk_bytes);
+            let min_transfer_bytes = compute_min_transfer_bytes(capacity_bytes);
             let space = StoreSpace {
-                capacity_bytes: compute_capacity_bytes(free_bytes, status.disk_bytes),
+                capacity_bytes,
                 archive_bytes: status.disk_bytes,
+                transfer_bytes: status.transfer_log.disk_bytes.min(min_transfer_bytes),
                 incoming_bytes: [0; 3],
                 retained_bytes: retained.map(|(_, usage)| usage.byte_count).sum(),
                 copy_count: 0,

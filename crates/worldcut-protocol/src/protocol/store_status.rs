@@ -44,6 +44,7 @@ pub struct StoreStatus {
     /// The bytes of blocks fetched from other stores since the process started.
     pub repaired_bytes: u64,
     pub corrupt_block_count: u64,
+    pub transfer_log: TransferLogStatus,
     /// The last write of the log took over `MAX_REPLICA_LAG`, so the store cannot be whole in a busy world.
     pub has_slow_disk: bool,
     /// Why the disk is failing: writes or reads fail, or a job hangs.
@@ -51,6 +52,16 @@ pub struct StoreStatus {
     /// Why `newest_known` and `inventory` may omit what the store has acknowledged: it has unread or
     /// corrupt files. Its status then proves nothing about what does not exist.
     pub read_error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferLogStatus {
+    /// They count toward [`StoreStatus::free_bytes`], and not toward [`StoreStatus::disk_bytes`].
+    pub disk_bytes: u64,
+    /// Records have expired for lack of disk space, and the space has not returned since.
+    pub lacks_space: bool,
+    /// The segments that have failed a read or a checksum, and that no other store has replaced yet.
+    pub damaged_segment_count: u32,
 }
 
 impl StoreStatus {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use worldcut_protocol::capacity::SHARED_RESERVE_BYTES;
+use worldcut_protocol::capacity::{COMPACTION_RESERVE_DIVISOR, SHARED_RESERVE_BYTES};
 use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_sim::{Fault, Plan, Simulation, StopMode};
 
@@ -80,5 +80,49 @@ fn a_crash_of_full_stores_leaves_no_gap_that_is_not_reported_as_expired() -> Res
         let gaps = log.missing.clip(log.expired_epoch + 1..=Epoch::MAX);
         assert!(gaps.is_empty(), "{free_bytes} free bytes for {delay_ms} ms: {gaps:?}");
     }
+    Ok(())
+}
+
+/// Returns a cluster in which each store's log has less than a quarter of the size of its archive.
+fn start_cluster_with_small_log() -> Result<Simulation> {
+    let plan = Plan { credits_per_tick: 5, canvas_bytes: 1 << 20, ..build_merging_plan() };
+    let mut simulation = start_cluster(plan)?;
+    simulation.run_for(Duration::from_secs(60))?;
+    let archive_bytes = get_archive_bytes(&mut simulation)?;
+    let log_bytes = simulation.get_used_bytes(STORES[0]) - archive_bytes;
+    assert!(log_bytes < archive_bytes / 4, "{log_bytes} and {archive_bytes} bytes");
+    Ok(simulation)
+}
+
+fn get_archive_bytes(simulation: &mut Simulation) -> Result<u64> {
+    Ok(simulation.get_status()?.nodes[&STORES[0]].store.as_ref().expect("it is up").disk_bytes)
+}
+
+fn count_expiry_warnings(simulation: &mut Simulation) -> Result<usize> {
+    let warnings = simulation.get_status()?.warnings;
+    Ok(warnings.iter().filter(|it| it.contains("transfer records for lack of disk space")).count())
+}
+
+#[test]
+fn a_small_log_loses_only_its_oldest_records_on_disks_that_just_refuse_deltas() -> Result {
+    let mut simulation = start_cluster_with_small_log()?;
+    let full_epoch = simulation.get_newest_snapshot().epoch;
+    assert_eq!(count_expiry_warnings(&mut simulation)?, 0);
+    let reserve_bytes = get_archive_bytes(&mut simulation)? / COMPACTION_RESERVE_DIVISOR;
+    set_free_bytes(&mut simulation, &STORES, SHARED_RESERVE_BYTES + reserve_bytes - 1_000);
+    simulation.run_for(Duration::from_secs(3))?;
+    assert!(has_progress(&mut simulation, milliseconds(300))?);
+    let log = simulation.check_transfer_log()?;
+    assert!(
+        (1..full_epoch / 2).contains(&log.expired_epoch),
+        "{} of {full_epoch}",
+        log.expired_epoch
+    );
+    assert!(log.missing.find_last_epoch() <= log.expired_epoch);
+    assert_eq!(count_expiry_warnings(&mut simulation)?, STORES.len());
+
+    set_free_bytes(&mut simulation, &STORES, AMPLE_CAPACITY_BYTES);
+    simulation.run_for(2 * SETTLING_TIME)?;
+    assert_eq!(count_expiry_warnings(&mut simulation)?, 0);
     Ok(())
 }

@@ -263,12 +263,13 @@ fn a_reader_that_never_takes_its_replies_delays_no_snapshot() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "nothing has scrubbed the segment")]
-fn known_issue_damage_is_repaired_before_a_query_reads_it() {
-    let mut simulation = start_cluster_with_damaged_segment().unwrap();
-    simulation.run_for(4 * SETTLING_TIME).unwrap();
-    let log = simulation.read_transfers(None, Some(STORES[0])).unwrap();
+fn damage_is_repaired_before_a_query_reads_it() -> Result {
+    let mut simulation = start_cluster_with_damaged_segment()?;
+    simulation.run_for(4 * SETTLING_TIME)?;
+    let log = simulation.read_transfers(None, Some(STORES[0]))?;
     assert!(log.missing.is_empty(), "nothing has scrubbed the segment");
+    assert_eq!(simulation.get_status()?.warnings, [""; 0]);
+    Ok(())
 }
 
 #[test]

@@ -17,8 +17,13 @@ use super::segment::{
 /// A segment ends at either limit. A query reads one page of each, and a start reads the whole last one.
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 const MAX_SEGMENT_FRAME_COUNT: usize = 2048;
-/// A log of limited size has at least this many segments, so that it expires in small steps.
+/// A segment also ends at the log's size or its limit divided by this, so that the log expires in small steps.
 const MIN_SEGMENT_COUNT: u64 = 8;
+/// The log's size does not end a segment below this.
+const MIN_SEGMENT_BYTES: u64 = 64 << 10;
+/// Entries that are this many epochs older than the newest saved ones are a *backfill*. It has segments of
+/// its own, because a segment expires with its newest entry.
+const BACKFILL_EPOCH_COUNT: Epoch = 1024;
 /// A frame is the unit of a read by epochs. Only one delta's records can make it larger than this.
 pub(super) const TARGET_FRAME_BYTES: usize = 1 << 20;
 /// While writes fail, unsaved entries beyond this size are dropped, and later repaired from peers.
@@ -40,6 +45,8 @@ pub(super) struct Contents {
     pub expired_epoch: Epoch,
     /// The store neither adds nor repairs entries up to this epoch. A refill lowers it.
     pub floor_epoch: Epoch,
+    /// The `max_bytes` at which entries have expired, until a refill has more or they are too old anyway.
+    pub exhausted_bytes: Option<u64>,
 }
 
 /// The size and the age above which the oldest segments expire.
@@ -57,14 +64,16 @@ pub(super) struct LogFiles {
     /// The file lengths of each segment that could not be opened yet.
     unopened: BTreeMap<u64, [u64; 2]>,
     last_number: u64,
-    /// The last segment takes further frames.
-    is_appending: bool,
+    /// The segment that takes further new entries. It is the last one, so a search that is in progress
+    /// finds the entries that were unsaved when it began.
+    current_number: Option<u64>,
+    /// The segment that takes further entries before `backfill_end_epoch`, while each save has some.
+    backfill_number: Option<u64>,
+    backfill_end_epoch: Epoch,
     /// The last epoch that has exceeded `max_age_ms`. No refill goes below it.
     age_marker: Marker,
     /// The last epoch that may have been lost for lack of space.
     space_marker: Marker,
-    /// The `max_bytes` at which entries last expired, or 0 since the start.
-    exhausted_bytes: u64,
 }
 
 impl LogFiles {
@@ -83,10 +92,11 @@ impl LogFiles {
             contents: Contents { expired_epoch, floor_epoch: expired_epoch, ..Contents::default() },
             last_number: unopened.keys().copied().max().unwrap_or(0),
             unopened,
-            is_appending: false,
+            current_number: None,
+            backfill_number: None,
+            backfill_end_epoch: 0,
             age_marker,
             space_marker,
-            exhausted_bytes: 0,
         };
         files.open_segments();
         files.update_coverage();
@@ -112,6 +122,7 @@ impl LogFiles {
         let intact = segments.iter().filter(|segment| !segment.is_damaged.load(Relaxed));
         let saved = intact.map(|segment| &segment.coverage);
         *coverage = Coverage::from_union(saved.chain(unsaved.iter().map(|batch| &batch.coverage)));
+        self.backfill_end_epoch = coverage.find_last_epoch().saturating_sub(BACKFILL_EPOCH_COUNT);
     }
 
     pub(super) fn get_disk_bytes(&self) -> u64 {
@@ -127,7 +138,8 @@ impl LogFiles {
             return;
         };
         *coverage = Coverage::from_union([&*coverage, &epochs]);
-        match unsaved.last_mut() {
+        let is_backfill = |batch: &Batch| is_before(batch, self.backfill_end_epoch);
+        match unsaved.iter_mut().rfind(|other| is_backfill(other) == is_backfill(&batch)) {
             Some(last) if last.entries.len() + batch.entries.len() <= TARGET_FRAME_BYTES => {
                 last.coverage = Coverage::from_union([&last.coverage, &epochs]);
                 last.entries = [&last.entries[..], &batch.entries].concat().into();
@@ -154,28 +166,55 @@ impl LogFiles {
     }
 
     fn append_unsaved(&mut self, limits: Limits) -> io::Result<()> {
-        let Contents { segments, unsaved, .. } = &mut self.contents;
-        let max_bytes = MAX_SEGMENT_BYTES.min(limits.max_bytes / MIN_SEGMENT_COUNT);
-        while !unsaved.is_empty() {
-            if !self.is_appending {
-                self.last_number += 1;
-                segments.push(Arc::new(Segment::new(self.last_number)));
-            }
-            let segment = Arc::make_mut(segments.last_mut().expect("one takes frames"));
-            let count = unsaved.len().min(1 + max_bytes as usize / TARGET_FRAME_BYTES / 2);
-            self.is_appending = false;
-            segment.append_frames(&*self.disk, &unsaved[..count])?;
-            unsaved.drain(..count);
-            self.is_appending = segment.file.length < max_bytes
-                && segment.count_unindexed_frames() < Some(MAX_SEGMENT_FRAME_COUNT)
-                && !segment.is_damaged.load(Relaxed);
-        }
+        let end_epoch = self.backfill_end_epoch;
+        self.contents.unsaved.sort_by_cached_key(|batch| !is_before(batch, end_epoch));
+        let backfill_count = self.contents.unsaved.partition_point(|it| is_before(it, end_epoch));
+        let number = self.backfill_number.take().filter(|_| backfill_count > 0);
+        self.backfill_number = self.append_batches(number, backfill_count, limits)?;
+        let number = self.current_number.take().filter(|number| *number == self.last_number);
+        self.current_number = self.append_batches(number, self.contents.unsaved.len(), limits)?;
         Ok(())
     }
 
+    /// Moves the first `batch_count` unsaved batches to segment `open_number`, and to new ones. Returns the
+    /// segment that takes further frames.
+    fn append_batches(
+        &mut self,
+        mut open_number: Option<u64>,
+        mut batch_count: usize,
+        limits: Limits,
+    ) -> io::Result<Option<u64>> {
+        while batch_count > 0 {
+            let step_bytes = (self.get_disk_bytes() / MIN_SEGMENT_COUNT).max(MIN_SEGMENT_BYTES);
+            let max_bytes =
+                MAX_SEGMENT_BYTES.min(limits.max_bytes / MIN_SEGMENT_COUNT).min(step_bytes);
+            let Contents { segments, unsaved, .. } = &mut self.contents;
+            let index = segments.iter().rposition(|segment| {
+                Some(segment.number) == open_number && !segment.is_damaged.load(Relaxed)
+            });
+            let index = index.unwrap_or_else(|| {
+                self.last_number += 1;
+                segments.push(Arc::new(Segment::new(self.last_number)));
+                segments.len() - 1
+            });
+            let segment = Arc::make_mut(&mut segments[index]);
+            let count = batch_count.min(1 + max_bytes as usize / TARGET_FRAME_BYTES / 2);
+            segment.append_frames(&*self.disk, &unsaved[..count])?;
+            unsaved.drain(..count);
+            batch_count -= count;
+            let has_capacity = segment.file.length < max_bytes
+                && segment.count_unindexed_frames() < Some(MAX_SEGMENT_FRAME_COUNT);
+            open_number = has_capacity.then_some(segment.number);
+        }
+        Ok(open_number)
+    }
+
     fn write_indexes(&mut self) -> io::Result<()> {
-        let segments = self.contents.segments.iter_mut().rev().skip(usize::from(self.is_appending));
-        let mut unindexed = segments.filter(|segment| segment.count_unindexed_frames() > Some(0));
+        let open_numbers = [self.current_number, self.backfill_number];
+        let mut unindexed = self.contents.segments.iter_mut().rev().filter(|segment| {
+            segment.count_unindexed_frames() > Some(0)
+                && !open_numbers.contains(&Some(segment.number))
+        });
         unindexed.try_for_each(|segment| Arc::make_mut(segment).write_index(&*self.disk))
     }
 
@@ -194,43 +233,71 @@ impl LogFiles {
         remove_segment_files(&*self.disk, number)?;
         self.contents.segments.retain(|segment| segment.number != number);
         self.unopened.remove(&number);
-        self.is_appending &= number != self.last_number;
         Ok(())
     }
 
-    /// Removes the oldest segments until the others and the unsaved entries are within `limits`.
+    /// Removes the oldest entries, saved or not, until the others are within `limits`.
     fn expire_segments(&mut self, limits: Limits) -> io::Result<()> {
-        let Limits { max_bytes, max_age_ms, can_append } = limits;
         let mut segments = self.contents.segments.clone();
         segments.sort_by_cached_key(|segment| segment.coverage.find_last_epoch());
         let ages = compute_ages(&segments).into_iter();
-        let ages = Vec::from_iter(ages.take_while(|age| age.is_none_or(|age| age > max_age_ms)));
+        let is_old = |age: &Option<u64>| age.is_none_or(|age| age > limits.max_age_ms);
+        let ages = Vec::from_iter(ages.take_while(is_old));
         let old_count = ages.iter().rposition(Option::is_some).map_or(0, |index| index + 1);
 
-        let unsaved = self.contents.unsaved.iter().filter(|_| can_append);
-        let unsaved_bytes: u64 = unsaved.map(|batch| batch.entries.len() as u64 + 1).sum();
-        let is_full = |files: &Self| files.get_disk_bytes() + unsaved_bytes > max_bytes;
-        while let Some(&number) = self.unopened.keys().next().filter(|_| is_full(self)) {
-            self.remove_segment(number)?;
-        }
         for (index, segment) in segments.iter().enumerate() {
-            if index >= old_count && !is_full(self) {
-                break;
-            }
             let last_epoch = segment.coverage.find_last_epoch();
             if index < old_count {
                 self.age_marker.epoch = self.age_marker.epoch.max(last_epoch);
                 self.contents.floor_epoch = self.contents.floor_epoch.max(last_epoch);
+                self.contents.exhausted_bytes.take_if(|_| last_epoch >= self.space_marker.epoch);
             } else {
-                self.evict_epochs(last_epoch, max_bytes);
+                self.evict_unsaved(last_epoch, limits);
+                self.evict_unopened(segment.number, last_epoch, limits)?;
+                if !self.exceeds_limit(limits) {
+                    return Ok(());
+                }
+                self.evict_epochs(last_epoch, limits.max_bytes);
             }
             self.save_markers();
             self.remove_segment(segment.number)?;
         }
-        if is_full(self) && can_append {
-            for batch in std::mem::take(&mut self.contents.unsaved) {
-                self.evict_epochs(batch.coverage.find_last_epoch(), max_bytes);
-            }
+        self.evict_unopened(u64::MAX, self.contents.coverage.find_last_epoch(), limits)?;
+        self.evict_unsaved(Epoch::MAX, limits);
+        Ok(())
+    }
+
+    fn exceeds_limit(&self, limits: Limits) -> bool {
+        let unsaved = self.contents.unsaved.iter().filter(|_| limits.can_append);
+        let unsaved_bytes: u64 = unsaved.map(|batch| batch.entries.len() as u64 + 1).sum();
+        self.get_disk_bytes() + unsaved_bytes > limits.max_bytes
+    }
+
+    /// Drops unsaved batches before `end_epoch`, oldest first, while the log exceeds `limits`.
+    fn evict_unsaved(&mut self, end_epoch: Epoch, limits: Limits) {
+        while limits.can_append && self.exceeds_limit(limits) {
+            let epochs = self.contents.unsaved.iter().map(|it| it.coverage.find_last_epoch());
+            let oldest = epochs.zip(0..).min().filter(|(epoch, _)| *epoch < end_epoch);
+            let Some((last_epoch, index)) = oldest else { return };
+            self.contents.unsaved.remove(index);
+            self.evict_epochs(last_epoch, limits.max_bytes);
+        }
+    }
+
+    /// Removes unopened segments before `end_number` while the log exceeds `limits`. Their epochs are
+    /// unknown, and are assumed to end at `last_epoch`.
+    fn evict_unopened(
+        &mut self,
+        end_number: u64,
+        last_epoch: Epoch,
+        limits: Limits,
+    ) -> io::Result<()> {
+        while let Some((&number, _)) = self.unopened.range(..end_number).next()
+            && self.exceeds_limit(limits)
+        {
+            self.mark_lack_of_space(last_epoch);
+            self.save_markers();
+            self.remove_segment(number)?;
         }
         Ok(())
     }
@@ -239,7 +306,7 @@ impl LogFiles {
     pub(super) fn evict_epochs(&mut self, last_epoch: Epoch, max_bytes: u64) {
         self.mark_lack_of_space(last_epoch);
         self.contents.floor_epoch = self.contents.floor_epoch.max(last_epoch);
-        self.exhausted_bytes = max_bytes;
+        self.contents.exhausted_bytes = Some(max_bytes);
     }
 
     /// From the next save on, readers attribute any gap up to `last_epoch` to expiry.
@@ -267,8 +334,8 @@ impl LogFiles {
     pub(super) fn start_refill(&mut self, complete: Epoch, max_bytes: u64) {
         let unsaved_bytes = self.contents.unsaved.iter().map(|batch| batch.entries.len() as u64);
         let used_bytes = self.get_disk_bytes() + unsaved_bytes.sum::<u64>();
-        let has_grown = max_bytes - max_bytes / 8 > self.exhausted_bytes;
-        if has_grown && used_bytes < max_bytes / 4 * 3 {
+        self.contents.exhausted_bytes.take_if(|old_bytes| max_bytes - max_bytes / 8 > *old_bytes);
+        if self.contents.exhausted_bytes.is_none() && used_bytes < max_bytes / 4 * 3 {
             let floor_epoch = self.contents.floor_epoch;
             let divisor = if used_bytes < max_bytes / 8 * 3 { 1 } else { 4 };
             let step = (complete.saturating_sub(floor_epoch) / divisor).max(MIN_REFILL_EPOCH_COUNT);
@@ -277,20 +344,31 @@ impl LogFiles {
     }
 }
 
+fn is_before(batch: &Batch, end_epoch: Epoch) -> bool {
+    batch.coverage.find_last_epoch() < end_epoch
+}
+
 /// Returns the age in milliseconds of the newest record of each of the `segments`, which are oldest first.
 ///
-/// A store has no wall clock, so the present is the latest start of a segment. A server's clock can be
-/// wrong, so each segment makes the earlier ones older by at most a day.
+/// A store has no wall clock, so the present is the start of the last segment. A server's clock can be
+/// wrong, so each segment changes the age of the earlier ones by at most a day, in either direction.
 fn compute_ages(segments: &[Arc<Segment>]) -> Vec<Option<u64>> {
-    let (mut now_ms, mut elapsed_ms) = (0, 0);
-    let segment_ends = Vec::from_iter(segments.iter().map(|segment| {
-        let times = segment.times.as_ref()?;
-        elapsed_ms += times.start().saturating_sub(now_ms).min(DAY_MS);
-        now_ms = now_ms.max(*times.start());
-        Some((*times.end(), elapsed_ms))
+    let mut starts = segments.iter().rev().filter_map(|it| Some(*it.times.as_ref()?.start()));
+    let now_ms = starts.next().unwrap_or(0);
+    // The start of the next segment, and the time from then until now.
+    let (mut next_start_ms, mut elapsed_ms) = (now_ms, 0_i64);
+    let mut ages = Vec::from_iter(segments.iter().rev().map(|segment| {
+        let (start_ms, end_ms) = segment.times.clone()?.into_inner();
+        let step_ms =
+            (next_start_ms as i64 - start_ms as i64).clamp(-(DAY_MS as i64), DAY_MS as i64);
+        // A record in the future has a wrong time, but it precedes the next segment.
+        let age_ms = match now_ms.checked_sub(end_ms) {
+            Some(age_ms) => (age_ms as i64).min(elapsed_ms + step_ms),
+            None => elapsed_ms,
+        };
+        (next_start_ms, elapsed_ms) = (start_ms, elapsed_ms + step_ms);
+        Some(age_ms.max(0) as u64)
     }));
-    let compute_age = |(end_ms, earlier_elapsed_ms): (u64, u64)| {
-        now_ms.saturating_sub(end_ms).min(elapsed_ms - earlier_elapsed_ms)
-    };
-    segment_ends.into_iter().map(|end| end.map(compute_age)).collect()
+    ages.reverse();
+    ages
 }

@@ -11,6 +11,7 @@ mod marker;
 mod page;
 mod query;
 mod repair;
+mod scrub;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -24,11 +25,13 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use worldcut_protocol::archive::Block;
+use worldcut_protocol::bulk::Budget;
 use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::node::{Effects, JobClass, NodeConfig, Time};
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::store_status::TransferLogStatus;
 use worldcut_protocol::protocol::transfers::{
     Query, TransferReply, TransferReplyBody, TransferRequest,
 };
@@ -37,11 +40,14 @@ use worldcut_protocol::transfers::{Coverage, list_complete_spans};
 use self::extraction::{Completions, Piece};
 use self::files::Contents;
 use self::repair::GapRepair;
+use self::scrub::LogScrubber;
+pub(super) use self::scrub::SegmentScrub;
 use self::worker::{Task, Worker};
 use super::archive::Archive;
 use super::cluster_view::ClusterView;
 use super::file::{File, FileTable, StoredBlock};
 use super::requirements::Requirements;
+use super::space::Space;
 use super::{Event, StoreEvent};
 
 /// The time between two extractions, after each of which the log looks for gaps.
@@ -120,6 +126,9 @@ pub(super) struct TransferLog {
     /// The sender, reader and sequence number of the query that is in a job.
     running_query: Option<(NodeId, u64, u64)>,
     repair: GapRepair,
+    scrubber: LogScrubber,
+    /// `retention.max_transfer_bytes`.
+    max_bytes: u64,
     assignment: Assignment,
 }
 
@@ -149,6 +158,10 @@ impl TransferLog {
             queries: VecDeque::new(),
             running_query: None,
             repair: GapRepair::new(config),
+            scrubber: LogScrubber::new(Duration::from_millis(
+                config.settings.store.scrub_period_ms,
+            )),
+            max_bytes: config.settings.retention.max_transfer_bytes,
             assignment: Assignment::default(),
         }
     }
@@ -180,6 +193,34 @@ impl TransferLog {
     /// Returns whether the log still has to copy records of `shard` from before it was assigned.
     pub(super) fn is_copying(&self, shard: ShardId) -> bool {
         self.assignment.lacking_shards.as_ref().is_none_or(|shards| shards.contains(&shard))
+    }
+
+    pub(super) fn build_status(&self, space: &Space) -> TransferLogStatus {
+        let damaged = self.contents.segments.iter().filter(|it| it.is_damaged.load(Relaxed));
+        TransferLogStatus {
+            disk_bytes: space.get_transfer_bytes(),
+            lacks_space: self.contents.exhausted_bytes.is_some_and(|it| it < self.max_bytes),
+            damaged_segment_count: damaged.count() as u32,
+        }
+    }
+
+    pub(super) fn start_scrub(
+        &mut self,
+        now: Time,
+        budget: &mut Budget,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        if let Some(mut scrub) = self.scrubber.start_step(now, &self.contents.segments, budget) {
+            let disk = self.disk.clone();
+            effects.spawn(JobClass::Background, move || {
+                scrub.run_step(&*disk);
+                StoreEvent(Event::TransfersScrubbed(scrub))
+            });
+        }
+    }
+
+    pub(super) fn finish_scrub(&mut self, now: Time, scrub: SegmentScrub, budget: &mut Budget) {
+        self.scrubber.finish_step(now, scrub, budget);
     }
 
     /// Keeps the log file that has just been extended, until the sections in it are saved.

@@ -4,6 +4,7 @@
 //! the body. A change of the format takes a new kind.
 
 use std::io;
+use std::ops::Range;
 
 use worldcut_protocol::disk::Disk;
 
@@ -51,11 +52,18 @@ pub(super) fn has_kind(bytes: &[u8], kind: PageKind) -> bool {
     bytes.get(HEADER_BYTES - 1) == Some(&(kind as u8))
 }
 
+/// Returns the page at the start of `bytes` and advances `bytes` past it, if it is whole and has its checksum.
+fn split_page<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (page, rest) = bytes.split_at_checked(get_page_length(bytes)?)?;
+    (page[..4] == crc32c::crc32c(&page[4..]).to_le_bytes()).then(|| {
+        *bytes = rest;
+        page
+    })
+}
+
 /// Returns the contents of the page at the start of `bytes`, and advances `bytes` past it.
 pub(super) fn take_page(bytes: &mut &[u8], kind: PageKind) -> io::Result<Vec<u8>> {
-    let page = get_page_length(bytes).and_then(|length| bytes.split_off(..length));
-    let page = page.filter(|page| page[..4] == crc32c::crc32c(&page[4..]).to_le_bytes());
-    let Some(page) = page.filter(|page| has_kind(page, kind)) else {
+    let Some(page) = split_page(bytes).filter(|page| has_kind(page, kind)) else {
         return Err(build_invalid_data_error(format!("a page of kind {kind:?} is invalid")));
     };
     let body = &page[HEADER_BYTES..];
@@ -85,6 +93,21 @@ impl PagedFile {
         }
         disk.disable_readahead(&self.name);
         disk.read_at(&self.name, offset, length)
+    }
+
+    /// Verifies the checksums of the pages in `offsets`, which starts at a page, and of at least that one.
+    /// Returns the offset of the first page that it has not verified.
+    pub(super) fn verify_pages(&self, disk: &dyn Disk, offsets: Range<u64>) -> io::Result<u64> {
+        let header = self.read_at(disk, offsets.start, HEADER_BYTES)?;
+        let page_length = get_page_length(&header).expect("it is a whole header");
+        let length = page_length.max((offsets.end - offsets.start) as usize);
+        let bytes = self.read_at(disk, offsets.start, length)?;
+        let mut rest = &bytes[..];
+        while split_page(&mut rest).is_some() {}
+        match length - rest.len() {
+            0 => Err(build_invalid_data_error(format!("the page at {} is invalid", offsets.start))),
+            valid_length => Ok(offsets.start + valid_length as u64),
+        }
     }
 
     /// Returns the contents of the page at `offset`, and the offset of the next page.

@@ -17,7 +17,7 @@ const MAX_PAGE_COUNT: usize = 2048;
 const MAX_FRAME_COUNT: usize = 256;
 
 /// Runs `read` on `segment` up to twice, and marks the segment as damaged if both attempts fail.
-fn read_segment<T>(segment: &Segment, read: impl Fn() -> io::Result<T>) -> Option<T> {
+pub(super) fn read_segment<T>(segment: &Segment, read: impl Fn() -> io::Result<T>) -> Option<T> {
     let result = read().or_else(|_| read());
     if let Err(error) = &result
         && error.kind() != io::ErrorKind::NotFound

@@ -186,6 +186,17 @@ impl Segment {
         self.file.length + if let Index::File { file, .. } = &self.index { file.length } else { 0 }
     }
 
+    /// Returns each file with the end of the pages that reads depend on. A torn frame can follow those.
+    pub(super) fn list_valid_pages(&self, disk: &dyn Disk) -> io::Result<Vec<(PagedFile, u64)>> {
+        let last_frame = self.find_frames(disk, &self.coverage)?.pop();
+        let entries_end = last_frame.map_or(0, |frame| u64::from(frame.offset + frame.length));
+        let mut files = vec![(self.file.clone(), entries_end)];
+        if let Index::File { file, .. } = &self.index {
+            files.push((file.clone(), file.length));
+        }
+        Ok(files)
+    }
+
     /// Appends a frame for each of `batches`, and syncs them. After an error none may follow.
     pub(super) fn append_frames(&mut self, disk: &dyn Disk, batches: &[Batch]) -> io::Result<()> {
         let (start, mut bytes, mut frames) = (self.file.length as usize, Vec::new(), Vec::new());

@@ -1,6 +1,7 @@
 //! Tests of the log's files. The simulator tests the log in a cluster.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -15,6 +16,8 @@ use worldcut_protocol::transfers::{
 };
 
 use super::files::{DAY_MS, Limits, LogFiles};
+use super::scrub::SegmentScrub;
+use super::segment::Segment;
 
 const HISTORY: HistoryId = HistoryId(1);
 const SHARD: ShardId = ShardId(0);
@@ -126,6 +129,8 @@ fn failed_writes_and_power_losses_leave_exactly_the_entries_that_are_claimed() {
                 assert!(saved_epochs.subtract(&files.contents.coverage).is_empty(), "seed {seed}");
             }
         }
+        let has_damage = files.contents.segments.iter().any(|it| scrub_segment(it, &disk));
+        assert!(!has_damage, "seed {seed}: a torn frame counts as damage");
         let Batch { coverage, entries } =
             files.contents.read_epochs(&*disk, &build_coverage(1, 12)).batch;
         assert_eq!(coverage, files.contents.coverage, "seed {seed}");
@@ -164,6 +169,95 @@ fn a_step_of_a_clock_expires_at_most_one_day_of_records() {
     let mut files = LogFiles::open(disk).unwrap();
     files.save(limits).unwrap();
     assert_eq!(files.contents.expired_epoch, day_epoch_count);
+}
+
+#[test]
+fn records_expire_by_age_after_a_forward_step_of_a_clock_has_been_corrected() {
+    let (disk, day_epoch_count) = (Arc::new(MemoryDisk::new(1)), DAY_MS / EPOCH_MS);
+    let limits = Limits { max_age_ms: 7 * DAY_MS / 2, ..UNLIMITED };
+    for day in 1..=12 {
+        let clock_day = if day == 3 { 400 } else { day };
+        let mut batch = build_batch(clock_day * day_epoch_count, 10, 30);
+        let mut entries = list_entries(&batch.entries);
+        entries.iter_mut().for_each(|entry| entry.id.epoch = day);
+        batch.entries = entries.iter().flat_map(codec::encode).collect();
+        batch.coverage = build_coverage(day, day);
+        let mut files = LogFiles::open(disk.clone()).unwrap();
+        files.add_batch(&batch);
+        files.save(limits).unwrap();
+        files.save(limits).unwrap();
+        // The step makes the records around it up to two days younger, and none older.
+        let expected_days =
+            day.saturating_sub(if day < 10 { 6 } else { 4 })..=day.saturating_sub(4);
+        assert!(expected_days.contains(&files.contents.expired_epoch), "day {day}");
+    }
+}
+
+#[test]
+fn a_log_far_below_its_limit_expires_in_small_steps() {
+    let mut files = LogFiles::open(Arc::new(MemoryDisk::new(1))).unwrap();
+    for epoch in 1..=200 {
+        files.add_batch(&build_batch(epoch, 300, 30));
+        files.save(UNLIMITED).unwrap();
+    }
+    let max_bytes = files.get_disk_bytes() / 2;
+    files.save(Limits { max_bytes, ..UNLIMITED }).unwrap();
+    assert!((max_bytes * 3 / 4..=max_bytes).contains(&files.get_disk_bytes()));
+    assert_eq!(files.contents.coverage, build_coverage(files.contents.expired_epoch + 1, 200));
+}
+
+#[test]
+fn a_backfill_expires_before_the_entries_that_were_saved_with_it() {
+    const NEW_EPOCH: Epoch = 10_000;
+    let disk = Arc::new(MemoryDisk::new(1));
+    let mut files = LogFiles::open(disk.clone()).unwrap();
+    for index in 0..10 {
+        files.add_batch(&build_batch(NEW_EPOCH + index, 100, 30));
+        if index > 0 {
+            files.add_batch(&build_batch(index, 100, 30));
+        }
+        files.save(UNLIMITED).unwrap();
+    }
+    // A further backfill that does not fit displaces no newer entries.
+    files.add_batch(&build_batch(10, 1_000, 30));
+    files.save(Limits { max_bytes: files.get_disk_bytes(), ..UNLIMITED }).unwrap();
+    assert_eq!(files.contents.coverage, build_coverage(NEW_EPOCH, NEW_EPOCH + 9));
+    assert_eq!(files.contents.expired_epoch, 10);
+    assert_eq!(LogFiles::open(disk).unwrap().contents.coverage, files.contents.coverage);
+}
+
+/// Returns whether a scrub of `segment` finds damage.
+fn scrub_segment(segment: &Arc<Segment>, disk: &MemoryDisk) -> bool {
+    let mut scrub = SegmentScrub::new(segment.clone());
+    while !scrub.is_finished() {
+        scrub.run_step(disk);
+    }
+    segment.is_damaged.load(Relaxed)
+}
+
+#[test]
+fn a_scrub_finds_damage_in_either_file_and_forgets_it_once_reads_succeed() {
+    let disk = Arc::new(MemoryDisk::new(1));
+    let mut files = LogFiles::open(disk.clone()).unwrap();
+    // The segment takes several steps.
+    files.add_batch(&build_batch(1, 150_000, 1_000_000));
+    files.save(UNLIMITED).unwrap();
+    let segment = files.contents.segments[0].clone();
+    assert!(segment.file.length > 2 * crate::scrub::STEP_BYTES && !scrub_segment(&segment, &disk));
+    let names = disk.list_files().unwrap();
+    assert_eq!(names.len(), 2);
+    for (name, length) in names {
+        let intact_bytes = disk.read_at(&name, 0, length as usize).unwrap();
+        for offset in [0, 7, length / 3, length / 2, length - 100] {
+            let mut damaged_bytes = intact_bytes.clone();
+            damaged_bytes[offset as usize] ^= 0x10;
+            for (bytes, expected) in [(&damaged_bytes, true), (&intact_bytes, false)] {
+                disk.remove_file(&name).unwrap();
+                disk.append(&name, &[bytes]).unwrap();
+                assert_eq!(scrub_segment(&segment, &disk), expected, "{name} at {offset}");
+            }
+        }
+    }
 }
 
 #[test]

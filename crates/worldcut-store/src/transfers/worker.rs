@@ -120,7 +120,8 @@ impl Worker {
             self.space.measure_free_bytes(&*self.disk);
         }
         if task.can_refill && !self.has_failed {
-            let target_bytes = self.space.get_target_transfer_bytes();
+            let quota_bytes = self.space.get_transfer_quota().max_bytes;
+            let target_bytes = self.space.get_target_transfer_bytes().min(quota_bytes);
             files.start_refill(task.complete, target_bytes.min(self.settings.max_transfer_bytes));
         }
         Some(files.contents.clone())

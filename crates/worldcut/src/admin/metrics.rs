@@ -111,6 +111,12 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
         |node| Some(node.store.as_ref()?.corrupt_block_count as f64)),
     Metric("store_disk_failing", Gauge, "Whether the store's last write failed",
         |node| Some(node.store.as_ref()?.disk_error.is_some().into())),
+    Metric("store_transfer_bytes", Gauge, "The size of the store's transfer log",
+        |node| Some(node.store.as_ref()?.transfer_log.disk_bytes as f64)),
+    Metric("store_transfers_lack_space", Gauge, "Whether transfer records expire for lack of disk space",
+        |node| Some(node.store.as_ref()?.transfer_log.lacks_space.into())),
+    Metric("store_damaged_transfer_segments", Gauge, "Segments of the transfer log that await a repair",
+        |node| Some(node.store.as_ref()?.transfer_log.damaged_segment_count.into())),
     Metric("gateway_connections", Gauge, "Connected clients",
         |node| Some(node.gateway?.connection_count.into())),
 ];
