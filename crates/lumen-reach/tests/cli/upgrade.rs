@@ -17,6 +17,8 @@ const FORMAT_6: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-6"
 const FORMAT_5_MERGED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-5-merged");
 const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-5");
 const FORMAT_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-4");
+const FORMAT_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-3");
+const FORMAT_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-2");
 const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-1");
 const SNAPSHOTS: [(&str, u64); 3] = [("restored", 6), ("revoked", 9), ("final", 30)];
 
@@ -164,6 +166,16 @@ fn check_catalog_reconstruction(fixture: &str) {
     cluster.run_command("up --detach --no-restart --no-wait");
     cluster.run_command("manager recover");
     check_golden_cluster(fixture, &cluster);
+}
+
+#[test]
+fn a_cluster_directory_of_format_2_opens_whole_and_takes_actions() {
+    check_cold_start(FORMAT_2);
+}
+
+#[test]
+fn a_cluster_directory_of_format_3_opens_whole_and_takes_actions() {
+    check_cold_start(FORMAT_3);
 }
 
 #[test]
