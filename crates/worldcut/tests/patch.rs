@@ -407,6 +407,11 @@ fn check_patch(root: &Path) -> Result<()> {
     signed.expect_error("machine restart machine-0", conflict)?;
     ensure!(old.run_json("snapshot check")?["same_types"] == true);
     ensure!(new.run_json("snapshot check")?["same_types"] == false);
+    let (advice, _) = new.run_command("snapshot check")?;
+    ensure!(
+        advice.contains("`patch prepare`") && !advice.contains("`machine restart`"),
+        "{advice}"
+    );
     new.expect_error("machine restart machine-0", "changes stored types")?;
     check_wrong_server(&old, &broken, "server-0 cannot take shards")?;
     let before_patch = old.run_json("snapshot create --name before-patch")?["id"].take();

@@ -31,8 +31,10 @@ pub(super) async fn check_snapshot(
     let (id, value_count) = (reader.get_snapshot().id, report.value_count);
     drop(reader);
     let found: Vec<_> = report.list_incompatibilities().collect();
-    let method =
-        if has_same_types { "`machine restart`, or `down` and `up`" } else { "`down` and `up`" };
+    let method = match has_same_types {
+        true => "`patch prepare` and `patch activate`, `machine restart`, or `down` and `up`",
+        false => "`patch prepare` and `patch activate`, or `down` and `up`",
+    };
     let text = match found.is_empty() {
         true => format!(
             "This build reads all {value_count} values of snapshot {id}. Install it with {method}."
