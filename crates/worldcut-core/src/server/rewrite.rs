@@ -64,8 +64,6 @@ pub(super) struct Rewrite {
     lost_groups: (Epoch, BTreeSet<u32>),
     /// When to ask for the cut that starts the bases of the lost shards in `waiting`.
     repair_cut_time: Option<Time>,
-    /// Until when a base waits for the completion of its epoch.
-    delta_wait_end: Option<Time>,
     /// When a base was last in progress.
     last_base_time: Time,
     /// No periodic cut will come soon, because the world is idle or the interval is long.
@@ -451,7 +449,11 @@ impl Server {
         let uploads = base.uploads.get_or_insert_with(|| {
             group.stores.iter().map(|store| (*store, Upload::new([]))).collect()
         });
-        for block in base.blocks.drain(..) {
+        // A whole base lets snapshots complete without the deltas up to its epoch, and only those have
+        // the transfer records.
+        let must_wait = base.blocks.last().is_some_and(|block| block.is_last)
+            && !self.run.uploader.has_synced_deltas(shard, base.layer.to, placement);
+        for block in base.blocks.drain(..base.blocks.len() - usize::from(must_wait)) {
             let generation = (placement.lineage.get_current().id, placement.generation);
             let write = self.run.uploader.build_write(generation, vec![block]);
             uploads.values_mut().for_each(|upload| upload.push_write(write.clone()));
@@ -483,7 +485,8 @@ impl Server {
                 now + READ_POLL_PERIOD
             });
         }
-        let is_finished = matches!(base.state, EncoderState::Finished) && backlog == 0;
+        let is_finished =
+            matches!(base.state, EncoderState::Finished) && backlog == 0 && !must_wait;
         if has_failed || is_finished || !self.executor.owns_shard(shard) {
             if let Some(rows) = rewrite.bases.pop_front().and_then(|base| base.evicted_rows) {
                 rows.read.fetch.cancel(&mut effects.sends);
@@ -511,15 +514,6 @@ impl Server {
             };
             owned.shard.table.start_scan();
             (base.scanned_rows, base.is_drained) = (ScannedRows::Hot, false);
-        }
-        // A full snapshot's base would let a snapshot complete without the deltas up to its epoch, and
-        // only those have the transfer records. The timeout covers a chain that is lost meanwhile.
-        let is_early = (1..base.layer.to).contains(&self.executor.complete)
-            && rewrite.lost_groups.1.is_empty();
-        let wait_end = is_early.then(|| rewrite.delta_wait_end.unwrap_or(now + STALL_TIMEOUT));
-        rewrite.delta_wait_end = wait_end;
-        if let Some(end) = wait_end.filter(|end| now < *end) {
-            return deadline.min(end);
         }
         if backlog >= MAX_BACKLOG {
             return deadline;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use worldcut_protocol::archive::Block;
-use worldcut_protocol::ids::{Epoch, Generation, NodeId};
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, ShardId};
 use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::{Placement, ReplicaGroup};
@@ -157,6 +157,15 @@ impl GroupUpload {
         let is_broken = group.stores.iter().filter(has_gap).count() >= group.get_quorum();
         (is_broken || group.stores.iter().filter(is_replicated).count() >= group.get_quorum())
             .then_some(is_broken)
+    }
+
+    /// Returns whether a quorum has acknowledged every write, with or without a gap.
+    fn is_synced(&self, group: &ReplicaGroup) -> bool {
+        let has_synced = |store: &&NodeId| {
+            self.gap_stores.contains(store)
+                || self.uploads.get(store).is_some_and(|upload| upload.writes.is_empty())
+        };
+        group.stores.iter().filter(has_synced).count() >= group.get_quorum()
     }
 }
 
@@ -320,6 +329,20 @@ impl Uploader {
         groups.map(|(index, _)| *index).filter(is_broken).collect()
     }
 
+    /// Returns whether each delta of `shard` up to `epoch` is complete, or on the disks of a quorum.
+    pub(super) fn has_synced_deltas(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+        placement: &Placement,
+    ) -> bool {
+        let (index, group) = (placement.shards[shard.to_index()].group, placement.get_group(shard));
+        self.parts.iter().filter(|part| part.report.epoch <= epoch).all(|part| {
+            part.placement_group_count == placement.groups.len()
+                && part.groups.get(&index).is_none_or(|upload| upload.is_synced(group))
+        })
+    }
+
     /// Forgets the gaps that stores have reported, which a finished base may have closed.
     pub(super) fn forget_gaps(&mut self) {
         self.last_poll = None;
@@ -412,7 +435,7 @@ impl Server {
 mod tests {
     use bytes::Bytes;
     use worldcut_protocol::archive::LayerId;
-    use worldcut_protocol::ids::{Role, ShardId};
+    use worldcut_protocol::ids::Role;
 
     use super::*;
 

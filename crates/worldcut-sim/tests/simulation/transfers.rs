@@ -83,8 +83,10 @@ fn hold_deltas_during_full_snapshot(duration: Duration) -> Result<TransferLog> {
 
 #[test]
 fn a_full_snapshot_does_not_replace_deltas_that_no_store_has() -> Result {
-    let log = hold_deltas_during_full_snapshot(milliseconds(1_000))?;
-    assert!(log.missing.is_empty(), "{:?}", log.missing);
+    for duration_s in [1, 5, 20] {
+        let log = hold_deltas_during_full_snapshot(Duration::from_secs(duration_s))?;
+        assert!(log.missing.is_empty(), "after {duration_s} s: {:?}", log.missing);
+    }
     Ok(())
 }
 
@@ -290,11 +292,4 @@ fn known_issue_a_store_with_a_new_disk_has_the_records_once_it_has_the_snapshots
     };
     let log = run_scenario().unwrap();
     assert!(log.missing.is_empty(), "the records have not outlived their stores");
-}
-
-#[test]
-#[should_panic(expected = "a base has replaced the deltas")]
-fn known_issue_a_full_snapshot_does_not_replace_deltas_that_no_store_has_for_5_s() {
-    let log = hold_deltas_during_full_snapshot(Duration::from_secs(5)).unwrap();
-    assert!(log.missing.is_empty(), "a base has replaced the deltas");
 }
