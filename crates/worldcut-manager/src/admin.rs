@@ -429,9 +429,18 @@ impl<'a> Evaluator<'a> {
             None => Ok(Step::Reply(AdminReply::Done)),
             Some(node) if catalog.is_departing(*node) => {
                 let (finished_steps, total_steps) = count_staying_roles(self.context);
-                Ok(Step::Wait { finished_steps, total_steps })
+                Ok(self.wait_for_copies(finished_steps, total_steps))
             }
             Some(node) => Err(format!("the removal of {node} was canceled; try again")),
+        }
+    }
+
+    /// Adds steps for the copy of the transfer log, which can outlast a command's timeout for one step.
+    fn wait_for_copies(&self, finished_steps: u64, total_steps: u64) -> Step {
+        let copy_steps = super::transfer_copies::count_copy_steps(self.context);
+        Step::Wait {
+            finished_steps: finished_steps + copy_steps,
+            total_steps: total_steps + copy_steps,
         }
     }
 
@@ -590,7 +599,7 @@ impl<'a> Evaluator<'a> {
                 && !self.settled_drains.contains(&machine)
         });
         Ok(match self.context.is_in_use(server) || !stores.is_empty() || is_vote_moving {
-            true => Step::Wait { finished_steps, total_steps },
+            true => self.wait_for_copies(finished_steps, total_steps),
             false => Step::Reply(AdminReply::Done),
         })
     }

@@ -6,9 +6,11 @@ use std::collections::BTreeSet;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::placement::ReplicaGroup;
 use worldcut_protocol::replicas::Requirement;
+use worldcut_protocol::transfers::Copies;
 
 use super::join_names;
 use super::observations::LeaderContext;
+use super::transfer_copies::can_copy;
 
 /// The stores on machines whose servers an operator has all drained, or that are stopping.
 pub(super) struct DrainedStores {
@@ -46,16 +48,27 @@ impl DrainedStores {
     }
 }
 
-/// Lists the drained holders of each group whose snapshots are not on a quorum of other stores yet.
-/// A store appears once for each such group.
+/// Lists the drained stores that have snapshots or transfer records of a group which are not on a quorum
+/// of other stores yet. A store appears once for each such group.
 pub(super) fn list_needed_stores(context: LeaderContext) -> Vec<NodeId> {
-    let drained = DrainedStores::new(context);
-    let groups = (0..).zip(&context.placement.groups).filter(|(index, group)| {
-        let replicas = context.get_replicas().list_replicas(*index, Requirement::RepairedSince(0));
-        drained.lacks_quorum(group, replicas.filter(|store| group.stores.contains(store)))
-    });
-    let holders = groups.flat_map(|(_, group)| group.list_holders());
-    holders.filter(|store| drained.contains(*store)).collect()
+    let (drained, copies) = (DrainedStores::new(context), Copies::new(context.get_replicas()));
+    let mut needed = BTreeSet::new();
+    for (index, group) in (0..).zip(&context.placement.groups) {
+        let replicas = context.get_replicas().list_replicas(index, Requirement::RepairedSince(0));
+        if drained.lacks_quorum(group, replicas.filter(|store| group.stores.contains(store))) {
+            needed.extend(group.list_holders().map(|store| (index, store)));
+        }
+    }
+    for (index, sources) in copies.list_sources() {
+        let group = &context.placement.groups[index as usize];
+        let undrained = group.stores.iter().copied().filter(|store| !drained.contains(*store));
+        let (whole, lacking): (Vec<_>, Vec<_>) =
+            undrained.partition(|it| copies.has_copy(*it, index, 0));
+        if whole.len() < group.get_quorum() && lacking.into_iter().any(|it| can_copy(context, it)) {
+            needed.extend(sources.iter().map(|store| (index, *store)));
+        }
+    }
+    needed.into_iter().map(|(_, store)| store).filter(|store| drained.contains(*store)).collect()
 }
 
 pub(super) fn describe_unfinished_drain(context: LeaderContext) -> Option<String> {

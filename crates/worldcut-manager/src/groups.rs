@@ -62,7 +62,9 @@ impl GroupMaintenance {
         if is_settled {
             planner.balance_stores();
         }
-        for (store, plan) in planner.build_repair_plans() {
+        let mut plans = planner.build_repair_plans();
+        super::transfer_copies::add_sources(context, &mut plans);
+        for (store, plan) in plans {
             effects.send(store, Message::RepairPlan(plan));
         }
         let groups = planner.groups;

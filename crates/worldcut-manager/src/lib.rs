@@ -21,7 +21,7 @@
 //! | `quarantine` | Lists the handlers that must not run. |
 //! | `failover`, `store_links` | Chooses the servers that load a lost server's shards. |
 //! | `groups`, `planner` | Choose the stores and servers of each shard, within their capacities. |
-//! | `retirement`, `deletion_proofs`, `drains` | Decide when a store's data is no longer needed. |
+//! | `retirement`, `deletion_proofs`, `drains`, `transfer_copies` | Decide when a store's data is no longer needed. |
 //! | `lost_chains` | Lets servers save the shards that the stores have lost. |
 //! | `handoff`, `handoff_links`, `balancer` | Move shards between servers without a rollback. |
 //! | `splitter` | Divides crowded zones among shards, and merges them. |
@@ -101,6 +101,7 @@ mod tick_rate;
 mod tickets;
 mod topology_change;
 mod trace;
+mod transfer_copies;
 
 use std::collections::BTreeSet;
 use std::io;

@@ -87,17 +87,6 @@ impl<'a> Retirement<'a> {
         {
             return false;
         }
-        // Any other store keeps its transfer log when it leaves a group.
-        let is_copying = |member| {
-            let state = context.get_replicas().get_state(member, self.index);
-            state.is_some_and(|state| state.is_copying_transfers)
-        };
-        if context.catalog.is_departing(store)
-            && !has_failed(context, store)
-            && members().any(is_copying)
-        {
-            return false;
-        }
         if !members().all(|member| self.is_filled(member) && self.is_ready(member)) {
             return is_abandoned(context, store)
                 && members().all(|member| is_current(member) || has_failed(context, member));

@@ -366,6 +366,7 @@ fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
     warnings.extend(topology_change::describe_waiting_removal(context));
     warnings.extend(super::drains::describe_unfinished_drain(context));
     warnings.extend(planner::describe_space_shortage(context));
+    warnings.extend(super::transfer_copies::describe_missing_copies(context));
     if !degraded.is_empty() {
         warnings.push(format!("a replica is missing in groups {}", join_names(degraded)));
     }

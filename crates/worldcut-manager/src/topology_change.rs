@@ -13,6 +13,7 @@ use worldcut_protocol::topology::{MachineIndex, Topology};
 use super::catalog::{Catalog, Change, Operation, RequestKey, edit_placement};
 use super::groups::REPLICA_COUNT;
 use super::observations::LeaderContext;
+use super::transfer_copies::list_needed_departing_stores;
 use super::{Event, join_names};
 
 /// Plans the change from `expected` to `new`, in addition to the removals that are in progress. The
@@ -132,7 +133,8 @@ fn check_topology(
     Ok(())
 }
 
-/// Drops the departing nodes from the placement once none holds a shard, replica or Raft role.
+/// Drops the departing nodes from the placement once none holds a shard, replica or Raft role, nor
+/// transfer records that have yet to be copied.
 ///
 /// The command may have been interrupted, so the leader stops and revokes a departing machine too.
 pub(super) fn finish_topology_change(
@@ -150,7 +152,9 @@ pub(super) fn finish_topology_change(
     let target = catalog.target_topology.as_ref()?;
     let stores = placement.groups.iter().flat_map(|group| group.list_holders());
     let mut used = stores.chain(placement.members.keys().chain(managers).copied());
-    if used.any(|node| catalog.is_departing(node)) {
+    if used.any(|node| catalog.is_departing(node))
+        || !list_needed_departing_stores(context).is_empty()
+    {
         return None;
     }
     for (node, address) in &placement.topology.nodes {

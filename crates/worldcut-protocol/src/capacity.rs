@@ -3,7 +3,7 @@
 //! The leader plans with these limits and each store enforces them, so a wrong estimate of a size
 //! can delay a copy but cannot take the space that deltas need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,8 @@ pub struct RepairPlan {
     /// The rates at which the store must write and supply copies to meet their deadlines.
     pub min_write_bytes_per_s: u64,
     pub min_read_bytes_per_s: u64,
+    /// The running stores that may have transfer records for which the store has found no source.
+    pub transfer_sources: BTreeSet<NodeId>,
 }
 
 impl RepairPlan {

@@ -402,6 +402,7 @@ impl Node for Store {
                 self.view.recovery_file.follow_checkpoint(checkpoint, may_lose_fence);
             }
             Message::RepairPlan(plan) => {
+                self.writer.transfers.add_sources(now, &plan.transfer_sources);
                 self.repairer.set_plan(plan, now + self.config.settings.failure.get_timeout());
                 self.repairer.is_schedule_due = true;
             }

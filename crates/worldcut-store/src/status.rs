@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::ShardPlacement;
-use worldcut_protocol::protocol::store_status::{ReplicaState, StoreStatus};
+use worldcut_protocol::protocol::store_status::{ReplicaState, StoreStatus, TransferReplicaState};
 
 use super::Store;
 use super::disk_health::{JOB_TIMEOUTS, LONG_JOB_TIMEOUTS};
@@ -49,7 +50,10 @@ impl Store {
             written_bytes: self.archive.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,
             corrupt_block_count: self.archive.damage.corrupt_block_count,
-            transfer_log: self.writer.transfers.build_status(&self.archive.files.space),
+            transfer_log: self
+                .writer
+                .transfers
+                .build_status(&self.archive.files.space, self.view.placement.as_deref()),
             has_slow_disk: self.writer.health.is_slow(),
             disk_error: self.writer.health.error.clone().or_else(|| self.view.describe_fence()),
             read_error: (self.view.catalog.describe_loss()).or_else(|| {
@@ -98,8 +102,11 @@ impl Store {
         if !has_same_replicas(&requirements.placement, placement) {
             return BTreeMap::new();
         }
-        let without_shards =
-            ReplicaState { newest_epoch: Some(requirements.complete), ..ReplicaState::default() };
+        let without_shards = ReplicaState {
+            newest_epoch: Some(requirements.complete),
+            transfers: TransferReplicaState { epoch: Epoch::MAX, ..Default::default() },
+            ..ReplicaState::default()
+        };
         let groups = (0..).zip(&placement.groups);
         let groups =
             groups.filter(|(_, group)| group.list_holders().any(|it| it == self.config.id));
@@ -119,7 +126,7 @@ impl Store {
             let newest_epoch = requirements.find_newest(graph).filter(|it| is_verified(*it));
             state.newest_epoch = state.newest_epoch.min(newest_epoch);
             state.has_unverified_data = has_unverified_data;
-            state.is_copying_transfers |= self.writer.transfers.is_copying(shard);
+            self.writer.transfers.add_to_replica_state(shard, &mut state.transfers);
             if graph.checked_placement_version == Some(placement.version)
                 && !state.has_unverified_data
             {

@@ -54,7 +54,7 @@ pub struct StoreStatus {
     pub read_error: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransferLogStatus {
     /// They count toward [`StoreStatus::free_bytes`], and not toward [`StoreStatus::disk_bytes`].
     pub disk_bytes: u64,
@@ -62,6 +62,15 @@ pub struct TransferLogStatus {
     pub lacks_space: bool,
     /// The segments that have failed a read or a checksum, and that no other store has replaced yet.
     pub damaged_segment_count: u32,
+    /// By group index, the last epoch of which the log has the records of some shard, even if the store
+    /// has left the group.
+    pub last_epochs: BTreeMap<u32, Epoch>,
+    /// The log is not open yet or has deltas to extract, so `last_epochs` may be too low.
+    pub is_extracting: bool,
+    /// The last save has failed, so the store fetches no records.
+    pub has_failed: bool,
+    /// The bytes of records fetched from other stores since the process started.
+    pub repaired_bytes: u64,
 }
 
 impl StoreStatus {
@@ -92,8 +101,19 @@ pub struct ReplicaState {
     pub silent_sources: Option<BTreeSet<NodeId>>,
     /// The store keeps damaged or unread data, so a later read may yield more than it reports.
     pub has_unverified_data: bool,
-    /// The store is still copying the group's transfer log, which no snapshot waits for.
-    pub is_copying_transfers: bool,
+    pub transfers: TransferReplicaState,
+}
+
+/// What a member has of its group's transfer log, which no snapshot waits for.
+/// [`crate::transfers::Copies`] evaluates these reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferReplicaState {
+    /// The store's disk has the records up to this epoch, except for expired and unavailable ones.
+    pub epoch: Epoch,
+    /// `epoch` trails by more than the repair of a missed delta takes, or is not known yet.
+    pub is_copying: bool,
+    /// Present if repair has found no source for some records: the stores that have answered so.
+    pub answered_sources: Option<BTreeSet<NodeId>>,
 }
 
 impl ReplicaState {

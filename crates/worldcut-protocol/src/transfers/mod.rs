@@ -4,11 +4,13 @@
 //! discards both. Stores extract those of complete epochs as [`Entry`]s, and describe what they have
 //! by a [`Coverage`]. A [`Reader`] collects entries from several stores.
 
+mod copies;
 mod coverage;
 mod reader;
 mod record;
 mod trace;
 
+pub use self::copies::Copies;
 pub use self::coverage::{Coverage, Span, list_complete_spans};
 pub use self::reader::Reader;
 pub use self::record::{Batch, Entry, Key, Movement, Record, RecordId, SectionHeader};

@@ -80,10 +80,13 @@ impl Reader {
         Self { filter: Some((key, min_unix_time_ms)), ..self }
     }
 
-    /// Reads on behalf of `store`: from one source at a time, and only from holders of the shards.
-    pub fn for_repair(mut self, store: NodeId) -> Self {
+    /// Reads on behalf of `store`: from one source at a time, and only from holders of the shards and
+    /// from `other_sources`.
+    pub fn for_repair(mut self, store: NodeId, other_sources: &BTreeSet<NodeId>) -> Self {
         let shards = BTreeSet::from_iter(self.missing.list_spans().map(|span| span.shard));
-        self.sources.retain(|id, source| *id != store && !source.shards.is_disjoint(&shards));
+        self.sources.retain(|id, source| {
+            *id != store && (other_sources.contains(id) || !source.shards.is_disjoint(&shards))
+        });
         Self { max_request_count: 1, ..self }
     }
 
@@ -103,6 +106,11 @@ impl Reader {
             |source: &Source| self.missing.list_spans().any(|it| source.shards.contains(&it.shard));
         let sources = self.sources.iter().filter(move |(_, it)| it.is_silent && has_missing(it));
         sources.map(|(store, _)| *store)
+    }
+
+    /// Lists the stores that were not given up. After the last poll each is known to lack what is missing.
+    pub fn list_responsive_sources(&self) -> impl Iterator<Item = NodeId> {
+        self.sources.iter().filter(|(_, source)| !source.is_silent).map(|(store, _)| *store)
     }
 
     /// Sends the requests that are due. Returns the time of the next call, or `None` if nothing is

@@ -40,6 +40,7 @@ mod splits;
 mod starvation;
 mod subscriptions;
 mod support;
+mod transfer_copies;
 mod transfer_space;
 mod transfers;
 mod zones;

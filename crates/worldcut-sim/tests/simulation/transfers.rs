@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminRequest;
-use worldcut_protocol::topology::Topology;
 use worldcut_protocol::transfers::{Cause, Key, Movement};
 use worldcut_sim::{Fault, Plan, Simulation, StopMode, TransferLog};
 
@@ -14,7 +13,7 @@ use crate::support::*;
 /// Longer than a store takes to extract, repair and save its records.
 pub const SETTLING_TIME: Duration = Duration::from_secs(8);
 
-fn check_whole_log(simulation: &mut Simulation) -> Result<TransferLog> {
+pub fn check_whole_log(simulation: &mut Simulation) -> Result<TransferLog> {
     simulation.finish()?;
     let log = simulation.check_transfer_log()?;
     assert!(log.missing.is_empty(), "{:?}", log.missing);
@@ -22,7 +21,7 @@ fn check_whole_log(simulation: &mut Simulation) -> Result<TransferLog> {
 }
 
 /// Checks that `store` alone supplies the whole log, which has records.
-fn check_replica(simulation: &mut Simulation, store: NodeId) -> Result {
+pub fn check_replica(simulation: &mut Simulation, store: NodeId) -> Result {
     let (expected, actual) =
         (check_whole_log(simulation)?, simulation.read_transfers(None, Some(store))?);
     assert!(actual.missing.is_empty(), "{store} lacks {:?}", actual.missing);
@@ -111,28 +110,6 @@ fn each_store_repairs_the_records_of_its_lost_disk() -> Result {
         simulation.run_for(SETTLING_TIME)?;
     }
     STORES.into_iter().try_for_each(|store| check_replica(&mut simulation, store))
-}
-
-#[test]
-fn a_removal_waits_until_the_successors_have_copied_the_records() -> Result {
-    let plan =
-        Plan { machine_count: 4, server_count: 2, shards_per_server: 4, ..build_merging_plan() };
-    let mut simulation = start_loaded_cluster(plan)?;
-    simulation.finish()?;
-    // Once the deltas are merged, only the log itself has their records.
-    simulation.run_for(SETTLING_TIME)?;
-    simulation.hold_messages(|_, _, message| matches!(message, Message::TransferReply(_)));
-    let expected = simulation.get_placement().topology.clone();
-    let mut topology = Topology::clone(&expected);
-    topology.nodes.remove(&STORES[0]);
-    let request = simulation
-        .send_admin_request(AdminRequest::SetTopology { expected, topology: topology.into() });
-    simulation.run_for(milliseconds(2_500))?;
-    assert!(simulation.get_placement().topology.nodes.contains_key(&STORES[0]));
-    simulation.release_messages();
-    simulation.wait_for_reply(request)?;
-    let stores = Vec::from_iter(simulation.get_placement().topology.list_nodes(Role::Store));
-    stores.into_iter().try_for_each(|store| check_replica(&mut simulation, store))
 }
 
 fn start_cluster_with_damaged_segment() -> Result<Simulation> {
@@ -272,24 +249,4 @@ fn damage_is_repaired_before_a_query_reads_it() -> Result {
     assert!(log.missing.is_empty(), "nothing has scrubbed the segment");
     assert_eq!(simulation.get_status()?.warnings, [""; 0]);
     Ok(())
-}
-
-#[test]
-#[should_panic(expected = "the records have not outlived their stores")]
-fn known_issue_a_store_with_a_new_disk_has_the_records_once_it_has_the_snapshots() {
-    let run_scenario = || -> Result<TransferLog> {
-        let mut simulation = start_loaded_cluster(build_merging_plan())?;
-        simulation.finish()?;
-        simulation.run_for(SETTLING_TIME)?;
-        // It stands for a log whose copy takes much longer than that of the snapshots.
-        simulation.hold_messages(|_, _, message| matches!(message, Message::TransferReply(_)));
-        for store in STORES {
-            simulation.inject_fault(Fault::WipeDisk(store), milliseconds(300));
-            simulation.run_for(SETTLING_TIME)?;
-        }
-        simulation.discard_messages();
-        simulation.check_transfer_log()
-    };
-    let log = run_scenario().unwrap();
-    assert!(log.missing.is_empty(), "the records have not outlived their stores");
 }

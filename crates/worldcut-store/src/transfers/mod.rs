@@ -9,6 +9,7 @@ mod extraction;
 mod files;
 mod marker;
 mod page;
+mod progress;
 mod query;
 mod repair;
 mod scrub;
@@ -17,7 +18,7 @@ mod segment;
 mod tests;
 mod worker;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -30,8 +31,9 @@ use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::node::{Effects, JobClass, NodeConfig, Time};
+use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::store_status::TransferLogStatus;
+use worldcut_protocol::protocol::store_status::{TransferLogStatus, TransferReplicaState};
 use worldcut_protocol::protocol::transfers::{
     Query, TransferReply, TransferReplyBody, TransferRequest,
 };
@@ -39,6 +41,7 @@ use worldcut_protocol::transfers::{Coverage, list_complete_spans};
 
 use self::extraction::{Completions, Piece};
 use self::files::Contents;
+use self::progress::Progress;
 use self::repair::GapRepair;
 use self::scrub::LogScrubber;
 pub(super) use self::scrub::SegmentScrub;
@@ -52,6 +55,8 @@ use super::{Event, StoreEvent};
 
 /// The time between two extractions, after each of which the log looks for gaps.
 const EXTRACTION_PERIOD: Duration = Duration::from_secs(1);
+/// The same while the store's copy of some shard's log is not whole.
+const COPY_CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// The longest time between two saves, unless [`SAVE_BYTES`] accumulate sooner.
 const SAVE_PERIOD: Duration = Duration::from_secs(5);
 const SAVE_BYTES: usize = 8 << 20;
@@ -87,17 +92,6 @@ pub(super) struct Extraction {
     settled_epoch: Epoch,
 }
 
-/// The shards of which the store is a replica.
-#[derive(Default)]
-struct Assignment {
-    placement_version: u64,
-    shards: Vec<ShardId>,
-    /// The newest complete snapshot when `shards` last changed.
-    epoch: Epoch,
-    /// Those with gaps up to `epoch` that a repair may still fill, or `None` until that is known.
-    lacking_shards: Option<BTreeSet<ShardId>>,
-}
-
 pub(super) struct TransferLog {
     disk: Arc<dyn Disk>,
     /// `None` while it is in a job.
@@ -110,6 +104,8 @@ pub(super) struct TransferLog {
     stored_blocks: Vec<Arc<StoredBlock>>,
     /// The lowest epoch of any piece, here or in the idle worker.
     first_pending_epoch: Epoch,
+    /// The running job has taken pieces or stored blocks.
+    is_job_extracting: bool,
     /// The size of the pieces and the repaired entries since the last save began.
     pending_bytes: usize,
     completions: Completions,
@@ -129,7 +125,11 @@ pub(super) struct TransferLog {
     scrubber: LogScrubber,
     /// `retention.max_transfer_bytes`.
     max_bytes: u64,
-    assignment: Assignment,
+    /// The fetched epochs that are not saved. Unlike other unsaved ones, a restart would lose them.
+    unsaved_repairs: Coverage,
+    /// The last save has failed.
+    has_failed: bool,
+    progress: Progress,
 }
 
 impl TransferLog {
@@ -147,6 +147,7 @@ impl TransferLog {
             pieces: Vec::new(),
             stored_blocks: Vec::new(),
             first_pending_epoch: Epoch::MAX,
+            is_job_extracting: false,
             pending_bytes: 0,
             completions: completion.into_iter().collect(),
             held_files: Vec::new(),
@@ -162,7 +163,9 @@ impl TransferLog {
                 config.settings.store.scrub_period_ms,
             )),
             max_bytes: config.settings.retention.max_transfer_bytes,
-            assignment: Assignment::default(),
+            unsaved_repairs: Coverage::default(),
+            has_failed: false,
+            progress: Progress::default(),
         }
     }
 
@@ -190,18 +193,45 @@ impl TransferLog {
         }
     }
 
-    /// Returns whether the log still has to copy records of `shard` from before it was assigned.
-    pub(super) fn is_copying(&self, shard: ShardId) -> bool {
-        self.assignment.lacking_shards.as_ref().is_none_or(|shards| shards.contains(&shard))
-    }
-
-    pub(super) fn build_status(&self, space: &Space) -> TransferLogStatus {
+    pub(super) fn build_status(
+        &self,
+        space: &Space,
+        placement: Option<&Placement>,
+    ) -> TransferLogStatus {
+        let mut last_epochs = BTreeMap::new();
+        for (shard, epoch) in &self.progress.last_epochs {
+            if let Some(shard) = placement.and_then(|it| it.shards.get(shard.to_index())) {
+                let last_epoch = last_epochs.entry(shard.group).or_default();
+                *last_epoch = *epoch.max(last_epoch);
+            }
+        }
         let damaged = self.contents.segments.iter().filter(|it| it.is_damaged.load(Relaxed));
         TransferLogStatus {
             disk_bytes: space.get_transfer_bytes(),
             lacks_space: self.contents.exhausted_bytes.is_some_and(|it| it < self.max_bytes),
             damaged_segment_count: damaged.count() as u32,
+            last_epochs,
+            is_extracting: self.extracted_epoch.is_none()
+                || self.first_pending_epoch != Epoch::MAX
+                || self.is_job_extracting,
+            has_failed: self.has_failed,
+            repaired_bytes: self.repair.fetched_bytes,
         }
+    }
+
+    /// Lowers `state`, which is that of the group of `shard`, to what the log has of `shard`.
+    pub(super) fn add_to_replica_state(&self, shard: ShardId, state: &mut TransferReplicaState) {
+        let progress = self.progress.shards.get(&shard);
+        state.epoch = state.epoch.min(progress.map_or(0, |it| it.epoch));
+        state.is_copying |= progress.is_none_or(|it| it.is_copying);
+        if progress.is_some_and(|it| it.has_unavailable_records) {
+            state.answered_sources.get_or_insert_with(|| self.progress.answered_sources.clone());
+        }
+    }
+
+    /// See [`worldcut_protocol::capacity::RepairPlan::transfer_sources`].
+    pub(super) fn add_sources(&mut self, now: Time, sources: &BTreeSet<NodeId>) {
+        self.repair.add_sources(now, sources);
     }
 
     pub(super) fn start_scrub(
@@ -283,7 +313,7 @@ impl TransferLog {
         };
         let open_epoch = worker.find_first_open_epoch().unwrap_or(Epoch::MAX);
         self.first_pending_epoch = self.first_pending_epoch.min(open_epoch);
-        let has_failed = self.worker.insert(worker).has_failed;
+        (self.has_failed, self.is_job_extracting) = (self.worker.insert(worker).has_failed, false);
         let Some(contents) = contents else { return };
         (self.contents, self.extracted_epoch) = (Arc::new(contents), Some(complete));
         if self.contents.unsaved.is_empty() {
@@ -295,9 +325,11 @@ impl TransferLog {
             }
         }
         self.repair.skip_expired(self.contents.floor_epoch);
-        if has_failed {
-            self.assignment.lacking_shards = Some(BTreeSet::new());
-        } else if let Some(requirements) = view.get_current_requirements() {
+        let unsaved = Coverage::from_union(self.contents.unsaved.iter().map(|it| &it.coverage));
+        // While saves fail, the archive's files are not held for long either.
+        self.unsaved_repairs =
+            if self.has_failed { unsaved } else { unsaved.intersect(&self.unsaved_repairs) };
+        if let Some(requirements) = view.get_current_requirements() {
             self.repair_gaps(now, settled_epoch, archive, requirements);
         }
     }
@@ -310,28 +342,28 @@ impl TransferLog {
         archive: &Archive,
         requirements: &Requirements,
     ) {
-        let Self { assignment, contents, repair, .. } = self;
-        let last_epoch = settled_epoch.max(assignment.epoch);
-        let ranges = list_complete_spans(&requirements.placement.lineage, last_epoch);
-        let expected = Coverage::from_ranges(ranges, assignment.shards.iter().copied());
-        let gaps =
-            expected.clip(contents.floor_epoch + 1..=last_epoch).subtract(&contents.coverage);
-        let old_gaps = gaps.clip(0..=assignment.epoch).subtract(repair.get_unavailable());
-        assignment.lacking_shards = Some(old_gaps.list_spans().map(|span| span.shard).collect());
+        let Self { progress, contents, repair, .. } = self;
+        let placement = &requirements.placement;
+        let assigned_epoch = progress.find_assigned_epoch();
+        let complete = self.extracted_epoch.unwrap_or(0).max(assigned_epoch);
+        let ranges = list_complete_spans(&placement.lineage, complete);
+        let expected = Coverage::from_ranges(ranges, progress.shards.keys().copied());
+        let gaps = expected.clip(contents.floor_epoch + 1..=complete).subtract(&contents.coverage);
+        let unavailable = gaps.intersect(repair.get_unavailable());
+        let unsaved = Coverage::from_union([&gaps.subtract(&unavailable), &self.unsaved_repairs]);
+        progress.record_gaps(now, complete, &unsaved, &unavailable);
+        progress.answered_sources.clone_from(&repair.answered_sources);
+        progress.record_coverage(&contents.coverage, placement, complete);
+        if self.has_failed {
+            return;
+        }
+        let gaps = gaps.clip(0..=settled_epoch.max(assigned_epoch));
         let has_snapshot = |shard| requirements.find_head(archive.index.get_graph(shard)).is_some();
-        self.is_repaired = gaps.subtract(repair.get_unavailable()).is_empty();
+        self.is_repaired = gaps.subtract(&unavailable).is_empty();
         let gaps = gaps.list_spans().filter(|span| has_snapshot(span.shard));
-        repair.start_attempt(now, gaps.collect(), &requirements.placement);
-    }
-
-    fn follow_assignment(&mut self, now: Time, requirements: &Requirements) {
-        let Requirements { placement, assigned_shards, complete, .. } = requirements;
-        let old_version =
-            std::mem::replace(&mut self.assignment.placement_version, placement.version);
-        if old_version != placement.version && self.assignment.shards != *assigned_shards {
-            let Assignment { shards, epoch, lacking_shards, .. } = &mut self.assignment;
-            (*shards, *epoch, *lacking_shards) = (assigned_shards.clone(), *complete, None);
-            self.extraction_time = now;
+        repair.start_attempt(now, gaps.collect(), placement);
+        if self.is_repaired && !self.unsaved_repairs.is_empty() && progress.is_copying() {
+            self.save_time = now;
         }
     }
 
@@ -365,7 +397,9 @@ impl TransferLog {
     ) -> Time {
         if let Some(requirements) = view.get_current_requirements() {
             self.record_completion(requirements);
-            self.follow_assignment(now, requirements);
+            if self.progress.follow_assignment(requirements) {
+                self.extraction_time = now;
+            }
             let is_awaited = self.queries.iter().any(|(_, _, request)| {
                 request.min_epoch <= requirements.complete && !self.has_extracted(request.min_epoch)
             });
@@ -410,6 +444,8 @@ impl TransferLog {
         let repaired_batches = std::mem::take(&mut self.repair.batches);
         self.pending_bytes +=
             repaired_batches.iter().map(|batch| batch.entries.len()).sum::<usize>();
+        let fetched = repaired_batches.iter().map(|batch| &batch.coverage);
+        self.unsaved_repairs = Coverage::from_union(fetched.chain([&self.unsaved_repairs]));
         if must_save {
             // Replicas that sync at one instant would all delay the same snapshot.
             let period = SAVE_PERIOD.mul_f64(self.random.random_range(0.75..=1.0));
@@ -426,8 +462,10 @@ impl TransferLog {
             must_shrink: self.excess_start_time.is_some_and(|it| now >= it + MAX_EXCESS_DURATION),
             can_refill: std::mem::take(&mut self.is_repaired),
         };
-        self.first_pending_epoch = Epoch::MAX;
-        self.extraction_time = now + EXTRACTION_PERIOD;
+        self.is_job_extracting =
+            std::mem::replace(&mut self.first_pending_epoch, Epoch::MAX) != Epoch::MAX;
+        let is_copying = !self.has_failed && self.progress.is_copying();
+        self.extraction_time = now + if is_copying { COPY_CHECK_PERIOD } else { EXTRACTION_PERIOD };
         let (closed_epoch, settled_epoch) = (complete.max(placement.first_epoch - 1), recent);
         effects.spawn(JobClass::Background, move || {
             let contents = worker.run_task(task);

@@ -1,5 +1,7 @@
-//! Fetches the entries that this store should have and lacks from the other holders of their shards.
+//! Fetches the entries that this store should have and lacks from the other holders of their shards,
+//! and from the former holders that the leader names.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{Epoch, NodeId};
@@ -26,6 +28,11 @@ pub(super) struct GapRepair {
     resume_time: Time,
     /// What the last attempt has left, with the time and the delay of the next one.
     unavailable: (Coverage, Time, Duration),
+    /// The stores that have answered that they lack all of `unavailable`.
+    pub answered_sources: BTreeSet<NodeId>,
+    /// The stores that the next attempt asks besides the holders.
+    other_sources: BTreeSet<NodeId>,
+    pub fetched_bytes: u64,
     /// Fetched entries that the log has yet to add.
     pub batches: Vec<Batch>,
 }
@@ -39,7 +46,18 @@ impl GapRepair {
             reader: None,
             resume_time: Time::ZERO,
             unavailable: Default::default(),
+            answered_sources: BTreeSet::new(),
+            other_sources: BTreeSet::new(),
+            fetched_bytes: 0,
             batches: Vec::new(),
+        }
+    }
+
+    /// Makes the next attempt ask `sources` too, and starts it soon unless all have answered.
+    pub(super) fn add_sources(&mut self, now: Time, sources: &BTreeSet<NodeId>) {
+        if !sources.is_subset(&self.answered_sources) {
+            self.other_sources.extend(sources);
+            self.unavailable.1 = self.unavailable.1.min(now + MIN_RETRY_DELAY);
         }
     }
 
@@ -50,7 +68,8 @@ impl GapRepair {
         if is_due && self.reader.is_none() && self.batches.is_empty() && !gaps.is_empty() {
             self.last_reader_id = self.last_reader_id.wrapping_add(1);
             let reader = Reader::new(self.last_reader_id, gaps, placement, SOURCE_TIMEOUT);
-            self.reader = Some(reader.for_repair(self.store));
+            self.reader =
+                Some(reader.for_repair(self.store, &std::mem::take(&mut self.other_sources)));
         }
     }
 
@@ -75,6 +94,11 @@ impl GapRepair {
         reader.poll(now, sends).inspect(|time| self.resume_time = *time).unwrap_or_else(|| {
             let reader = self.reader.take().expect("it has just been polled");
             let (unavailable, _, delay) = &self.unavailable;
+            // Otherwise each repair of a missed delta would forget what the former holders have answered.
+            if !reader.get_missing().subtract(unavailable).is_empty() {
+                self.answered_sources.clear();
+            }
+            self.answered_sources.extend(reader.list_responsive_sources());
             let is_repeat = reader.get_missing() == unavailable
                 && reader.list_silent_holders().next().is_none();
             let delay = if is_repeat { *delay * 2 } else { Duration::ZERO };
@@ -88,6 +112,7 @@ impl GapRepair {
         let Some(batch) = self.reader.as_mut().and_then(|it| it.handle_reply(store, reply)) else {
             return;
         };
+        self.fetched_bytes += batch.entries.len() as u64;
         let duration_s = batch.entries.len() as f64 / self.bytes_per_s as f64;
         self.resume_time = now + Duration::from_secs_f64(duration_s);
         self.batches.extend(Some(batch).filter(|batch| !batch.coverage.is_empty()));

@@ -62,7 +62,7 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
     Metric("zone_loss_missing_disk_bytes", Gauge, "The most disk space that three replicas would lack after the loss of a zone",
         |status| Some(status.zone_loss.as_ref()?.missing_disk_bytes as f64)),
     Metric("replica_groups_degraded", Gauge, "Replica groups with a store that is down, failing or incomplete",
-        |status| Some(list_replica_health(status).iter().filter(|group| group.intact_count < group.store_count).count() as f64)),
+        |status| Some(list_replica_health(status).iter().filter(|group| group.intact_count < group.store_count || group.lacks_transfers).count() as f64)),
     Metric("replica_groups_below_quorum", Gauge, "Replica groups that keep snapshots from completing",
         |status| Some(list_replica_health(status).iter().filter(|group| group.intact_count < group.quorum).count() as f64)),
 ];

@@ -10,6 +10,7 @@ use worldcut_protocol::protocol::admin::{ClusterStatus, SnapshotInfo};
 use worldcut_protocol::protocol::latency::LATENCY_BOUNDS_MS;
 use worldcut_protocol::replicas::Requirement;
 use worldcut_protocol::topology::ZONE_SIZE;
+use worldcut_protocol::transfers::Copies;
 
 use super::SnapshotReport;
 use crate::cluster::{Cluster, Status};
@@ -75,6 +76,8 @@ pub(super) struct ReplicaHealth {
     /// The stores that are up, can write, and hold all of the group's data.
     pub intact_count: usize,
     pub quorum: usize,
+    /// A store that is up has yet to copy the group's transfer log.
+    pub lacks_transfers: bool,
 }
 
 impl Overview {
@@ -160,7 +163,7 @@ fn list_zones(view: &ClusterStatus, placement: &Placement) -> Vec<Zone> {
 /// Returns the health of each replica group that has a shard.
 pub(super) fn list_replica_health(view: &ClusterStatus) -> Vec<ReplicaHealth> {
     let Some(replicas) = view.get_replicas() else { return Vec::new() };
-    let placement = replicas.placement;
+    let (placement, copies) = (replicas.placement, Copies::new(replicas));
     // A group has only two stores while no third has the disk space.
     let expected_count = placement.topology.list_nodes(Role::Store).take(3).count();
     let indices = BTreeSet::from_iter(placement.shards.iter().map(|shard| shard.group));
@@ -170,6 +173,7 @@ pub(super) fn list_replica_health(view: &ClusterStatus) -> Vec<ReplicaHealth> {
             store_count: group.stores.len().max(expected_count),
             intact_count: replicas.count_writable_replicas(index, Requirement::InSync),
             quorum: group.get_quorum(),
+            lacks_transfers: copies.list_copying_members(index).next().is_some(),
         }
     };
     indices.into_iter().map(build_health).collect()

@@ -84,7 +84,9 @@ async fn list_risks(admin: &AdminClient, machines: &BTreeSet<MachineIndex>) -> R
     loop {
         let status = admin.get_status().await?;
         let risks = list_destruction_risks(&status, &retained_ids, machines);
-        let is_of_stores = |it: &Risk| matches!(it.kind, RiskKind::Snapshots | RiskKind::Replicas);
+        let is_of_stores = |it: &Risk| {
+            matches!(it.kind, RiskKind::Snapshots | RiskKind::Replicas | RiskKind::Transfers)
+        };
         if !risks.iter().any(is_of_stores) || Instant::now() >= deadline {
             return Ok(risks);
         }

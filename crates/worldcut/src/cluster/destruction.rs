@@ -9,6 +9,7 @@ use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus};
 use worldcut_protocol::replicas::{Replicas, Requirement};
 use worldcut_protocol::topology::MachineIndex;
+use worldcut_protocol::transfers::Copies;
 
 /// What destroying the machines would lose or stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -20,6 +21,8 @@ pub(crate) enum RiskKind {
     Snapshots,
     /// Only one replica of some snapshot would remain.
     Replicas,
+    /// Fewer than two copies of some transfer records would remain.
+    Transfers,
     Shards,
     Managers,
     Gateways,
@@ -52,6 +55,9 @@ pub(crate) fn list_destruction_risks(
         is_kept(*node) && status.nodes.get(node).is_some_and(|it| it.is_responsive())
     };
     let mut risks = list_replica_risks(replicas, retained_ids, is_kept, is_available);
+    if risks.is_empty() {
+        risks.extend(find_transfer_risk(replicas, is_kept, is_available));
+    }
     risks.extend(find_shard_risk(placement, is_kept));
     let voter_count = status.voters.iter().filter(|voter| is_available(voter)).count();
     if 2 * voter_count <= status.voters.len() {
@@ -98,6 +104,35 @@ fn list_replica_risks(
         let cause = format!("{remainder} would remain of these snapshots: {names}");
         (!names.is_empty()).then_some(Risk { kind, cause, action: MOVE_REPLICAS })
     }))
+}
+
+/// A store keeps the records of a group that it has left, so this also concerns stores without a replica.
+fn find_transfer_risk(
+    replicas @ Replicas { placement, .. }: Replicas,
+    is_kept: impl Fn(NodeId) -> bool,
+    is_available: impl Fn(&NodeId) -> bool,
+) -> Option<Risk> {
+    let copies = Copies::new(replicas);
+    let stores = placement.topology.list_nodes(Role::Store);
+    let (kept, destroyed): (Vec<_>, Vec<_>) = stores.partition(|store| is_kept(*store));
+    // Such a store has not said which records it has.
+    let is_opening = |store: &NodeId| {
+        let status = replicas.statuses.get_store_status(*store).map(|status| &status.transfer_log);
+        status.is_some_and(|status| status.is_extracting && status.last_epochs.is_empty())
+    };
+    let lacks_copies = |(index, sources): &(u32, &[NodeId])| {
+        let members =
+            placement.groups[*index as usize].stores.iter().copied().filter(&is_available);
+        sources.iter().any(|store| !is_kept(*store))
+            && members.filter(|it| copies.has_copy(*it, *index, 0)).count() < kept.len().min(2)
+    };
+    (destroyed.iter().any(is_opening) || copies.list_sources().any(|it| lacks_copies(&it))).then(
+        || Risk {
+            kind: RiskKind::Transfers,
+            cause: "fewer than two copies of some transfer records would remain".into(),
+            action: "wait until `status` no longer warns of the transfer log",
+        },
+    )
 }
 
 fn find_shard_risk(placement: &Placement, is_kept: impl Fn(NodeId) -> bool) -> Option<Risk> {

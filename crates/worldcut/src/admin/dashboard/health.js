@@ -43,9 +43,9 @@ export function renderNodes(view) {
     if (node.disk_error) return ["warning", `${name}: ${node.disk_error}`];
     return node.leader ? ["leader", `${name}: leader`] : ["good", name];
   };
-  const describeGroup = ({ intact_count, store_count, quorum }) => [
-    intact_count < quorum ? "bad" : intact_count < store_count ? "warning" : "good",
-    `${intact_count} of ${store_count} replicas intact`,
+  const describeGroup = ({ intact_count, store_count, quorum, lacks_transfers }) => [
+    intact_count < quorum ? "bad" : intact_count < store_count || lacks_transfers ? "warning" : "good",
+    `${intact_count} of ${store_count} replicas intact${lacks_transfers ? ", copying the transfer log" : ""}`,
   ];
   const rows = ["manager", "gateway", "server", "store"].flatMap((role) =>
     createCellRow(`${role}s`, view.status.nodes.filter((node) => node.role === role).map(describeNode)));
