@@ -16,7 +16,7 @@ use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::settings::Settings;
 use worldcut_protocol::topology::Topology;
 
-use super::catalog::{Catalog, Change, Fault, Operation, SUPERSEDED_RESTORE};
+use super::catalog::{Catalog, Change, Completion, Fault, Operation, SUPERSEDED_RESTORE};
 use super::failover::{Targets, assign_lost_shards, list_avoided_servers};
 use super::health::Health;
 use super::observations::{LeaderContext, Observations};
@@ -26,6 +26,9 @@ use super::{builds, join_names, lost_chains, patches};
 
 /// A second fault within this time halts the world.
 const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
+
+/// The limit of [`Placement::generation_ends`], which every difference of two placements repeats.
+const MAX_GENERATION_END_COUNT: usize = 32;
 
 const COLD_START: &str = "cold start: no server has survived";
 
@@ -157,6 +160,7 @@ fn build_placement_without(
         quarantined: BTreeSet::new(),
         patch: None,
         lossless_generation: 0,
+        generation_ends: Vec::new(),
     }
 }
 
@@ -240,7 +244,12 @@ pub(super) fn compute_first_epoch(highest_epoch: Epoch, previous_first_epoch: Ep
 /// Returns the placement of the next generation, in which every shard still has its old server.
 pub(super) fn advance_generation(context: LeaderContext, member_plan: &MemberPlan) -> Placement {
     let LeaderContext { catalog, placement: old, .. } = context;
+    let mut generation_ends = old.generation_ends.clone();
+    generation_ends
+        .extend(Completion::new(old, catalog.highest_epoch).map(|it| (old.generation, it.last)));
+    generation_ends.drain(..generation_ends.len().saturating_sub(MAX_GENERATION_END_COUNT));
     Placement {
+        generation_ends,
         version: old.version + 1,
         generation: old.generation + 1,
         base: catalog.newest.id,

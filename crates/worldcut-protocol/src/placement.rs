@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId};
-use crate::lineage::{HistoryId, Lineage, WorldId};
+use crate::lineage::{HistoryId, Lineage, SnapshotRef, WorldId};
 use crate::patch::Patch;
 use crate::quarantine::HandlerId;
 use crate::topology::Topology;
@@ -46,6 +46,10 @@ pub struct Placement {
     /// The last generation whose base had everything that the generation before it did, or 0.
     #[serde(default)]
     pub lossless_generation: Generation,
+    /// The last complete snapshot of each of the latest earlier generations that had one, oldest first.
+    /// A store that has missed them learns from it which of its deltas have records of the transfer log.
+    #[serde(default)]
+    pub generation_ends: Vec<(Generation, SnapshotRef)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -106,6 +106,7 @@ impl Fixture {
             later_handoffs: Vec::new(),
             patch: None,
             lossless_generation: 0,
+            generation_ends: Vec::new(),
             pinned: Default::default(),
             quarantined: Default::default(),
         }

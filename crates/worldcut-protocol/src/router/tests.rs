@@ -46,6 +46,7 @@ fn build_placement(topology: &Arc<Topology>) -> Placement {
         later_handoffs: Vec::new(),
         patch: None,
         lossless_generation: 0,
+        generation_ends: Vec::new(),
         pinned: BTreeSet::new(),
         quarantined: BTreeSet::new(),
     }

@@ -117,6 +117,7 @@ impl Cluster {
             later_handoffs: Vec::new(),
             patch: None,
             lossless_generation: 0,
+            generation_ends: Vec::new(),
             pinned: BTreeSet::new(),
         };
         let mut random = Pcg64Mcg::seed_from_u64(seed);

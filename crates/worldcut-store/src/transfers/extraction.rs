@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use worldcut_protocol::archive::{Block, LayerId};
 use worldcut_protocol::codec::{self, DecodeError};
 use worldcut_protocol::ids::{Epoch, Generation};
-use worldcut_protocol::lineage::{HistoryId, Lineage};
+use worldcut_protocol::lineage::{HistoryId, Lineage, SnapshotRef};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::transfers::{Batch, Record, RecordId, SectionHeader, Span};
 
@@ -94,6 +94,10 @@ pub(super) fn extract_entries(
         .chunk_by_mut(|left, right| (left.history, left.layer) == (right.history, right.layer));
     let sections = Vec::from_iter(layers.filter_map(Section::join));
     completions.insert((current, placement.generation), complete);
+    for &(generation, SnapshotRef { history, epoch }) in &placement.generation_ends {
+        let complete = completions.entry((history, generation)).or_default();
+        *complete = epoch.max(*complete);
+    }
     let epochs = (placement.base, placement.first_epoch);
     trace_ancestors(&sections, &placement.lineage, epochs, completions);
 

@@ -71,6 +71,7 @@ async fn a_restored_cluster_continues_its_own_copy_of_a_recovered_snapshot() -> 
             later_handoffs: Vec::new(),
             patch: None,
             lossless_generation: 0,
+            generation_ends: Vec::new(),
             pinned: BTreeSet::new(),
             quarantined: BTreeSet::new(),
         };
