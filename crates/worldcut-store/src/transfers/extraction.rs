@@ -85,11 +85,12 @@ pub(super) fn extract_entries(
 ) -> Vec<Batch> {
     let current = placement.lineage.get_current().id;
     let last_closed = complete.max(placement.first_epoch - 1);
-    let mut closed = Vec::from_iter(pieces.extract_if(.., |piece| piece.layer.to <= last_closed));
     // By shard and then by epoch, so that a frame has few spans.
     let get_order = |it: &Piece| (it.history, it.layer.shard, it.layer.to, it.layer.from, it.index);
-    closed.sort_unstable_by_key(get_order);
-    closed.dedup_by_key(|piece| get_order(piece));
+    pieces.sort_unstable_by_key(get_order);
+    // A server repeats the delta of an open epoch for as long as the store reports a gap before it.
+    pieces.dedup_by_key(|piece| get_order(piece));
+    let mut closed = Vec::from_iter(pieces.extract_if(.., |piece| piece.layer.to <= last_closed));
     let layers = closed
         .chunk_by_mut(|left, right| (left.history, left.layer) == (right.history, right.layer));
     let sections = Vec::from_iter(layers.filter_map(Section::join));
