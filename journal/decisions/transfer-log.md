@@ -26,7 +26,7 @@ A record is encoded into the handler's staging buffer, and appended to the journ
 | **Copy the section at the write, and hold a reference to the archive's log file until the records are synced** | Merges proceed, and only the file's removal waits. A restart finds the deltas again. |
 
 A store that has missed generations cannot tell a complete epoch from an abandoned one by its number. So each section names its generation: one complete epoch proves all
-earlier ones of that generation, and a delta's parent leads to the generation before.
+earlier ones of that generation, and a delta's parent leads to the generation before. That was [not enough](../bugs/store/transfers-of-missed-generations.md), so the placement also lists where generations ended.
 
 A query must see an action that has just become durable. Syncing on demand would have given a follower four syncs and four tiny frames a second on every store, so
 extracted records stay in memory, where queries find them, and are saved every 5 s.
@@ -46,11 +46,11 @@ Each random schedule ends by reading the whole log as a tool does. The sums were
 | Compaction had moved a delta to a pack, and a start read only log files. | A start reads every unpaged delta. |
 | A store had an epoch only through a repair of the archive, and the stores that the server had written to were then lost. | Repaired deltas are extracted too. |
 | A delta was unreadable at the start, and readable later. | It is retried, and offered again when its file passes a verification. |
-| All stores restarted, and missed two deltas. A full snapshot's base then bridged them, a later snapshot completed, and the server forgot both. | That base waits for its epoch to complete, for up to 3 s. |
+| All stores restarted, and missed two deltas. A full snapshot's base then bridged them, a later snapshot completed, and the server forgot both. | The base [waits for its deltas](../bugs/store/base-replaces-unsent-deltas.md). |
 | Full disks dropped records without calling them expired. | A store without space raises its expired epoch. |
 
 Retrying an unreadable delta at first kept a corrupt file for a minute after its repair. The retry now ends once the archive knows of the damage.
-A removed machine used to leave as soon as its snapshots were copied; `machine remove` now also waits for the log.
+A removed machine used to leave as soon as its snapshots were copied; it now [waits for the log](../bugs/store/planned-operations-lose-transfers.md).
 
 ## Disk space
 
