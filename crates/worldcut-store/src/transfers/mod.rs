@@ -362,8 +362,11 @@ impl TransferLog {
         self.is_repaired = gaps.subtract(&unavailable).is_empty();
         let gaps = gaps.list_spans().filter(|span| has_snapshot(span.shard));
         repair.start_attempt(now, gaps.collect(), placement);
-        if self.is_repaired && !self.unsaved_repairs.is_empty() && progress.is_copying() {
-            self.save_time = now;
+        if progress.is_copying() {
+            self.extraction_time = self.extraction_time.min(now + COPY_CHECK_PERIOD);
+            if self.is_repaired && !self.unsaved_repairs.is_empty() {
+                self.save_time = now;
+            }
         }
     }
 
@@ -464,8 +467,7 @@ impl TransferLog {
         };
         self.is_job_extracting =
             std::mem::replace(&mut self.first_pending_epoch, Epoch::MAX) != Epoch::MAX;
-        let is_copying = !self.has_failed && self.progress.is_copying();
-        self.extraction_time = now + if is_copying { COPY_CHECK_PERIOD } else { EXTRACTION_PERIOD };
+        self.extraction_time = now + EXTRACTION_PERIOD;
         let (closed_epoch, settled_epoch) = (complete.max(placement.first_epoch - 1), recent);
         effects.spawn(JobClass::Background, move || {
             let contents = worker.run_task(task);
