@@ -144,6 +144,11 @@ impl Catalog {
         self.snapshots.range(epoch..).map(|(_, snapshot)| snapshot)
     }
 
+    /// Like [`Self::list_snapshots`], followed by those of other branches, which a restore can continue.
+    pub(super) fn list_all_snapshots(&self, epoch: Epoch) -> impl Iterator<Item = &Snapshot> {
+        self.list_snapshots(epoch).chain(self.other_snapshots.range(epoch..).map(|(_, it)| it))
+    }
+
     pub fn get_newest_epoch(&self) -> Epoch {
         self.snapshots.keys().next_back().copied().unwrap_or(0)
     }

@@ -124,7 +124,8 @@ impl Checker {
         epoch: Epoch,
         json: &str,
     ) -> Result<(), Violation> {
-        let saved = self.catalog.list_snapshots(epoch).find_map(|it| it.features.events.get(&id));
+        let saved =
+            self.catalog.list_all_snapshots(epoch).find_map(|it| it.features.events.get(&id));
         ensure!(
             saved.is_some_and(
                 |(saved_epoch, saved_json)| (*saved_epoch, &**saved_json) == (epoch, json)

@@ -46,6 +46,11 @@ impl Consumer {
                 self.subscription == Some(id)
                     && !matches!(outcome, Outcome::Durable(result) if result.value.is_ok())
             }
+            // The next `sync` has no `restored`, although the world may lack the subscription.
+            Event::Error(error) if error.history_lost => {
+                self.subscription = None;
+                false
+            }
             Event::Update(frame) => return accept_update(&frame, session, checker),
             _ => false,
         };

@@ -4,7 +4,7 @@
 use worldcut_client::Outcome;
 use worldcut_protocol::protocol::admin::AdminRequest;
 use worldcut_sim::game::{Feature, Operation, Work};
-use worldcut_sim::{FeatureCounts, Location, Plan, Simulation};
+use worldcut_sim::{Disaster, FeatureCounts, Location, Plan, Simulation};
 
 use crate::support::*;
 
@@ -73,6 +73,16 @@ fn every_feature_holds_while_shards_run_without_their_cold_rows() {
     };
     let total = run_seeds(0..40, build_plan);
     assert!(total.rollback_count >= 10 && total.handoff_count >= 5, "{total:?}");
+}
+
+#[test]
+fn every_feature_holds_through_a_fork_and_restores_of_both_branches() {
+    let disasters = vec![Disaster::StaleColdStart, Disaster::RestoreTree];
+    run_seeds(0..20, |seed| Plan {
+        uses_features: true,
+        disasters: disasters.clone(),
+        ..Plan::from_seed(seed)
+    });
 }
 
 #[test]
