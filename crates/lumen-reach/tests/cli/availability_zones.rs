@@ -104,3 +104,13 @@ fn a_cluster_without_zones_survives_the_loss_of_its_first_four_of_twelve_machine
     cluster.connect_player(&payer).pay_durably(&payee, 7);
     assert_eq!(cluster.get_gold_gain(&payee), 7);
 }
+
+#[test]
+fn a_new_machine_gets_an_unused_rack_beside_the_highest_number() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    cluster.run_command(&format!("machine set-zone machine-0 --rack {}", u32::MAX));
+    cluster.run_command("machine add");
+    let topology = Cluster::open(cluster.get_directory()).unwrap().get_topology();
+    let racks = Vec::from_iter(topology.machines.values().map(|machine| machine.rack));
+    assert_eq!(racks, [u32::MAX, 1, 2, 3]);
+}

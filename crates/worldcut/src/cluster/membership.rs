@@ -75,7 +75,8 @@ impl Membership<'_> {
         host.map_or(Ok(()), check_host)?;
         let add = |topology: &mut Topology| {
             let machine = self.choose_machine_index(topology);
-            let unused_rack = topology.machines.values().map(|machine| machine.rack + 1).max();
+            let racks = topology.machines.values().map(|machine| machine.rack);
+            let unused_rack = racks.filter_map(|rack| rack.checked_add(1)).max();
             let rack = rack.or(unused_rack).unwrap_or(0);
             topology
                 .machines
