@@ -10,6 +10,7 @@ use worldcut_protocol::ids::Epoch;
 use worldcut_protocol::transfers::{Batch, Coverage};
 
 use super::marker::Marker;
+use super::page::PagedFile;
 use super::segment::{
     Segment, format_entries_name, format_index_name, parse_segment_number, remove_segment_files,
 };
@@ -31,6 +32,17 @@ const MAX_UNSAVED_BYTES: usize = 64 << 20;
 pub(super) const DAY_MS: u64 = 24 * 3600 * 1000;
 /// A refill extends the log by at least this many epochs at a time.
 const MIN_REFILL_EPOCH_COUNT: Epoch = 1024;
+
+/// An invalid page counts as torn after this many saves, which take about an hour.
+pub(super) const MAX_PAGE_READ_COUNT: u32 = 800;
+
+/// The page at which the scan of a segment has stopped. It is usually torn, but a disk may have returned
+/// wrong bytes, on every replica at once. So the segment is neither indexed nor removed yet.
+struct InvalidPage {
+    lengths: [u64; 2],
+    offset: u64,
+    read_count: u32,
+}
 
 /// What the log has at one time.
 #[derive(Clone, Default)]
@@ -63,6 +75,8 @@ pub(super) struct LogFiles {
     pub contents: Contents,
     /// The file lengths of each segment that could not be opened yet.
     unopened: BTreeMap<u64, [u64; 2]>,
+    /// By segment number. A segment without a valid frame is also in `unopened`.
+    invalid_pages: BTreeMap<u64, InvalidPage>,
     last_number: u64,
     /// The segment that takes further new entries. It is the last one, so a search that is in progress
     /// finds the entries that were unsaved when it began.
@@ -92,6 +106,7 @@ impl LogFiles {
             contents: Contents { expired_epoch, floor_epoch: expired_epoch, ..Contents::default() },
             last_number: unopened.keys().copied().max().unwrap_or(0),
             unopened,
+            invalid_pages: BTreeMap::new(),
             current_number: None,
             backfill_number: None,
             backfill_end_epoch: 0,
@@ -103,12 +118,43 @@ impl LogFiles {
         Ok(files)
     }
 
+    /// Queues each segment whose invalid page can now be read, to be opened again.
+    fn retry_invalid_pages(&mut self) {
+        let Self { disk, contents, unopened, invalid_pages, .. } = self;
+        invalid_pages.retain(|&number, InvalidPage { lengths, offset, read_count }| {
+            let file = PagedFile { name: format_entries_name(number), length: lengths[0] };
+            disk.release_cache(&file.name);
+            *read_count += 1;
+            if file.verify_pages(&**disk, *offset..*offset).is_ok() {
+                contents.segments.retain(|segment| segment.number != number);
+                unopened.insert(number, *lengths);
+                return false;
+            }
+            if *read_count == MAX_PAGE_READ_COUNT {
+                unopened.entry(number).and_modify(|lengths| lengths[0] = 0);
+            }
+            *read_count < MAX_PAGE_READ_COUNT
+        });
+    }
+
     fn open_segments(&mut self) {
+        self.retry_invalid_pages();
         let (disk, segments) = (&*self.disk, &mut self.contents.segments);
         self.unopened.retain(|&number, &mut lengths| {
             let result = match lengths {
+                _ if self.invalid_pages.contains_key(&number) => return true,
                 [0, _] => remove_segment_files(disk, number),
-                _ => Segment::open(disk, number, lengths).map(|it| segments.push(Arc::new(it))),
+                _ => Segment::open(disk, number, lengths).and_then(|(segment, invalid_offset)| {
+                    if let Some(offset) = invalid_offset {
+                        self.invalid_pages
+                            .insert(number, InvalidPage { lengths, offset, read_count: 0 });
+                        if segment.coverage.is_empty() {
+                            return Err(io::ErrorKind::InvalidData.into());
+                        }
+                    }
+                    segments.push(Arc::new(segment));
+                    Ok(())
+                }),
             };
             result
                 .inspect_err(|error| tracing::debug!(%error, number, "cannot open transfers"))
@@ -214,6 +260,7 @@ impl LogFiles {
         let mut unindexed = self.contents.segments.iter_mut().rev().filter(|segment| {
             segment.count_unindexed_frames() > Some(0)
                 && !open_numbers.contains(&Some(segment.number))
+                && !self.invalid_pages.contains_key(&segment.number)
         });
         unindexed.try_for_each(|segment| Arc::make_mut(segment).write_index(&*self.disk))
     }
@@ -221,8 +268,9 @@ impl LogFiles {
     /// Removes the segments without a frame, and the damaged ones whose entries are saved elsewhere.
     fn remove_superseded_segments(&mut self) -> io::Result<()> {
         let segments = self.contents.segments.iter().cloned();
-        let (suspect, intact): (Vec<_>, Vec<_>) =
+        let (mut suspect, intact): (Vec<_>, Vec<_>) =
             segments.partition(|it| it.is_damaged.load(Relaxed) || it.coverage.is_empty());
+        suspect.retain(|segment| !self.invalid_pages.contains_key(&segment.number));
         let sources = intact.iter().take_while(|_| !suspect.is_empty());
         let saved = Coverage::from_union(sources.map(|segment| &segment.coverage));
         let mut superseded = suspect.iter().filter(|it| it.coverage.subtract(&saved).is_empty());
@@ -233,6 +281,7 @@ impl LogFiles {
         remove_segment_files(&*self.disk, number)?;
         self.contents.segments.retain(|segment| segment.number != number);
         self.unopened.remove(&number);
+        self.invalid_pages.remove(&number);
         Ok(())
     }
 

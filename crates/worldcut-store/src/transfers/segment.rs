@@ -136,14 +136,18 @@ impl Segment {
     }
 
     /// Opens a segment whose files have these lengths. Without a valid index file, it reads all entries
-    /// up to the first invalid page.
-    pub(super) fn open(disk: &dyn Disk, number: u64, lengths: [u64; 2]) -> io::Result<Self> {
+    /// up to the first invalid page, and also returns the offset of that.
+    pub(super) fn open(
+        disk: &dyn Disk,
+        number: u64,
+        lengths: [u64; 2],
+    ) -> io::Result<(Self, Option<u64>)> {
         let mut segment = Self::new(number);
         segment.file.length = lengths[0];
         let index_file = PagedFile { name: format_index_name(number), length: lengths[1] };
         match segment.read_summary(disk, index_file) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
-            result => return result.map(|()| segment),
+            result => return result.map(|()| (segment, None)),
         }
         // The previous process may have ended between an append and its sync.
         disk.sync_file(&segment.file.name)?;
@@ -153,7 +157,7 @@ impl Segment {
             frames.push(frame);
         }
         segment.add_frames(frames);
-        Ok(segment)
+        Ok((segment, (!rest.is_empty()).then_some((bytes.len() - rest.len()) as u64)))
     }
 
     fn read_summary(&mut self, disk: &dyn Disk, file: PagedFile) -> io::Result<()> {

@@ -15,7 +15,7 @@ use worldcut_protocol::transfers::{
     Batch, Carrier, Cause, Coverage, Entry, Key, Movement, Record, RecordId, Span,
 };
 
-use super::files::{DAY_MS, Limits, LogFiles};
+use super::files::{DAY_MS, Limits, LogFiles, MAX_PAGE_READ_COUNT};
 use super::scrub::SegmentScrub;
 use super::segment::Segment;
 
@@ -76,6 +76,50 @@ fn search_key(
     let coverage = Coverage::from_union(batches.iter().map(|batch| &batch.coverage));
     let entries = batches.iter().flat_map(|batch| &batch.entries).copied().collect();
     (Batch { coverage, entries }, batches.len())
+}
+
+/// Returns a disk with one indexed and one unindexed segment, of three epochs each.
+fn write_two_segments() -> Arc<MemoryDisk> {
+    let disk = Arc::new(MemoryDisk::new(1));
+    for epochs in [1..=3, 4..=6] {
+        let mut files = LogFiles::open(disk.clone()).unwrap();
+        for epoch in epochs {
+            files.add_batch(&build_batch(epoch, 50, 100));
+            files.save(UNLIMITED).unwrap();
+        }
+    }
+    disk
+}
+
+#[test]
+fn segments_that_are_misread_at_a_start_are_whole_once_the_disk_recovers() {
+    for (first_offset, restarts) in [(0, false), (0, true), (3_000, false), (3_000, true)] {
+        let disk = write_two_segments();
+        disk.set_misread_bytes("", first_offset..u64::MAX);
+        let mut files = LogFiles::open(disk.clone()).unwrap();
+        (0..20).for_each(|_| files.save(UNLIMITED).unwrap());
+        assert!(!files.contents.coverage.contains(HISTORY, SHARD, 6));
+        disk.set_misread_bytes("", 0..0);
+        if restarts {
+            files = LogFiles::open(disk.clone()).unwrap();
+        }
+        files.save(UNLIMITED).unwrap();
+        let batch = files.contents.read_epochs(&*disk, &build_coverage(1, 6)).batch;
+        assert_eq!(list_entries(&batch.entries).len(), 300, "from offset {first_offset}");
+    }
+}
+
+#[test]
+fn a_torn_segment_is_indexed_or_removed_after_its_last_read() {
+    let disk = write_two_segments();
+    for name in ["transfers-0000000002.entries", "transfers-0000000003.entries"] {
+        disk.append(name, &[&[7; 30]]).unwrap();
+    }
+    let mut files = LogFiles::open(disk.clone()).unwrap();
+    (0..MAX_PAGE_READ_COUNT).for_each(|_| files.save(UNLIMITED).unwrap());
+    assert_eq!(files.contents.coverage, build_coverage(1, 6));
+    let (last_name, _) = disk.list_files().unwrap().into_iter().max().unwrap();
+    assert_eq!(last_name, "transfers-0000000002.index");
 }
 
 #[test]
