@@ -289,6 +289,13 @@ impl StoredBlock {
         Arc::new(Self { file: file.clone(), offset, entry })
     }
 
+    /// Like [`Self::new`], for a block that the index has dropped. It is garbage again after its last use.
+    pub(super) fn from_garbage(file: &Arc<File>, offset: u64, entry: Entry) -> Arc<Self> {
+        let block = Self::new(file, offset, entry);
+        file.block_bytes.fetch_sub(block.entry.length.into(), Relaxed);
+        block
+    }
+
     /// Returns whether the block is known to be durable, and no failed read has put it in doubt.
     pub(super) fn is_verified(&self) -> bool {
         let File { synced_length, verified_length, .. } = &*self.file;

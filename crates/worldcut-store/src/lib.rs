@@ -90,7 +90,7 @@ use self::auditor::{AuditResults, Auditor};
 use self::cluster_view::ClusterView;
 use self::compaction::Outcome;
 use self::deletion::Deletions;
-use self::file::{File, FileKind};
+use self::file::{File, FileKind, StoredBlock};
 use self::maintenance::Maintenance;
 pub use self::reader::ArchiveReader;
 use self::record_retry::{RecordReads, RecordRetry};
@@ -291,6 +291,15 @@ impl Store {
                 writer.synced_watermark = (watermark, Some(file.clone()));
             }
         }
+        let is_intact = scan.is_intact();
+        // A delta that was unreadable at the start may have been collected before its extraction.
+        let garbage = scan.list_blocks().take_while(|_| is_intact).filter(|(offset, entry)| {
+            !archive.index.has_block_at(&file, *offset, entry)
+                && !archive.index.is_void(&file, entry)
+        });
+        let garbage =
+            garbage.map(|(offset, it)| StoredBlock::from_garbage(&file, offset, it.clone()));
+        writer.transfers.add_stored_blocks(Vec::from_iter(garbage).iter());
         let (records, displaced_blocks) =
             archive.damage.finish_verification(now, scan, &mut archive.index);
         writer.confirm_blocks(records, displaced_blocks);

@@ -165,6 +165,12 @@ impl FileScan {
         !self.synced_blocks.is_empty() || !self.unconfirmed_blocks.is_empty()
     }
 
+    /// Lists the intact blocks, with their offsets.
+    pub(super) fn list_blocks(&self) -> impl Iterator<Item = (u64, &Entry)> {
+        let unconfirmed = self.unconfirmed_blocks.iter().map(|(offset, it)| (*offset, &it.entry));
+        self.synced_blocks.iter().map(|(offset, entry)| (*offset, entry)).chain(unconfirmed)
+    }
+
     /// Forgets the blocks that fail `is_kept`, which gets each one's offset and entry.
     pub(super) fn retain_blocks(&mut self, is_kept: impl Fn(u64, &Entry) -> bool) {
         self.synced_blocks.retain(|(offset, entry)| is_kept(*offset, entry));
