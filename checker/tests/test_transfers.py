@@ -7,7 +7,9 @@ from pathlib import Path
 import pytest
 from test_checks import build_run
 
-from worldcut_checker.history import Json, get_transfers_path
+from worldcut_checker.checks.report import Report
+from worldcut_checker.checks.transfers import check_gaps
+from worldcut_checker.history import Json, get_reread_transfers_path, get_transfers_path
 
 GAP = {"type": "gap", "first_epoch": 2, "last_epoch": 3, "expired": False}
 
@@ -33,10 +35,16 @@ def build_lines() -> list[Json]:
     ]
 
 
-def list_violations(lines: list[Json], directory: Path) -> list[str]:
+def list_violations(
+    lines: list[Json], directory: Path, reread_lines: list[Json] | None = None
+) -> list[str]:
     run = build_run()
     run.events["transfers"] = {"event": "transfers"}
-    get_transfers_path(directory).write_text("".join(json.dumps(line) + "\n" for line in lines))
+    for path, contents in (
+        (get_transfers_path(directory), lines),
+        (get_reread_transfers_path(directory), reread_lines or lines),
+    ):
+        path.write_text("".join(json.dumps(line) + "\n" for line in contents))
     return run.list_violations(directory)
 
 
@@ -51,6 +59,7 @@ def test_a_correct_log_passes_although_a_crash_repeats_lines(tmp_path: Path) -> 
         ("has the records", lambda lines: lines[1]["cause"].update(seq=9)),
         ("was repeated as", lambda lines: lines.append(lines[0] | {"gold": -9})),
         ("has the gap", lambda lines: lines.append(GAP)),
+        ("has the gap", lambda lines: lines.append(GAP | {"expired": True})),
         ("is not revoked", lambda lines: lines.pop()),
         ("is revoked", lambda lines: lines[-1]["revocations"][0].update(after_epoch=3)),
         ("of a lost action", lambda lines: lines.append(build_record(5, "C", 1, ("A", 3)))),
@@ -63,3 +72,34 @@ def test_a_falsified_log_is_caught(
     falsify(lines)
     violations = list_violations(lines, tmp_path)
     assert any(expected in violation for violation in violations), violations
+
+
+@pytest.mark.parametrize(("expected", "added"), [("no longer has", []), ("has the gap", [GAP])])
+def test_the_loss_of_a_record_after_its_first_read_is_caught(
+    expected: str, added: list[Json], tmp_path: Path
+) -> None:
+    violations = list_violations(build_lines(), tmp_path, build_lines()[1:] + added)
+    assert any(expected in violation for violation in violations), violations
+
+
+@pytest.mark.parametrize(
+    ("cause", "is_expired"),
+    [
+        ({"event": "fault_start", "name": "fill_host"}, True),
+        ({"event": "upgrade"}, False),
+        ({"event": "restore", "is_backup": True}, False),
+    ],
+)
+def test_a_cause_excuses_only_its_own_kind_of_gap_and_no_later_epoch(
+    cause: Json, is_expired: bool
+) -> None:
+    first, second = ({"type": "durable", "snapshot": epoch} for epoch in (3, 9))
+    end = {"event": "fault_end"}
+    events = [cause, {"event": "receive", "frame": first}, end]
+    events += [{"event": "receive", "frame": second}, end]
+    gap = GAP | {"expired": is_expired}
+    report = Report()
+    check_gaps([gap], events, report)
+    assert not report.violations
+    check_gaps([gap | {"last_epoch": 4}, gap | {"expired": not is_expired}], events, report)
+    assert len(report.violations) == 2

@@ -45,6 +45,10 @@ def get_transfers_path(directory: Path) -> Path:
     return directory / "transfers.jsonl"
 
 
+def get_reread_transfers_path(directory: Path) -> Path:
+    return directory / "transfers-reread.jsonl"
+
+
 def read_json_lines(path: Path) -> list[Json]:
     with path.open() as file:
         return [json.loads(line) for line in file]

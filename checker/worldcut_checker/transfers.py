@@ -1,20 +1,21 @@
 """Copies the transfer log into the history, with a consumer that keeps crashing."""
 
 import asyncio
-import re
+from functools import partial
+from pathlib import Path
 from random import Random
 
-from .cluster import Cluster, CommandError, parse_output, wait_until
-from .history import Json, get_transfers_path, read_json_lines
+from .cluster import Cluster, wait_until
+from .history import Json, get_reread_transfers_path, get_transfers_path, read_json_lines
 
 MEAN_FOLLOWER_LIFETIME_S = 3.0
 COMPARED_OBJECT_COUNT = 3
-EXPIRY_WARNING = re.compile(r"epochs (\d+) to (\d+) have expired")
 
 
-async def run_follower(cluster: Cluster, timeout_s: float | None, *options: str) -> bool:
-    """Appends to the history's copy of the log. Returns whether the command has succeeded."""
-    path = get_transfers_path(cluster.history.directory)
+async def run_follower(
+    cluster: Cluster, path: Path, timeout_s: float | None, *options: str
+) -> bool:
+    """Appends to the copy of the log at `path`. Returns whether the command has succeeded."""
     words = ["transfers", "follow", "--cursor", str(path.with_suffix(".cursor")), *options]
     with path.open("a") as output, path.with_suffix(".log").open("a") as log:
         process = await asyncio.create_subprocess_exec(
@@ -35,19 +36,23 @@ async def run_follower(cluster: Cluster, timeout_s: float | None, *options: str)
 
 async def follow_transfers(cluster: Cluster, random: Random) -> None:
     """The command may fail during a fault, and an earlier release does not have it."""
+    path = get_transfers_path(cluster.history.directory)
     while True:
-        await run_follower(cluster, random.uniform(0, 2 * MEAN_FOLLOWER_LIFETIME_S))
+        await run_follower(cluster, path, random.uniform(0, 2 * MEAN_FOLLOWER_LIFETIME_S))
         await asyncio.sleep(0.5)
 
 
 async def finish_transfers(cluster: Cluster) -> None:
-    """Completes the copy, and compares it with what the indexes find."""
-    await wait_until("the transfer log is read", lambda: run_follower(cluster, None, "--once"))
+    """Completes the copy, reads the whole log again, and compares that with what the indexes find.
+
+    Only the second read shows the loss of records that the consumer has already read.
+    """
+    reread_path = get_reread_transfers_path(cluster.history.directory)
+    for path in (get_transfers_path(cluster.history.directory), reread_path):
+        read_log = partial(run_follower, cluster, path, None, "--once")
+        await wait_until("the transfer log is read", read_log)
     cluster.history.record_event("transfers")
-    lines = read_json_lines(get_transfers_path(cluster.history.directory))
-    # A cluster that was restored from a backup has no records of earlier histories.
-    records = [line for line in lines if line["type"] == "transfer"]
-    records = [record for record in records if record["history"] == records[-1]["history"]]
+    records = [line for line in read_json_lines(reread_path) if line["type"] == "transfer"]
     objects = list(dict.fromkeys(record["object"] for record in reversed(records)))
     for object_id in objects[:COMPARED_OBJECT_COUNT]:
         expected = [record for record in records if record["object"] == object_id]
@@ -58,13 +63,7 @@ async def finish_transfers(cluster: Cluster) -> None:
 
 
 async def compare_query(cluster: Cluster, expected: list[Json], *arguments: str) -> None:
-    """Full disks expire records that the consumer has already read, and the query must say so."""
-    result = await cluster.try_command(*arguments, "--json")
-    if result.exit_status != 0:
-        raise CommandError(f"`{' '.join(arguments)}` failed: {result.stderr}")
-    for first, last in EXPIRY_WARNING.findall(result.stderr):
-        expected = [record for record in expected if not int(first) <= record["epoch"] <= int(last)]
-    found = {record["id"] for record in parse_output(result.stdout)}
+    found = {record["id"] for record in await cluster.query_json(*arguments)}
     missing = sorted({record["id"] for record in expected} - found)
     subject = f"records that `{' '.join(arguments)}` misses"
     cluster.history.record_observation("transfers", subject, missing, [[]])

@@ -1,12 +1,19 @@
 """Compares the output of `transfers follow` with the clients' actions and with the exports."""
 
 import bisect
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import pairwise
 from pathlib import Path
 
-from ..history import Json, get_export_path, get_transfers_path, read_json_lines
+from ..history import (
+    Json,
+    get_export_path,
+    get_reread_transfers_path,
+    get_transfers_path,
+    read_json_lines,
+)
 from .branches import BranchTree
 from .economy import Change, get_value, list_changes
 from .report import Report
@@ -14,6 +21,8 @@ from .sessions import Action, get_start_epoch
 
 PROMISE = "transfers"
 SIGNS = {"receive": 1, "mint": 1, "send": -1, "destroy": -1}
+# The faults that fill a real file system, so that the log expires.
+FULL_DISK_FAULTS = ("fill_host", "fill_all_stores")
 # The net amount of gold or of one item, by owner and then by `gold` or the item's id.
 Totals = dict[tuple[str, str], int]
 
@@ -80,15 +89,12 @@ def check_transfers(
     lines = read_json_lines(get_transfers_path(directory))
     log = TransferLog(lines, tree, report)
     report.counts["transfer records"] += len(log.records)
-    # An earlier release has no log, and a backup omits it.
-    may_have_gaps = any(
-        event["event"] == "upgrade" or event.get("name") in ("restore_backup", "external")
-        for event in events
-    )
-    for gap in log.gaps:
-        report.require(may_have_gaps or gap["expired"], PROMISE, f"the log has the gap {gap}")
+    reread = TransferLog(read_json_lines(get_reread_transfers_path(directory)), tree, report)
+    check_gaps(log.gaps + reread.gaps, events, report)
     for event in (event for event in events if event.get("is_backup")):
         log.add_lost_tail(event["snapshot"], event["first_id"])
+        reread.add_lost_tail(event["snapshot"], event["first_id"])
+    check_retention(log, reread, report)
     check_revocations(log, [line for line in lines if line["type"] == "restore"], tree, report)
 
     baseline_id = tree.branches[0].origin_id
@@ -97,6 +103,38 @@ def check_transfers(
     characters = {change.owner for change in holdings[baseline_id]}
     check_differences(log, holdings, characters, tree, report)
     check_actions(log, actions, characters, tree, report)
+
+
+def check_gaps(gaps: list[Json], events: list[Json], report: Report) -> None:
+    """Each gap needs a cause, and may not reach beyond the end of the fault that had that cause."""
+    # The last epoch that may be in a gap, by the gap's `expired`.
+    limits: dict[bool, float] = {False: 0, True: 0}
+    durable_epoch = 0
+    for event in events:
+        if event["event"] == "receive" and event["frame"].get("type") == "durable":
+            durable_epoch = max(durable_epoch, event["frame"]["snapshot"])
+        elif event.get("name") in FULL_DISK_FAULTS:
+            limits[True] = math.inf
+        # An earlier release has no log, and a backup omits it.
+        elif event["event"] == "upgrade" or event.get("is_backup"):
+            limits[False] = math.inf
+        elif event.get("name") == "external":
+            return
+        elif event["event"] == "fault_end":
+            limits = {key: durable_epoch if it == math.inf else it for key, it in limits.items()}
+    for gap in gaps:
+        has_cause = gap["last_epoch"] <= limits[gap["expired"]]
+        report.require(has_cause, PROMISE, f"the log has the gap {gap}")
+
+
+def check_retention(log: TransferLog, reread: TransferLog, report: Report) -> None:
+    """Outside its gaps, the second read of the log must have every record of the first."""
+    kept = {(record["history"], record["id"]): record for record in reread.records}
+    for record in log.records:
+        is_kept = kept.get((record["history"], record["id"])) == record
+        is_in_gap = not is_kept and reread.has_gap(record["epoch"], record["epoch"])
+        if not report.require(is_kept or is_in_gap, PROMISE, f"the log no longer has {record}"):
+            return
 
 
 def read_holdings(directory: Path, snapshot_id: int) -> list[Change]:
