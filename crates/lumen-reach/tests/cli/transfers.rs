@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::process::Stdio;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 
@@ -158,23 +159,25 @@ fn a_follower_misses_no_record_after_a_crash_and_reports_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "the period has no unrecorded amount")]
-fn known_issue_the_unrecorded_amount_needs_no_retained_snapshot_in_the_period() {
-    let cluster = TestCluster::start("");
-    let objects = cluster.export_snapshot(&cluster.run_json("snapshot create")["id"]);
+fn a_period_without_a_retained_snapshot_is_compared_with_the_one_before_it() {
+    let cluster = TestCluster::start("--set retention.period_s=86400");
+    let baseline = cluster.run_json("snapshot create");
+    let before = cluster.export_snapshot(&baseline["id"]);
+    let since_ms = baseline["unix_time_ms"].as_u64().unwrap() + 1;
+    let since = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(since_ms));
     let (url, token) = find_endpoint(&cluster);
-    let get_report = |chest: &Value| -> Value {
-        let url = format!("{url}/api/objects/{}?since=2s", get_id(chest));
-        serde_json::from_str(&send_request("GET", &url, &token, "").1).unwrap()
-    };
     wait_until(|| {
-        let chests = objects.iter().filter(|record| record["kind"] == "chest").take(10);
-        Vec::from_iter(chests.map(|chest| (chest, get_report(chest)))).iter().any(|(chest, old)| {
-            let new = get_report(chest);
-            let has_changed = new["object"]["gold"] != old["object"]["gold"];
-            let is_unexplained = has_changed && new["records"] == json!([]);
-            assert!(!is_unexplained, "the period has no unrecorded amount");
-            false
+        before.iter().filter(|record| record["kind"] == "chest").take(10).any(|chest| {
+            let url = format!("{url}/api/objects/{}?since={since}", get_id(chest));
+            let report: Value = send_request("GET", &url, &token, "").1.parse().unwrap();
+            let gain = report["object"]["gold"].as_i64().unwrap() - chest["gold"].as_i64().unwrap();
+            let records = select_fields(report["records"].as_array().unwrap(), ["kind", "gold"]);
+            assert!(gain == 0 || records == json!([["unrecorded", gain]]), "{report}");
+            gain != 0
         })
     });
+
+    let arguments = "--json transfers list --object 16384 --since 2999-01-01T00:00:00Z";
+    let output = cluster.build_command(arguments).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("no unrecorded amount is known"));
 }

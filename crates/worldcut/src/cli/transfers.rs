@@ -106,6 +106,7 @@ async fn print_records(
         _ = writeln!(io::stderr(), "warning: {gap}");
     }
     if options.is_json {
+        report.comparison_note.inspect(|note| _ = writeln!(io::stderr(), "note: {note}"));
         return print_json(&report.records);
     }
     let header =
@@ -119,13 +120,8 @@ async fn print_records(
             Some(object) => format!("Object {id} now holds {} gold.", object.assets.gold),
             None => format!("Object {id} does not exist now; an item's id needs `item trace`."),
         });
-        lines.push(match report.compared_since {
-            Some(baseline) => format!("Its holdings since snapshot {baseline} are accounted for."),
-            None => {
-                "No retained snapshot is in this period, so no unrecorded amount is known.".into()
-            }
-        });
     }
+    lines.extend(report.comparison_note);
     print_line(lines.join("\n"))
 }
 

@@ -50,12 +50,12 @@ function showProblems(problems) {
   getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", {}, problem)));
 }
 
-function showReport({ snapshot, object, records, gaps }) {
+function showReport({ snapshot, object, records, gaps, comparison_note }) {
   getElement("title").textContent = `Object ${id} ${object ? "in" : "is not in"} snapshot ${snapshot}`;
   const terms = (object ? listHoldings(object) : []).flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]);
   getElement("holdings").replaceChildren(...terms);
   const limit = records.length > MAX_ROW_COUNT ? `the newest ${formatCount(MAX_ROW_COUNT)} of ` : "";
-  getElement("count").textContent = `${limit}${formatCount(records.length)} since ${since}`;
+  getElement("count").textContent = `${limit}${formatCount(records.length)} since ${since}. ${comparison_note}`;
   getElement("transfers").replaceChildren(...records.slice(-MAX_ROW_COUNT).reverse().map(createRow));
   showProblems(gaps.map((gap) =>
     `The records of epochs ${gap.first_epoch} to ${gap.last_epoch} ${gap.expired ? "have expired" : "are unavailable"}, for ${gap.shards.length} shards.`));

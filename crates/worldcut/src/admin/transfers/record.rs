@@ -65,6 +65,12 @@ fn serialize_cause<S: Serializer>(cause: &Option<Cause>, serializer: S) -> Resul
     json.serialize(serializer)
 }
 
+pub(super) fn format_record_time(unix_time_ms: u64) -> String {
+    // The formatter panics after the year 9999.
+    let time = UNIX_EPOCH + Duration::from_millis(unix_time_ms.min(1 << 47));
+    humantime::format_rfc3339_millis(time).to_string()
+}
+
 /// Returns whether a restore has abandoned `snapshot`.
 pub(super) fn is_revoked(lineage: &Lineage, snapshot: SnapshotRef) -> bool {
     let head = SnapshotRef { history: lineage.get_current().id, epoch: Epoch::MAX };
@@ -79,13 +85,11 @@ impl TransferRecord {
         at: SnapshotRef,
         unix_time_ms: u64,
     ) -> Self {
-        // The formatter panics after the year 9999.
-        let time = UNIX_EPOCH + Duration::from_millis(unix_time_ms.min(1 << 47));
         Self {
             id: None,
             history: at.history,
             epoch: at.epoch,
-            time: humantime::format_rfc3339_millis(time).to_string(),
+            time: format_record_time(unix_time_ms),
             unix_time_ms,
             object,
             counterparty: None,

@@ -11,12 +11,14 @@ use worldcut_protocol::ids::{Currency, Epoch, ObjectId};
 use worldcut_protocol::protocol::admin::SnapshotInfo;
 use worldcut_protocol::transfers::{Coverage, Entry, Key, Movement, Reader, list_complete_spans};
 
-use super::record::{RecordKind, is_revoked};
+use super::record::{RecordKind, format_record_time, is_revoked};
 use super::{STORE_TIMEOUT, TransferGap, TransferRecord, run_reader};
 use crate::admin::{AdminClient, ObjectRecord, SnapshotReader};
 
 /// Records have the time of their server, and snapshots that of the leader. This covers the difference.
 const MAX_CLOCK_SKEW_MS: u64 = 60_000;
+/// A period without a retained snapshot is compared with one that precedes it by up to this time.
+const MAX_BASELINE_LEAD_MS: u64 = 3_600_000;
 
 pub(crate) struct TransferQuery {
     pub key: Key,
@@ -48,6 +50,8 @@ pub(crate) struct TransferReport {
     pub gaps: Vec<TransferGap>,
     /// The snapshot since which the object's records were compared with its holdings.
     pub compared_since: Option<Epoch>,
+    /// For an object, a sentence that says from when on its excluded currency is known.
+    pub comparison_note: Option<String>,
 }
 
 impl AdminClient {
@@ -61,8 +65,21 @@ impl AdminClient {
                 Key::Item(_) => Ok(None),
             }
         };
+        let candidates = Vec::from_iter(snapshots.iter().filter(|info| {
+            matches!(query.key, Key::Object(_))
+                && info.is_retained
+                && info.id < snapshot
+                && !is_revoked(lineage, lineage.locate(info.id))
+        }));
+        let min_time_ms = query.min_unix_time_ms;
+        let earlier_baseline = candidates.last().filter(|info| {
+            (min_time_ms.saturating_sub(MAX_BASELINE_LEAD_MS)..min_time_ms)
+                .contains(&info.unix_time_ms)
+                && min_time_ms <= newest.get_snapshot().unix_time_ms
+        });
+        let start_time_ms = earlier_baseline.map_or(min_time_ms, |info| info.unix_time_ms);
         let ((entries, gaps), object) =
-            tokio::try_join!(newest.read_entries(&query, &snapshots), find_object)?;
+            tokio::try_join!(newest.read_entries(&query, start_time_ms, &snapshots), find_object)?;
         let entries = entries.iter().map(|bytes| codec::decode(bytes));
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         let records = sort_causally(&entries)
@@ -75,21 +92,26 @@ impl AdminClient {
             records: records.collect(),
             gaps,
             compared_since: None,
+            comparison_note: matches!(query.key, Key::Object(_)).then(|| {
+                "No retained snapshot suits this period, so no unrecorded amount is known.".into()
+            }),
         };
 
         let last_gap = report.gaps.iter().map(|gap| gap.last_epoch).max().unwrap_or(0);
-        let baseline = snapshots.iter().find(|info| {
-            (last_gap..snapshot).contains(&info.id)
-                && info.is_retained
-                && info.unix_time_ms >= query.min_unix_time_ms
-                && !is_revoked(lineage, lineage.locate(info.id))
-        });
+        let baseline = candidates
+            .iter()
+            .find(|info| info.id >= last_gap && info.unix_time_ms >= start_time_ms);
         // Retention can remove the baseline at any time, which must not hide the records.
         if let (Key::Object(id), Some(baseline)) = (query.key, baseline)
             && let Ok(older) = self.open_snapshot(Some(baseline.id)).await
             && let Ok(before) = older.find_object(id).await
         {
             report.compared_since = Some(baseline.id);
+            let time = format_record_time(baseline.unix_time_ms);
+            report.comparison_note = Some(format!(
+                "Its holdings are accounted for since snapshot {} of {time}.",
+                baseline.id
+            ));
             report.add_unrecorded_amount(id, (baseline, before), &newest);
         }
         report.records.retain(|it| it.unix_time_ms >= query.min_unix_time_ms || it.id.is_none());
@@ -98,14 +120,15 @@ impl AdminClient {
 }
 
 impl SnapshotReader {
-    /// Returns the distinct encoded entries of `query` up to this snapshot, and the gaps in its period.
+    /// Returns the distinct encoded entries of `query` from `start_time_ms` up to this snapshot, and their gaps.
     async fn read_entries(
         &self,
         query: &TransferQuery,
+        start_time_ms: u64,
         snapshots: &[SnapshotInfo],
     ) -> Result<(Vec<Bytes>, Vec<TransferGap>)> {
         let (placement, snapshot) = (&self.placement, self.get_snapshot().id);
-        let min_unix_time_ms = query.min_unix_time_ms.saturating_sub(MAX_CLOCK_SKEW_MS);
+        let min_unix_time_ms = start_time_ms.saturating_sub(MAX_CLOCK_SKEW_MS);
         let earlier = snapshots.iter().rfind(|info| info.unix_time_ms < min_unix_time_ms);
         let first_epoch = earlier.map_or(0, |info| info.id + 1).min(snapshot);
         let ranges = list_complete_spans(&placement.lineage, snapshot);
@@ -116,15 +139,16 @@ impl SnapshotReader {
         let mut reader = Reader::new(mailbox.id, epochs, placement, STORE_TIMEOUT)
             .with_key(query.key, min_unix_time_ms);
         let (mut entries, max_count) = (BTreeMap::new(), query.max_record_count);
+        let mut match_count = 0;
         run_reader(&self.admin.connection, &mut mailbox, &mut reader, |batch| {
             for entry in Entry::decode_all(&batch.entries) {
-                let (Entry { history, id, .. }, bytes) = entry?;
-                if id.epoch <= snapshot {
-                    entries.entry((id, history)).or_insert_with(|| batch.entries.slice_ref(bytes));
-                }
+                let (Entry { history, id, record }, bytes) = entry?;
+                let is_new = id.epoch <= snapshot
+                    && entries.insert((id, history), batch.entries.slice_ref(bytes)).is_none();
+                match_count += usize::from(is_new && record.unix_time_ms >= query.min_unix_time_ms);
             }
             ensure!(
-                entries.len() <= max_count,
+                match_count <= max_count,
                 "more than {max_count} records match; shorten `since`"
             );
             Ok(true)
