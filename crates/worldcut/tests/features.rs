@@ -167,6 +167,11 @@ fn check_market_description(cluster: &Cluster) -> Result<()> {
     let text = String::from_utf8(run_command(cluster, &command)?)?;
     ensure!(text.contains("Its key is \"sword\".") && text.contains("index ByPrice: "), "{text}");
     ensure!(!text.contains("ByPrice["), "{text}");
+    let command = format!("--json snapshot history {}", market["id"].as_str().unwrap_or_default());
+    let history: Vec<Json> = serde_json::from_slice(&run_command(cluster, &command)?)?;
+    let entry = history.last().cloned().unwrap_or_default();
+    ensure!(entry["indexes"].to_string().contains("index ByPrice: "), "{entry}");
+    ensure!(entry["components"]["ByPrice"].is_null(), "{entry}");
     Ok(())
 }
 

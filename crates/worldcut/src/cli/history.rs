@@ -11,6 +11,7 @@ use worldcut_protocol::lineage::Lineage;
 
 use super::Options;
 use super::inspect::format_change;
+use super::objects::take_indexes;
 use super::output::{format_table, format_time, print_result, start_progress};
 use crate::admin::{AdminClient, ChangeKind, ObjectChange, ObjectRecord, ObjectState};
 
@@ -82,6 +83,7 @@ pub(super) async fn print_history(
             note.into(),
         ]);
         let stored_types = reader.read_type_record(object.get_home()).await?;
+        let indexes = record.as_mut().map(|record| take_indexes(game, record));
         let components = record.as_mut().map(|it| take_components(game, &types, &stored_types, it));
         let components = components.transpose()?;
         entries.push(json!({
@@ -92,6 +94,7 @@ pub(super) async fn print_history(
             "change": change,
             "object": record,
             "components": components,
+            "indexes": indexes,
         }));
     }
     drop(progress);

@@ -158,7 +158,7 @@ async fn format_object(
 }
 
 /// Removes the nodes of each index from the payload of `record`, and returns a line for that index.
-fn take_indexes(game: &Game, record: &mut ObjectRecord) -> Vec<String> {
+pub(super) fn take_indexes(game: &Game, record: &mut ObjectRecord) -> Vec<String> {
     let rows = record.payload.get_or_insert_default();
     let nodes = Vec::from_iter(rows.extract_if(.., |row| game.is_index(row.tag)));
     let format_index = |rows: &[ComponentRow]| {
