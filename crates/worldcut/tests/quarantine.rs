@@ -228,11 +228,12 @@ async fn check_saved_job(
 /// Ends at the second rollback, without waiting for a later quarantine.
 async fn check_single_rollback(
     Fixture { cluster, admin, client }: Fixture<'_>,
+    kind: &str,
     mode: &str,
 ) -> Result<()> {
     cluster.start_supervisor(None)?;
     ensure!(perform_action(&client, "fail", "panic").await? == "internal");
-    let _action = client.submit(&json!({"kind": "schedule", "mode": mode})).await?;
+    let _action = client.submit(&json!({"kind": kind, "mode": mode})).await?;
     loop {
         if let Ok(ClusterStatus { rollbacks, warnings, .. }) = admin.get_status().await {
             ensure!(rollbacks.len() < 2, "{SECOND_ROLLBACK_ERROR}: {rollbacks:?}");
@@ -292,6 +293,21 @@ async fn check_operator_commands(Fixture { cluster, client, .. }: Fixture<'_>) -
         while perform_action(&client, "fail", "panic").await? != code {}
     }
     ensure!(run_command(cluster, "handler quarantine Missing").is_err());
+    Ok(())
+}
+
+async fn check_quarantine_without_servers(
+    Fixture { cluster, admin, client }: Fixture<'_>,
+) -> Result<()> {
+    drop(client);
+    let list_nodes = |role| Vec::from_iter(cluster.get_topology().list_nodes(role));
+    cluster.kill_nodes(&[Role::Server, Role::Manager].map(list_nodes).concat())?;
+    cluster.start_nodes(&list_nodes(Role::Manager))?;
+    while admin.get_status().await.is_err() {
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+    ensure!(run_command(cluster, "handler quarantine fail")?["tag"] == 1);
+    wait_for_warning(&admin, "quarantined").await;
     Ok(())
 }
 
@@ -389,14 +405,27 @@ fn main() -> ExitCode {
     trials.push(Trial::test("a_panic_does_not_wait_for_a_blocked_log", || {
         run_test(2_000, check_panic_with_blocked_log)
     }));
-    let known_issues = [("immediate_exit", LONG_FAILURE_TIMEOUT_MS), ("starved_spin", 2_000)];
-    trials.extend(known_issues.map(|(mode, timeout_ms)| {
-        Trial::test(format!("known_issue_a_saved_{mode}_is_quarantined_by_rollback_1"), move || {
+    trials.push(Trial::test("an_operator_names_a_handler_that_no_server_has_reported", || {
+        run_test(LONG_FAILURE_TIMEOUT_MS, check_quarantine_without_servers)
+    }));
+    let known_issues = [
+        ("saved_immediate_exit", "schedule", "immediate_exit", LONG_FAILURE_TIMEOUT_MS),
+        (
+            "job_that_ends_in_immediate_exit",
+            "schedule_job",
+            "immediate_exit",
+            LONG_FAILURE_TIMEOUT_MS,
+        ),
+        ("saved_starved_spin", "schedule", "starved_spin", 2_000),
+    ];
+    trials.extend(known_issues.map(|(name, kind, mode, timeout_ms)| {
+        Trial::test(format!("known_issue_a_{name}_is_quarantined_by_rollback_1"), move || {
             // Real-time priority would give the spinning thread its core back.
             let settings =
                 format!("failure.timeout_ms = {timeout_ms}\nserver.boost_late_ticks = false");
-            let result =
-                run_test_with_settings(&settings, async |it| check_single_rollback(it, mode).await);
+            let result = run_test_with_settings(&settings, async |it| {
+                check_single_rollback(it, kind, mode).await
+            });
             expect_failure(result, SECOND_ROLLBACK_ERROR)
         })
     }));

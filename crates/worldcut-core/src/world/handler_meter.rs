@@ -95,3 +95,11 @@ impl HandlerMeter {
         }))
     }
 }
+
+impl Game {
+    /// Lists every handler, with counters of zero.
+    #[doc(hidden)]
+    pub fn list_handlers(&self) -> Vec<HandlerUsage> {
+        HandlerMeter::default().list_usage(self)
+    }
+}

@@ -3,6 +3,7 @@
 use anyhow::{Result, bail};
 use clap::Subcommand;
 use serde_json::json;
+use worldcut_core::api::Game;
 
 use super::Options;
 use super::output::{format_table, print_result};
@@ -29,8 +30,14 @@ pub(super) async fn run_command(
     admin: &AdminClient,
     options: &Options,
     command: HandlerCommand,
+    build_game: impl FnOnce() -> Result<Game>,
 ) -> Result<()> {
-    let handlers = HandlerSummary::list_from_status(&admin.get_status().await?);
+    let mut status = admin.get_status().await?;
+    // A new leader has no server's report yet. It never gets one while the handler keeps them all down.
+    if status.handlers.is_empty() && !matches!(command, HandlerCommand::List) {
+        status.handlers = build_game()?.list_handlers();
+    }
+    let handlers = HandlerSummary::list_from_status(&status);
     let (name, is_quarantined, verb) = match command {
         HandlerCommand::List => {
             return print_result(options, &handlers, format_handlers(&handlers));

@@ -88,7 +88,9 @@ pub(super) async fn run_admin_command(
                 json!({"object": object, "server": to_server.to_string(), "snapshot": snapshot});
             print_result(options, value, format!("Migrated object {object} to {to_server}."))
         }
-        AdminCommand::Handler(command) => handlers::run_command(admin, options, command).await,
+        AdminCommand::Handler(command) => {
+            handlers::run_command(admin, options, command, build_game).await
+        }
         AdminCommand::Resource(command) => {
             super::resources::run_command(admin, options, command).await
         }
