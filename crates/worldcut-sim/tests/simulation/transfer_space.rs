@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use worldcut_protocol::capacity::{COMPACTION_RESERVE_DIVISOR, SHARED_RESERVE_BYTES};
 use worldcut_protocol::ids::{Epoch, NodeId};
+use worldcut_protocol::protocol::Message;
 use worldcut_sim::{Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;
@@ -54,11 +55,16 @@ fn a_store_expires_only_its_oldest_records_for_deltas_and_then_fetches_them_agai
     let mut simulation = start_cluster_with_segments()?;
     set_free_bytes(&mut simulation, &STORES[..1], SHARED_RESERVE_BYTES);
     let full_epoch = simulation.get_newest_snapshot().epoch;
+    // The refill must not precede the read.
+    simulation.hold_messages(|from, _, it| {
+        from == STORES[0] && matches!(it, Message::TransferRequest(_))
+    });
     simulation.run_for(milliseconds(500))?;
     set_free_bytes(&mut simulation, &STORES[..1], AMPLE_CAPACITY_BYTES);
     let log = simulation.read_transfers(None, Some(STORES[0]))?;
     assert!(!log.missing.clip(0..=1).is_empty(), "the oldest segment has not expired");
     assert!(log.expired_epoch < full_epoch * 2 / 3, "{} of {full_epoch}", log.expired_epoch);
+    simulation.release_messages();
     simulation.run_for(2 * SETTLING_TIME)?;
     check_replica(&mut simulation, STORES[0])
 }
