@@ -254,6 +254,30 @@ fn a_crowded_cell_is_split_at_a_limited_pace_and_hides_no_member_meanwhile() {
     );
 }
 
+/// Returns the share of the members that the first cell has, after 400 have arrived in each of 40 seconds.
+fn measure_first_cell_percent(ticks_per_s: usize) -> usize {
+    let mut world = create_world(0, |_| {});
+    let continent = create_continent(&mut world, 1, 500);
+    let (first_cell, mut members) = (world.find_shard(continent), Vec::new());
+    for _ in 0..40 * ticks_per_s {
+        for _ in 0..400 / ticks_per_s {
+            let point = draw_point(&mut world, 0.0..SIZE);
+            members.push(create_member(&mut world, continent, point));
+        }
+        world.run_ticks(1);
+    }
+    100 * members.iter().filter(|id| world.find_shard(**id) == first_cell).count() / members.len()
+}
+
+/// Splits and migrations advance by ticks, and arrivals do not.
+#[test]
+#[should_panic(expected = "the late cell stays crowded")]
+fn known_issue_splits_relieve_a_cell_whose_ticks_are_late() {
+    let [on_time_percent, late_percent] = [20, 2].map(measure_first_cell_percent);
+    assert!(on_time_percent < 25, "{on_time_percent}%");
+    assert!(late_percent < 25, "the late cell stays crowded, with {late_percent}% of the members");
+}
+
 #[test]
 fn a_system_runs_in_each_cell_with_members_and_the_tick_handler_once() {
     let mut world = create_world(0, |game| {

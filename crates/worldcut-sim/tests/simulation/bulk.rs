@@ -54,6 +54,33 @@ fn a_drain_does_not_wait_for_a_full_snapshot_and_its_target_rewrites_the_shard()
     Ok(())
 }
 
+/// Returns whether the target of a handoff sends the first block of a base that lacks only its last.
+fn move_shard_with_unfinished_base() -> Result<bool> {
+    let mut simulation =
+        start_cluster(Plan { canvas_bytes: 3_000_000, ..Plan::without_faults(3) })?;
+    let first_block_writers = Rc::new(RefCell::new(BTreeSet::new()));
+    let writers = first_block_writers.clone();
+    simulation.hold_messages(move |from, _, message| match message {
+        Message::Write(write) if write.is_bulk() && write.blocks[0].layer.shard == ShardId(0) => {
+            writers.borrow_mut().extend((write.blocks[0].index == 0).then_some(from));
+            from == SERVERS[0] && write.blocks.iter().any(|block| block.is_last && block.index > 0)
+        }
+        _ => false,
+    });
+    let full_snapshot = request_retained_snapshot(&mut simulation, true);
+    wait_for_held_message(&mut simulation)?;
+    let drain = simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[0] });
+    simulation.wait_for_reply(drain)?;
+    wait_for_snapshot(&mut simulation, full_snapshot)?;
+    Ok(first_block_writers.borrow().len() > 1)
+}
+
+#[test]
+#[should_panic(expected = "the target has started the base again")]
+fn known_issue_the_target_of_a_handoff_continues_an_unfinished_base() {
+    assert!(!move_shard_with_unfinished_base().unwrap(), "the target has started the base again");
+}
+
 /// The servers that have sent a base, for each shard.
 type BaseWriters = Rc<RefCell<BTreeMap<ShardId, BTreeSet<NodeId>>>>;
 

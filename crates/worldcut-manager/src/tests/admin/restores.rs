@@ -106,6 +106,26 @@ fn a_world_that_cannot_save_is_restored_after_a_timeout_unless_the_command_was_i
 }
 
 #[test]
+#[should_panic(expected = "the new leader has restarted the wait")]
+fn known_issue_a_change_of_the_leader_does_not_extend_the_wait_of_a_restore() {
+    let mut cluster = Cluster::launch(3, 3);
+    let id = create_named(&mut cluster, "old");
+    cluster.edit_server_status(to_server(0), |status| {
+        status.parts.retain(|_| status.generation > 1);
+    });
+    cluster.run_for(SECOND);
+    let start_s = (0..60).find(|elapsed_s| {
+        if *elapsed_s == 15 {
+            cluster.kill_node(cluster.get_leader());
+        }
+        cluster.ask_managers(1, &AdminRequest::RestoreSnapshot { id });
+        cluster.run_for(SECOND);
+        cluster.get_placement().base == id
+    });
+    assert!(start_s.expect("the restore starts") < 28, "the new leader has restarted the wait");
+}
+
+#[test]
 fn a_superseded_restore_fails_and_does_not_count_for_a_request_to_restore_once() {
     let mut cluster = Cluster::launch(3, 3);
     let [first, second] = ["first", "second"].map(|name| create_named(&mut cluster, name));
