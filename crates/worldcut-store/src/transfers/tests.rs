@@ -201,6 +201,18 @@ fn old_segments_expire_and_a_restart_remembers_that() {
     assert_eq!(disk.list_files().unwrap().len(), 5 + 4 + 1);
 }
 
+/// The markers are empty, so these names are their whole stored format.
+#[test]
+fn the_markers_of_format_6_are_read() {
+    let disk = Arc::new(MemoryDisk::new(1));
+    for name in ["transfers-expired-5", "transfers-evicted-70", "transfers-evicted-900"] {
+        disk.append(name, &[]).unwrap();
+    }
+    let mut files = LogFiles::open(disk).unwrap();
+    files.start_refill(1_000, u64::MAX);
+    assert_eq!((files.contents.expired_epoch, files.contents.floor_epoch), (900, 5));
+}
+
 #[test]
 fn a_step_of_a_clock_expires_at_most_one_day_of_records() {
     let (disk, day_epoch_count) = (Arc::new(MemoryDisk::new(1)), DAY_MS / EPOCH_MS);
