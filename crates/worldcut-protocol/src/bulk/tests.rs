@@ -151,6 +151,16 @@ fn snapshot_jitter_limits_the_rate_only_while_clients_are_connected() {
 }
 
 #[test]
+#[should_panic(expected = "jitter keeps the rate low")]
+fn known_issue_jitter_that_bulk_work_does_not_cause_leaves_it_the_spare_capacity() {
+    let mut machine = Machine::new(200.0);
+    machine.snapshot_jitter = Duration::from_millis(100);
+    machine.budget.set_has_clients(true);
+    let rate = machine.run_for(60, &[Work::Compaction]).mib_per_s[&Work::Compaction];
+    assert!(rate > 100.0, "jitter keeps the rate low: {rate} MiB/s");
+}
+
+#[test]
 fn new_work_does_not_inherit_an_unused_rate() {
     let mut machine = Machine::new(1_000.0);
     assert!(machine.run_for(20, &[Work::Preload]).mib_per_s[&Work::Preload] > 200.0);

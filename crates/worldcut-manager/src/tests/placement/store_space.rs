@@ -50,6 +50,25 @@ fn a_store_takes_a_replica_from_another_only_if_it_has_space_and_has_not_just_fi
 }
 
 #[test]
+fn a_third_replica_is_not_planned_in_the_space_that_the_transfer_log_keeps() {
+    for (transfer_bytes, expected_count) in [(0, 0), (GIB / 2, 3)] {
+        let mut cluster = Cluster::launch(4, 4);
+        for store in (0..4).map(to_store) {
+            cluster.edit_store_status(store, move |status| {
+                let usage = GroupUsage { byte_count: GIB, ..GroupUsage::default() };
+                status.group_usage = status.replicas.keys().map(|index| (*index, usage)).collect();
+                (status.disk_bytes, status.free_bytes) = (3 * GIB, Some(23 * GIB / 10));
+                status.transfer_log.disk_bytes = transfer_bytes;
+            });
+        }
+        cluster.run_for(SECOND);
+        cluster.kill_node(to_store(3));
+        cluster.run_for(20 * SECOND);
+        assert_eq!(count_groups(&cluster), expected_count, "transfer_bytes = {transfer_bytes}");
+    }
+}
+
+#[test]
 fn a_further_member_that_fills_while_it_copies_removes_no_periodic_snapshot() {
     let mut cluster = launch_with_replaced_store();
     let find_oldest_id =
