@@ -49,6 +49,9 @@ Each random schedule ends by reading the whole log as a tool does. The sums were
 | All stores restarted, and missed two deltas. A full snapshot's base then bridged them, a later snapshot completed, and the server forgot both. | The base [waits for its deltas](../bugs/store/base-replaces-unsent-deltas.md). |
 | Full disks dropped records without calling them expired. | A store without space raises its expired epoch. |
 
+At first any disaster, loss of a machine or loss of files on two stores excused every gap. Now a backup excuses the epochs before it. Losses or damage on two stores excuse only the
+epochs that no other store had reported as copied, which tests those reports too. That found [two more losses](../bugs/store/misread-deletes-transfer-segment.md).
+
 Retrying an unreadable delta at first kept a corrupt file for a minute after its repair. The retry now ends once the archive knows of the damage.
 A removed machine used to leave as soon as its snapshots were copied; it now [waits for the log](../bugs/store/planned-operations-lose-transfers.md).
 

@@ -115,13 +115,7 @@ impl Simulation {
     /// Runs the whole plan.
     pub fn run(&mut self) -> Result<Statistics, Violation> {
         let statistics = self.run_phases()?;
-        let log = self.check_transfer_log()?;
-        let gaps = log.missing.clip(log.expired_epoch + 1..=Epoch::MAX);
-        // Faults may remove a merged delta from both stores of its quorum, before they save its records.
-        let may_lose_records = self.checker.lost_files.count_stores() > 1
-            || self.plan.has_machine_losses
-            || !self.plan.disasters.is_empty();
-        ensure!(gaps.is_empty() || may_lose_records, TransferLog, "the log lacks {gaps:?}");
+        self.check_transfer_gaps()?;
         Ok(statistics)
     }
 

@@ -14,6 +14,8 @@ use crate::operator::OPERATOR;
 use crate::simulation::Simulation;
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than a store takes to open a segment again, once the read errors of its start have ended.
+const REOPEN_TIMEOUT: Duration = Duration::from_secs(12);
 const READ_STEP: Duration = Duration::from_millis(2);
 
 /// What a reader has found in the transfer log.
@@ -126,6 +128,24 @@ impl Simulation {
             ensure!(is_same || !found.missing.is_empty(), TransferLog, "the index misses {key:?}");
         }
         Ok(log)
+    }
+
+    /// Runs [`Self::check_transfer_log`], and checks that the plan's faults explain each lasting gap.
+    pub(crate) fn check_transfer_gaps(&mut self) -> Result<(), Violation> {
+        let deadline = self.get_time() + REOPEN_TIMEOUT;
+        loop {
+            let log = self.check_transfer_log()?;
+            // A backup omits the log.
+            let origin = self.cluster.origin.as_ref().map(|(origin, _)| origin.restore.first_epoch);
+            let gaps =
+                log.missing.clip(origin.unwrap_or(0).max(log.expired_epoch + 1)..=Epoch::MAX);
+            let gaps = self.checker.transfer_losses.list_unexcused_gaps(gaps);
+            if gaps.is_empty() {
+                return Ok(());
+            }
+            ensure!(self.get_time() < deadline, TransferLog, "the log lacks {gaps:?}");
+            self.run_for(REOPEN_TIMEOUT / 4)?;
+        }
     }
 
     fn check_difference(

@@ -16,11 +16,6 @@ impl LostFiles {
         self.0.insert((store, name));
     }
 
-    /// Returns the number of stores that have lost a file.
-    pub fn count_stores(&self) -> usize {
-        BTreeSet::from_iter(self.0.iter().map(|(store, _)| store)).len()
-    }
-
     /// Returns the name of a removed file that `store` would miss at a restart.
     pub fn find_unrepaired_file(&self, store: NodeId, cluster: &Cluster) -> Option<&String> {
         let mut names = self.0.iter().filter(|(node, _)| *node == store).map(|(_, name)| name);

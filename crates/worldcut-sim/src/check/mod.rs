@@ -16,6 +16,7 @@ mod splits;
 #[cfg(test)]
 mod tests;
 mod ticks;
+mod transfer_losses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -127,6 +128,7 @@ pub(crate) struct Checker {
     /// [`StoreStatus::highest_synced_pin`] of each store's last status.
     highest_synced_pins: BTreeMap<NodeId, Epoch>,
     pub lost_files: lost_files::LostFiles,
+    pub transfer_losses: transfer_losses::TransferLosses,
     /// The snapshots that have had a quorum, on any branch.
     completed_epochs: BTreeSet<Epoch>,
     /// The outbox events that the consumer has received.
@@ -152,6 +154,7 @@ impl Checker {
             flipped_bit_counts: BTreeMap::new(),
             highest_synced_pins: BTreeMap::new(),
             lost_files: Default::default(),
+            transfer_losses: Default::default(),
             completed_epochs: BTreeSet::new(),
             pushed_events: BTreeSet::new(),
             is_data_loss_accepted: false,
@@ -466,6 +469,7 @@ impl Checker {
     }
 
     fn record_store_status(&mut self, store: NodeId, status: &StoreStatus, now: Time) {
+        self.transfer_losses.record_status(store, status, &self.catalog);
         self.highest_synced_pins.insert(store, status.highest_synced_pin);
         // The leader starts a recovery by itself for a store that alone knows of an earlier one,
         // if the store's numbers keep it from following the current placement.

@@ -90,6 +90,7 @@ impl Simulation {
         for &node in nodes {
             let disk = images.and_then(|images| images.disks.get(&node)).cloned();
             self.checker.replicas.record_disk_loss(node, self.cluster.get_disk(node));
+            self.checker.transfer_losses.record_loss(node, &self.checker.catalog);
             self.cluster.replace_disk(node, disk.unwrap_or_else(|| MemoryDisk::new(0)));
         }
     }

@@ -283,6 +283,7 @@ impl Simulation {
 
     fn replace_disk(&mut self, node: NodeId, backup: Option<MemoryDisk>, duration: Duration) {
         self.checker.replicas.record_disk_loss(node, self.cluster.get_disk(node));
+        self.checker.transfer_losses.record_loss(node, &self.checker.catalog);
         self.stop_node(node, StopMode::PowerLoss, duration);
         let disk = backup.unwrap_or_else(|| MemoryDisk::new(self.plan.seed));
         self.cluster.replace_disk(node, disk);

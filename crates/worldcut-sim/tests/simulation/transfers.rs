@@ -250,3 +250,35 @@ fn damage_is_repaired_before_a_query_reads_it() -> Result {
     assert_eq!(simulation.get_status()?.warnings, [""; 0]);
     Ok(())
 }
+
+/// Restarts every store while it misreads its first log, whose deltas are merged and whose records are not
+/// saved yet.
+fn misread_unsaved_records(offset: u64, duration: Duration) -> Result<TransferLog> {
+    let mut simulation = start_loaded_cluster(build_merging_plan())?;
+    simulation.run_for(milliseconds(1_000))?;
+    for node in STORES {
+        let names = simulation.list_file_names(node).into_iter();
+        let suffix = names.filter(|name| name.ends_with(".log")).min().expect("it has a log");
+        simulation.inject_fault(Fault::MisreadDisk { node, suffix, offset }, duration);
+    }
+    simulation.inject_fault(Fault::Stop(STORES.into(), StopMode::Crash), milliseconds(10));
+    simulation.finish()?;
+    simulation.run_for(SETTLING_TIME)?;
+    simulation.check_transfer_log()
+}
+
+#[test]
+fn unsaved_records_outlive_a_short_misread_on_every_store() -> Result {
+    for offset in [0, 500, 1_000, 2_000] {
+        let log = misread_unsaved_records(offset, milliseconds(300))?;
+        assert!(log.missing.is_empty(), "from offset {offset}: {:?}", log.missing);
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the archive has deleted the file")]
+fn known_issue_unsaved_records_outlive_a_long_misread_on_every_store() {
+    let log = misread_unsaved_records(0, Duration::from_secs(10)).unwrap();
+    assert!(log.missing.is_empty(), "the archive has deleted the file");
+}
