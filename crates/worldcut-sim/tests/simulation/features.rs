@@ -43,7 +43,11 @@ fn wait_for_metric(simulation: &mut Simulation, name: &str, expected: usize) -> 
 #[test]
 fn every_feature_holds_under_the_faults_of_the_first_seeds() {
     let (mut run_counts, mut rollback_count, mut handoff_count) = ([0; 7], 0, 0);
-    for seed in 0..80 {
+    for seed in 0..200 {
+        // About one run in eight splits a continent, and any change of timing selects other ones.
+        if seed >= 80 && run_counts.iter().all(|count| *count >= 10) {
+            break;
+        }
         let mut simulation = Simulation::new(Plan { uses_features: true, ..Plan::from_seed(seed) });
         let statistics =
             simulation.run().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
