@@ -274,7 +274,8 @@ fn check_stop_after_removal(hosts: &Hosts, mut removal: Child) {
     assert!(!hosts.is_running(3), "the supervisor has restarted the nodes of a removed machine");
 }
 
-#[tokio::test]
+/// `add_server` blocks this thread during a request, so another one has to receive the reply.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn down_stops_a_node_that_is_added_after_it_has_read_the_topology() {
     let cluster = TestCluster::start("");
     let nodes = Cluster::open(cluster.get_directory()).unwrap();
