@@ -51,13 +51,20 @@ impl Certificates<'_> {
     pub(crate) async fn add_token_key(&self, public_key: &str) -> Result<Vec<NodeId>> {
         self.check_operator("credentials token-key add")?;
         self.fetch_trust_or_rejection().await?;
+        self.check_key_not_retired(public_key)?;
+        self.cluster.credentials.add_token_key(public_key)?;
+        let unconfirmed = self.publish_trust(&self.cluster.credentials.get_trust()).await?;
+        // Managers that were too slow for the first request may have answered this one.
+        self.check_key_not_retired(public_key).map(|()| unconfirmed)
+    }
+
+    fn check_key_not_retired(&self, public_key: &str) -> Result<()> {
         let name = format_key_name(public_key);
         ensure!(
             !self.cluster.credentials.get_token_keys().retired.contains(&name),
             "{name} is retired, and cannot be added again"
         );
-        self.cluster.credentials.add_token_key(public_key)?;
-        self.publish_trust(&self.cluster.credentials.get_trust()).await
+        Ok(())
     }
 
     /// Adds a new key, and then replaces this directory's `token.key` by it. Returns its name.

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use serde_json::Value;
+use worldcut::cluster::{Cluster, Signal};
 use worldcut::token::TokenKey;
+use worldcut_protocol::ids::Role;
 
 use super::revocations::{renew_host, start_one_host};
 use super::*;
@@ -125,6 +127,31 @@ fn a_rotation_reaches_every_gateway_and_outlasts_an_outdated_directory() {
     let old_key = get_path(&outdated, "token.key");
     outdated.expect_error(&format!("credentials token-key add {}", old_key.display()), "retired");
     operator.connect_with_token(&issue_token(&outdated));
+}
+
+#[test]
+fn a_retired_key_is_not_reported_as_added_if_the_managers_answer_late() {
+    let (authority, host) = start_one_host();
+    let outdated = issue_directory(&authority, "--operator bob");
+    let name = get_name(&authority.run_json("credentials token-key list")[0]);
+    authority.run_command(&format!("credentials token-key retire {name}"));
+    let nodes = Cluster::open(host.get_directory()).unwrap();
+    let signal_managers = |signal| {
+        for manager in nodes.get_topology().list_nodes(Role::Manager) {
+            nodes.signal_node(manager, signal).unwrap();
+        }
+    };
+
+    signal_managers(Signal::STOP);
+    let key = get_path(&authority, "token.key");
+    let command = format!("credentials token-key add {}", key.display());
+    std::thread::scope(|scope| {
+        scope.spawn(|| outdated.expect_error(&command, "is retired"));
+        // The command records the key's new owner after its first request has timed out.
+        let trust_path = get_path(&outdated, "trust.json");
+        wait_until(|| fs::read_to_string(&trust_path).unwrap().contains(r#""bob""#));
+        signal_managers(Signal::CONT);
+    });
 }
 
 #[test]
