@@ -21,6 +21,7 @@ use worldcut_protocol::quarantine::HandlerReport;
 use worldcut_protocol::topology::Topology;
 
 use super::connection::{Connection, Incoming};
+use super::shared_request::SharedRequest;
 use crate::runtime::{CertificateRejection, Credentials};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -49,6 +50,7 @@ pub struct AdminClient {
     leader: Arc<Mutex<Option<NodeId>>>,
     timeout: Duration,
     step_timeout: Duration,
+    shared_status: Option<Arc<SharedRequest<AdminReply>>>,
 }
 
 impl AdminClient {
@@ -60,6 +62,7 @@ impl AdminClient {
             leader: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
             step_timeout: DEFAULT_STEP_TIMEOUT,
+            shared_status: None,
         }
     }
 
@@ -78,9 +81,20 @@ impl AdminClient {
         Self { progress, ..self.clone() }
     }
 
+    /// Returns a client for many concurrent tasks, which has one request for the status in flight.
+    /// The leader queues only a few for each tool, so a busy one could drop every repeat of another.
+    pub(super) fn with_shared_status(&self) -> Self {
+        Self { shared_status: Some(Arc::new(SharedRequest::new())), ..self.clone() }
+    }
+
     /// Returns the leader's status of the cluster and of each node.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
-        let status = match self.send_request(AdminRequest::GetStatus).await? {
+        let request = self.send_request(AdminRequest::GetStatus);
+        let reply = match &self.shared_status {
+            Some(shared) => shared.get_reply(request).await,
+            None => request.await,
+        };
+        let status = match reply? {
             AdminReply::Status(status) => *status,
             reply => return Err(describe_unexpected(reply)),
         };

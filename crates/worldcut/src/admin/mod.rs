@@ -17,6 +17,7 @@ mod reader;
 mod records;
 mod repairs;
 mod reports;
+mod shared_request;
 mod transfers;
 mod verify;
 

@@ -44,7 +44,8 @@ impl AdminClient {
                     Err(outcome) => outcomes[index] = outcome,
                 }
             }
-            let runs = lanes.values().map(|lane| self.run_lane(operator, &plan.ticket, lane));
+            let admin = self.with_shared_status();
+            let runs = lanes.values().map(|lane| admin.run_lane(operator, &plan.ticket, lane));
             let results = try_join_all(runs).await;
             let results =
                 results.context("the plan may be partly applied; repeating it is safe")?;
