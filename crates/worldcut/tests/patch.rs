@@ -701,7 +701,7 @@ fn check_partly_refused_upgrade(root: &Path) -> Result<()> {
 fn run_test(check: fn(&Path) -> Result<()>) -> Result<()> {
     let root = tempfile::tempdir()?;
     let result = check(root.path());
-    Cluster::open(root.path().join("cluster")).and_then(|cluster| cluster.stop_all()).and(result)
+    result.and(Cluster::open(root.path().join("cluster")).and_then(|cluster| cluster.stop_all()))
 }
 
 fn get_release_name() -> String {

@@ -52,9 +52,17 @@ fn the_status_of_a_world_that_is_not_saving_begins_with_the_cause_and_the_action
     player.pay_durably(&payee, 1);
     cluster.kill_nodes(|node| node["role"] == "store" && node["name"] != "store-0");
     let _payment = player.start_payment(&payee, 1);
-    wait_until(|| cluster.run_json("status")["stall_cause"] == "stores_down");
-    assert_eq!(cluster.run_json("status")["saving"], false);
-    let text = cluster.run_command("status");
+    // A new leader needs some seconds to detect the stall, so each output is awaited by itself.
+    let (mut status, mut text) = (Value::Null, String::new());
+    wait_until(|| {
+        status = cluster.run_json("status");
+        status["stall_cause"] == "stores_down"
+    });
+    assert_eq!(status["saving"], false);
+    wait_until(|| {
+        text = cluster.run_command("status");
+        text.contains("a group has no quorum without")
+    });
     let lines = Vec::from_iter(text.lines());
     assert!(lines[0].ends_with("NOT SAVING") && lines[1].contains("start those stores"), "{text}");
     cluster.run_command("up --detach --no-restart");
