@@ -19,6 +19,18 @@ from .players import Players
 LASTING_WARNING = re.compile("corrupt blocks|quarantined")
 
 
+def list_fault_warnings(status: Json) -> list[str]:
+    """Returns the warnings that must end once every fault has ended."""
+    # Rows that are in use, or that every object keeps in memory, can exceed a low limit.
+    excused = tuple(
+        f"{node['name']} exceeds server.max_resident_bytes"
+        for node in status["nodes"]
+        if 2 * node.get("nonresident_object_count", 0) > node.get("object_count", 0)
+    )
+    warnings = (text for text in status["warnings"] if not LASTING_WARNING.search(text))
+    return [text for text in warnings if not text.startswith(excused)]
+
+
 def open_node_process(cluster: Cluster, node: Json) -> int:
     """Returns a pidfd for `node`, after checking that its pid belongs to this cluster."""
     if node["pid"] is None:
@@ -152,7 +164,7 @@ class Nemesis:
 
     async def is_healthy(self) -> bool:
         status = await self.cluster.get_status()
-        warnings = [text for text in status["warnings"] if not LASTING_WARNING.search(text)]
+        warnings = list_fault_warnings(status)
         await self.end_probations(warnings)
         voter_count = sum(node.get("voter", False) for node in status["nodes"])
         is_complete = voter_count == self.cluster.read_voter_count()
