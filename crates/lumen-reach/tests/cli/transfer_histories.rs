@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::support::{TestCluster, copy_directory, expect_success, wait_until};
@@ -94,4 +95,39 @@ fn a_cursor_continues_in_a_world_from_a_backup_and_revokes_what_the_backup_lacks
     assert_eq!(read_mints(&restored), [1, 3]);
     // A cursor that was given to a mere copy of the world by mistake can return.
     assert_eq!(read_mints(&original), [1, 2]);
+}
+
+#[test]
+fn a_follower_skips_no_record_while_the_stores_run_without_their_volumes() {
+    let (cluster, directory) = (TestCluster::start(""), tempfile::tempdir().unwrap());
+    let read_file = |name| fs::read_to_string(directory.path().join(name)).unwrap();
+    let mut command = build_follower(&cluster, directory.path(), "");
+    command.stderr(File::create(directory.path().join("errors")).unwrap());
+    let follower = Follower(command.spawn().unwrap());
+    let signal_follower = |signal| kill_process(Pid::from_child(&follower.0), signal).unwrap();
+    let [character, _] = cluster.find_characters();
+    mint_gold(&cluster, &character, 1);
+    wait_until(|| list_kept_mints(directory.path()) == [1]);
+    signal_follower(Signal::STOP);
+    mint_gold(&cluster, &character, 2);
+
+    let stores = cluster.list_nodes().into_iter().filter(|node| node["role"] == "store");
+    let paths =
+        Vec::from_iter(stores.map(|it| PathBuf::from(it["data_directory"].as_str().unwrap())));
+    cluster.stop_nodes();
+    paths.iter().for_each(|path| fs::rename(path, path.with_extension("volume")).unwrap());
+    cluster.run_command("up --detach --no-wait");
+    signal_follower(Signal::CONT);
+    let has_gap = || read_file("output").contains(r#""type":"gap""#);
+    wait_until(|| has_gap() || read_file("errors").contains("until the world runs"));
+
+    cluster.stop_nodes();
+    for path in &paths {
+        _ = fs::remove_dir_all(path);
+        fs::rename(path.with_extension("volume"), path).unwrap();
+    }
+    cluster.run_command("up --detach");
+    mint_gold(&cluster, &character, 3);
+    wait_until(|| list_kept_mints(directory.path()).contains(&3));
+    assert_eq!((list_kept_mints(directory.path()), has_gap()), (vec![1, 2, 3], false));
 }

@@ -14,6 +14,7 @@ use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::lineage::{HistoryId, MAX_EPOCH_LAG, SnapshotRef, WorldId};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::ClusterState;
 use worldcut_protocol::protocol::transfers::{Query, TransferReplyBody, TransferRequest};
 use worldcut_protocol::transfers::{Coverage, Entry, Reader, list_complete_spans};
 
@@ -71,6 +72,8 @@ pub(crate) struct TransferFeed {
     pub cursor: FeedCursor,
     window_epoch_count: Epoch,
     poll_count: usize,
+    /// The leader has said that the world runs, since the last read of a window.
+    is_world_running: bool,
 }
 
 impl TransferFeed {
@@ -87,11 +90,19 @@ impl TransferFeed {
         }
         cursor.world = placement.world;
         let (admin, window_epoch_count, poll_count) = (admin.clone(), 1024, 0);
-        Ok(Self { admin, placement, complete, cursor, window_epoch_count, poll_count })
+        Ok(Self {
+            admin,
+            placement,
+            complete,
+            cursor,
+            window_epoch_count,
+            poll_count,
+            is_world_running: false,
+        })
     }
 
     /// Returns the next lines, or `None` if the cursor has reached the newest known snapshot. It waits
-    /// while a store that may have missing records is down.
+    /// while a store that may have missing records is down, or may be running on the wrong disk.
     pub(crate) async fn read_lines(&mut self) -> Result<Option<Vec<FeedLine>>> {
         loop {
             if let Some(line) = self.update_revocations() {
@@ -121,6 +132,7 @@ impl TransferFeed {
         first: Epoch,
         last: Epoch,
     ) -> Result<Option<Vec<FeedLine>>> {
+        let was_world_running = std::mem::take(&mut self.is_world_running);
         let shards = Vec::from_iter(self.placement.topology.map.list_shards());
         let epochs = Coverage::from_ranges([(history, first..=last)], shards.into_iter());
         let mut mailbox = self.admin.connection.open_mailbox();
@@ -147,6 +159,19 @@ impl TransferFeed {
             );
             sleep(4 * POLL_PERIOD).await;
             self.wait_for_snapshot().await;
+            return Ok(None);
+        }
+        // Stores with old or empty disks answer too, while the world waits for the current disks. So only
+        // a read that began while the world ran proves a gap.
+        if !has_expired && !was_world_running {
+            let status = self.admin.get_status().await;
+            self.is_world_running = status.is_ok_and(|it| it.state == ClusterState::Running);
+            if !self.is_world_running {
+                tracing::warn!(
+                    "no store has the records after epoch {first}; waiting until the world runs"
+                );
+                sleep(4 * POLL_PERIOD).await;
+            }
             return Ok(None);
         }
         if byte_count < MIN_WINDOW_BYTES {
