@@ -169,3 +169,14 @@ fn a_start_reports_the_error_of_a_node_that_fails_after_it_has_its_lock() {
         cluster.expect_error(command, "gateway-0 failed");
     }
 }
+
+#[test]
+fn a_node_inherits_the_hash_of_its_executable() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=3");
+    let node = cluster.get_node("server-0");
+    let environment = fs::read(format!("/proc/{}/environ", node["pid"])).unwrap();
+    let environment = String::from_utf8_lossy(&environment);
+    let variable = environment.split('\0').find(|it| it.starts_with("WORLDCUT_EXECUTABLE_HASH="));
+    let hash: u64 = variable.unwrap().rsplit_once('=').unwrap().1.parse().unwrap();
+    wait_until(|| cluster.get_node("server-0")["build"] == format!("{hash:016x}"));
+}

@@ -30,7 +30,7 @@ pub(crate) mod tuning;
 mod watchdog;
 
 pub(crate) use atomic_file::write_durably;
-pub(crate) use builds::{format_build, hash_executable, hash_file};
+pub(crate) use builds::{format_build, hash_executable, hash_file, pass_executable_hash};
 pub use credentials::Credentials;
 pub use disk::FileDisk;
 #[cfg(not(target_os = "linux"))]

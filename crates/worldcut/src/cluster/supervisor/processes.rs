@@ -19,6 +19,7 @@ use worldcut_protocol::topology::Topology;
 use crate::cluster::directory::ClusterDirectory;
 use crate::cluster::lock::is_exiting;
 use crate::cluster::{is_present, remove_if_present};
+use crate::runtime::pass_executable_hash;
 
 /// The hidden option that makes a process exit when its standard input closes.
 pub(super) const EXIT_ON_EOF_OPTION: &str = "--exit-on-eof";
@@ -175,6 +176,7 @@ pub(super) fn build_command(
 }
 
 pub(super) fn spawn_command(command: &mut Command) -> Result<Child> {
+    pass_executable_hash(command);
     command.spawn().with_context(|| format!("cannot run {}", command.get_program().display()))
 }
 
