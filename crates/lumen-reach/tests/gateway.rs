@@ -1,7 +1,6 @@
 //! Bad input and bad clients, against the gateway of a real cluster.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -393,8 +392,12 @@ async fn idle_connections_use_up_no_descriptors_and_keep_nobody_out() {
     let directory = tempfile::tempdir().unwrap();
     let wrapper = directory.path().join("worldcut");
     let script = format!("#!/bin/sh\nulimit -n {DESCRIPTOR_LIMIT}\nexec '{EXECUTABLE}' \"$@\"\n");
-    std::fs::write(&wrapper, script).unwrap();
-    std::fs::set_permissions(&wrapper, PermissionsExt::from_mode(0o700)).unwrap();
+    let source = wrapper.with_extension("txt");
+    std::fs::write(&source, script).unwrap();
+    // A child of another test could inherit a descriptor of this process, and cause ETXTBSY.
+    assert!(
+        std::process::Command::new("install").args([&source, &wrapper]).status().unwrap().success()
+    );
     let world = World::start_executable(&wrapper).await;
     let mut player = world.log_in(get_character(0)).await;
 

@@ -7,7 +7,6 @@
 mod live;
 
 use std::collections::BTreeMap;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
@@ -247,8 +246,12 @@ struct Release {
 impl Release {
     fn install(root: &Path, name: &str) -> Result<Self> {
         let executable = root.join(name);
-        std::fs::copy(std::env::current_exe()?, &executable)?;
-        std::fs::File::options().append(true).open(&executable)?.write_all(name.as_bytes())?;
+        // If this process wrote the file, a child that another test forks could inherit the
+        // descriptor, and executing the file would fail with ETXTBSY.
+        let mut copy = Command::new("sh");
+        copy.args(["-c", r#"cp "$0" "$1" && printf %s "$2" >> "$1""#]);
+        let status = copy.arg(std::env::current_exe()?).arg(&executable).arg(name).status()?;
+        ensure!(status.success(), "cannot install {}: {status}", executable.display());
         Ok(Self { executable, directory: root.join("cluster") })
     }
 
@@ -393,6 +396,8 @@ fn check_patch(root: &Path) -> Result<()> {
     let cluster = Cluster::open(&old.directory)?;
     let start = cluster.run_operator_action(json!({"kind": "start"}));
     tokio::runtime::Runtime::new()?.block_on(start)?;
+    // An open `Cluster` rewrites a missing `trust-copy.json`, so the directory could not be removed.
+    drop(cluster);
 
     let findings = broken.expect_error("snapshot check", "cannot read snapshot")?;
     for expected in [
