@@ -90,6 +90,7 @@ A forward step still expires records up to a day early: a store cannot tell it f
 The log's scrub draws on the archive's budget, but has its own pass: 128 GiB take 4.5 hours at 8 MiB/s, for which a joint pass would not look at the archive.
 It checks only checksums, and stops at the last whole frame, since a torn one is no damage. A disk whose reads all fail for a minute would get hundreds of segments
 marked and copied again, so the scrub pauses for a period after each new fault, and clears the mark of a segment that verifies later.
+At first a store repaired only its present shards, so a former replica warned of a damaged segment until that expired. It now fetches that segment's epochs too.
 
 ## Cost
 

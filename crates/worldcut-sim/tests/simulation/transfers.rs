@@ -115,6 +115,11 @@ fn each_store_repairs_the_records_of_its_lost_disk() -> Result {
 fn start_cluster_with_damaged_segment() -> Result<Simulation> {
     let mut simulation = start_loaded_cluster(build_merging_plan())?;
     simulation.finish()?;
+    damage_first_segment(&mut simulation)?;
+    Ok(simulation)
+}
+
+fn damage_first_segment(simulation: &mut Simulation) -> Result {
     // A restart gives the first segment its index, so that no later start reads its entries.
     for _ in 0..2 {
         simulation.run_for(SETTLING_TIME)?;
@@ -126,8 +131,33 @@ fn start_cluster_with_damaged_segment() -> Result<Simulation> {
     images.corrupt_file(STORES[0], "transfers-0000000001.entries", 20);
     simulation.replace_disks(&STORES[..1], Some(&images));
     simulation.power_on(&STORES[..1], Duration::ZERO);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_store_replaces_a_damaged_segment_of_shards_that_it_no_longer_holds() -> Result {
+    let plan = Plan { machine_count: 4, server_count: 4, ..build_merging_plan() };
+    let mut simulation = start_loaded_cluster(plan)?;
     simulation.finish()?;
-    Ok(simulation)
+    simulation.run_for(SETTLING_TIME)?;
+    let expected = simulation.read_transfers(None, Some(STORES[0]))?;
+    let drain = simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[0] });
+    simulation.wait_for_reply(drain)?;
+    let is_holder = |simulation: &Simulation| {
+        let mut groups = simulation.get_placement().groups.iter();
+        groups.any(|group| group.list_holders().any(|store| store == STORES[0]))
+    };
+    simulation.power_off(&STORES[..1]);
+    simulation.run_until("the store has left its groups", |it| !is_holder(it))?;
+    simulation.power_on(&STORES[..1], Duration::ZERO);
+    damage_first_segment(&mut simulation)?;
+    simulation.run_for(2 * SETTLING_TIME)?;
+    let warnings = simulation.get_status()?.warnings;
+    assert!(!is_holder(&simulation) && !warnings.concat().contains("damaged"), "{warnings:?}");
+    let (expected, actual) =
+        (expected.list_entries(), simulation.read_transfers(None, Some(STORES[0]))?);
+    assert!(expected.len() > 20 && actual.list_entries().starts_with(&expected));
+    Ok(())
 }
 
 #[test]

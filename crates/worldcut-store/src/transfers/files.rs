@@ -61,6 +61,15 @@ pub(super) struct Contents {
     pub exhausted_bytes: Option<u64>,
 }
 
+impl Contents {
+    /// Lists the epochs above the floor that the log lacks otherwise, for each damaged segment that has any.
+    pub(super) fn list_damaged_epochs(&self) -> impl Iterator<Item = Coverage> {
+        let damaged = self.segments.iter().filter(|segment| segment.is_damaged.load(Relaxed));
+        let epochs = damaged.map(|it| it.coverage.clip(self.floor_epoch + 1..=Epoch::MAX));
+        epochs.map(|epochs| epochs.subtract(&self.coverage)).filter(|epochs| !epochs.is_empty())
+    }
+}
+
 /// The size and the age above which the oldest segments expire.
 #[derive(Clone, Copy)]
 pub(super) struct Limits {

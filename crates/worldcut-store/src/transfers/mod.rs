@@ -205,11 +205,10 @@ impl TransferLog {
                 *last_epoch = *epoch.max(last_epoch);
             }
         }
-        let damaged = self.contents.segments.iter().filter(|it| it.is_damaged.load(Relaxed));
         TransferLogStatus {
             disk_bytes: space.get_transfer_bytes(),
             lacks_space: self.contents.exhausted_bytes.is_some_and(|it| it < self.max_bytes),
-            damaged_segment_count: damaged.count() as u32,
+            damaged_segment_count: self.contents.list_damaged_epochs().count() as u32,
             last_epochs,
             is_extracting: self.extracted_epoch.is_none()
                 || self.first_pending_epoch != Epoch::MAX
@@ -361,7 +360,10 @@ impl TransferLog {
         let has_snapshot = |shard| requirements.find_head(archive.index.get_graph(shard)).is_some();
         self.is_repaired = gaps.subtract(&unavailable).is_empty();
         let gaps = gaps.list_spans().filter(|span| has_snapshot(span.shard));
-        repair.start_attempt(now, gaps.collect(), placement);
+        // A damaged segment can also have shards that the store no longer holds.
+        let damaged = contents.list_damaged_epochs();
+        let gaps = Vec::from_iter(damaged.chain([gaps.collect()]));
+        repair.start_attempt(now, Coverage::from_union(&gaps), placement);
         if progress.is_copying() {
             self.extraction_time = self.extraction_time.min(now + COPY_CHECK_PERIOD);
             if self.is_repaired && !self.unsaved_repairs.is_empty() {
