@@ -16,7 +16,7 @@ mod sender;
 use std::collections::{BTreeMap, BTreeSet};
 
 use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
-use worldcut_protocol::topology::Position;
+use worldcut_protocol::topology::{Position, WorldMap};
 
 use self::continents::CellMirrors;
 use self::local_map::LocalMap;
@@ -69,7 +69,10 @@ pub(crate) struct Mirrors {
     backlog_end_round: u64,
     /// The sources whose full set the next round requests, and the version that did not apply.
     missed: BTreeMap<ShardId, Option<Version>>,
+    /// Those without regions are former neighbors.
     subscribers: BTreeMap<ShardId, Subscriber>,
+    /// The map and the radius for which `subscribers` have their regions, if no split has affected those.
+    unsplit_geometry: Option<(WorldMap, f32)>,
     /// The objects of recent outgoing migrations. `store` has them too, with this shard as their source.
     departures: BTreeMap<ObjectId, Departure>,
     /// The tick and migration count of each recent arrival, by its object and its source, which may
@@ -92,11 +95,24 @@ impl Mirrors {
             && self.tick_count + FIRST_ROUND_TICKS <= DEPARTURE_TICKS
     }
 
-    /// Starts a round in which the shard has `neighbors`.
-    fn update_neighbors(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
+    /// Sets the `neighbors` of the following rounds. A former neighbor gets one empty set.
+    fn set_neighbors(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
+        self.unsplit_geometry = None;
+        let former = self.subscribers.keys().filter(|shard| !neighbors.contains_key(shard));
+        let former = Vec::from_iter(former.map(|shard| (*shard, Vec::new())));
+        for (shard, regions) in neighbors.into_iter().chain(former) {
+            let subscriber = self.subscribers.entry(shard).or_default();
+            if subscriber.regions != regions {
+                (subscriber.regions, subscriber.version) = (regions, None);
+            }
+        }
+    }
+
+    fn start_round(&mut self) {
         self.round_count += 1;
         self.backlogs.retain(|_, round| self.round_count < *round + BACKLOG_ROUNDS);
-        let mut unknown = neighbors.keys().filter(|shard| !self.sources.contains_key(shard));
+        let neighbors = self.subscribers.iter().filter(|(_, it)| !it.regions.is_empty());
+        let mut unknown = neighbors.map(|it| it.0).filter(|it| !self.sources.contains_key(it));
         if self.round_count == 1 {
             self.missed.extend(unknown.map(|shard| (*shard, None)));
         } else if !self.is_complete {
@@ -113,17 +129,7 @@ impl Mirrors {
         for (shard, _) in self.sources.extract_if(.., is_expired) {
             self.store.remove_source(shard);
         }
-        // A former neighbor gets one empty set.
-        let former = self.subscribers.keys().filter(|shard| !neighbors.contains_key(shard));
-        let former = Vec::from_iter(former.map(|shard| (*shard, Vec::new())));
-        for (shard, regions) in neighbors.into_iter().chain(former) {
-            let subscriber = self.subscribers.entry(shard).or_default();
-            if subscriber.regions != regions {
-                (subscriber.regions, subscriber.version) = (regions, None);
-            } else if regions.is_empty() && subscriber.version.is_some() {
-                self.subscribers.remove(&shard);
-            }
-        }
+        self.subscribers.retain(|_, it| !it.regions.is_empty() || it.version.is_none());
     }
 }
 
@@ -160,9 +166,16 @@ impl Dispatcher<'_> {
     /// Runs one round, for observers that see as far as `radius`.
     pub(crate) fn refresh_mirrors(&mut self, radius: f32) {
         self.executor.process.has_views = true;
-        if !self.shard.mirrors.awaits_migrations() {
-            self.run_mirror_round(self.shard.list_neighbors(self.executor.map, radius));
+        let (shard, map) = (&mut *self.shard, self.executor.map);
+        if shard.mirrors.awaits_migrations() {
+            return;
         }
+        let geometry = shard.table.indexes.splits.is_empty().then_some((map, radius));
+        if geometry.is_none() || geometry != shard.mirrors.unsplit_geometry {
+            shard.mirrors.set_neighbors(shard.list_neighbors(map, radius));
+            shard.mirrors.unsplit_geometry = geometry;
+        }
+        self.run_mirror_round();
     }
 
     /// Runs a round among the cells of split zones if the game runs none, so that a split hides no
@@ -192,13 +205,14 @@ impl Dispatcher<'_> {
         let holders = BTreeSet::from_iter(cells.map(|(holder, _)| holder));
         let mut neighbors = shard.list_neighbors(map, MAX_VIEW_RADIUS);
         neighbors.retain(|neighbor, _| holders.contains(neighbor));
-        self.run_mirror_round(neighbors);
+        shard.mirrors.set_neighbors(neighbors);
+        self.run_mirror_round();
     }
 
-    fn run_mirror_round(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
+    fn run_mirror_round(&mut self) {
         let (mirrors, map) = self.shard.open_main_map();
         mirrors.drop_outdated_departures(map);
-        mirrors.update_neighbors(neighbors);
+        mirrors.start_round();
         let (epoch, sets) = (self.executor.epoch, &mut self.executor.border_sets);
         self.shard.send_round(self.game, epoch, ROUND_COPY_COUNT, sets);
     }

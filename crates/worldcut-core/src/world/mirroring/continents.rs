@@ -118,7 +118,8 @@ impl Dispatcher<'_> {
             if !is_catching_up || executor.tick >= cell.last_round_tick + 2 {
                 cell.last_round_tick = executor.tick;
                 cell.mirrors.drop_outdated_departures(map);
-                cell.mirrors.update_neighbors(neighbors);
+                cell.mirrors.set_neighbors(neighbors);
+                cell.mirrors.start_round();
                 let sets = &mut executor.border_sets;
                 cell.send_round((self.game, executor.epoch), map, ROUND_COPY_COUNT, sets);
             }
