@@ -10,11 +10,12 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Once};
 
+use rustix::buffer::spare_capacity;
 use rustix::fs::{
     Access, AtFlags, Dir, FileType, Mode, OFlags, XattrFlags, access, fgetxattr, fremovexattr,
     fsetxattr, openat, renameat, statat, unlinkat,
 };
-use rustix::io::Errno;
+use rustix::io::{Errno, pread, retry_on_intr};
 use worldcut_protocol::disk::{Disk, SECTOR_BYTES};
 
 use self::reserve::Reserve;
@@ -221,8 +222,16 @@ impl Disk for FileDisk {
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.hooks.inject_read_fault()?;
         let file = &self.get_file(name, READ)?.file;
-        let mut bytes = vec![0; length];
-        file.read_exact_at(&mut bytes, offset)?;
+        // `read_exact_at` would need a zeroed buffer, which costs half as much as a cached read.
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            let position = offset + bytes.len() as u64;
+            if retry_on_intr(|| pread(file, spare_capacity(&mut bytes), position))? == 0 {
+                let message = format!("{name} has no {length} bytes at offset {offset}");
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+            }
+        }
+        bytes.truncate(length);
         Ok(bytes)
     }
 

@@ -4,7 +4,7 @@
 //! Both ends must run as one user, who could read the other's memory anyway.
 
 use std::fs::File;
-use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -13,7 +13,7 @@ use std::task::{Context, Poll, ready};
 
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+    SendAncillaryMessage, SendFlags, recv, recvmsg, sendmsg,
 };
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
@@ -22,9 +22,6 @@ use tokio_rustls::TlsStream;
 
 use super::ring::RingPair;
 use super::wake_up::WakeUpFiles;
-
-/// Each read first zeroes its part of the buffer, which for a large frame is far more than a socket holds.
-const MAX_READ_BYTES: usize = 256 << 10;
 
 /// The memory of a pair of rings, and the listener's and the dialer's `eventfd`.
 const RING_FILE_COUNT: usize = 3;
@@ -128,6 +125,18 @@ impl LocalStream {
     }
 }
 
+/// Appends to `buffer` without zeroing it first, which would cost as much as the read.
+#[expect(unsafe_code, reason = "tokio has no safe way to read into uninitialized memory")]
+fn receive_bytes(socket: &UnixStream, buffer: &mut ReadBuf) -> io::Result<()> {
+    // SAFETY: `recv` writes only initialized bytes.
+    let ((received, _), _) = recv(socket, unsafe { buffer.unfilled_mut() }, RecvFlags::empty())?;
+    let byte_count = received.len();
+    // SAFETY: `received` is initialized, and is the start of the unfilled part of `buffer`.
+    unsafe { buffer.assume_init(byte_count) };
+    buffer.advance(byte_count);
+    Ok(())
+}
+
 impl AsyncRead for LocalStream {
     fn poll_read(
         self: Pin<&mut Self>,
@@ -136,14 +145,12 @@ impl AsyncRead for LocalStream {
     ) -> Poll<io::Result<()>> {
         loop {
             let mut guard = ready!(self.socket.poll_read_ready(context))?;
-            let length = buffer.remaining().min(MAX_READ_BYTES);
-            let result =
-                guard.try_io(|it| it.get_ref().read(buffer.initialize_unfilled_to(length)));
-            let Ok(count) = result else { continue };
-            let count = count?;
-            buffer.advance(count);
+            let Ok(result) = guard.try_io(|it| receive_bytes(it.get_ref(), buffer)) else {
+                continue;
+            };
+            result?;
             // A short read has emptied the socket, which saves the call that would find it so.
-            if count < length {
+            if buffer.remaining() > 0 {
                 guard.clear_ready();
             }
             return Poll::Ready(Ok(()));
@@ -186,10 +193,10 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn the_reads_of_a_large_frame_zero_no_more_than_a_part_of_its_buffer_each() {
+    async fn the_reads_of_a_large_frame_zero_no_part_of_its_buffer() {
         let frame = Vec::from_iter((0..8 << 20).map(|index: u32| (index % 251) as u8));
         let (mut writer, reader) = UnixStream::pair().unwrap();
-        rustix::net::sockopt::set_socket_send_buffer_size(&writer, 4 * MAX_READ_BYTES).unwrap();
+        rustix::net::sockopt::set_socket_send_buffer_size(&writer, 1 << 20).unwrap();
         reader.set_nonblocking(true).unwrap();
         let (mut stream, sent) = (LocalStream::new(reader).unwrap(), frame.clone());
         let sender = std::thread::spawn(move || writer.write_all(&sent).map(|()| writer));
@@ -198,7 +205,7 @@ mod tests {
             let mut buffer = ReadBuf::uninit(&mut bytes);
             let read = std::future::poll_fn(|cx| Pin::new(&mut stream).poll_read(cx, &mut buffer));
             read.await.unwrap();
-            assert!(buffer.initialized().len() <= MAX_READ_BYTES);
+            assert_eq!(buffer.initialized().len(), buffer.filled().len());
             received.extend_from_slice(buffer.filled());
         }
         sender.join().unwrap().unwrap();
