@@ -314,11 +314,10 @@ impl<N: Node> Driver<N> {
             self.transport.set_topology(topology);
         }
         let (now, mut reports) = (Instant::now(), Vec::new());
-        self.telemetry.record_credentials(&self.credentials);
         for (to, message) in &mut self.effects.sends {
-            let report = self.telemetry.take_report(now, *to, &self.node);
+            let report = self.telemetry.take_report(now, *to, &self.node, &self.credentials);
             reports.extend(report.map(|report| (*to, report)));
-            self.telemetry.complete_status(message);
+            self.telemetry.complete_status(message, &self.credentials);
         }
         self.effects.sends.append(&mut reports);
         self.transport.send_messages(now, &mut self.effects.sends);

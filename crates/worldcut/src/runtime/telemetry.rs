@@ -51,7 +51,7 @@ impl TelemetryExchange {
         self.reports.entry(self.id).or_default().routing = Some(routing);
     }
 
-    pub(super) fn record_credentials(&mut self, credentials: &Credentials) {
+    fn record_credentials(&mut self, credentials: &Credentials) {
         let (state, report) = (credentials.get_state(), self.reports.entry(self.id).or_default());
         report.trust_hash = state.trust_hash;
         if report.certificate != state.certificate {
@@ -65,11 +65,13 @@ impl TelemetryExchange {
         now: Instant,
         to: NodeId,
         node: &impl Node,
+        credentials: &Credentials,
     ) -> Option<Message> {
         let is_due = to.role == Role::Manager
             && self.next_report_times.get(&to).is_none_or(|time| *time <= now);
         is_due.then(|| {
             self.next_report_times.insert(to, now + REPORT_PERIOD);
+            self.record_credentials(credentials);
             Message::Telemetry(Box::new(Telemetry {
                 handlers: node.list_handler_usage(),
                 game_metrics: node.list_game_metrics(),
@@ -126,8 +128,9 @@ impl TelemetryExchange {
     }
 
     /// Adds the reports to `message`, if it is the leader's status for a tool.
-    pub(super) fn complete_status(&self, message: &mut Message) {
+    pub(super) fn complete_status(&mut self, message: &mut Message, credentials: &Credentials) {
         if let Message::AdminReply { reply: AdminReply::Status(status), .. } = message {
+            self.record_credentials(credentials);
             status.handlers = self.totals.values().cloned().collect();
             let live_nodes = status.nodes.iter().filter(|(_, node)| node.is_up);
             status.game_metrics = self.sum_game_metrics(live_nodes.map(|(id, _)| *id));
