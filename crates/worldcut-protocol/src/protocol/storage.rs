@@ -1,6 +1,7 @@
 //! Messages to and from stores.
 
-use serde::{Deserialize, Serialize};
+use bytes::BytesMut;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::archive::{Block, LayerId, Selection};
 use crate::ids::{Epoch, Generation, ShardId};
@@ -16,7 +17,24 @@ pub struct Write {
     pub generation: Generation,
     pub write_id: u64,
     /// Either deltas of several shards, or blocks of one base.
+    #[serde(deserialize_with = "deserialize_blocks")]
     pub blocks: Vec<Block>,
+}
+
+/// Decodes blocks whose bytes share one allocation. A part has a small block for each shard, and
+/// the store frees them on another thread.
+fn deserialize_blocks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Block>, D::Error> {
+    let blocks = Vec::<(LayerId, u32, bool, &[u8])>::deserialize(deserializer)?;
+    let mut buffer = BytesMut::with_capacity(blocks.iter().map(|(.., bytes)| bytes.len()).sum());
+    blocks.iter().for_each(|(.., bytes)| buffer.extend_from_slice(bytes));
+    let mut buffer = buffer.freeze();
+    let build_block = |(layer, index, is_last, bytes): (_, _, _, &[u8])| Block {
+        layer,
+        index,
+        is_last,
+        bytes: buffer.split_to(bytes.len()),
+    };
+    Ok(blocks.into_iter().map(build_block).collect())
 }
 
 impl Write {
