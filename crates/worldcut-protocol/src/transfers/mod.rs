@@ -8,10 +8,12 @@ mod copies;
 mod coverage;
 mod reader;
 mod record;
+mod record_keys;
 mod trace;
 
 pub use self::copies::Copies;
 pub use self::coverage::{Coverage, Span, list_complete_spans};
 pub use self::reader::Reader;
 pub use self::record::{Batch, Entry, Key, Movement, Record, RecordId, SectionHeader};
+pub use self::record_keys::RecordKeys;
 pub use self::trace::{Carrier, Cause, Trace, Transfer};

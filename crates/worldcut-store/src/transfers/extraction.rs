@@ -8,7 +8,7 @@ use worldcut_protocol::codec::{self, DecodeError};
 use worldcut_protocol::ids::{Epoch, Generation};
 use worldcut_protocol::lineage::{HistoryId, Lineage, SnapshotRef};
 use worldcut_protocol::placement::Placement;
-use worldcut_protocol::transfers::{Batch, Record, RecordId, SectionHeader, Span};
+use worldcut_protocol::transfers::{Batch, RecordId, RecordKeys, SectionHeader, Span};
 
 use super::files::TARGET_FRAME_BYTES;
 
@@ -67,7 +67,7 @@ impl Section {
         let mut index = 0;
         while !rest.is_empty() {
             let start = rest;
-            codec::decode_next::<Record>(&mut rest)?;
+            RecordKeys::decode_record(&mut rest)?;
             codec::encode_into(&(self.history, RecordId { epoch, shard, index }), entries);
             entries.extend_from_slice(&start[..start.len() - rest.len()]);
             index += 1;

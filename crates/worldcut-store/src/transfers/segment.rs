@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicBool;
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::codec;
 use worldcut_protocol::disk::Disk;
-use worldcut_protocol::transfers::{Batch, Coverage, Entry, Key};
+use worldcut_protocol::transfers::{Batch, Coverage, Key, RecordKeys};
 
 use super::page::{
     HEADER_BYTES, PageKind, PagedFile, build_invalid_data_error, has_kind, push_page, take_page,
@@ -84,19 +84,15 @@ impl FrameIndex {
     /// Indexes entries from the start of `entries` until they have `max_length` bytes or more, as the
     /// page at `offset`. Returns their size.
     fn add_page(&mut self, entries: &[u8], offset: usize, max_length: usize) -> io::Result<usize> {
-        let mut length = 0;
-        for entry in Entry::decode_all(entries) {
-            let (Entry { record, .. }, bytes) = entry.map_err(build_invalid_data_error)?;
+        let mut rest = entries;
+        while !rest.is_empty() && entries.len() - rest.len() < max_length {
+            let record = RecordKeys::decode_entry(&mut rest).map_err(build_invalid_data_error)?;
             let hashes = record.list_keys().map(|key| u64::from(hash_key(key)));
             self.postings.extend(hashes.map(|hash| hash << u32::BITS | offset as u64));
             let time = Some(record.unix_time_ms..=record.unix_time_ms);
             self.times = join_time_ranges(self.times.take(), time);
-            length += bytes.len();
-            if length >= max_length {
-                break;
-            }
         }
-        Ok(length)
+        Ok(entries.len() - rest.len())
     }
 }
 
