@@ -95,3 +95,5 @@ The kinds of work that are under way share it by weight.
 
 A setting overrides a higher minimum. While compaction is behind, the archive can be twice its usual size, and a restore
 reads more deltas. Machines that share a host each have a budget, and react to the same delays.
+
+During a full snapshot, a shard that moves is rewritten once, and gets 20 s if it arrives late.
