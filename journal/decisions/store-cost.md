@@ -62,3 +62,4 @@ Together, on a quiet 32-core machine, in three alternating runs of 14 or 16 s:
 | A pool that gives a sync to the thread that was idle last. Tokio's rotates, and its woken thread often waits for the pool's lock. | 1% | It would need its own limit and expiry of threads. |
 | Carrying a record's keys from its extraction to its page | The second decode: 0.3% | Batches that a peer repairs have no keys, so both paths would remain. |
 | The benchmark decodes its schedule once in a tick, and not in each slice | 2% of `customer-slice` | It is the game's time, although the figure counts it as the engine's. |
+| A new timer for each deadline in the driver. After `Sleep::reset` to a later time, tokio still wakes at the earlier one. | A fifth of a manager's wake-ups did nothing in one trace; the timer wheel causes some of those | It was not timed. |
