@@ -40,7 +40,7 @@ pub use network::{Congestion, NetworkProfile, Outage};
 pub use operator::RequestId;
 pub use plan::Plan;
 pub use random::Latency;
-pub use scale::{ScaleEvent, ScaleOptions, ScaleReport, Volume, measure_scale};
+pub use scale::{EventReport, ScaleEvent, ScaleOptions, ScaleReport, Volume, measure_scale};
 pub use simulation::{LIVENESS_TIMEOUT, Simulation};
 pub use statistics::Statistics;
 pub use supervision::{SimulatedHost, SupervisedCluster};

@@ -1,4 +1,4 @@
-//! Measures a large cluster, without clients or checkers, in steady state or through one event.
+//! Measures a large cluster, without clients or checkers, in steady state or through events.
 //!
 //! A thread pays [`CpuCosts`] for the transport, and the CPU time that the real code has taken to
 //! handle each of its inputs. The threads of a machine share its cores.
@@ -21,7 +21,7 @@ use worldcut_protocol::topology::WorldMap;
 
 use self::cores::Cores;
 use self::report::Measurement;
-pub use self::report::{ScaleReport, Volume};
+pub use self::report::{EventReport, ScaleReport, Volume};
 use crate::cluster::{Cluster, CpuCosts, NodeEvent, Outputs, ProcessEvent, StopMode};
 use crate::network::{NetworkProfile, Outage};
 use crate::operator::OPERATOR;
@@ -29,11 +29,10 @@ use crate::plan::Plan;
 use crate::random::{Latency, Random, Stream};
 use crate::simulation::{Event, LIVENESS_TIMEOUT};
 
-/// The time from the world's start until the measurement's, and from there until the event.
+/// The time from the world's start until the measurement's, and from there until the first event.
 const WARMUP_DURATION: Duration = Duration::from_millis(400);
 const KEY_EXCHANGE_DURATION: Duration = Duration::from_secs(10);
 const PARTITION_DURATION: Duration = Duration::from_secs(3);
-const MACHINES_PER_RACK: u32 = 10;
 /// The CPU time of a TCP and a TLS handshake, at each end.
 const CONNECTION_COST: Duration = Duration::from_millis(1);
 
@@ -43,12 +42,24 @@ pub enum ScaleEvent {
     Drain,
     /// The leader's process is killed.
     KillLeader,
+    /// Every process of the last machine is killed.
+    KillMachine,
     /// The leader's machine loses power.
     LoseLeader,
+    /// The leader's rack loses power.
+    LoseLeaderRack,
     /// The last machine loses power.
     LoseMachine,
+    /// The rack in the middle loses power.
+    LoseRack,
     /// The rack in the middle is cut off for 3 s.
     PartitionRack,
+}
+
+impl ScaleEvent {
+    fn stops_leader(&self) -> bool {
+        matches!(self, Self::KillLeader | Self::LoseLeader | Self::LoseLeaderRack)
+    }
 }
 
 /// A cluster and its load. Each delay is uniform between zero and twice its mean.
@@ -58,6 +69,11 @@ pub struct ScaleOptions {
     pub servers: u32,
     #[arg(long, default_value_t = 8)]
     pub servers_per_machine: u32,
+    /// Replaces `--servers-per-machine`.
+    #[arg(long)]
+    pub machines: Option<u32>,
+    #[arg(long, default_value_t = 10)]
+    pub machines_per_rack: u32,
     /// Default: that of a new cluster.
     #[arg(long)]
     pub shards_per_server: Option<u32>,
@@ -99,13 +115,16 @@ pub struct ScaleOptions {
     /// The machines start at random times within this period.
     #[arg(long, default_value_t = 0)]
     pub start_period_ms: u64,
-    /// What happens shortly after the start of the measurement.
-    #[arg(long)]
-    pub event: Option<ScaleEvent>,
+    /// What happens during the measurement: the first event shortly after its start. May be repeated.
+    #[arg(long = "event")]
+    pub events: Vec<ScaleEvent>,
+    /// The simulated time between two events.
+    #[arg(long, default_value_t = 2_000)]
+    pub event_interval_ms: u64,
     /// Further simulated time before the measurement.
     #[arg(long, default_value_t = 0)]
     pub settling_ms: u64,
-    /// The simulated time that is measured.
+    /// The simulated time that is measured, beside the intervals between events.
     #[arg(long, default_value_t = 2_000)]
     pub duration_ms: u64,
 }
@@ -141,7 +160,7 @@ impl ScaleRun {
             let start_time = start_times[machine] + random.draw_duration(TICK_PERIOD);
             cluster.stop_node(*node, StopMode::Crash, start_time);
         }
-        if matches!(options.event, Some(ScaleEvent::KillLeader | ScaleEvent::LoseLeader)) {
+        if options.events.iter().any(ScaleEvent::stops_leader) {
             // The world waits for this server, and meanwhile every manager gets the nodes' keys.
             let start_time = start_period + KEY_EXCHANGE_DURATION;
             cluster.stop_node(NodeId::new(Role::Server, 0), StopMode::Crash, start_time);
@@ -246,20 +265,25 @@ impl ScaleRun {
     fn inject_event(&mut self, event: ScaleEvent, leader: NodeId) {
         let topology = self.cluster.topology.clone();
         let last_machine = topology.machines.len() as u32 - 1;
+        let get_rack = |machine: u32| topology.machines[&machine].rack;
         let is_affected = |node: &NodeId| {
             let machine = topology.nodes[node].machine;
             match event {
                 ScaleEvent::Drain => machine == last_machine && node.role == Role::Server,
                 ScaleEvent::KillLeader => *node == leader,
                 ScaleEvent::LoseLeader => machine == topology.nodes[&leader].machine,
-                ScaleEvent::LoseMachine => machine == last_machine,
-                ScaleEvent::PartitionRack => {
-                    topology.machines[&machine].rack == topology.machines[&(last_machine / 2)].rack
+                ScaleEvent::LoseLeaderRack => {
+                    get_rack(machine) == get_rack(topology.nodes[&leader].machine)
+                }
+                ScaleEvent::KillMachine | ScaleEvent::LoseMachine => machine == last_machine,
+                ScaleEvent::LoseRack | ScaleEvent::PartitionRack => {
+                    get_rack(machine) == get_rack(last_machine / 2)
                 }
             }
         };
         let (nodes, others): (Vec<_>, _) = topology.nodes.keys().copied().partition(is_affected);
         let cluster = &mut self.cluster;
+        self.measurement.record_event(cluster.get_time());
         match event {
             ScaleEvent::Drain => {
                 for (request_id, server) in (1..).zip(nodes) {
@@ -268,8 +292,15 @@ impl ScaleRun {
                     cluster.send_message(OPERATOR, leader, message);
                 }
             }
-            ScaleEvent::KillLeader => cluster.stop_node(leader, StopMode::Crash, Time::MAX),
-            ScaleEvent::LoseLeader | ScaleEvent::LoseMachine => {
+            ScaleEvent::KillLeader | ScaleEvent::KillMachine => {
+                for node in nodes {
+                    cluster.stop_node(node, StopMode::Crash, Time::MAX);
+                }
+            }
+            ScaleEvent::LoseLeader
+            | ScaleEvent::LoseLeaderRack
+            | ScaleEvent::LoseMachine
+            | ScaleEvent::LoseRack => {
                 for node in nodes {
                     cluster.stop_node(node, StopMode::PowerLoss, Time::MAX);
                 }
@@ -297,9 +328,10 @@ fn build_plan(options: &ScaleOptions) -> Plan {
     let default_shard_count = WorldMap::get_default_shards_per_server(options.servers);
     let shards_per_server = options.shards_per_server.unwrap_or(default_shard_count);
     let messages_per_tick = f64::from(options.messages_per_s) * TICK_PERIOD.as_secs_f64();
+    let default_machine_count = options.servers.div_ceil(options.servers_per_machine);
     let mut plan = Plan {
-        machine_count: options.servers.div_ceil(options.servers_per_machine).max(3),
-        machines_per_rack: MACHINES_PER_RACK,
+        machine_count: options.machines.unwrap_or(default_machine_count).max(3),
+        machines_per_rack: options.machines_per_rack,
         server_count: options.servers,
         shards_per_server,
         player_count: 0,
@@ -335,13 +367,17 @@ pub fn measure_scale(options: &ScaleOptions) -> Option<ScaleReport> {
     while run.leader.is_none() && run.run_event(LIVENESS_TIMEOUT) {}
     run.run_for(WARMUP_DURATION + Duration::from_millis(options.settling_ms));
     run.measurement = Measurement::default();
+    let start_time = run.cluster.get_time();
     let status_request = Message::AdminRequest { request_id: 0, request: AdminRequest::GetStatus };
     run.cluster.send_message(OPERATOR, run.leader?, status_request);
     run.run_for(WARMUP_DURATION);
-    if let Some(event) = options.event {
-        run.inject_event(event, run.leader?);
+    for (index, event) in options.events.iter().enumerate() {
+        if index > 0 {
+            run.run_for(Duration::from_millis(options.event_interval_ms));
+        }
+        run.inject_event(*event, run.leader?);
     }
-    let duration = Duration::from_millis(options.duration_ms).max(WARMUP_DURATION);
-    run.run_for(duration - WARMUP_DURATION);
-    run.measurement.build_report(duration, options.servers, &run.connection_counts)
+    run.run_for(Duration::from_millis(options.duration_ms).saturating_sub(WARMUP_DURATION));
+    let period = start_time..run.cluster.get_time();
+    run.measurement.build_report(period, options.servers, &run.connection_counts)
 }

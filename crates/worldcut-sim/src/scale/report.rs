@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::Serialize;
 use worldcut_protocol::codec;
-use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::control::Directive;
 use worldcut_protocol::protocol::traffic::{Payload, Traffic};
@@ -33,6 +34,8 @@ pub struct ScaleReport {
     pub max_wait_ms: f64,
     /// The longest time between two completions. It includes the detection of a failure.
     pub max_pause_ms: f64,
+    /// One entry for each of [`super::ScaleOptions::events`].
+    pub events: Vec<EventReport>,
     /// The cores that the median and the busiest machine, and thread of each kind, used.
     pub cores: BTreeMap<String, [f64; 2]>,
     /// The longest time that a thread of each kind spent on one input.
@@ -48,6 +51,14 @@ pub struct ScaleReport {
     pub manager: Volume,
     /// What all nodes sent, divided by the number of servers.
     pub per_server: BTreeMap<&'static str, Volume>,
+}
+
+/// What happened from one event until the next, or until the end of the measurement.
+#[derive(Debug, Serialize)]
+pub struct EventReport {
+    pub rollback_count: u64,
+    /// The longest time in which no further completion reached the last gateway.
+    pub max_pause_ms: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -81,6 +92,8 @@ struct ThreadUsage {
 pub(super) struct Measurement {
     first_directive: Option<Directive>,
     last_directive: Directive,
+    /// The time of each event, and the generation then.
+    events: Vec<(Time, Generation)>,
     cut_times: BTreeMap<Epoch, Time>,
     /// When the first and the last gateway learned of each completion.
     completion_times: BTreeMap<Epoch, [Time; 2]>,
@@ -102,6 +115,10 @@ impl Measurement {
         let usage = self.threads.entry(thread).or_default();
         *usage =
             ThreadUsage { machine, total: usage.total + cost, max_step: usage.max_step.max(cost) };
+    }
+
+    pub(super) fn record_event(&mut self, now: Time) {
+        self.events.push((now, self.last_directive.generation));
     }
 
     pub(super) fn record_packet(&mut self, machine: usize, is_direct: bool) {
@@ -152,13 +169,30 @@ impl Measurement {
         }
     }
 
-    /// Returns `None` if fewer than two snapshots have completed.
+    fn build_event_reports(&self, end_time: Time) -> Vec<EventReport> {
+        let last_end = (end_time, self.last_directive.generation);
+        let ends = self.events.iter().copied().skip(1).chain([last_end]);
+        Vec::from_iter(self.events.iter().zip(ends).map(|(start, end)| {
+            let mut times = Vec::from_iter(self.completion_times.values().map(|[_, last]| *last));
+            times.retain(|time| (start.0..end.0).contains(time));
+            times.extend([start.0, end.0]);
+            times.sort_unstable();
+            let max_pause = times.windows(2).map(|pair| pair[1] - pair[0]).max();
+            EventReport {
+                rollback_count: u64::from(end.1 - start.1),
+                max_pause_ms: convert_to_ms(max_pause.unwrap_or_default()),
+            }
+        }))
+    }
+
+    /// Returns `None` if fewer than two snapshots have completed in `period`.
     pub(super) fn build_report(
         self,
-        duration: Duration,
+        period: Range<Time>,
         server_count: u32,
         connection_counts: &[u32],
     ) -> Option<ScaleReport> {
+        let duration = period.end - period.start;
         let measure_delay = |epoch: &Epoch, [_, time]: &[Time; 2]| {
             Some(convert_to_ms(*time - *self.cut_times.get(epoch)?))
         };
@@ -203,6 +237,7 @@ impl Measurement {
             )
         };
         Some(ScaleReport {
+            events: self.build_event_reports(period.end),
             median_step_ends_ms: [0, 1, 2].map(measure_step),
             routed_packet_counts: count_packets(0)?,
             direct_packet_counts: count_packets(1)?,

@@ -32,6 +32,7 @@ mod routers;
 mod row_eviction;
 mod row_reads;
 mod rules;
+mod scale;
 mod scheduling;
 mod seeds;
 mod siblings;

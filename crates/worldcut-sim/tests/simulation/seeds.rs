@@ -5,36 +5,6 @@ use worldcut_sim::{Plan, run_plan};
 use crate::support::*;
 
 #[test]
-fn the_managers_messages_for_each_server_do_not_grow_with_the_cluster() {
-    let [small, large] = [8, 32].map(|servers| {
-        let options = worldcut_sim::ScaleOptions {
-            servers,
-            servers_per_machine: 8,
-            shards_per_server: Some(1),
-            messages_per_s: 1_000,
-            tick_cpu_ms: 0.0,
-            indivisible: false,
-            slow_packet_fraction: 0.0,
-            settling_ms: 0,
-            interval_ms: None,
-            cores: 8,
-            manager_cores: None,
-            link_delay_ms: 1.0,
-            job_delay_ms: 1.5,
-            packet_cost_us: 60,
-            cpu_factor: 0.0,
-            start_period_ms: 0,
-            event: None,
-            duration_ms: 700,
-        };
-        let report = worldcut_sim::measure_scale(&options).expect("snapshots complete");
-        assert!(report.per_server["statuses"].message_count < 3.0, "{report:?}");
-        report.manager.message_count / f64::from(servers)
-    });
-    assert!(large <= small, "{large} messages with 32 servers, and {small} with 8");
-}
-
-#[test]
 fn every_promise_holds_for_the_first_seeds() {
     let total = run_seeds(0..300, Plan::from_seed);
     for (name, count) in [
