@@ -228,8 +228,9 @@ impl Health {
 
     /// Returns whether some gateway is up, and none of those has a connection.
     pub(super) fn has_no_clients(&self) -> bool {
-        let mut live = self.gateways.iter().filter(|(gateway, _)| self.is_up(**gateway)).peekable();
-        live.peek().is_some() && live.all(|(_, status)| status.connection_count == 0)
+        let mut connected = self.gateways.iter().filter(|(_, status)| status.connection_count > 0);
+        !connected.any(|(gateway, _)| self.is_up(*gateway))
+            && self.gateways.keys().any(|gateway| self.is_up(*gateway))
     }
 
     fn record_contact(&mut self, node: NodeId, incarnation: Incarnation) {

@@ -417,6 +417,15 @@ impl Leader {
     }
 }
 
+/// See [`Directive::is_evacuating`]. Each poll calls this, so it scans the members only during a
+/// planned stop.
+fn is_evacuating(LeaderContext { catalog, placement, rounds, .. }: LeaderContext) -> bool {
+    let on_probation = catalog.probations.keys().filter(|it| catalog.is_on_probation(**it));
+    let members = placement.members.keys().take_while(|_| !catalog.planned_stops.is_empty());
+    let mut servers = on_probation.chain(members.filter(|it| catalog.is_stopping(**it)));
+    servers.any(|server| rounds.is_essential(*server) && placement.members.contains_key(server))
+}
+
 /// Without `context`, the directive only tells nodes where to send their status.
 fn build_directive(
     send_time: Time,
@@ -446,10 +455,7 @@ fn build_directive(
         idle_tick: catalog.idle_tick,
         min_interval_ms: rounds.pacer.get_min_interval().as_millis() as u32,
         rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
-        is_evacuating: placement.members.keys().any(|server| {
-            (catalog.is_on_probation(*server) || catalog.is_stopping(*server))
-                && rounds.is_essential(*server)
-        }),
+        is_evacuating: is_evacuating(context),
         has_no_clients: context.health.has_no_clients(),
         send_time,
     }
