@@ -103,13 +103,12 @@ impl Evictions {
 
     fn collect_statuses<'a>(&self, context: LeaderContext<'a>) -> Statuses<'a> {
         let LeaderContext { placement, health, .. } = context;
-        let is_candidate = |server: &&NodeId| {
+        let candidates = placement.members.iter().filter(|(server, _)| {
             !health.is_nearly_lost(**server) && self.get_cause(**server, health).is_none()
-        };
-        Statuses::from_iter(placement.members.keys().filter(is_candidate).filter_map(|server| {
+        });
+        Statuses::from_iter(candidates.filter_map(|(server, member)| {
             let status = &health.servers.get(server)?.status;
-            (status.incarnation == placement.members[server].incarnation)
-                .then_some((*server, status))
+            (status.incarnation == member.incarnation).then_some((*server, status))
         }))
     }
 

@@ -85,10 +85,10 @@ pub(super) struct Health {
     last_new_server_time: Duration,
     /// The members that have reported a fatal handler. A core dump may delay an exit by seconds.
     pub aborting_members: BTreeMap<NodeId, Member>,
-    pub servers: BTreeMap<NodeId, ServerRecord>,
+    pub servers: NodeTable<ServerRecord>,
     pub shard_sizes: ShardSizes,
-    pub stores: BTreeMap<NodeId, StoreRecord>,
-    pub gateways: BTreeMap<NodeId, GatewayStatus>,
+    pub stores: NodeTable<StoreRecord>,
+    pub gateways: NodeTable<GatewayStatus>,
 }
 
 impl StoreStatuses for Health {
@@ -112,10 +112,10 @@ impl Health {
             inherited_silences: BTreeMap::new(),
             last_new_server_time: Duration::ZERO,
             aborting_members: BTreeMap::new(),
-            servers: BTreeMap::new(),
+            servers: NodeTable::default(),
             shard_sizes: ShardSizes::default(),
-            stores: BTreeMap::new(),
-            gateways: BTreeMap::new(),
+            stores: NodeTable::default(),
+            gateways: NodeTable::default(),
         }
     }
 
@@ -154,8 +154,7 @@ impl Health {
     /// Silent nodes take turns for direct copies. If hundreds of the `node_count` nodes are silent,
     /// the turn of a live one may come after the failure timeout.
     pub(super) fn adapt_direct_path_timeout(&mut self, node_count: usize) {
-        let responsive_count =
-            self.contacts.iter().filter(|(it, _)| self.is_responsive(*it)).count();
+        let responsive_count = self.contacts.keys().filter(|it| self.is_responsive(**it)).count();
         let turn_delay = Port::compute_max_turn_delay(node_count.saturating_sub(responsive_count));
         // The answer gets as much time as the silence that starts the copies.
         let exchange_delay = (2 * MAX_CONTROL_SILENCE).min(self.settings.get_timeout() / 2);
@@ -177,8 +176,8 @@ impl Health {
         let is_lost = self.is_lost(server);
         let max_silence = self.settings.get_heartbeat_period() + MIN_STALL_DURATION;
         let has_stalled = self.get_silence(server) > max_silence;
-        let record = self.servers.entry(server).or_default();
-        let known = self.contacts.get(server).and_then(|contact| contact.incarnation);
+        let record = self.servers.get_or_insert_default(server);
+        let known = self.contacts.get(&server).and_then(|contact| contact.incarnation);
         let is_retired = record.retired.contains(&status.incarnation)
             || self.removed_incarnations.get(&server) == Some(&status.incarnation);
         match known {
@@ -270,16 +269,18 @@ impl Health {
     }
 
     pub(super) fn forget_removed_nodes(&mut self, topology: &Topology) {
-        self.contacts.retain(|node| topology.nodes.contains_key(&node));
-        let removed = self.servers.extract_if(.., |node, _| !topology.nodes.contains_key(node));
-        self.removed_incarnations.extend(removed.map(|(node, it)| (node, it.status.incarnation)));
-        self.stores.retain(|node, _| topology.nodes.contains_key(node));
-        self.gateways.retain(|node, _| topology.nodes.contains_key(node));
+        let is_kept = |node: NodeId| topology.nodes.contains_key(&node);
+        let removed = self.servers.iter().filter(|(node, _)| !is_kept(**node));
+        self.removed_incarnations.extend(removed.map(|(node, it)| (*node, it.status.incarnation)));
+        self.contacts.retain(is_kept);
+        self.servers.retain(is_kept);
+        self.stores.retain(is_kept);
+        self.gateways.retain(is_kept);
     }
 
     fn get_contact(&self, node: NodeId) -> Contact {
         let unheard = Contact { last_status_time: self.isolation_duration, ..Contact::default() };
-        self.contacts.get(node).copied().unwrap_or(unheard)
+        self.contacts.get(&node).copied().unwrap_or(unheard)
     }
 
     pub(super) fn get_incarnation(&self, node: NodeId) -> Option<Incarnation> {
@@ -359,8 +360,27 @@ impl Health {
         placement: &Placement,
         server: NodeId,
     ) -> Option<&ServerStatus> {
-        let (member, status) =
-            (placement.members.get(&server)?, &self.servers.get(&server)?.status);
+        self.get_current_status(placement, server, placement.members.get(&server)?)
+    }
+
+    /// Lists each member for which [`Self::get_member_status`] has a result, and that result.
+    pub(super) fn list_member_statuses(
+        &self,
+        placement: &Placement,
+    ) -> impl Iterator<Item = (NodeId, &ServerStatus)> + Clone {
+        placement.members.iter().filter_map(|(server, member)| {
+            Some((*server, self.get_current_status(placement, *server, member)?))
+        })
+    }
+
+    /// The same as [`Self::get_member_status`], where `member` is the entry of `server` in `placement`.
+    pub(super) fn get_current_status(
+        &self,
+        placement: &Placement,
+        server: NodeId,
+        member: &Member,
+    ) -> Option<&ServerStatus> {
+        let status = &self.servers.get(&server)?.status;
         let is_current = status.incarnation == member.incarnation
             && status.generation == placement.generation
             && status.placement_version >= member.joined_version;
@@ -382,7 +402,7 @@ impl Health {
     pub(super) fn is_isolated(&self) -> bool {
         let reported = || self.contacts.iter().filter(|(_, contact)| contact.incarnation.is_some());
         let silent =
-            reported().filter(|(node, _)| self.is_nearly_lost(*node) && !self.has_exited(*node));
+            reported().filter(|(node, _)| self.is_nearly_lost(**node) && !self.has_exited(**node));
         2 * silent.count() > reported().count()
     }
 }

@@ -155,9 +155,9 @@ impl Lateness {
 
     /// Lists the servers that make `machine` slow: all, unless most of them are far less late.
     pub(super) fn list_slow_servers(&self, machine: u32, placement: &Placement) -> Vec<NodeId> {
-        let mut servers = Vec::from_iter(self.servers.iter().map(|(server, _)| server));
+        let mut servers = Vec::from_iter(self.servers.keys().copied());
         servers.retain(|server| placement.topology.get_machine(*server) == Some(machine));
-        let get_share = |server: &NodeId| self.servers.get(*server).map_or(0.0, |it| it.share.0);
+        let get_share = |server: &NodeId| self.servers.get(server).map_or(0.0, |it| it.share.0);
         let highest = servers.iter().map(get_share).fold(0.0, f64::max);
         let late =
             Vec::from_iter(servers.iter().copied().filter(|it| get_share(it) >= highest / 8.0));
@@ -176,12 +176,12 @@ impl Lateness {
 
     /// `time` is on [`Health::clock`].
     pub(super) fn was_late_after(&self, server: NodeId, time: Duration) -> bool {
-        self.servers.get(server).is_some_and(|lag| lag.late_until > time)
+        self.servers.get(&server).is_some_and(|lag| lag.late_until > time)
     }
 
     /// Returns whether `server` has rarely been late in the last seconds.
     pub(super) fn is_on_time(&self, server: NodeId) -> bool {
-        self.servers.get(server).is_none_or(|lag| lag.share.0 < SHARE_TOLERANCE)
+        self.servers.get(&server).is_none_or(|lag| lag.share.0 < SHARE_TOLERANCE)
     }
 }
 

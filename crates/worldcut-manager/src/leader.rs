@@ -179,7 +179,7 @@ impl Leader {
     ) {
         self.follow_catalog(raft_node);
         let catalog = &raft_node.catalog;
-        let is_known = self.observed.get_topology().nodes.contains_key(&from);
+        let is_known = self.observed.is_in_topology(from);
         let version = match (from.role, message) {
             (Role::Server, Message::ServerStatus(status)) if is_known => {
                 let version = status.placement_version;
@@ -269,7 +269,7 @@ impl Leader {
     }
 
     pub(super) fn handle_refusal(&mut self, peer: NodeId) {
-        let is_known = self.observed.get_topology().nodes.contains_key(&peer);
+        let is_known = self.observed.is_in_topology(peer);
         if is_known && self.observed.health.record_refusal(peer) && peer.role == Role::Server {
             // The heartbeat provokes a refusal from every other server that exited with this one.
             self.broadcaster.schedule_immediate_heartbeat();

@@ -131,8 +131,7 @@ fn get_rollback_conditions(
 /// Lists the groups that lack a chain, and of which enough members work to take a new base.
 fn list_gaps(context: LeaderContext) -> impl Iterator<Item = (u32, Gap)> {
     let LeaderContext { placement, health, .. } = context;
-    let statuses =
-        placement.members.keys().filter_map(|it| health.get_member_status(placement, *it));
+    let statuses = health.list_member_statuses(placement).map(|(_, status)| status);
     let broken_groups = BTreeSet::from_iter(statuses.flat_map(|status| &status.broken_groups));
     (0..).zip(&placement.groups).filter_map(move |(index, group)| {
         let members = group.stores.iter().filter_map(|store| health.get_store_status(*store));

@@ -114,6 +114,13 @@ impl Observations {
         self.rounds.as_ref().map_or(&self.config.topology, |rounds| &rounds.placement.topology)
     }
 
+    pub(super) fn is_in_topology(&self, node: NodeId) -> bool {
+        match &self.rounds {
+            Some(rounds) => rounds.nodes.contains_key(&node),
+            None => self.config.topology.nodes.contains_key(&node),
+        }
+    }
+
     /// Returns the number of managers that should vote.
     pub(super) fn get_voter_count(&self) -> usize {
         self.config.settings.manager.get_voter_count(self.get_topology().count_manager_machines())

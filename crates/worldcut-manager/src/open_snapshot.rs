@@ -1,6 +1,6 @@
 //! What the leader has learned about a snapshot that is cut and not complete.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::SnapshotInfo;
 use worldcut_protocol::protocol::control::{BatchCounts, PartReport};
 
+use super::node_table::NodeTable;
 use super::trace::PartTimeline;
 
 /// The servers that own shards in an epoch.
@@ -23,24 +24,28 @@ pub(super) struct Ownership {
     /// The number of shards in each replica group.
     group_sizes: Vec<usize>,
     /// The number of groups to which each owner writes.
-    group_counts: BTreeMap<NodeId, usize>,
+    group_counts: NodeTable<usize>,
 }
 
 impl Ownership {
     pub(super) fn new(placement: &Placement, epoch: Epoch) -> Self {
         let mut group_owners = vec![BTreeSet::new(); placement.groups.len()];
         let mut group_sizes = vec![0; placement.groups.len()];
-        let mut group_counts = BTreeMap::new();
+        let mut group_counts = NodeTable::default();
         for shard in placement.topology.map.list_shards() {
             let owner = placement.get_owner(shard, epoch);
             let index = placement.shards[shard.to_index()].group as usize;
             group_sizes[index] += 1;
             if group_owners[index].insert(owner) {
-                *group_counts.entry(owner).or_default() += 1;
+                *group_counts.get_or_insert_default(owner) += 1;
             }
         }
         let owners = group_counts.keys().copied().collect();
         Self { owners, group_owners, group_sizes, group_counts }
+    }
+
+    pub(super) fn is_owner(&self, server: NodeId) -> bool {
+        self.group_counts.contains_key(&server)
     }
 }
 
@@ -84,7 +89,7 @@ impl OpenSnapshot {
     pub(super) fn new(cut_time: Time, ownership: Arc<Ownership>, info: SnapshotInfo) -> Self {
         let server_count = ownership.owners.last().map_or(0, |owner| owner.index as usize + 1);
         let mut parts = vec![Part::default(); server_count];
-        for (owner, group_count) in &ownership.group_counts {
+        for (owner, group_count) in ownership.group_counts.iter() {
             let part = &mut parts[owner.index as usize];
             (part.needs_counts, part.needs_seal, part.needs_audit) = (true, true, true);
             part.unsynced_group_count = *group_count;

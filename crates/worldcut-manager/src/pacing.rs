@@ -103,8 +103,7 @@ impl Pacer {
 
     pub(super) fn retain_servers(&mut self, is_member: impl Fn(&NodeId) -> bool) {
         self.host_intervals.retain(|server| is_member(&server));
-        self.max_host_interval =
-            self.host_intervals.iter().map(|(_, it)| *it).max().unwrap_or_default();
+        self.max_host_interval = self.host_intervals.values().copied().max().unwrap_or_default();
     }
 
     pub(super) fn record_round_trip(&mut self, now: Time, round_trip: Duration) {

@@ -26,9 +26,9 @@ pub(super) fn find_resident_owner(
 
 /// Returns whether any member has nonresident objects, so that its load report understates its shards.
 pub(super) fn has_partial_shards(LeaderContext { placement, health, .. }: LeaderContext) -> bool {
-    let mut statuses =
-        placement.members.keys().filter_map(|server| health.get_member_status(placement, *server));
-    statuses.any(|status| !status.residency.partial_shards.is_empty())
+    health
+        .list_member_statuses(placement)
+        .any(|(_, status)| !status.residency.partial_shards.is_empty())
 }
 
 /// Returns the cause of a rollback, if the stores have lost rows of a new world that a member has evicted.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, NodeId, Tick};
 use worldcut_protocol::node::Time;
-use worldcut_protocol::placement::Placement;
+use worldcut_protocol::placement::{Member, Placement};
 use worldcut_protocol::protocol::admin::SnapshotInfo;
 use worldcut_protocol::protocol::control::{
     BatchTotal, MAX_OPEN_SNAPSHOTS, ServerStatus, StoreReport,
@@ -20,6 +20,7 @@ use worldcut_protocol::settings::{SnapshotSettings, TICK_PERIOD};
 use super::catalog::{Catalog, Change};
 use super::cut_slots::CutSlots;
 use super::demand::DemandPolicy;
+use super::node_table::NodeTable;
 use super::open_snapshot::{OpenSnapshot, Ownership};
 use super::pacing::{Pacer, find_median};
 use super::stored_audits::add_totals;
@@ -49,6 +50,8 @@ const IDLE_TICK_STEP: Tick = 20;
 
 pub(super) struct Rounds {
     pub placement: Arc<Placement>,
+    /// An index of `placement`: each node of its topology, with its membership.
+    pub nodes: NodeTable<Option<Member>>,
     /// The servers that own shards up to the handoff's last epoch, and after it.
     owners: [Arc<Ownership>; 2],
     /// `cut`, `sealed` and `complete` start at the epoch before the generation's first.
@@ -63,8 +66,9 @@ pub(super) struct Rounds {
     is_paused: bool,
     /// The time of the newest cut that is known to follow a change.
     last_change_time: Option<Time>,
-    /// The members whose last status had no [`ServerStatus::unchanged_since`], or that have sent none.
-    changing: BTreeSet<NodeId>,
+    /// For each server, whether its last status had no [`ServerStatus::unchanged_since`]. It is true
+    /// for a first member of the generation that has sent none.
+    is_changing: NodeTable<bool>,
     /// The highest epoch that is known to have a change.
     last_changed_epoch: Epoch,
     /// For each idle server, a tick up to which snapshot `complete` has all its changes.
@@ -118,6 +122,7 @@ impl Rounds {
         let members = placement.members.keys().copied();
         let mut rounds = Self {
             placement: placement.clone(),
+            nodes: NodeTable::default(),
             owners: Default::default(),
             cut: start,
             sealed: start,
@@ -127,7 +132,7 @@ impl Rounds {
             is_idle: false,
             is_paused: false,
             last_change_time: None,
-            changing: members.clone().collect(),
+            is_changing: members.clone().map(|server| (server, true)).collect(),
             last_changed_epoch: placement.first_epoch,
             idle_ticks: BTreeMap::new(),
             is_halted: catalog.get_halting_fault().is_some(),
@@ -167,6 +172,8 @@ impl Rounds {
         self.unfenced.retain(|server| placement.members.contains_key(server));
         self.backlogged.retain(|server| placement.members.contains_key(server));
         self.pacer.retain_servers(|server| placement.members.contains_key(server));
+        let nodes = placement.topology.nodes.keys();
+        self.nodes = nodes.map(|node| (*node, placement.members.get(node).copied())).collect();
         self.placement = placement;
         self.idle_ticks.clear();
         let members = self.placement.members.keys().copied();
@@ -199,7 +206,7 @@ impl Rounds {
 
     /// Returns whether the loss of `server` needs a rollback.
     pub(super) fn is_essential(&self, server: NodeId) -> bool {
-        self.owners.iter().any(|ownership| ownership.owners.contains(&server))
+        self.owners.iter().any(|ownership| ownership.is_owner(server))
     }
 
     pub(super) fn is_fenced(&self) -> bool {
@@ -220,13 +227,8 @@ impl Rounds {
             true => self.backlogged.insert(server),
             false => self.backlogged.remove(&server),
         };
-        match status.unchanged_since {
-            Some(epoch) => {
-                self.changing.remove(&server);
-                self.last_changed_epoch = self.last_changed_epoch.max(epoch);
-            }
-            None => _ = self.changing.insert(server),
-        }
+        self.is_changing.insert(server, status.unchanged_since.is_none());
+        self.last_changed_epoch = self.last_changed_epoch.max(status.unchanged_since.unwrap_or(0));
         match status.unchanged_since.is_some_and(|epoch| epoch <= self.complete) {
             true => self.idle_ticks.insert(server, status.finished_tick),
             false => self.idle_ticks.remove(&server),
@@ -366,7 +368,7 @@ impl Rounds {
     pub(super) fn find_unchanged_since(&self) -> Option<Epoch> {
         let is_reported = self.placement.handoff.is_none()
             && self.last_changed_epoch <= self.complete
-            && self.changing.is_disjoint(self.get_owners(Epoch::MAX));
+            && self.get_owners(Epoch::MAX).iter().all(|it| self.is_changing.get(it) != Some(&true));
         (is_reported.then_some(self.last_changed_epoch))
             .or(self.is_fully_saved().then_some(self.complete))
     }

@@ -205,9 +205,8 @@ fn find_blockage(
     // A rollback is about to give the shards of these servers to others.
     let mut replaced = recovery.evictions.list_evicted_servers(context);
     replaced.extend(lost_chains::list_stalled_servers(context));
-    let servers =
-        placement.members.keys().filter(|it| health.is_up(**it) && !replaced.contains(it));
-    let statuses = servers.filter_map(|it| Some((it, health.get_member_status(placement, *it)?)));
+    let statuses = health.list_member_statuses(placement);
+    let statuses = statuses.filter(|(it, _)| health.is_up(*it) && !replaced.contains(it));
     // The target of a handoff is not loading a shard of its own, and so blocks nothing.
     let mut loading = statuses.clone().filter(|(_, status)| !status.is_loaded);
     if let Some((server, error)) = loading.find_map(|(id, it)| Some((id, it.load_error.as_ref()?)))

@@ -40,7 +40,7 @@ impl CheckpointSender {
             return;
         }
         self.next_poll_time = now + HEARTBEAT_PERIOD;
-        for (&store, record) in &context.health.stores {
+        for (&store, record) in context.health.stores.iter() {
             if context.health.is_up(store)
                 && !record.status.synced_checkpoint_version.includes(version)
                 && self.send_times.get(&store).is_none_or(|time| now >= *time + RESEND_DELAY)

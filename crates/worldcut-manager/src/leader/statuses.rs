@@ -51,7 +51,8 @@ impl Leader {
         }
         if health.record_server(server, status)
             && let Some(rounds) = rounds
-            && let Some(status) = health.get_member_status(&rounds.placement, server)
+            && let Some(Some(member)) = rounds.nodes.get(&server)
+            && let Some(status) = health.get_current_status(&rounds.placement, server, member)
         {
             rounds.handle_status(now, server, status);
         }

@@ -114,7 +114,7 @@ impl DiskUsage {
         });
         let group_bytes = (0..placement.groups.len()).map(|it| measure_group_bytes(context, it));
         let mut held_bytes = vec![Vec::new(); placement.groups.len()];
-        for (store, record) in &health.stores {
+        for (store, record) in health.stores.iter() {
             for (index, usage) in record.status.group_usage.range(..held_bytes.len() as u32) {
                 held_bytes[*index as usize].push((*store, usage.byte_count));
             }
