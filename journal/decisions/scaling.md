@@ -168,8 +168,22 @@ target/release/worldcut-sim scale --servers 4000 --shards-per-server 1 --message
 | 250 | 15 | 33 | 58 | 0.29 | 0.47, 0.81 |
 | 1,000 | 60 | 38 | 100 | 0.24 | 0.30, 0.64 |
 | 2,000 | 120 | 48 | 170 | 0.37 | 0.31, 0.72 |
-| 4,000 | 150 | 67 | 237 | 0.57 | 0.36, 0.79 |
+| 4,000 | 150 | 70 | 229 | 0.50 | 0.36, 0.79 |
 | 10,000 | About 250 | 508 | 774 | 0.99 | 0.49, 0.97 |
 
-Only the row for 4,000 servers has the leader's [indexed tables](server-cost.md#the-leader); the earlier code took 0.83 cores beside it.
+Only the row for 4,000 servers has the leader's [indexed tables](server-cost.md#the-leader); it is the median of three runs.
 At 10,000 servers the leader and the busiest router are saturated. That run completed four snapshots.
+
+## Rehearsing 100,000 players
+
+[docs/scaling.md](../../docs/scaling.md#100000-players) has the commands and figures. Neither rehearsal found a fault, so no code changed for them.
+
+- **The slice has 15 servers on 12 machines.** The load after the losses decides validity. In the whole workload 236 servers share 1,800 shards, so the busiest has 8 for its initial 5.
+  With 12 servers, one on each machine, that would be 9. With 15 it is 8 too, although the lost rack then has only four of them.
+- **The slice's windows** had a p99 of 38 to 44 ms before the zone's loss, 2,035 with it, then 144, 46 and four times 40. Every object was resident again after 6.1 s.
+  The nodes took 10.45 cores and 21.7 GB, and sent 62.6 MB/s between racks. Six simulator processes ran beside its first 150 s.
+- **In the simulator the events are 1 s apart,** so the killed store has no successor when the zone is lost. The longest pauses were 180 ms for the drain, and 51 for the kill.
+- **The simulated routers are saturated:** 0.98 cores, and 0.68 with 1,000 messages a second for each server. Links to other hosts get an eighth of the host's cores, which on 8 cores is
+  the router's whole thread. The median round rose only from 44 to 59 ms. The model also charges a socket's price for local links, which are rings. A cap on that share needs real hosts to judge, and was not built.
+- **The leader's longest step was 232 ms** with the zone's loss, all of it the model's 60 µs for each direct message. From reading, those are the probes of each new owner's stores, and
+  half of them repeat an echo to the same store. A real link joins such messages in one write, so I left them.

@@ -63,8 +63,22 @@ node ids compare in one step, and the periods of the scans grow with the cluster
 | Before | 0.83 | 28 | 82 |
 | After, with unrelated changes to the routers | 0.57 | 15 | 67 |
 
-The target of 0.5 is missed there. An earlier run of the old code on another day gave 0.60, so the figure depends on the machine's load. What is left is the cost of 130,000 messages a second, with their
-tags. Adding up statuses in the routers would remove that, and was not built: the leader would no longer hear from each node itself, on which failure detection and the tags rely.
+An earlier run of the old code on another day gave 0.60, so the figure depends on the machine's load.
+
+I then took the rest for the cost of messages, which was wrong. The leader takes about 1% of the simulator's CPU time, so a scratch build ran its steps on a thread of their own, for `perf record -t`.
+Of that thread's work, polls and reconciliations were 36%, handling statuses 30%, and tags and decoding 26%. Each poll scanned every member for an evacuation and every gateway for clients, and each
+status still searched five B-trees. The same command, with the builds of each column side by side, at a load of 120 to 280:
+
+| Leader's cores | First | Second | Third |
+|---|---|---|---|
+| Before | 0.64 | 0.60 | 0.67 |
+| Polls scan no members, and look up only gateways with clients | | 0.54 | 0.64 |
+| Also, statuses, owners and membership are indexed by node | 0.50 | 0.49 | 0.54 |
+
+So the first change gains 0.03 to 0.06 cores, and the second 0.05 to 0.10. Neither changes a decision. Only one run of three is under the target of 0.5. On a half-idle machine the old code had 0.54, and the new code's runs there
+exceeded a timeout of 150 s.
+
+The model charges 0.13 cores for 130,000 messages a second, whatever the code does. Adding up statuses in the routers would remove that, and was not built: the leader would no longer hear from each node itself, on which failure detection and the tags rely.
 
 ## `local-1000` after its crash
 
@@ -82,6 +96,31 @@ So the peak most likely needs both: the deltas reach the size of the bases after
 
 One whole run then had 372 to 391 ms before the crash, and 509 and 427 after the rollback's window. One run does not prove the cause, and it had the other changes too. The target of 300 ms is missed even before
 the crash: the p99 of a result is 175 ms, because a server reads its messages about once in a tick, and the interval is 150.
+
+## Why `local-1000` misses 300 ms
+
+An action waits for three things. In the quietest run below, its result took 89 ms (176 at p99), because each of up to three servers reads once in a tick. The next cut came after up to 150 ms. The round then
+took 117: 38 to cut, 35 to seal, 42 to write and 3 to commit. A round is a burst in which 1,125 processes wake at once, so its length is its CPU time divided by the free cores.
+
+I expected the cap of the interval, or the routers' step of 4.7 ms, to be the cause. A scratch build varied them. Each row is one run of 10 s after 12 s of warm-up, without the crash, in this order:
+
+| Interval, ms | Routers' step, ms | Servers read every, ms | Steal time, cores | Nodes' cores | Round, ms | Result p99, ms | Main number, ms |
+|---|---|---|---|---|---|---|---|
+| 150 | 4.7 | 50 | 0.15 | 21.9 | 223 | 213 | 439 |
+| 150 | 1.2 | 50 | 2.2 | 22.4 | 208 | 259 | 788 |
+| 100 | 1.2 | 50 | 1.9 | 25.0 | 237 | 2,705 | 5,423, invalid |
+| 150 | 1.0 | 25 | 0.13 | 24.5 | 221 | 1,137 | 2,689, invalid |
+| 100 | 4.7 | 50 | 0.02 | 21.6 | 132 | 191 | 370 |
+| 150 | 4.7 | 50 | 0.02 | 19.5 | 117 | 176 | 376 |
+
+A round's figure is the sum of the trace's mean steps, which include the world's creation. Steal time is from 5 s of each run.
+
+- An interval of 100 ms costs two cores and gains 6 ms: rounds and results lose what the wait for a cut gains.
+- Reading twice in a tick, with a shorter step, saturates the host. The rows that vary only the step had steal time, and show nothing.
+- So no constant was changed. The target needs a lower CPU time for each wake-up and each round, or fewer processes.
+
+One whole run of the defaults, with 0.3 to 2.3 cores of steal time, was **invalid**. Five windows before the crash had 386 to 442 ms, and one 1,294. From the crash on they had 10,248, 3,228 and 3,555, and the longest tick gap was 999 ms.
+Only 2 to 5 cores were idle then. So the 509 ms above does not hold when the host withholds two cores. I did not separate that from later changes of the stores.
 
 ## Not built
 
