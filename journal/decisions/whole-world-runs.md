@@ -69,3 +69,10 @@ I guessed that those caused the 26.6 s without `durable`, but they were [five ot
 
 A round crosses each owner twice and waits for the slowest of all, so its tail is that of the worst host at each moment. Evacuation takes seconds, and slow hosts
 change about as fast. On such hosts only a design in which a late server delays just the actions that depend on it could reach 250 ms. None is built.
+
+## Is this release slower than the last one on such hosts?
+
+The main number was 822 ms before this work and 1,605 ms after it, on different hosts. One machine shows no such difference, and has neither a tunnel nor steal time.
+Only alternating both builds on the same hosts can answer it, and the same runs can say whether probation, the boost or the linger is the cause.
+About one host in thirty is very slow at a time, and a round passes two of them in turn, so 64 hosts are the fewest that show the effect: half of the customer's
+servers and rates, with small objects, and 31 load hosts.
