@@ -76,3 +76,8 @@ The main number was 822 ms before this work and 1,605 ms after it, on different 
 Only alternating both builds on the same hosts can answer it, and the same runs can say whether probation, the boost or the linger is the cause.
 About one host in thirty is very slow at a time, and a round passes two of them in turn, so 64 hosts are the fewest that show the effect: half of the customer's
 servers and rates, with small objects, and 31 load hosts.
+
+## Do the full snapshot and the zone's repair now finish in time?
+
+Both were held back by the bulk budget, which falls to its floor only where links and hosts jitter, and their fixes have run only in the simulator and on loopback.
+A server's data and rates decide both, not the number of servers, so the same 64 hosts answer it: in three zones, with full-size objects, in one run.
