@@ -326,7 +326,9 @@ impl Uploader {
         };
         let groups = parts.clone().flat_map(|part| &part.groups);
         let groups = groups.filter(|(_, upload)| !upload.gap_stores.is_empty());
-        groups.map(|(index, _)| *index).filter(is_broken).collect()
+        let mut indices = BTreeSet::from_iter(groups.map(|(index, _)| *index));
+        indices.retain(is_broken);
+        indices
     }
 
     /// Returns whether each delta of `shard` up to `epoch` is complete, or on the disks of a quorum.
