@@ -56,7 +56,8 @@ even a small world misses the target on these hosts. Fewer cuts hardly reduce th
 
 Saving survived, with one rollback, and no disk had less than 9.4 GB free afterwards. These hosts were far worse: the median one lost 1.2 of 8 cores, and a tenth over 4.
 Steady windows had 0.7 to 1.5 s. Seven groups lacked a replica from the world's creation on, and `status` said that the loss of a zone would stop saving.
-I guessed that those caused the 26.6 s without `durable`, but they were [five other groups](replica-layout.md#copies-that-replace-no-lost-store), and only in part.
+All 16.8 million actions became durable. The world resumed 4.2 s after the zone's loss, later windows had 1,633 to 9,388 ms, the slowest server ran 16.7 ticks/s, and the longest gap was 609 ms.
+I guessed that those seven caused the 26.6 s without `durable`, but they were [five other groups](replica-layout.md#copies-that-replace-no-lost-store), and only in part.
 
 ## Mistakes of the method
 
@@ -77,7 +78,28 @@ Only alternating both builds on the same hosts can answer it, and the same runs 
 About one host in thirty is very slow at a time, and a round passes two of them in turn, so 64 hosts are the fewest that show the effect: half of the customer's
 servers and rates, with small objects, and 31 load hosts.
 
+**It is faster, with more tick gaps.** [The manual](../../docs/performance-cluster.md#against-the-sixth-release) has the three pairs. A fourth run of the old build has no report,
+because its merge outlasted my timeout. The variants of `732a84c0` ran between them, for 40 s each:
+
+| Variant | Main number, ms | Median, ms | Median to the result, ms | Gaps above 100 ms | Cores and TCP segments/s of the median host |
+|---|---|---|---|---|---|
+| Defaults | 727 / 577 / 720 | 262 / 246 / 201 | 35 / 36 / 32 | 191 / 187 / 117 | 2.45; 37,000 |
+| No probation (`manager.balance = false`) | 471 / 633 / 1,256 | 230 / 265 / 328 | 32 / 32 / 33 | 215 / 307 / 452 | 2.33; 35,000 |
+| No boost | 1,098 | 220 | 35 | 397 | 2.39; 36,000 |
+| A linger of 12 ms for 3.4 | 539 | 257 | 47 | 168 | 2.19; 29,000 |
+| That, without probation | 580 | 265 | 46 | 283 | 2.11; 26,000 |
+
+- After the first run I took probation for the cause: without it the trace's `write` fell from 37 to 10 ms. The repeats refuted that. Moved shards give a group
+  several owners, and a group's report waits for all of them, so the trace probably only books another server's seal as a write.
+- Probation and the boost each reduce the gaps, so both stay on. The boost's breaks may be why the old build has fewer; that was not tested alone.
+- The longer linger saves a quarter of a core, and adds 12 ms to each result. Its two runs show no clear gain for `durable`, so the default stays.
+- On the three hosts that lost 1.8 to 2.1 cores, 0.2 to 0.4 were idle, and the router waited 0.3 to 1.2 ms for a core at each wake-up. A higher priority for it could
+  save about 3 ms of their 30 to 36 ms of lateness, and was not built. Of a host's 19,000 segments a second outside the tunnel, 10,500 are its clients', and 8,000 the routers'.
+
 ## Do the full snapshot and the zone's repair now finish in time?
 
 Both were held back by the bulk budget, which falls to its floor only where links and hosts jitter, and their fixes have run only in the simulator and on loopback.
 A server's data and rates decide both, not the number of servers, so the same 64 hosts answer it: in three zones, with full-size objects, in one run.
+
+The full snapshot took about 277 s; I derived that from its id, between two readings of `status`. After the zone's loss `durable` returned in 5.2 s, with no unexplained pause,
+although five groups of the first machine were still being repaired. That repair missed its 60 s. The two questions took 207 core-hours.
