@@ -58,7 +58,22 @@ engine leaves them only 8 to 17 ms.
 
 I had suspected an uneven failover. Every zone of this workload costs the same, and a failover assigns equal numbers of shards, so five survivors have 14 or 15 each: 37.5 ms of logic
 in each tick. Under a backlog the scheduler gives queued work as much time as the tick has had, which makes 75 ms, and an eighth beyond that. That would explain the figures,
-but was not measured, and the scheduler is unchanged.
+but only in part. At `732a84c0` one of three runs on a quiet host had 105 ms, of which 36 were CPU time outside handlers, just after the zone's rollback.
+
+A log of each long tick showed three causes. The polls between a tick's steps, which receive and install cold rows then, were missing from the planned gap. Streams of cold rows
+went on when other work had to wait. And the first tick of a run has no predecessor, so it planned for no remaining work. These are the longest gaps within 1.5 s of the rollback, in ms,
+with the losses 21 s apart, in real-time priority on a busy host. The first set has payloads of 8 kB.
+
+| Change | First set | Second set | Resume in both, s |
+|---|---|---|---|
+| None | 99 / 76 / 83 | 99 / 73 / 82 | 2.2 / 2.1 / 2.2; 2.9 / 2.2 / 2.3 |
+| The plan includes the polls | 85 | | 2.6 |
+| Streams wait in a long tick | 83 | 82 / 80 / 99 | 2.3; 2.2 / 2.1 / 2.3 |
+| A first tick is taken to need a whole period | 83 | | 2.4 |
+| All three, as kept | 91 / 70 / 80 | 76 / 80 / 77 | 3.0 / 2.2 / 2.6; 2.4 / 2.2 / 2.3 |
+
+No change shows a gain alone, and the host's noise is as large as their sum: runs of each variant were invalid for stalls at other times. The backlog after such a rollback drains more slowly,
+which the first set shows in the resume. The profile also had 2% of the tick thread in `is_chain_broken`, which ran for each part and not once for each group.
 
 ## On half-full disks
 

@@ -324,7 +324,12 @@ impl Server {
         };
         let (mut meter, mut row_budget) =
             (std::mem::take(&mut self.residency_meter), STEP_ROW_COUNT);
+        // No handler waits for a stream, and the poll that ends the tick advances it in any case.
+        let are_streams_deferred = self.may_run_handlers() && self.run.ticker.is_gap_too_long(now);
         for (index, kind) in READ_KINDS.into_iter().enumerate() {
+            if kind == ReadKind::Stream && are_streams_deferred {
+                continue;
+            }
             for (&shard, loader) in &mut loaders {
                 let Some((table, newest)) = self.find_partial_table(shard) else { continue };
                 if table.residency.load_epoch != loader.load_epoch {

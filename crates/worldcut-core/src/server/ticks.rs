@@ -98,11 +98,27 @@ impl Ticker {
             Some(Duration::MAX)
         } else {
             let remaining_work = self.previous_work_time.saturating_sub(self.work_time);
-            let expected = elapsed + remaining_work;
-            let slack = TICK_PERIOD.saturating_sub(expected).max(MAX_UNPLANNED_COST);
-            (expected < MAX_PLANNED_GAP || self.queued_work_time <= self.work_time / 8)
+            let slack =
+                TICK_PERIOD.saturating_sub(elapsed + remaining_work).max(MAX_UNPLANNED_COST);
+            (!self.is_gap_too_long(now) || self.queued_work_time <= self.work_time / 8)
                 .then_some(slack)
         }
+    }
+
+    /// Returns whether the current tick is expected to reach [`MAX_PLANNED_GAP`], and deferring other
+    /// work could keep its gap within the promise.
+    pub(super) fn is_gap_too_long(&self, now: Time) -> bool {
+        let Some(start) = self.last_start.filter(|_| self.is_in_tick()) else { return false };
+        let elapsed = now.saturating_sub(start);
+        // The first tick of a run has the largest backlog, and no predecessor to predict it.
+        let is_first = self.previous_work_time.is_zero();
+        let expected_work = if is_first { TICK_PERIOD } else { self.previous_work_time };
+        let remaining_work = expected_work.saturating_sub(self.work_time);
+        // Each step is followed by a poll. The limit keeps one preemption from being extrapolated.
+        let overhead = elapsed.saturating_sub(self.work_time + self.queued_work_time);
+        let overhead_ratio = overhead.div_duration_f32(self.work_time).min(1.0);
+        self.previous_work_time <= 2 * TICK_PERIOD
+            && elapsed + remaining_work.mul_f32(1.0 + overhead_ratio) >= MAX_PLANNED_GAP
     }
 }
 
@@ -419,6 +435,35 @@ mod tests {
         }
         server.run.is_running = true;
         server
+    }
+
+    /// Returns the gap of a tick of 40 steps of 1 ms under an unlimited backlog, if each poll takes
+    /// `poll_time` more.
+    fn compute_gap(previous_work_time: Duration, poll_time: Duration) -> Duration {
+        let (last_start, pending_shards) = (Some(Time::ZERO), vec![ShardId(0)]);
+        let mut ticker =
+            Ticker { last_start, pending_shards, previous_work_time, ..Ticker::default() };
+        let mut now = Time::ZERO;
+        for _ in 0..40 {
+            ticker.work_time += STEP_TIME;
+            now += STEP_TIME + poll_time;
+            if ticker.get_tick_slack(now).is_some() {
+                ticker.queued_work_time += STEP_TIME;
+                now += STEP_TIME;
+            }
+        }
+        now
+    }
+
+    #[test]
+    fn a_backlog_leaves_time_for_the_polls_of_a_long_tick() {
+        // A previous time of 0 is that of the first tick of a run.
+        for previous_ms in [40, 0] {
+            let gap = compute_gap(Duration::from_millis(previous_ms), Duration::from_micros(600));
+            assert!(gap <= MAX_PLANNED_GAP + 3 * STEP_TIME, "{gap:?} after {previous_ms} ms");
+        }
+        let gap = compute_gap(Duration::from_millis(40), Duration::ZERO);
+        assert!(gap >= MAX_PLANNED_GAP, "the backlog got only {gap:?} - 40ms");
     }
 
     #[test]
