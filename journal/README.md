@@ -91,6 +91,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Spaces](decisions/spaces.md)
 - [The spatial index, walkers and the cost of a transfer](decisions/spatial-index.md)
 - [Speed on one machine](decisions/speed.md)
+- [The CPU time of stores, and what is left of the others'](decisions/store-cost.md)
 - [One damage state, and deletion only with a proof](decisions/store-damage.md)
 - [Inputs, topics and subscriptions](decisions/subscriptions.md)
 - [The supervisor owns the processes, and SIGTERM drains](decisions/supervisor.md)
@@ -204,6 +205,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`down` exited with 0 while a machine with a full disk kept running](bugs/commands/down-on-full-disk.md)
 - [The dry run of a patch kept crashed servers from restarting](bugs/commands/dry-run-valid-config.md)
 - [A copy of the transfer log kept records that the world had lost](bugs/commands/follower-kept-lost-records.md)
+- [A follower skipped the records of disks that were only absent](bugs/commands/follower-skipped-records-of-absent-disks.md)
 - [A foreground `up` stopped the world after an error of its own](bugs/commands/foreground-up-stops-world.md)
 - [A host kept a wrong `transport.mode` after its file was corrected](bugs/commands/host-keeps-wrong-transport-mode.md)
 - [Hosts start with different transport modes](bugs/commands/hosts-start-with-different-transport-modes.md)
@@ -216,6 +218,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`machine remove` never ended if every other server was drained](bugs/commands/removal-leaves-drained-servers.md)
 - [`machine remove` did not report the nodes that a hung disk kept running](bugs/commands/removal-misses-hung-machine.md)
 - [A removal waited for a failed store without saying so](bugs/commands/removal-waits-without-message.md)
+- [`repair apply` failed with "the leader does not answer" while the leader answered](bugs/commands/repair-plan-starves-its-status-requests.md)
 - [Repeats of one action grew a gateway by 2 GB](bugs/commands/repeated-action-output.md)
 - [The repeat of an interrupted `machine restart` started a stopped machine without a supervisor](bugs/commands/repeated-restart-leaves-no-supervisor.md)
 - [With two of three disks full, the replacement of a running machine never finished](bugs/commands/replace-of-full-store-hangs.md)
@@ -228,6 +231,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`machine restart` ended a drain that an operator had requested](bugs/commands/restart-undrains-from-stale-record.md)
 - [A rolling change of `transport.mode` rolled the world back](bugs/commands/rolling-transport-change.md)
 - [`--set` deleted comments](bugs/commands/set-deletes-comments.md)
+- [The first `up` of an unoptimized game failed](bugs/commands/slow-start-unoptimized.md)
 - [A reverted patch ran with the configuration of a stopped node](bugs/commands/stopped-node-revives-configuration.md)
 - [One failed `open` ended a supervisor, and a damaged lock file kept a node down](bugs/commands/supervisor-read-errors.md)
 - [One outdated host made every `up` stop its own nodes](bugs/commands/up-stops-healthy-machines.md)
@@ -265,6 +269,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A renewal reinstalled a replaced `token.secret`](bugs/credentials/renewal-reinstalls-token-secret.md)
 - [A renewal made a leaked admin token valid, and revoked its replacement](bugs/credentials/renewal-revokes-new-admin-token.md)
 - [`up --restore` always failed with a machine's certificate](bugs/credentials/restore-flag-machine-certificate.md)
+- [`token-key add` could report a retired key as added](bugs/credentials/retired-key-reported-as-added.md)
 - [An excluded manager confirmed a revocation](bugs/credentials/revocation-confirmed-by-excluded-manager.md)
 - [A revoked operator could restore the world](bugs/credentials/revocation-undone.md)
 - [`revoke operator` succeeded although that holder had the key of the authority in use](bugs/credentials/revoke-first-operator.md)
@@ -448,6 +453,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 ## Bugs: store
 
+- [A base replaced deltas that no store had, and their transfer records were lost](bugs/store/base-replaces-unsent-deltas.md)
 - [A store that is low on space deletes intact layers after long misreads at its start](bugs/store/cold-start-misread-deletes-layers.md)
 - [Past corruption of every first frame stopped saving until the log rotated](bugs/store/corrupt-first-frames-stop-saving.md)
 - [A corrupt last write counted as a torn one](bugs/store/corrupt-last-write.md)
@@ -463,9 +469,11 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A store took the loss of an acknowledged write for a torn one](bugs/store/lost-write-taken-for-torn.md)
 - [A store that was low on space deleted the layers after a misread one](bugs/store/low-space-misread-deletes-layers.md)
 - [A store took a misread for a torn write, and deleted an intact file](bugs/store/misread-deletes-intact-file.md)
+- [A misread at a start deleted transfer records](bugs/store/misread-deletes-transfer-segment.md)
 - [A misread frame was taken for a torn one, and deleted without a proof](bugs/store/misread-frame-counts-as-torn.md)
 - [A misread record file counted as damaged, and was overwritten](bugs/store/misread-record-files.md)
 - [`manager recover` lost a durable payment although a sync marker proved that a file was missing](bugs/store/missing-file-despite-marker.md)
+- [Drains, removals and new disks lost transfer records](bugs/store/planned-operations-lose-transfers.md)
 - [An empty frame hid that every delta failed](bugs/store/probe-hides-failing-writes.md)
 - [Transient read errors in an oversized file fill a store](bugs/store/read-errors-fill-low-store.md)
 - [A store with slow reads never removed its eight newest files](bugs/store/read-probe-keeps-files.md)
@@ -482,6 +490,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A store never closed a file that it had written](bugs/store/store-leaks-descriptors.md)
 - [A store that could not read at its start never tried again](bugs/store/store-never-reads-again.md)
 - [One read of wrong bytes made a store give up an intact file](bugs/store/store-trusts-one-bad-read.md)
+- [A store that missed two rollbacks dropped the records of complete epochs](bugs/store/transfers-of-missed-generations.md)
 - [Shards that no store supplied starved the repair of others](bugs/store/unavailable-shards-starve-repair.md)
 - [A store kept writing behind a frame that it knew to be damaged](bugs/store/writes-follow-damaged-frame.md)
 - [A file that lacked its sync marker and read as zeros gave no `read_error`](bugs/store/zeroed-file-without-marker.md)
@@ -491,13 +500,17 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Short fault scenarios missed their background rates](bugs/tests/background-rates-missed.md)
 - [The benchmark took a complete snapshot for incomplete](bugs/tests/bench-base-before-restore.md)
 - [A bot of the demo sometimes never accepted an offer](bugs/tests/bot-misses-offer.md)
+- [The checker waited for the end of a correct warning](bugs/tests/checker-awaits-end-of-memory-warning.md)
 - [Two checks excused more than their cause explains](bugs/tests/checks-excuse-too-much.md)
 - [Disk stalls outranked the paused server in a test of the dashboard](bugs/tests/dashboard-test-disk-stalls.md)
 - [A test ran `down` during a rollback](bugs/tests/down-test-during-rollback.md)
 - [Three stored formats had no committed archive](bugs/tests/formats-without-archive.md)
+- [A patch test could not remove its cluster directory](bugs/tests/patch-test-cannot-remove-directory.md)
+- [A test of `up` stopped the world before its types were fixed](bugs/tests/patch-test-precedes-first-snapshot.md)
 - [An old client's move to another gateway displaced a newer login](bugs/tests/replaced-client-test-race.md)
 - [Three replaced tests no longer covered their symptoms](bugs/tests/replaced-tests-missed-symptoms.md)
 - [A test of `backup push` assumed that the leader stays](bugs/tests/resume-test-assumes-one-leader.md)
+- [A test of token keys stopped its own player's gateway](bugs/tests/rotation-test-stops-its-gateway.md)
 - [The simulated operator chose a history that was not offered](bugs/tests/simulator-chooses-unlisted-history.md)
 - [The simulator demanded snapshots that its own disaster had destroyed](bugs/tests/simulator-destroyed-pins.md)
 - [The simulator waited for a snapshot that the leader had refused](bugs/tests/simulator-early-snapshot-request.md)
@@ -507,6 +520,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The simulator took a snapshot in pieces for lost](bugs/tests/simulator-reads-one-replica.md)
 - [The simulator rejected a documented rollback](bugs/tests/simulator-rejects-rewrite-after-stopped-group.md)
 - [The simulator forgot a fault that still explained a rollback](bugs/tests/simulator-stale-cut-ends-excuse.md)
+- [A test of `status` assumed that the leader stays](bugs/tests/status-test-assumes-one-leader.md)
 - [A test took an exiting node for a restarted one](bugs/tests/test-takes-exit-for-restart.md)
 - [Three tests failed on an overloaded host (open)](bugs/tests/tests-fail-on-overloaded-host.md)
 - [Three checks had become weaker than their claims](bugs/tests/weakened-checks.md)
