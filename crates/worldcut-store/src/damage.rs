@@ -9,6 +9,7 @@
 //!   the mark if the whole file is intact.
 //! - Compaction moves its intact blocks if there is space, and repair replaces the others.
 //! - It stays on disk. Only [`Damage::release_files`] ends that, which needs the leader's proof.
+//!   The transfer log may then keep a log file for longer, outside the archive.
 //!
 //! A misread can also look like a torn write, so a file with a torn last frame is marked too. It is
 //! no sign of a failing disk: the earlier blocks count and stay in place, and no `read_error` follows.

@@ -23,6 +23,8 @@ use super::prewritten::{FILLER, Layout, PAGE_BYTES};
 use super::space::Space;
 use super::spare_logs;
 
+/// The extension of the marker of a [released](File::is_released) file.
+pub(super) const RELEASE_EXTENSION: &str = ".released";
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Files that are mostly garbage stay until that garbage is this fraction of the archive. The rest
 /// of such a file usually becomes garbage soon, and then it need not be moved.
@@ -78,6 +80,8 @@ pub(super) struct File {
     pub verified_length: AtomicU64,
     /// Compaction moves the live blocks out, because the file is sparse or damaged.
     pub is_draining: AtomicBool,
+    /// The file is damaged and no longer part of the archive. Only the transfer log reads it.
+    pub is_released: AtomicBool,
     pub block_bytes: AtomicU64,
     pub live_bytes: AtomicU64,
     /// The part of `length` that takes no space any more.
@@ -192,12 +196,34 @@ impl File {
     pub(super) fn set_damage_marker(&self, is_damaged: bool) {
         let name = self.get_damage_marker_name();
         let result = match is_damaged {
-            true => self.disk.append(&name, &[]).and_then(|()| self.disk.sync_directory()),
+            true => self.create_entry(&name),
             false => self.remove_entry(&name),
         };
         if let Err(error) = result {
             tracing::warn!(%error, "cannot create or remove {name}");
         }
+    }
+
+    pub(super) fn get_release_marker_name(&self) -> String {
+        format!("{}{RELEASE_EXTENSION}", self.name)
+    }
+
+    /// Sets `is_released`. The file stays damaged, but a scan verifies only the blocks of its last frame.
+    pub(super) fn set_released(&self) {
+        self.is_released.store(true, Relaxed);
+        self.verified_length.store(self.length.load(Relaxed), Relaxed);
+    }
+
+    /// Creates `FILE.released`, which makes a startup scan skip the file.
+    pub(super) fn create_release_marker(&self) {
+        let name = self.get_release_marker_name();
+        if let Err(error) = self.create_entry(&name) {
+            tracing::warn!(%error, "cannot create {name}");
+        }
+    }
+
+    fn create_entry(&self, name: &str) -> io::Result<()> {
+        self.disk.append(name, &[]).and_then(|()| self.disk.sync_directory())
     }
 
     fn remove_entry(&self, name: &str) -> io::Result<()> {
@@ -246,6 +272,9 @@ impl File {
             result = result.and_then(|()| self.disk.sync_directory());
             result = result.and_then(|()| self.remove_entry(&self.get_damage_marker_name()));
             result = result.and_then(|()| self.remove_entry(&self.get_holes_name()));
+        }
+        if self.is_released.load(Relaxed) {
+            result = result.and_then(|()| self.remove_entry(&self.get_release_marker_name()));
         }
         self.space.measure_free_bytes(&*self.disk);
         if let Err(error) = &result {
@@ -382,6 +411,7 @@ impl FileTable {
             is_open: AtomicBool::default(),
             verified_length: File::INTACT.into(),
             is_draining: AtomicBool::default(),
+            is_released: AtomicBool::default(),
             block_bytes: AtomicU64::default(),
             live_bytes: AtomicU64::default(),
             hole_bytes: AtomicU64::default(),
@@ -400,10 +430,11 @@ impl FileTable {
     }
 
     /// Schedules the removal of the markers and the temporary file of `name`. Another may have its `number`.
-    pub(super) fn add_orphan(&mut self, number: u64, name: String, kind: FileKind) {
+    pub(super) fn add_orphan(&mut self, number: u64, name: String, kind: FileKind) -> Arc<File> {
         let file = Arc::new(self.build_file(number, name, kind));
         self.reserve_numbers(number);
-        self.failed_removals.push((Time::ZERO, file));
+        self.failed_removals.push((Time::ZERO, file.clone()));
+        file
     }
 
     /// Makes every later file's number higher than `last_number`.

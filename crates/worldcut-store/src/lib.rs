@@ -90,7 +90,7 @@ use self::auditor::{AuditResults, Auditor};
 use self::cluster_view::ClusterView;
 use self::compaction::Outcome;
 use self::deletion::Deletions;
-use self::file::{File, FileKind, StoredBlock};
+use self::file::{File, FileKind};
 use self::maintenance::Maintenance;
 pub use self::reader::ArchiveReader;
 use self::record_retry::{RecordReads, RecordRetry};
@@ -291,15 +291,10 @@ impl Store {
                 writer.synced_watermark = (watermark, Some(file.clone()));
             }
         }
-        let is_intact = scan.is_intact();
-        // A delta that was unreadable at the start may have been collected before its extraction.
-        let garbage = scan.list_blocks().take_while(|_| is_intact).filter(|(offset, entry)| {
-            !archive.index.has_block_at(&file, *offset, entry)
-                && !archive.index.is_void(&file, entry)
-        });
-        let garbage =
-            garbage.map(|(offset, it)| StoredBlock::from_garbage(&file, offset, it.clone()));
-        writer.transfers.add_stored_blocks(Vec::from_iter(garbage).iter());
+        if scan.is_intact() {
+            // A delta that was unreadable at the start may have been collected before its extraction.
+            writer.transfers.add_stored_blocks(scan.list_garbage(&archive.index).iter());
+        }
         let (records, displaced_blocks) =
             archive.damage.finish_verification(now, scan, &mut archive.index);
         writer.confirm_blocks(records, displaced_blocks);
@@ -361,6 +356,7 @@ impl Store {
         self.update_disk_error(now);
         self.view.catalog.poll(effects);
         self.prepare_spare_log(now, effects);
+        self.writer.transfers.keep_released_logs(now, (&self.archive, &self.view), effects);
         self.maintenance.remove_unused_files(now, &mut self.archive.files, &self.view, effects);
     }
 

@@ -165,10 +165,16 @@ impl FileScan {
         !self.synced_blocks.is_empty() || !self.unconfirmed_blocks.is_empty()
     }
 
-    /// Lists the intact blocks, with their offsets.
-    pub(super) fn list_blocks(&self) -> impl Iterator<Item = (u64, &Entry)> {
+    /// Lists the blocks that have failed no read, and that are neither in `index` nor void.
+    pub(super) fn list_garbage(&self, index: &Index) -> Vec<Arc<StoredBlock>> {
         let unconfirmed = self.unconfirmed_blocks.iter().map(|(offset, it)| (*offset, &it.entry));
-        self.synced_blocks.iter().map(|(offset, entry)| (*offset, entry)).chain(unconfirmed)
+        let synced = self.synced_blocks.iter().map(|(offset, entry)| (*offset, entry));
+        let garbage = synced.chain(unconfirmed).filter(|(offset, entry)| {
+            !index.has_block_at(&self.file, *offset, entry) && !index.is_void(&self.file, entry)
+        });
+        garbage
+            .map(|(offset, it)| StoredBlock::from_garbage(&self.file, offset, it.clone()))
+            .collect()
     }
 
     /// Forgets the blocks that fail `is_kept`, which gets each one's offset and entry.

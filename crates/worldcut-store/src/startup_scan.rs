@@ -9,7 +9,7 @@ use worldcut_protocol::disk::Disk;
 use worldcut_protocol::node::Time;
 
 use super::damage::Damage;
-use super::file::{File, FileTable, StoredBlock, parse_file_name};
+use super::file::{File, FileTable, RELEASE_EXTENSION, StoredBlock, parse_file_name};
 use super::frame::{ReadFault, Record, Watermark};
 use super::index::Index;
 use super::scan::FileScan;
@@ -51,7 +51,9 @@ impl StartupScan {
         }
         // Names sort by number, so a block that was copied is indexed at its newest location.
         for name in lengths.keys() {
-            if let Some(file) = scan.add_file(name, &lengths) {
+            if let Some(file) = scan.add_file(name, &lengths)
+                && !file.is_released.load(Relaxed)
+            {
                 scan.scan_file(&file)?;
             }
         }
@@ -65,6 +67,13 @@ impl StartupScan {
         // The `FILE.holes` of a removed file must not apply to a new one.
         if let Some((number, _)) = name.strip_suffix(holes::EXTENSION).and_then(parse_file_name) {
             self.files.reserve_numbers(number);
+        }
+        if let Some(file_name) = name.strip_suffix(RELEASE_EXTENSION) {
+            let (number, kind) = parse_file_name(file_name)?;
+            if !lengths.contains_key(file_name) {
+                self.files.add_orphan(number, file_name.into(), kind).set_released();
+            }
+            return None;
         }
         let extensions = [sync_marker::TEMPORARY_EXTENSION, spare_logs::EXTENSION];
         if let Some(file_name) = extensions.into_iter().find_map(|it| name.strip_suffix(it)) {
@@ -96,6 +105,9 @@ impl StartupScan {
         }
         if lengths.contains_key(&file.get_damage_marker_name()) {
             file.verified_length.store(0, Relaxed);
+        }
+        if lengths.contains_key(&file.get_release_marker_name()) {
+            file.set_released();
         }
         file.lock_holes().is_unread = lengths.contains_key(&file.get_holes_name());
         Some(self.files.add_file(file))

@@ -18,21 +18,35 @@ pub(crate) struct TransferLosses {
     copied_epochs: BTreeMap<NodeId, BTreeMap<u32, Epoch>>,
     /// Each store's last `corrupt_block_count`, and whether it had a `read_error`.
     damage: BTreeMap<NodeId, (u64, bool)>,
+    /// The stores that have reported damage.
+    damaged_stores: BTreeSet<NodeId>,
+    /// The stores whose damage may be permanent. Read errors and misreads alone lose no record.
+    lossy_stores: BTreeSet<NodeId>,
     affected_stores: BTreeSet<NodeId>,
     excused_epochs: Vec<RangeInclusive<Epoch>>,
 }
 
 impl TransferLosses {
     pub fn record_status(&mut self, store: NodeId, status: &StoreStatus, catalog: &Catalog) {
-        // A known issue: the archive deletes a file that stays unreadable, with any unsaved records.
         let damage = (status.corrupt_block_count, status.read_error.is_some());
         let (old_count, had_error) = self.damage.insert(store, damage).unwrap_or_default();
         if damage.0 > old_count || damage.1 && !had_error {
-            self.record_loss(store, catalog);
+            self.damaged_stores.insert(store);
+            if self.lossy_stores.contains(&store) {
+                self.record_loss(store, catalog);
+            }
         }
         let states = status.replicas.iter().filter(|it| it.1.transfers.answered_sources.is_none());
         self.copied_epochs
             .insert(store, states.map(|(group, it)| (*group, it.transfers.epoch)).collect());
+    }
+
+    /// Records a fault that alters a file of `node`, or that takes the space in which it keeps a damaged one.
+    pub fn record_lossy_fault(&mut self, node: NodeId, catalog: &Catalog) {
+        self.lossy_stores.insert(node);
+        if self.damaged_stores.contains(&node) {
+            self.record_loss(node, catalog);
+        }
     }
 
     /// Records that `node` has lost its disk, or an archive file with records that it may not have saved.

@@ -112,6 +112,9 @@ impl Simulation {
         self.repair_time = self.repair_time.max(end_time);
         self.statistics.fault_count += 1;
         self.checker.causes.record_fault(&fault, duration, end_time);
+        if let Fault::CorruptDisk(node) | Fault::FillDisk { node, .. } = fault {
+            self.checker.transfer_losses.record_lossy_fault(node, &self.checker.catalog);
+        }
         match fault {
             Fault::Outage(outage) => self.cluster.network.start_outage(outage, end_time),
             Fault::Congestion(it) => self.cluster.network.start_congestion(it, end_time),

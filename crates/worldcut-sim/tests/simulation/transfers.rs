@@ -281,34 +281,79 @@ fn damage_is_repaired_before_a_query_reads_it() -> Result {
     Ok(())
 }
 
-/// Restarts every store while it misreads its first log, whose deltas are merged and whose records are not
-/// saved yet.
-fn misread_unsaved_records(offset: u64, duration: Duration) -> Result<TransferLog> {
+/// Restarts every store while the `misreading_stores` misread their first log, whose deltas are merged and
+/// whose records are not saved yet.
+fn misread_unsaved_records(
+    misreading_stores: &[NodeId],
+    offset: u64,
+    duration: Duration,
+) -> Result<Simulation> {
     let mut simulation = start_loaded_cluster(build_merging_plan())?;
     simulation.run_for(milliseconds(1_000))?;
-    for node in STORES {
+    for &node in misreading_stores {
         let names = simulation.list_file_names(node).into_iter();
         let suffix = names.filter(|name| name.ends_with(".log")).min().expect("it has a log");
         simulation.inject_fault(Fault::MisreadDisk { node, suffix, offset }, duration);
     }
     simulation.inject_fault(Fault::Stop(STORES.into(), StopMode::Crash), milliseconds(10));
+    Ok(simulation)
+}
+
+fn count_files(simulation: &Simulation, extension: &str) -> usize {
+    let names = STORES.into_iter().flat_map(|store| simulation.list_file_names(store));
+    names.filter(|name| name.ends_with(extension)).count()
+}
+
+/// Waits for the end of the faults, and checks that the log is whole and that no released file remains.
+fn check_log_after_misreads(simulation: &mut Simulation) -> Result {
     simulation.finish()?;
-    simulation.run_for(SETTLING_TIME)?;
-    simulation.check_transfer_log()
+    simulation.run_for(2 * SETTLING_TIME)?;
+    check_whole_log(simulation)?;
+    assert_eq!(count_files(simulation, ".released"), 0);
+    Ok(())
 }
 
 #[test]
 fn unsaved_records_outlive_a_short_misread_on_every_store() -> Result {
     for offset in [0, 500, 1_000, 2_000] {
-        let log = misread_unsaved_records(offset, milliseconds(300))?;
+        let mut simulation = misread_unsaved_records(&STORES, offset, milliseconds(300))?;
+        simulation.finish()?;
+        simulation.run_for(SETTLING_TIME)?;
+        let log = simulation.check_transfer_log()?;
         assert!(log.missing.is_empty(), "from offset {offset}: {:?}", log.missing);
     }
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "the archive has deleted the file")]
-fn known_issue_unsaved_records_outlive_a_long_misread_on_every_store() {
-    let log = misread_unsaved_records(0, Duration::from_secs(10)).unwrap();
-    assert!(log.missing.is_empty(), "the archive has deleted the file");
+fn unsaved_records_outlive_a_long_misread_on_every_store() -> Result {
+    for offset in [0, 500, 1_000, 2_000] {
+        let duration = Duration::from_secs(10);
+        check_log_after_misreads(&mut misread_unsaved_records(&STORES, offset, duration)?)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_released_log_outlives_a_cold_start_and_does_not_delay_it() -> Result {
+    let mut simulation = misread_unsaved_records(&STORES, 0, Duration::from_secs(20))?;
+    simulation.run_for(SETTLING_TIME)?;
+    assert_eq!(count_files(&simulation, ".released"), STORES.len());
+    let nodes = [&MANAGERS[..], &SERVERS, &STORES].concat();
+    simulation.inject_fault(Fault::Stop(nodes, StopMode::PowerLoss), milliseconds(10));
+    let last_epoch = simulation.get_newest_snapshot().epoch;
+    simulation.run_for(SETTLING_TIME)?;
+    assert!(simulation.get_newest_snapshot().epoch > last_epoch + 10);
+    assert_eq!(count_files(&simulation, ".released"), STORES.len());
+    check_log_after_misreads(&mut simulation)
+}
+
+#[test]
+fn an_unreadable_log_is_removed_once_peers_have_supplied_its_records() -> Result {
+    let mut simulation = misread_unsaved_records(&STORES[..1], 0, Duration::from_secs(20))?;
+    simulation.run_for(milliseconds(200))?;
+    assert_eq!(count_files(&simulation, ".damaged"), 1);
+    simulation.run_for(2 * SETTLING_TIME)?;
+    assert_eq!(count_files(&simulation, ".damaged") + count_files(&simulation, ".released"), 0);
+    check_replica(&mut simulation, STORES[0])
 }

@@ -11,6 +11,7 @@ mod marker;
 mod page;
 mod progress;
 mod query;
+mod released_logs;
 mod repair;
 mod scrub;
 mod segment;
@@ -42,6 +43,7 @@ use worldcut_protocol::transfers::{Coverage, list_complete_spans};
 use self::extraction::{Completions, Piece};
 use self::files::Contents;
 use self::progress::Progress;
+use self::released_logs::ReleasedLogs;
 use self::repair::GapRepair;
 use self::scrub::LogScrubber;
 pub(super) use self::scrub::SegmentScrub;
@@ -50,6 +52,7 @@ use super::archive::Archive;
 use super::cluster_view::ClusterView;
 use super::file::{File, FileTable, StoredBlock};
 use super::requirements::Requirements;
+use super::scan::FileScan;
 use super::space::Space;
 use super::{Event, StoreEvent};
 
@@ -80,6 +83,7 @@ const MAX_COMPLETION_COUNT: usize = 16;
 pub(super) enum TransferEvent {
     Extracted(Box<Extraction>),
     Read(NodeId, Box<TransferReply>),
+    ReleasedLogScanned(Box<FileScan>),
 }
 
 pub(super) struct Extraction {
@@ -111,6 +115,7 @@ pub(super) struct TransferLog {
     completions: Completions,
     /// The archive's log files with sections that are not saved, each with the time of its release.
     held_files: Vec<(Arc<File>, Time)>,
+    released_logs: ReleasedLogs,
     extraction_time: Time,
     save_time: Time,
     random: Pcg64Mcg,
@@ -151,6 +156,7 @@ impl TransferLog {
             pending_bytes: 0,
             completions: completion.into_iter().collect(),
             held_files: Vec::new(),
+            released_logs: ReleasedLogs::default(),
             extraction_time: Time::ZERO,
             save_time: Time::ZERO,
             random: Pcg64Mcg::seed_from_u64(!config.incarnation),
@@ -262,6 +268,28 @@ impl TransferLog {
         }
     }
 
+    /// Keeps and scans the [`ReleasedLogs`]. It must directly precede the removal of unused files.
+    pub(super) fn keep_released_logs(
+        &mut self,
+        now: Time,
+        (archive, view): (&Archive, &ClusterView),
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        self.released_logs.update_files(
+            now,
+            view.watermark.complete,
+            &archive.files,
+            &self.progress,
+        );
+        if let Some(scan_file) = self.released_logs.start_scan(now, &self.progress) {
+            effects.spawn(JobClass::Background, move || {
+                StoreEvent(Event::Transfers(TransferEvent::ReleasedLogScanned(Box::new(
+                    scan_file(),
+                ))))
+            });
+        }
+    }
+
     pub(super) fn handle_request(
         &mut self,
         now: Time,
@@ -308,6 +336,11 @@ impl TransferLog {
             TransferEvent::Read(client, reply) => {
                 self.running_query = None;
                 return effects.send(client, Message::TransferReply(reply));
+            }
+            TransferEvent::ReleasedLogScanned(scan) => {
+                // Queries wait for the extraction of the blocks.
+                (self.released_logs.is_scanning, self.extraction_time) = (false, now);
+                return self.add_stored_blocks(scan.list_garbage(&archive.index).iter());
             }
         };
         let open_epoch = worker.find_first_open_epoch().unwrap_or(Epoch::MAX);

@@ -65,6 +65,14 @@ impl Progress {
         self.shards.values().any(|shard| shard.is_copying)
     }
 
+    /// Returns whether no shard has a gap up to `last_epoch`, or any that repair cannot fill.
+    pub(super) fn has_all_records(&self, last_epoch: Epoch) -> bool {
+        let is_whole = |shard: &ShardProgress| {
+            shard.epoch >= last_epoch && !shard.is_copying && !shard.has_unavailable_records
+        };
+        self.placement_version != 0 && self.shards.values().all(is_whole)
+    }
+
     /// Returns the newest complete snapshot at the last assignment of a shard, or 0.
     pub(super) fn find_assigned_epoch(&self) -> Epoch {
         self.shards.values().map(|shard| shard.assigned_epoch).max().unwrap_or(0)
