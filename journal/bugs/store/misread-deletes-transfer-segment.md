@@ -11,6 +11,21 @@ One store repairs either loss from its peers, so both needed wrong bytes on ever
 
 **Tests.** `segments_that_are_misread_at_a_start_are_whole_once_the_disk_recovers`, and seed 31 of the first seeds.
 
-**Open.** The archive deletes a file that stays unreadable once no snapshot needs it, even if it has records that were not saved before a restart. Keeping it would keep the
-store's `read_error`, for which a cold start waits, so the log could block the world. A fix has to move the file out of the archive first.
-See `known_issue_unsaved_records_outlive_a_long_misread_on_every_store`.
+## A misread that outlasts the archive's repair
+
+The archive deleted a file that stayed unreadable as soon as no snapshot needed it, even if it had records that were not saved before the restart. A misread of 10 s on every store lost them.
+
+| Option | Result |
+|---|---|
+| Keep the file marked as damaged | It keeps the store's `read_error`, for which a cold start waits, so the log could block the world. |
+| Hold only a reference to it | The next startup scan marks it as damaged again, with the same effect. |
+| **Hold it, and create `FILE.released`** | The startup scan skips it. The transfer log scans its frame directories, after an eighth of its age or 1 s, and extracts the deltas that it lacks. |
+
+The epochs of unread frames are unknown, so the file stays until the store's log has no gap at all. A permanent gap, such as the time before an upgrade, therefore keeps each damaged log for
+the whole limit, which is an hour in each process. Low space ends that at once.
+
+The simulator used to excuse a gap after any damage on two stores. Now each of them must also have had a flipped bit on its disk, or a full disk.
+
+**Tests.** `unsaved_records_outlive_a_long_misread_on_every_store`, `a_released_log_outlives_a_cold_start_and_does_not_delay_it`, and those in `released_logs.rs`.
+
+**Not covered.** A delta whose blocks are in two files is not joined if only one of them is misread. A store that is in no replica group keeps no released log.
