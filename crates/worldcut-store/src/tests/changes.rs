@@ -11,6 +11,7 @@ use worldcut_protocol::codec::Slice;
 use worldcut_protocol::disk::MemoryDisk;
 use worldcut_protocol::ids::{Currency, MAX_SHARD_COUNT, ObjectId, ShardId};
 use worldcut_protocol::rows::{Holding, RowKey, tag};
+use worldcut_protocol::transfers::SectionHeader;
 
 use crate::file::{FileKind, FileTable, StoredBlock};
 use crate::frame::{Record, write_frame};
@@ -32,6 +33,17 @@ pub(super) fn build_random_layer(
     image: &mut ShardImage,
     max_row_bytes: usize,
 ) -> Vec<Block> {
+    build_layer_with_section(random, layer, image, max_row_bytes, None)
+}
+
+/// Like [`build_random_layer`]. With a `header`, the layer has a transfer section without records.
+pub(super) fn build_layer_with_section(
+    random: &mut Pcg64Mcg,
+    layer: LayerId,
+    image: &mut ShardImage,
+    max_row_bytes: usize,
+    header: Option<SectionHeader>,
+) -> Vec<Block> {
     let (mut writer, mut blocks) = (LayerWriter::new(layer), Vec::new());
     for _ in 0..if layer.from == 0 { 150 } else { random.random_range(0..12) } {
         let object_count = random.random_range(1..60);
@@ -51,6 +63,9 @@ pub(super) fn build_random_layer(
         let change = Change { object, key, operation };
         image.apply_change(&change).unwrap();
         blocks.extend(writer.push_change(&change));
+    }
+    if let Some(header) = header {
+        writer.push_transfers(header, &[], &mut blocks);
     }
     let parent = image.tail.clone();
     change_tail(layer, &mut image.tail);

@@ -21,8 +21,9 @@ use worldcut_protocol::protocol::storage::{Write, Written};
 use worldcut_protocol::protocol::store_status::{DeletionProof, StoreStatus};
 use worldcut_protocol::settings::{Settings, StoreSettings};
 use worldcut_protocol::topology::{Machine, Topology, WorldMap};
+use worldcut_protocol::transfers::SectionHeader;
 
-use super::changes::{build_random_layer, merge_blocks};
+use super::changes::{build_layer_with_section, merge_blocks};
 use crate::{Store, StoreEvent};
 
 pub(super) const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
@@ -54,6 +55,8 @@ pub(super) struct Cluster {
     pub max_row_bytes: usize,
     /// Otherwise bases are written as an earlier release wrote them, and compaction converts them.
     pub has_paged_bases: bool,
+    /// Otherwise deltas are written as an earlier release wrote them, and the transfer log has a permanent gap.
+    pub has_transfer_sections: bool,
     /// Fetches are like those of a rollback, and not like those of a repair.
     pub are_fetches_awaited: bool,
     /// Applies to each store from its next start.
@@ -86,6 +89,8 @@ pub(super) struct Cluster {
     /// Messages to the driver from the last step.
     pub inbox: Vec<(NodeId, Message)>,
     next_id: u64,
+    /// The epoch of the last base that the model has built.
+    base_epoch: Epoch,
 }
 
 impl Cluster {
@@ -148,6 +153,8 @@ impl Cluster {
             snapshots: BTreeMap::from([(0, vec![ShardImage::default(); shard_count])]),
             block_bytes: 0,
             has_paged_bases: true,
+            has_transfer_sections: false,
+            base_epoch: 0,
             are_fetches_awaited: false,
             now: Time::ZERO,
             processes: (0..STORE_COUNT).map(|_| None).collect(),
@@ -359,9 +366,20 @@ impl Cluster {
         let (from, to) = (if is_full { 0 } else { self.complete }, self.get_next_epoch());
         let mut images = self.snapshots[&from].clone();
         let mut blocks = Vec::new();
+        // The model writes no delta of a base's epoch, so the next section covers that epoch.
+        let is_first = from == self.base_epoch;
+        self.base_epoch = if from == 0 { to } else { self.base_epoch };
+        let header = SectionHeader { generation: self.placement.generation, is_first };
+        let header = Some(header).filter(|_| self.has_transfer_sections && from != 0);
         for (shard, image) in (0..).map(ShardId).zip(&mut images) {
             let layer = LayerId { shard, from, to };
-            let unpaged = build_random_layer(&mut self.random, layer, image, self.max_row_bytes);
+            let unpaged = build_layer_with_section(
+                &mut self.random,
+                layer,
+                image,
+                self.max_row_bytes,
+                header,
+            );
             let is_paged = from == 0 && self.has_paged_bases;
             blocks.extend(if is_paged { merge_blocks(&unpaged).unwrap() } else { unpaged });
         }

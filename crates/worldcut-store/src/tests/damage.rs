@@ -18,6 +18,7 @@ const GROUP: [usize; 3] = [0, 1, 2];
 fn build_cluster_without_merges() -> Cluster {
     let mut cluster = Cluster::new(1);
     cluster.settings.merge_delay_ms = 6_000_000;
+    cluster.has_transfer_sections = true;
     GROUP.into_iter().for_each(|store| cluster.start_store(store));
     for snapshot_count in [1, 3, 3, 3] {
         cluster.complete_snapshots(snapshot_count);
@@ -96,6 +97,20 @@ fn repair_joins_replicas_that_each_have_another_corrupt_layer() {
         cluster.assert_replicas_converge();
         assert!(!GROUP.into_iter().any(|store| has_file(&cluster, store, &names[store])));
     }
+}
+
+#[test]
+fn a_permanent_gap_of_the_transfer_log_keeps_a_repaired_log_for_an_hour_without_an_error() {
+    let mut cluster = build_cluster_without_merges();
+    cluster.has_transfer_sections = false;
+    cluster.complete_snapshots(1);
+    let name = corrupt_layer(&cluster, 0, 5);
+    cluster.run_for(3_500 * SECOND);
+    let status = cluster.get_status(0);
+    assert!(has_file(&cluster, 0, &name) && has_file(&cluster, 0, &format!("{name}.released")));
+    assert!(status.read_error.is_none() && !status.replicas[&0].has_unverified_data);
+    cluster.run_for(200 * SECOND);
+    assert!(!cluster.list_file_names(0).iter().any(|other| other.starts_with(&name)));
 }
 
 #[test]
