@@ -145,3 +145,99 @@ fn find_shard_risk(placement: &Placement, is_kept: impl Fn(NodeId) -> bool) -> O
         action: "run `machine drain` for each machine",
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use worldcut_protocol::placement::{ReplicaGroup, ShardPlacement};
+    use worldcut_protocol::protocol::admin::NodeStatus;
+    use worldcut_protocol::protocol::store_status::{ReplicaState, StoreStatus};
+    use worldcut_protocol::topology::{Machine, Topology, WorldMap};
+
+    use super::*;
+
+    /// Returns a placement on three machines, with one replica group and every shard on the first machine.
+    fn build_placement() -> Placement {
+        let machines = (0..3).map(|rack| Machine { host: format!("host-{rack}"), rack }).collect();
+        let topology = Arc::new(Topology::new(machines, WorldMap::new(3, 1), |_| 0));
+        let shard = ShardPlacement { server: NodeId::new(Role::Server, 0), group: 0 };
+        let stores = topology.list_nodes(Role::Store).collect();
+        Placement {
+            groups: vec![ReplicaGroup { stores, retiring: Vec::new() }],
+            shards: topology.map.list_shards().map(|_| shard).collect(),
+            topology,
+            version: 1,
+            generation: 1,
+            lossless_generation: 0,
+            generation_ends: Vec::new(),
+            base: 0,
+            first_epoch: 1,
+            world: None,
+            lineage: Default::default(),
+            members: Default::default(),
+            patch: None,
+            handoff: None,
+            later_handoffs: Vec::new(),
+            pinned: BTreeSet::new(),
+            quarantined: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the status of a healthy cluster, except that the `copying_store` lacks transfer records.
+    fn build_status(copying_store: Option<NodeId>) -> ClusterStatus {
+        let placement = build_placement();
+        let build_store_status = |store| {
+            let mut state = ReplicaState { newest_epoch: Some(9), ..Default::default() };
+            state.transfers.is_copying = Some(store) == copying_store;
+            let mut status = StoreStatus { replicas: [(0, state)].into(), ..Default::default() };
+            status.transfer_log.last_epochs.insert(0, 9);
+            status
+        };
+        let nodes = placement.topology.nodes.keys().map(|&id| {
+            let store = (id.role == Role::Store).then(|| build_store_status(id));
+            (id, NodeStatus { is_up: true, store, ..Default::default() })
+        });
+        ClusterStatus {
+            state: ClusterState::Running,
+            nodes: nodes.collect(),
+            leader: NodeId::new(Role::Manager, 0),
+            voters: placement.topology.list_nodes(Role::Manager).collect(),
+            expected_voter_count: 3,
+            placement: Some(Arc::new(placement)),
+            newest_complete_snapshot: 9,
+            completed_count: 9,
+            milliseconds_since_snapshot: 0,
+            snapshot_interval_ms: 0,
+            is_idle: false,
+            is_catalog_stale: false,
+            is_recovery_pending: false,
+            save_stall: None,
+            unchanged_since: None,
+            backup_age_ms: None,
+            zone_loss: None,
+            removal_obstacle: None,
+            trace: Default::default(),
+            certificates: Default::default(),
+            recent_snapshots: Vec::new(),
+            rollbacks: Vec::new(),
+            foreign_peers: Vec::new(),
+            split_zones: Vec::new(),
+            handlers: Vec::new(),
+            game_metrics: Vec::new(),
+            warnings: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn the_transfers_risk_is_reported_while_a_remaining_store_is_copying_the_log() {
+        let list_risk_kinds = |copying_index: Option<u32>| {
+            let status = build_status(copying_index.map(|index| NodeId::new(Role::Store, index)));
+            let risks = list_destruction_risks(&status, &BTreeSet::new(), &[2].into());
+            serde_json::json!(Vec::from_iter(risks.iter().map(|risk| risk.kind))).to_string()
+        };
+        assert_eq!(list_risk_kinds(None), "[]");
+        assert_eq!(list_risk_kinds(Some(1)), r#"["transfers"]"#);
+        assert_eq!(list_risk_kinds(Some(2)), "[]");
+    }
+}
