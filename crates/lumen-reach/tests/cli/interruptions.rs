@@ -1,7 +1,10 @@
 //! Commands that are killed part of the way, and repeated.
 
+use std::pin::pin;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
+use futures_util::FutureExt;
 use worldcut::cluster::Cluster;
 
 use crate::support::{TestCluster, WORKLOAD, expect_success, wait_until};
@@ -129,4 +132,17 @@ fn a_restart_keeps_a_drain_that_an_operator_has_requested_since_an_interrupted_o
     for server in ["server-0", "server-3"] {
         assert_eq!(cluster.get_node(server)["drained"], true, "the restart has undrained {server}");
     }
+}
+
+#[tokio::test]
+async fn a_request_outlasts_a_suspension_that_is_longer_than_its_timeout() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    let timeout = Duration::from_secs(15);
+    let admin = nodes.connect_admin().await.unwrap().with_timeout(timeout);
+    let mut request = pin!(admin.get_status());
+    assert!(request.as_mut().now_or_never().is_none());
+    // This also blocks the task that sends the request.
+    std::thread::sleep(timeout);
+    request.await.unwrap();
 }

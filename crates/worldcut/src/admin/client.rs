@@ -390,6 +390,8 @@ impl AdminClient {
                     reply => return Ok(reply),
                 }
             }
+            // The time for which this process was suspended is no silence of the leader.
+            answered_at = Instant::now().min(answered_at + round_end.elapsed());
         }
         match (cause, self.connection.find_rejection()) {
             // A manager that has missed the same rotation knows no leader.
