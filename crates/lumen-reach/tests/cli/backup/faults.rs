@@ -252,8 +252,14 @@ pub(super) fn expect_push_error_during_restore(
     // With one store, the restore starts but cannot complete its first snapshot.
     change_stores("stop");
     let mut command = cluster.build_command(&format!("snapshot restore {id}"));
-    let restore = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    wait_until(|| *id == get_leader_status(cluster).newest_complete_snapshot);
+    let mut restore = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until(|| {
+        if let Some(status) = restore.try_wait().unwrap() {
+            let error = std::io::read_to_string(restore.stderr.take().unwrap()).unwrap();
+            panic!("`snapshot restore` has ended early, with {status}: {error}");
+        }
+        *id == get_leader_status(cluster).newest_complete_snapshot
+    });
     let is_blocked = || matches!(get_leader_status(cluster).state, ClusterState::Blocked { .. });
     wait_until(is_blocked);
     cluster.expect_error(&format!("backup push {backup}"), "has not finished restoring");
