@@ -1,11 +1,33 @@
-# Three tests failed on an overloaded host (open)
+# Tests fail on an overloaded host (partly open)
 
-**Found by** `.ci/run` at a0019d1, beside other builds and clusters, at a load average of up to 455 on 32 cores.
+**Problem.** `.ci/run` ran 32 command-line tests at once on 32 cores, beside three other suites and clippy. An idle test cluster takes 0.75 of a core and
+completes 62 snapshots a second, so those tests alone saturated the host. Commands and nodes then met the engine's own timeouts.
+
+**Method.** Whole suites ran beside builds and other clusters, at load averages of 100 to 450. Single tests were repeated with a preloaded library that delays `fsync` or
+`epoll_wait`. Those delays reproduced two failures that plain repeats did not.
+
+| Command-line suite | Load average | Failures of about 290 |
+|---|---|---|
+| 32 threads | 420 | 7 |
+| 14 threads, and up to 60 ms more for each `fsync` | 75 to 130 | 0 |
+| 11 threads, in `.ci/run` | 220 to 260 | 2 |
+| 11 threads | up to 450 | 3 |
+
+**Fix.** `.ci/run` finishes clippy and rustdoc first, runs one test for every three cores, and at most three suites on 32 cores. No timeout has changed.
+A temporary directory in memory would also remove the disk's stalls, but no process test would then use a real file system.
+
+## Failures that needed the overload, and remain possible
 
 | Test | How it showed | Cause |
 |---|---|---|
+| Two tests of `patch activate` | The final snapshot was not checked within 4 s. | Writes took over 2 s. They pass with stalls of 1.5 s. |
+| `assets_are_destroyed_and_moved_out_of_escrow` | The escrow was empty. | Its offer expires after 30 s. |
+| `a_push_is_incremental_and_resumes_and_damage_is_found` | A layer of 277 bytes was pushed again with 54. | Probably the stores had merged its deltas meanwhile, which takes 10 s. Not confirmed. |
+| `a_push_during_a_restore_reports_no_fork` | The restore did not start. | Not traced. The leader changed every 10 s. The test now shows the command's error. |
+| Both variants of the demo's page with TLS | The 600 bots did not log in within 120 s. | A gateway got 2.5% of a core, and bots abandoned their handshakes. A P-256 key did not help. |
+| A stalled C# callback | The client left its connection. | Probably its silence timeout of 2 s had ended before the stall. |
+| The checker's `abort_in_request` | A quarantine preceded its server's exit by over 2.5 s. | The `status` that found the exit took 2.5 s itself. |
 | The checker's `check_snapshot_commands` | `snapshot verify` refused an id that `status` had shown as the newest. | `status` pins nothing, and the test reached that command 11 s later. |
-| `a_directory_without_the_key_of_its_authority_retires_no_other` | A manager's port was in use. | Probably another cluster took it between `init` and `up`. The holder was not identified. |
 | Firefox: "each open offer has a button…" | A character was not drawn at its new position within 60 s. | Not traced. The test awaits only the move's provisional result, which a rollback would undo. |
 
-No test was changed.
+Twice a manager's port was in use. The second time, a cluster with another `TMPDIR`, and so another registry of ports, had taken it between `backup restore` and `up`.
