@@ -234,6 +234,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The first `up` of an unoptimized game failed](bugs/commands/slow-start-unoptimized.md)
 - [A reverted patch ran with the configuration of a stopped node](bugs/commands/stopped-node-revives-configuration.md)
 - [One failed `open` ended a supervisor, and a damaged lock file kept a node down](bugs/commands/supervisor-read-errors.md)
+- [A suspended command failed with "no manager is reachable"](bugs/commands/suspended-command-times-out.md)
 - [One outdated host made every `up` stop its own nodes](bugs/commands/up-stops-healthy-machines.md)
 - [`up --detach --machine` exited with 0 although the cluster stayed blocked](bugs/commands/up-succeeds-while-blocked.md)
 
@@ -522,7 +523,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The simulator forgot a fault that still explained a rollback](bugs/tests/simulator-stale-cut-ends-excuse.md)
 - [A test of `status` assumed that the leader stays](bugs/tests/status-test-assumes-one-leader.md)
 - [A test took an exiting node for a restarted one](bugs/tests/test-takes-exit-for-restart.md)
-- [Three tests failed on an overloaded host (open)](bugs/tests/tests-fail-on-overloaded-host.md)
+- [Tests fail on an overloaded host (partly open)](bugs/tests/tests-fail-on-overloaded-host.md)
 - [Three checks had become weaker than their claims](bugs/tests/weakened-checks.md)
 - [The simulator excused more than it needed to](bugs/tests/weakened-simulator-checks.md)
 
