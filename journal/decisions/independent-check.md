@@ -536,6 +536,22 @@ The golden archive `format-3` has blocks of format 2, but no golden backup had. 
 On five virtual machines with routers, `attach` found no violation at 9cf04ab under nine faults, which included a power loss of all five.
 [The manual](../../docs/performance-cluster.md#the-independent-check-on-5-machines) has its counts.
 
+## The eighth release
+
+A model that had written none of the code listed 46 promises, and wrote its own game and clients with every new feature. Its clusters ran on tmpfs at a load average of up to 550,
+so it judged no tick gap, and ignored warnings of starvation.
+
+| Check | Commit | Result |
+|---|---|---|
+| Its record, while the fixes landed | Several | 330 rounds of faults and 984,000 durable actions, with none lost or duplicated. It found a false gap in `transfers follow`, and a warning that never ended. |
+| The same after the last fix | `72700282` | 88 rounds and 160,233 durable actions, with no violation |
+| Worlds that `7758c1f5` and `2becd8e6` wrote under load, after `down` and after SIGKILL | `72700282` | Equal exports after the upgrade |
+| 1,900 new seeds of the simulator | `fec58286` | In two, the transfer log lacks the abandoned branch of a fork from old disks, which is a known issue. |
+| 201 reproductions of earlier bugs | `fec58286` | See below |
+
+One reproduction fails as it always has, with a cold start from old disks. Two did not pass beside the test suite, and passed alone without a fix: one timed out, and in the other
+a partition of 0.8 s put a server on probation. That one is not traced.
+
 ## Faults, scenarios and defects at 45e9bd8
 
 A release build ran on 8 of 32 cores, which other work shared, at a load average of 130 to 330.
