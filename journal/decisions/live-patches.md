@@ -62,7 +62,7 @@ Three defects showed on running clusters.
 
 ## The pause under `customer-slice`
 
-Two of three runs [missed the 500 ms](../../docs/performance.md#a-live-patch). The leader's stages, in ms:
+Two of three runs [missed the 500 ms](earlier-figures.md#a-live-patch). The leader's stages, in ms:
 
 | Run | `Pausing` | `Checking` | `Starting` | `durable_pause_ms` | p99 of a cold miss |
 |---|---|---|---|---|---|

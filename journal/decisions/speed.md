@@ -254,7 +254,7 @@ added 0.21 cores, the servers 0.17, the managers 0.14 and the gateways 0.06. So 
 
 ## From commit to commit
 
-[performance.md](../../docs/performance.md) has the method and the rest of the figures of `954ff9f`. Rows ran on different days and
+[Another entry](earlier-figures.md) has the method and the rest of the figures of `954ff9f`. Rows ran on different days and
 virtual machines, so a difference includes the host's noise. `8b76840` and `c344201` are release builds, with relays and a longer default interval.
 
 | Workload | Commit | Valid | Main number, ms | Resume, ms | Cores |

@@ -1,0 +1,97 @@
+# Figures of earlier versions
+
+The manual once mixed the figures of six commits. It now has [one set](../../docs/performance.md). These are the measurements that were not repeated, and those that
+other entries analyze. Unless stated, they are from `954ff9f` in the `quick` profile, on a quiet virtual machine with 32 cores. Bold figures miss their targets.
+
+## Workloads at 954ff9f
+
+Each workload ran once, and whole unless its row gives a duration. Times are in milliseconds.
+
+| Workload | Valid | Main number (target) | Window with a rollback | Median to the result | Resume | Longest tick gap | Cores |
+|---|---|---|---|---|---|---|---|
+| `slice` | yes | 33 (250) | 475; 2,080† | 3.9 | 559; 2,158† | 54 | 5.6 |
+| `slice-full-save` | yes | 40 | 1,955† | 3.9 | 2,044† | 55 | 5.7 |
+| `slice`, [every object rewritten in 60 s](#rewriting-every-object) | yes | 65 (2,000) | | 4.7 | | 53 | 9.3 |
+| `living-slice` | yes | 39 | 163 | 6.2 | 235 | 76 | 7.1 |
+| `hotspot` | yes | 57 (500) | | 8.1 | | 58 | 10.5 |
+| `peak-64` | yes | 608 (750) | 2,144† | 9.6 | 2,274† | 66 | 10.8 |
+| `local-250` | yes | 178 (250) | 639 | 29 | 886 | 93 | 16.7 |
+| `local-250` with 10 views/s, 20 s‡ | yes | **306** (250) | | 48 | | 80 | 20.5 |
+| `local-250-double`, 10 s‡§ | **no** | **3,328** (250) | | 222 | | 267 | 22.2 |
+
+† After a silent machine loss, which takes the failure timeout to detect. The others follow a crash.
+‡ With 600,000 objects, and without the crash.
+§ From [a later build](server-cost.md).
+
+- `local-250-double` saturates the machine. After 16 s of warm-up it reached 83% of the simulation's messages, where 98% is valid.
+- `peak-64` had 44 to 55 ms outside its rollback, except in the first window of a machine's 150 ms delay (538),
+  the first of its 10% packet loss (608), and two after the start of the full snapshot (225 and 83).
+- The rewrite wrote 650 MB/s to the one disk. Its three logs alone need 420 MB/s, and a slower disk misses the target.
+
+## Rewriting every object
+
+```sh
+worldcut bench workloads/slice.toml --set warmup_s=3 --set duration_s=67 \
+  --set 'event=[{at_s=3,kind="rewrite",target="all",fraction=1.0,over_s=60,size_factor=1.0}]'
+```
+
+The world has 16.7 GB. [The table above](#workloads-at-954ff9f) has the figures of a rewrite in 60 s.
+Snapshots lag whenever deltas alone exceed the disk's rate, and then only one is open at a time. Below that rate, stores [slow their other work](../../docs/archive-format.md#the-bulk-budget)
+while log syncs are late.
+
+## Cost
+
+| Measure | Figure | Target |
+|---|---|---|
+| Cores of `local-250` with 600,000 objects, against [18.1 to 18.5 at `0d98a56`](speed.md#the-gain-from-0d98a56-to-954ff9f) | **14.9 / 14.1 / 13.8** | Two thirds: 12.2 |
+| Peak memory on `slice`; during the rewrite | **1.31** × live bytes; 1.21 | 1.3; bounded |
+| The engine's cores on each server of `living-slice`, beside the game's 0.4 | 0.29, with one server down for 5 s. [Runs without the crash](columns.md#results), on a busy machine, had **0.30 to 0.32**. | 0.3 |
+| CPU time of snapshots: `peer-slice` for 10 s at the default interval, against one of 15 s | **58 / 63 / 30%** more, or 0.4 to 0.6 cores, with steal time in the first and third pairs | 10% |
+| Archive writes for each replica, compaction included and repair not | 2.1 × the changed bytes on `slice`; 1.4 on `local-250`; 0.8 during the rewrite | 3 |
+| The same on `peer-slice` with a cut every 10 ms | 2.9 / **3.04** / 2.9 | 3, at the default interval |
+
+These runs are too short for compaction to rewrite every base, so a long run writes more: 2.87 times in [an earlier version's soak](soak.md).
+
+## The engine
+
+These are from `3481ca5`, on a busy machine of the same size. [The journal](columns.md#results) has the method.
+The costs for each tick come from `cargo bench -p worldcut-core --bench space`, which leaves out the encoding of snapshots.
+
+| Measure | Figure | Target |
+|---|---|---|
+| A tick with 120,000 motionless objects; with none | 30 to 50 µs; 12 to 14 µs | No cost for each object |
+| A step of one of 100,000 walking objects, ns | 200 / **263 / 262** | 200, with encoding |
+| The same with a neighbor search, ns | **1,017 / 1,113** / 940 | 1,000 |
+| Thousands of transfers/s for each core of all roles, before compaction, at 3.5 M/s | **893 / 928 / 966** | 1,000 |
+| The same at 7 M/s | 1,313; **two more runs were invalid** | 1,000 |
+| A player's traffic in a crowd of 64, with binary views: still; all walking | 46 B/s; 5.6 KB/s | 500 B/s; 6 KB/s |
+
+## A live patch
+
+The patch adds a component, upgrades 1.4 million rows of another, and creates a singleton. These are three runs of `51a98b2` in the `quick` profile, on a quiet 32-core machine.
+In the third, the host withheld 150 s of CPU time, and a tick gap of 107 ms made the run invalid.
+
+```sh
+worldcut bench workloads/customer-slice.toml --set transport.mode=relay --set world.components_per_character=4 \
+  --set 'event=[{at_s=2,kind="patch"}]' --set duration_s=80    # 42 and 46 in the later runs
+```
+
+| Measure | Runs | Target |
+|---|---|---|
+| Closed connections; lost actions | 0; 0 in each | 0 |
+| `durable_pause_ms` | **510** / 232 / **553** | 500 |
+| The longest time to `durable`, ms | 525 / 244 / 598 | |
+| `patch prepare`, s | 22 / 26 / 41 | |
+| Until every object is resident again, s | 20 / 18 / 25 | |
+| Peak memory, for 20.9 GB of rows | 26.7 / 26.5 / 26.7 GB | |
+
+## The transfer log
+
+`customer-slice` ran for 20 s without its crash, on a `quick` build and a quiet 32-core machine, alternately with the log disabled in the same build. The game's logic takes 4.0 of the cores.
+
+| | Without the log | With it | Target |
+|---|---|---|---|
+| Cores | 6.18 / 6.16 / 6.22 | 6.16 / 6.33 / 6.23 | 0.1 more |
+| Those of the stores | 0.40 / 0.38 / 0.39 | 0.40 / 0.43 / 0.41 | |
+| Median time to `durable`, in ms | 22.0 / 22.4 / 22.0 | 22.1 / 22.5 / 21.9 | |
+| Main number, in ms | 32.8 / 36.4 / 34.4 | 34.6 / 35.4 / 32.9 | No loss |
