@@ -97,7 +97,7 @@ At first a store repaired only its present shards, so a former replica warned of
 The baseline has no records, traces, sections or jobs of the store. A first series had 0.28 cores more with the log, and main numbers of 367, 129 and 34 ms against 33.
 But the managers, which have no more work, also took 10% more, and the machine's cores waited 0.8 to 4.1 s for the host in the runs with the log, against 0.3 to 0.8 s.
 
-The suspect was the log's sync, so [a second series](../../docs/performance-operations.md#the-transfer-log) timed each disk call. It had neither the cores nor the long stalls:
+The suspect was the log's sync, so [a second series](earlier-figures.md#the-transfer-log) timed each disk call. It had neither the cores nor the long stalls:
 
 | In the last 30 s of each of three runs | Without the log | With it |
 |---|---|---|
