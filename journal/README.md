@@ -33,6 +33,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The cut protocol](decisions/cut-protocol.md)
 - [One decaying score for each disk](decisions/disk-scores.md)
 - [Disks that fill, and the snapshot that undoes a restore](decisions/disk-space.md)
+- [Figures of earlier versions](decisions/earlier-figures.md)
 - [Tick gaps during a full snapshot](decisions/full-snapshots.md)
 - [The CPU time of gateways and routers](decisions/gateway-cost.md)
 - [Histories](decisions/histories.md)
