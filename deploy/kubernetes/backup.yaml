@@ -24,7 +24,12 @@ spec:
             - sh
             - -ec
             - |
+              checksum=$(sha256sum </secret/directory.tar)
               install-directory . </secret/directory.tar
+              # The kubelet updates a replaced secret, and starts the container again once it exits.
+              while sleep 2 && kill -0 ${$} 2>/dev/null; do
+                [ "$(sha256sum </secret/directory.tar)" = "$checksum" ] || kill ${$}
+              done &
               exec worldcut --dir . backup follow "$LOCATION" --s3-credentials /s3/s3.toml
           volumeMounts:
             - { name: scratch, mountPath: /var/lib/worldcut }
