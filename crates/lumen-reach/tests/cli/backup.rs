@@ -11,6 +11,7 @@ mod leader_changes;
 mod omissions;
 mod outcomes;
 mod read_errors;
+mod restore_points;
 mod staging;
 
 use std::collections::BTreeSet;

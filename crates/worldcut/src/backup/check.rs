@@ -1,20 +1,27 @@
-//! Finds the chains of a copy that a restore could not read.
+//! Finds the chains of a copy, and the segments after it, that a restore could not read.
 //!
 //! A listing reveals each layer that was deleted or rewritten since the push. Only a download
 //! reveals a medium's silent corruption, so chains are also scrubbed.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use object_store::path::Path;
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::archive::LayerId;
+use worldcut_protocol::ids::{Epoch, ShardId};
 
 use super::manifest::Chain;
 use super::objects::{Damage, catch_unreadable};
-use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest};
+use super::packs::PackedLayers;
+use super::restore::{LayerLocation, decode_layer};
+use super::restore_point::{RestorePoint, SegmentObjects};
+use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest, PACKS_PREFIX, SEGMENTS_PREFIX};
 
 impl Backup {
     /// Returns, for each shard, its chain with the current ETags or a description of its damage.
@@ -63,6 +70,90 @@ impl Backup {
             self.read_shard(manifest, shard, |_| Ok(())).await?;
         }
         Ok(actual)
+    }
+
+    /// Records the first pack of `point` that is missing, or has the wrong size. The packs of the
+    /// segments that `is_scrubbed` accepts are also downloaded.
+    pub(super) async fn check_packs(
+        &self,
+        point: &mut RestorePoint,
+        is_scrubbed: impl Fn(&PackedLayers) -> bool,
+    ) -> Result<()> {
+        if point.damage.is_some() {
+            return Ok(());
+        }
+        let manifest = &point.manifest;
+        let lost =
+            self.find_lost_object(&manifest.cluster_id, point.base_id, &point.objects).await?;
+        let mut damage = None;
+        for layers in &manifest.segments {
+            let result = match &lost {
+                Some((id, path)) if *id == layers.to => Err(Damage(path.clone()).into()),
+                _ if is_scrubbed(layers) => self.scrub_packs(manifest, layers).await,
+                _ => Ok(()),
+            };
+            if let Err(cause) = catch_unreadable(result)? {
+                damage = Some((layers.from, cause));
+                break;
+            }
+        }
+        if let Some((last_intact_id, cause)) = damage {
+            point.record_damage(last_intact_id, &cause);
+        }
+        Ok(())
+    }
+
+    /// Returns the first of `objects` that is missing or has another size, and the snapshot at which
+    /// its segment ends. The segments continue snapshot `base_id`.
+    pub(super) async fn find_lost_object(
+        &self,
+        cluster_id: &str,
+        base_id: Epoch,
+        objects: &SegmentObjects,
+    ) -> Result<Option<(Epoch, Path)>> {
+        let Some(last_id) = objects.keys().last().filter(|id| **id > base_id) else {
+            return Ok(None);
+        };
+        // Names sort by their first id while the number of its digits stays the same.
+        let min_name = Some(base_id.to_string()).filter(|it| it.len() == last_id.to_string().len());
+        let mut sizes = HashMap::new();
+        for prefix in [SEGMENTS_PREFIX, PACKS_PREFIX] {
+            let prefix = format!("{prefix}/{cluster_id}").into();
+            let listed = self.list_objects_after(&prefix, min_name.as_deref()).await?;
+            sizes.extend(listed.into_iter().map(|object| (object.location, object.size)));
+        }
+        Ok(objects.range(base_id + 1..).find_map(|(id, objects)| {
+            let (path, _) = objects.iter().find(|(path, size)| sizes.get(path) != Some(size))?;
+            Some((*id, path.clone()))
+        }))
+    }
+
+    /// Downloads each pack of one segment of `manifest` in one request, and verifies its layers.
+    async fn scrub_packs(&self, manifest: &Manifest, layers: &PackedLayers) -> Result<()> {
+        let mut packs = HashMap::<_, Vec<_>>::new();
+        for shard in manifest.map.list_shards() {
+            let LayerLocation { layer, path, range } =
+                layers.locate_layer(&manifest.cluster_id, shard);
+            packs.entry(path).or_default().extend(range.map(|range| (layer, range)));
+        }
+        let spawn_scrub = |(path, extents): (Path, Vec<(LayerId, Range<u64>)>)| {
+            let verify = |pack: Bytes| {
+                extents.into_iter().try_for_each(|(layer, range)| {
+                    let bytes = pack.get(range.start as usize..range.end as usize);
+                    decode_layer(bytes.context("it is truncated")?, layer).map(drop)
+                })
+            };
+            let backup = self.clone();
+            AbortOnDropHandle::new(tokio::spawn(
+                async move { backup.read_object(&path, verify).await },
+            ))
+        };
+        let mut results =
+            stream::iter(packs).map(spawn_scrub).buffered(MAX_CONCURRENT_REQUESTS).boxed();
+        while let Some(result) = results.next().await {
+            result??;
+        }
+        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Lists and syncs a backup that is a directory.
 //!
 //! `object_store` omits an entry from a listing if its `stat` fails, and does not sync a deletion.
-//! Here only `NotFound` means that an entry is absent.
+//! Here only `NotFound` means that an entry is absent, and only while the root is still there.
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
@@ -9,26 +9,50 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path as FilePath, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use tokio::task::spawn_blocking;
 
 /// The root of a backup. Every key is a path relative to it.
-#[derive(Clone)]
-pub(super) struct Directory(pub PathBuf);
+#[derive(Clone, PartialEq)]
+pub(super) struct Directory {
+    pub path: PathBuf,
+    /// The device and the inode that `path` had when it was opened.
+    identity: (u64, u64),
+}
 
 impl Directory {
+    pub(super) fn open(path: PathBuf) -> Result<Self> {
+        let metadata = fs::metadata(&path).with_context(|| describe_unmounted(&path))?;
+        Ok(Self { path, identity: (metadata.dev(), metadata.ino()) })
+    }
+
+    /// Fails if the path no longer leads to the directory that was opened.
+    pub(super) fn check_root(&self) -> Result<()> {
+        ensure!(Self::open(self.path.clone())? == *self, describe_unmounted(&self.path));
+        Ok(())
+    }
+
     /// Returns the keys that are one level below `prefix`, without a `stat` of any.
     pub(super) async fn list_keys(&self, prefix: &Path) -> Result<Vec<Path>> {
-        let path = self.resolve_key(prefix);
-        let names = spawn_blocking(move || read_names(&path)).await??;
+        let (path, directory) = (self.resolve_key(prefix), self.clone());
+        let list_names = move || {
+            let names = read_names(&path)?;
+            directory.check_root().map(|()| names)
+        };
+        let names = spawn_blocking(list_names).await??;
         Ok(names.into_iter().map(|name| prefix.clone().join(name)).collect())
     }
 
-    /// Returns the files and the subdirectories that are one level below `prefix`.
-    pub(super) async fn list_entries(&self, prefix: &Path) -> Result<(Vec<ObjectMeta>, Vec<Path>)> {
-        let (keys, directory) = (self.list_keys(prefix).await?, self.clone());
+    /// Returns the files and the subdirectories that are one level below `prefix`, from `min_name` on.
+    pub(super) async fn list_entries(
+        &self,
+        prefix: &Path,
+        min_name: Option<&str>,
+    ) -> Result<(Vec<ObjectMeta>, Vec<Path>)> {
+        let (mut keys, directory) = (self.list_keys(prefix).await?, self.clone());
+        keys.retain(|key| key.filename() >= min_name);
         let read_entries = move || {
             let (mut objects, mut prefixes) = (Vec::new(), Vec::new());
             for key in keys {
@@ -56,8 +80,12 @@ impl Directory {
     }
 
     fn resolve_key(&self, key: &Path) -> PathBuf {
-        self.0.join(key.as_ref())
+        self.path.join(key.as_ref())
     }
+}
+
+pub(super) fn describe_unmounted(path: &FilePath) -> String {
+    format!("{} no longer leads to the backup; check that it is mounted", path.display())
 }
 
 fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

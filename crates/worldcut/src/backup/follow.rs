@@ -6,18 +6,20 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_protocol::ids::Epoch;
-use worldcut_protocol::lineage::{HistoryId, SnapshotRef};
-use worldcut_protocol::protocol::admin::SnapshotInfo;
+use worldcut_protocol::ids::{Epoch, ObjectId};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::protocol::admin::{ClusterState, SnapshotInfo};
 
+use super::directory::describe_unmounted;
 use super::manifest::{FORMAT_VERSION, compute_fingerprint};
 use super::objects::catch_unreadable;
 use super::push::{PushOptions, PushReport, is_copy_of, list_quarantined_tags};
+use super::restore_point::SegmentObjects;
 use super::segments::{Segment, SnapshotKey};
 use super::{Backup, Manifest};
 use crate::admin::{AdminClient, SnapshotReader};
@@ -25,6 +27,10 @@ use crate::cluster::Cluster;
 
 /// Bounds the segments that a restore reads if the cluster retains few snapshots.
 const MAX_SEGMENT_COUNT: usize = 180;
+/// How long each background push reads the newest copy, to find and repair silent corruption.
+const SCRUB_DURATION: Duration = Duration::from_secs(1);
+/// [`Follower::catch_up`] ends after this many copies that were hardly faster than an earlier one.
+const MAX_STALLED_COPY_COUNT: usize = 3;
 
 pub(crate) struct Follower {
     backup: Backup,
@@ -33,6 +39,10 @@ pub(crate) struct Follower {
     checked_history: Option<HistoryId>,
     /// `None` at the start, and after an error.
     tail: Option<Tail>,
+    /// The newest copy that it has seen.
+    copy_id: Epoch,
+    /// The last snapshot that it has reported.
+    copied_id: Epoch,
     /// Pins the newest copy's snapshot, so that the next copy can be a delta.
     copy_pin: Option<SnapshotReader>,
     push: Option<BackgroundPush>,
@@ -42,8 +52,12 @@ pub(crate) struct Follower {
 struct Tail {
     /// The snapshot at which the last one ends.
     end: SnapshotReader,
-    /// The snapshots that they pass through, from the newest copy on.
-    ids: BTreeSet<Epoch>,
+    /// Has a key for each snapshot that they pass through, from the newest copy on.
+    objects: SegmentObjects,
+    /// The quarantined tags and the banned players that a restore of `end` gets.
+    restrictions: (Vec<u32>, BTreeSet<ObjectId>),
+    /// The highest id that the backup has had. A restore must return no earlier snapshot.
+    min_id: Epoch,
 }
 
 /// Returns its report, and the pin of the snapshot that it had to copy.
@@ -76,16 +90,59 @@ impl Follower {
             may_take_over,
             checked_history: None,
             tail: None,
+            copy_id: 0,
+            copied_id: 0,
             copy_pin: None,
             push: None,
         }
     }
 
-    /// Brings the backup up to the newest complete snapshot.
+    /// Continues on `backup`, which is the same location, opened again.
+    pub(crate) async fn replace_backup(&mut self, backup: Backup) -> Result<()> {
+        // A new mount of a file system can change its device, but an unused mount point has no copy.
+        if let Some(directory) = &backup.directory
+            && backup.directory != self.backup.directory
+        {
+            let newest_id = backup.list_manifest_ids().await?.pop().unwrap_or(0);
+            ensure!(newest_id >= self.copy_id, describe_unmounted(&directory.path));
+        }
+        self.backup = backup;
+        Ok(())
+    }
+
+    /// Copies the changes until a further copy is likely to take less than `timeout`, or fails.
+    /// Returns the warnings.
+    pub(crate) async fn catch_up(
+        &mut self,
+        cluster: &Cluster,
+        admin: &AdminClient,
+        timeout: Duration,
+    ) -> Result<Vec<String>> {
+        let (mut warnings, mut min_duration, mut stalled_count) = (Vec::new(), Duration::MAX, 0);
+        loop {
+            // Each copy has the changes that were made during the previous one.
+            let start = Instant::now();
+            warnings.extend(self.copy_present(cluster, admin, false).await?.warnings);
+            let duration = start.elapsed();
+            stalled_count += usize::from(duration > min_duration - min_duration / 10);
+            min_duration = min_duration.min(duration);
+            if duration <= timeout / 2 || stalled_count == MAX_STALLED_COPY_COUNT {
+                ensure!(
+                    duration <= timeout,
+                    "a copy of the latest changes takes {duration:.1?}, and --timeout allows {timeout:?}"
+                );
+                return Ok(warnings);
+            }
+        }
+    }
+
+    /// Brings the backup up to the newest complete snapshot. An idle world's snapshots differ only in
+    /// their time, and are copied only if `is_final`.
     pub(crate) async fn copy_present(
         &mut self,
         cluster: &Cluster,
         admin: &AdminClient,
+        is_final: bool,
     ) -> Result<FollowReport> {
         let (previous, mut report) = (self.tail.take(), FollowReport::default());
         if let Some(push) = self.push.take_if(|push| push.is_finished()) {
@@ -97,34 +154,38 @@ impl Follower {
                 Err(error) => report.warnings.push(format!("a push has failed: {error:#}")),
             }
         }
-        let present = open_present(admin).await?;
-        let mut tail = match self.renew_tail(previous, admin, &present).await? {
+        let mut present = open_present(admin).await?;
+        let mut tail = match self.renew_tail(previous, cluster, admin, &present).await? {
             Some(tail) => tail,
             None => self.open_tail(cluster, admin, &present, &mut report).await?,
         };
 
-        let (end_id, present_id) = (tail.end.get_snapshot().id, present.get_snapshot().id);
+        let (end_id, status) = (tail.end.get_snapshot().id, admin.get_status().await?);
+        // Only a running world proves that the leader's catalog is current.
+        let has_new_restrictions = status.state == ClusterState::Running
+            && tail.restrictions != read_restrictions(admin, &present).await?;
+        if has_new_restrictions && present.get_snapshot().id <= end_id {
+            present = admin.open_new_snapshot().await?;
+        }
+        let present_id = present.get_snapshot().id;
         let mut ids = collect_retained_ids(admin).await?;
-        let status = admin.get_status().await?;
         // The next push reports a retained snapshot that the stores have lost.
         let lost_ids = status.get_replicas().map(|it| it.list_unavailable_snapshots());
         ids.retain(|id| lost_ids.as_ref().is_none_or(|lost_ids| !lost_ids.contains(id)));
-        if status.unchanged_since.is_none_or(|id| id > end_id) {
+        let has_changed = status.unchanged_since.is_none_or(|id| id > end_id);
+        if has_changed || has_new_restrictions || is_final || end_id < tail.min_id {
             ids.insert(present_id);
         }
         for id in ids.into_iter().filter(|id| (end_id + 1..=present_id).contains(id)) {
             let reader = admin.open_snapshot(Some(id)).await?;
-            report.uploaded_bytes +=
-                self.upload_segment(cluster, admin, &tail.end, &reader).await?;
-            tail.ids.insert(id);
-            tail.end = reader;
+            report.uploaded_bytes += self.extend_tail(cluster, admin, &mut tail, reader).await?;
         }
         let end = tail.end.get_snapshot();
         if let Err(error) = admin.record_backup(end).await {
             report.warnings.push(format!("cannot update the backup's age: {error:#}"));
         }
         (report.snapshot, report.unix_time_ms) = (end.id, end.unix_time_ms);
-        self.tail = Some(tail);
+        (self.copied_id, self.tail) = (report.snapshot, Some(tail));
         Ok(report)
     }
 
@@ -137,12 +198,12 @@ impl Follower {
     ) -> Result<()> {
         let (Some(tail), None) = (&self.tail, &self.push) else { return Ok(()) };
         let retained_ids = collect_retained_ids(admin).await?;
-        let has_retained = tail.ids.iter().skip(1).any(|id| retained_ids.contains(id));
-        if !has_retained && tail.ids.len() <= MAX_SEGMENT_COUNT {
+        let has_retained = tail.objects.keys().skip(1).any(|id| retained_ids.contains(id));
+        if !has_retained && tail.objects.len() <= MAX_SEGMENT_COUNT {
             return Ok(());
         }
         let pin = (!has_retained).then(|| tail.end.clone());
-        let options = self.build_push_options(pin.as_ref());
+        let options = self.build_push_options(pin.as_ref(), SCRUB_DURATION);
         let (backup, cluster, admin) = (self.backup.clone(), cluster.clone(), admin.clone());
         let push =
             async move { Ok((backup.push_snapshots(&cluster, &admin, options).await?, pin)) };
@@ -150,10 +211,12 @@ impl Follower {
         Ok(())
     }
 
-    /// Returns `tail` if it is still pinned, leads to `present`, and has or will reach the newest copy.
+    /// Returns `tail` if it is still pinned and in the backup, leads to `present`, and has or will reach
+    /// the newest copy.
     async fn renew_tail(
         &mut self,
         tail: Option<Tail>,
+        cluster: &Cluster,
         admin: &AdminClient,
         present: &SnapshotReader,
     ) -> Result<Option<Tail>> {
@@ -161,19 +224,25 @@ impl Follower {
         let Some(mut tail) = tail.filter(|_| is_checked) else { return Ok(None) };
         let Some(copy_id) = self.backup.list_manifest_ids().await?.pop() else { return Ok(None) };
         let end_id = tail.end.get_snapshot().id;
-        if tail.ids.contains(&copy_id) {
-            tail.ids = tail.ids.split_off(&copy_id);
+        if tail.objects.contains_key(&copy_id) {
+            tail.objects = tail.objects.split_off(&copy_id);
         } else if copy_id < end_id || !collect_retained_ids(admin).await?.contains(&copy_id) {
             return Ok(None);
         }
+        let base_id = *tail.objects.keys().next().expect("a tail starts at a copy");
+        let cluster_id = cluster.directory.read_id()?;
+        if self.backup.find_lost_object(&cluster_id, base_id, &tail.objects).await?.is_some() {
+            return Ok(None);
+        }
+        self.copy_id = copy_id;
         if self.copy_pin.as_ref().is_none_or(|pin| pin.get_snapshot().id < copy_id) {
             self.copy_pin = admin.open_snapshot(Some(copy_id)).await.ok();
         }
         Ok(admin.open_snapshot(Some(end_id)).await.is_ok().then_some(tail))
     }
 
-    /// Continues the backup's last segment, or else its newest copy. Pushes first in a new history,
-    /// or if the cluster no longer has that copy's snapshot.
+    /// Continues the restore point if it is intact, or else the newest copy. Pushes first in a new
+    /// history, or if the cluster no longer has that copy's snapshot.
     async fn open_tail(
         &mut self,
         cluster: &Cluster,
@@ -184,21 +253,32 @@ impl Follower {
         let mut newest = self.open_newest_copy(cluster, admin).await?;
         if newest.is_none() || self.checked_history != Some(get_history(present)) {
             self.push = None;
-            let options = self.build_push_options(newest.is_none().then_some(present));
+            let options =
+                self.build_push_options(newest.is_none().then_some(present), Duration::ZERO);
             report.add_push(self.backup.push_snapshots(cluster, admin, options).await?);
             (self.checked_history, self.may_take_over) = (Some(get_history(present)), false);
             newest = self.open_newest_copy(cluster, admin).await?;
         }
         let (copy, reader) =
             newest.context("the cluster no longer has the newest copy's snapshot")?;
-        self.copy_pin = Some(reader.clone());
-        let mut tail = Tail { end: reader, ids: [copy.snapshot.id].into() };
-        let latest = self.backup.append_intact_segments(&copy).await?;
-        if let Some(reader) = open_original(admin, &latest).await {
-            tail.ids.extend(latest.segments.iter().map(|segment| segment.to));
-            tail.end = reader;
+        (self.copy_id, self.copy_pin) = (copy.snapshot.id, Some(reader.clone()));
+        let mut point = self.backup.find_restore_point(&copy).await?;
+        self.backup.check_packs(&mut point, |layers| layers.to > self.copied_id).await?;
+        if point.last_id < self.copied_id {
+            report.warnings.push(format!("the backup has lost snapshot {}", self.copied_id));
         }
-        Ok(tail)
+        let is_extensible = point.damage.is_none() && point.base_id == copy.snapshot.id;
+        report.warnings.extend(point.damage);
+        let mut objects = SegmentObjects::from([(copy.snapshot.id, Vec::new())]);
+        let (end, manifest) = match open_original(admin, &point.manifest).await {
+            Some(end) if is_extensible => {
+                objects.extend(point.objects);
+                (end, point.manifest)
+            }
+            _ => (reader, copy),
+        };
+        let restrictions = (manifest.quarantined_tags, manifest.banned_actors);
+        Ok(Tail { end, objects, restrictions, min_id: point.last_id.max(self.copied_id) })
     }
 
     async fn open_newest_copy(
@@ -218,37 +298,55 @@ impl Follower {
         Ok(open_original(admin, &copy).await.map(|reader| (copy, reader)))
     }
 
-    /// A scrub would download the world, so it is left to `backup verify`.
-    fn build_push_options(&self, required: Option<&SnapshotReader>) -> PushOptions {
+    fn build_push_options(
+        &self,
+        required: Option<&SnapshotReader>,
+        scrub_duration: Duration,
+    ) -> PushOptions {
         PushOptions {
-            scrub_duration: Duration::ZERO,
+            scrub_duration,
+            is_following: true,
             may_take_over: self.may_take_over,
             required_id: required.map(|reader| reader.get_snapshot().id),
         }
     }
 
-    /// Returns the bytes uploaded.
-    async fn upload_segment(
+    /// Writes the segment that leads `tail` to the snapshot of `to`. Returns the bytes uploaded.
+    async fn extend_tail(
         &self,
         cluster: &Cluster,
         admin: &AdminClient,
-        from: &SnapshotReader,
-        to: &SnapshotReader,
+        tail: &mut Tail,
+        to: SnapshotReader,
     ) -> Result<u64> {
         let cluster_id = cluster.directory.read_id()?;
+        let layers = self.backup.upload_packs(&cluster_id, tail.end.get_snapshot().id, &to).await?;
+        tail.restrictions = read_restrictions(admin, &to).await?;
+        let (quarantined_tags, banned_actors) = tail.restrictions.clone();
         let segment = Segment {
             format_version: FORMAT_VERSION,
             snapshot: to.get_snapshot().clone(),
             config: cluster.get_config().to_toml(),
             lineage: to.placement.lineage.clone(),
-            quarantined_tags: list_quarantined_tags(&to.placement),
-            banned_actors: admin.list_bans().await?,
-            layers: self.backup.upload_packs(&cluster_id, from.get_snapshot().id, to).await?,
+            quarantined_tags,
+            banned_actors,
+            layers,
         };
-        let ends = (&compute_key(from), &compute_key(to));
-        let byte_count = self.backup.write_segment(&cluster_id, ends, &segment).await?;
-        Ok(byte_count + segment.layers.get_byte_count())
+        let link = (compute_key(&tail.end), compute_key(&to));
+        let objects = self.backup.write_segment(&cluster_id, &link, &segment).await?;
+        let byte_count = objects.iter().map(|(_, size)| size).sum();
+        tail.objects.insert(segment.snapshot.id, objects);
+        tail.end = to;
+        Ok(byte_count)
     }
+}
+
+/// Returns the tags that were quarantined when `reader` was opened, and the banned players.
+async fn read_restrictions(
+    admin: &AdminClient,
+    reader: &SnapshotReader,
+) -> Result<(Vec<u32>, BTreeSet<ObjectId>)> {
+    Ok((list_quarantined_tags(&reader.placement), admin.list_bans().await?))
 }
 
 /// Opens the newest complete snapshot. A restore or a cold start first completes one of its own.
@@ -265,9 +363,8 @@ async fn open_present(admin: &AdminClient) -> Result<SnapshotReader> {
 async fn open_original(admin: &AdminClient, copy: &Manifest) -> Option<SnapshotReader> {
     let reader = admin.open_snapshot(Some(copy.snapshot.id)).await.ok()?;
     let lineage = &reader.placement.lineage;
-    let world = SnapshotRef { history: get_history(&reader), epoch: Epoch::MAX };
-    let is_ancestor = lineage.is_ancestor(copy.locate_snapshot(lineage), world);
-    (is_ancestor && is_copy_of(copy, reader.get_snapshot(), lineage)).then_some(reader)
+    (copy.is_ancestor_of_world(lineage) && is_copy_of(copy, reader.get_snapshot(), lineage))
+        .then_some(reader)
 }
 
 async fn collect_retained_ids(admin: &AdminClient) -> Result<BTreeSet<Epoch>> {

@@ -11,13 +11,13 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
 use serde::{Deserialize, Serialize};
 
-use super::Backup;
+use super::{Backup, Directory};
 
 /// How long an S3 server may be silent. A request that is safe to repeat gets two attempts.
 pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The file that `--s3-credentials` names. Nothing is taken from the environment or the host.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct S3Credentials {
     endpoint: String,
@@ -65,6 +65,18 @@ impl Location {
         }
     }
 
+    /// Loads the credentials from `path` again, and returns whether they have changed. A pipe can be
+    /// read only once.
+    pub(crate) fn reload_credentials(&mut self, path: &Path) -> Result<bool> {
+        match self {
+            Self::S3 { credentials, .. } if path.is_file() => {
+                let old_credentials = std::mem::replace(credentials, S3Credentials::load(path)?);
+                Ok(old_credentials != *credentials)
+            }
+            _ => Ok(false),
+        }
+    }
+
     pub(crate) fn open_backup(&self) -> Result<Backup> {
         self.open_with_timeout(READ_TIMEOUT)
     }
@@ -72,8 +84,9 @@ impl Location {
     fn open_with_timeout(&self, read_timeout: Duration) -> Result<Backup> {
         let (bucket, prefix, credentials) = match self.clone() {
             Self::Directory(path) => {
-                let store = LocalFileSystem::new_with_prefix(&path)?.with_fsync(true);
-                return Ok(Backup::new(store, Some(path)));
+                let directory = Directory::open(path)?;
+                let store = LocalFileSystem::new_with_prefix(&directory.path)?.with_fsync(true);
+                return Ok(Backup::new(store, Some(directory)));
             }
             Self::S3 { bucket, prefix, credentials } => (bucket, prefix, credentials),
         };
@@ -131,6 +144,37 @@ mod tests {
         assert!(backup.list_copies().await.is_err());
         assert!(backup.write_object(&path, "contents".into()).await.is_err());
         assert!(catch_damage(backup.read_object(&path, Ok).await).is_err());
+    }
+
+    #[test]
+    fn credentials_are_reloaded_from_a_file_and_kept_if_it_is_invalid() -> Result<()> {
+        let file = tempfile::NamedTempFile::new()?;
+        let write_secret = |secret: &str| {
+            let fields = "endpoint = 'http://127.0.0.1:1'\nregion = 'r'\naccess_key_id = 'id'";
+            std::fs::write(&file, format!("{fields}\nsecret_access_key = {secret}"))
+        };
+        write_secret("'old'")?;
+        let mut location = Location::parse("s3://b", Some(S3Credentials::load(file.path())?))?;
+        assert!(!location.reload_credentials(file.path())?);
+        write_secret("'new'")?;
+        assert!(location.reload_credentials(file.path())?);
+        write_secret("'truncated")?;
+        assert!(location.reload_credentials(file.path()).is_err());
+        assert!(!location.reload_credentials(Path::new("/dev/null"))?);
+        assert!(serde_json::to_string(&location)?.contains(r#""secret_access_key":"new""#));
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_missing_root_is_no_empty_backup_and_is_not_created_again() -> Result<()> {
+        let root = tempfile::tempdir()?;
+        let backup = Location::Directory(root.path().into()).open_backup()?;
+        std::fs::remove_dir(&root)?;
+        assert!(backup.list_copies().await.is_err());
+        assert!(backup.write_object(&"packs/1".into(), "".into()).await.is_err());
+        assert!(backup.create_object(&"snapshots/1.json".into(), "".into()).await.is_err());
+        assert!(!root.path().exists());
+        Ok(())
     }
 
     #[test]

@@ -145,6 +145,12 @@ impl Manifest {
         self.lineage.as_ref().unwrap_or(fallback).locate(self.snapshot.id)
     }
 
+    /// Returns whether a world that has `lineage` descends from the snapshot.
+    pub(super) fn is_ancestor_of_world(&self, lineage: &Lineage) -> bool {
+        let world = SnapshotRef { history: lineage.get_current().id, epoch: Epoch::MAX };
+        lineage.is_ancestor(self.locate_snapshot(lineage), world)
+    }
+
     /// Returns the snapshot's generation. `manager recover` records 0 for a snapshot that only the
     /// stores know. The first generation of the history that pushed it is then an upper bound.
     pub(super) fn get_max_generation(&self) -> Generation {

@@ -32,6 +32,7 @@ mod pending;
 mod prune;
 mod push;
 mod restore;
+mod restore_point;
 mod retry;
 mod segment_expiry;
 mod segments;
@@ -39,10 +40,9 @@ mod staging;
 mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use directory::Directory;
 pub(crate) use follow::Follower;
 use futures_util::{StreamExt, stream};
@@ -52,6 +52,7 @@ use object_store::ObjectStore;
 use objects::{catch_damage, catch_unreadable, get_json_path};
 pub(crate) use prune::PruneOptions;
 pub(crate) use push::PushOptions;
+use restore_point::RestorePoint;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use worldcut_protocol::ids::Epoch;
@@ -93,9 +94,9 @@ pub(crate) struct Listing {
 }
 
 impl Backup {
-    fn new(store: impl ObjectStore, directory: Option<PathBuf>) -> Self {
+    fn new(store: impl ObjectStore, directory: Option<Directory>) -> Self {
         let uploading_bytes = Arc::new(Semaphore::new(objects::MAX_UPLOADING_BYTES));
-        Self { store: Arc::new(store), uploading_bytes, directory: directory.map(Directory) }
+        Self { store: Arc::new(store), uploading_bytes, directory }
     }
 
     /// Reads every manifest, and no layer.
@@ -129,7 +130,7 @@ impl Backup {
         Ok(listing)
     }
 
-    /// Like [`Self::list_copies`], but also lists the snapshot at which the newest copy's segments end.
+    /// Like [`Self::list_copies`], but also lists the [`restore_point`].
     pub(crate) async fn list_snapshots(&self) -> Result<Listing> {
         let mut listing = self.list_copies().await?;
         let Some(id) = listing.copies.last().map(|(snapshot, _)| snapshot.id) else {
@@ -137,49 +138,13 @@ impl Backup {
         };
         // A concurrent prune may have deleted the copy.
         let Ok(copy) = catch_unreadable(self.read_manifest(id).await)? else { return Ok(listing) };
-        match catch_unreadable(self.append_segments(copy, None).await)? {
-            Ok(latest) if latest.segments.is_empty() => {}
-            Ok(latest) => listing.copies.push((latest.snapshot.clone(), latest.get_byte_count())),
-            Err(error) => listing.damaged.push((id, error)),
+        let RestorePoint { manifest, damage, .. } = self.find_restore_point(&copy).await?;
+        match damage {
+            Some(damage) => listing.damaged.push((id, damage)),
+            None if manifest.segments.is_empty() => {}
+            None => listing.copies.push((manifest.snapshot.clone(), manifest.get_byte_count())),
         }
         Ok(listing)
-    }
-
-    /// Returns the manifest of snapshot `id`, or of the newest one. An older snapshot never stands
-    /// in for a damaged one.
-    pub(crate) async fn find_manifest(&self, id: Option<Epoch>) -> Result<Manifest> {
-        let ids = self.list_manifest_ids().await?;
-        if let Some(id) = id.filter(|id| !ids.contains(id))
-            && self.list_numbers(DISPLACED_PREFIX).await?.contains(&id)
-        {
-            return self.read_manifest_from(DISPLACED_PREFIX, id).await;
-        }
-        let describe_absence = || match id {
-            Some(id) => format!("the backup has no snapshot {id}; see `backup list`"),
-            None => "the backup has no snapshot".into(),
-        };
-        let copy_id = ids.into_iter().rfind(|copy_id| id.is_none_or(|id| *copy_id <= id));
-        let copy_id = copy_id.with_context(describe_absence)?;
-        let copy = self.read_manifest(copy_id).await.with_context(|| {
-            format!("cannot open snapshot {copy_id}; --snapshot takes another from `backup list`")
-        })?;
-        if id == Some(copy_id) {
-            return Ok(copy);
-        }
-        let manifest = self.append_segments(copy, id).await.with_context(|| {
-            format!(
-                "cannot open the segments after snapshot {copy_id}; --snapshot takes that id, or \
-                 the first number in the name of a damaged segment"
-            )
-        })?;
-        ensure!(id.is_none_or(|id| id == manifest.snapshot.id), describe_absence());
-        Ok(manifest)
-    }
-
-    /// Returns `copy` with all its segments, or with none if one of them cannot be read.
-    async fn append_intact_segments(&self, copy: &Manifest) -> Result<Manifest> {
-        let result = catch_unreadable(self.append_segments(copy.clone(), None).await)?;
-        Ok(result.unwrap_or_else(|_| copy.clone()))
     }
 
     /// Returns the last intact manifest of `ids`. Fails if a later one cannot be read.

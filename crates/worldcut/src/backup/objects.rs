@@ -76,13 +76,21 @@ impl Backup {
     /// Creates or atomically replaces an object, and returns its ETag.
     pub(super) async fn write_object(&self, path: &Path, bytes: Bytes) -> Result<Option<String>> {
         let write = async {
-            if bytes.len() <= PART_BYTES {
-                let _permit = self.reserve_upload(&bytes).await;
-                return self.store.put(path, bytes.into()).await;
+            if bytes.len() > PART_BYTES {
+                self.check_root().await?;
+                return Ok(self.upload_object(path, &bytes).await?);
             }
-            self.upload_object(path, &bytes).await
+            let _permit = self.reserve_upload(&bytes).await;
+            self.check_root().await?;
+            anyhow::Ok(self.store.put(path, bytes.into()).await?)
         };
         Ok(write.await.with_context(|| format!("cannot write {path} to the backup"))?.e_tag)
+    }
+
+    /// A write creates every missing directory, and would so hide that a file system is not mounted.
+    async fn check_root(&self) -> Result<()> {
+        let Some(directory) = self.directory.clone() else { return Ok(()) };
+        tokio::task::spawn_blocking(move || directory.check_root()).await?
     }
 
     /// Starts again if the completion fails, because one that has taken effect cannot be repeated.
@@ -126,6 +134,7 @@ impl Backup {
     /// Returns false if the object exists, so two concurrent commands cannot both create it.
     /// After a lost response, the existing object may be the caller's own.
     pub(super) async fn create_object(&self, path: &Path, bytes: Bytes) -> Result<bool> {
+        self.check_root().await?;
         let put = || self.store.put_opts(path, bytes.clone().into(), PutMode::Create.into());
         match self.retry_request(put).await {
             Ok(_) => Ok(true),
@@ -160,10 +169,23 @@ impl Backup {
 
     /// Returns the objects under a `prefix` that has no further level.
     pub(super) async fn list_objects(&self, prefix: &Path) -> Result<Vec<ObjectMeta>> {
+        self.list_objects_after(prefix, None).await
+    }
+
+    /// Like [`Self::list_objects`], but may omit the objects whose names sort before `min_name`.
+    pub(super) async fn list_objects_after(
+        &self,
+        prefix: &Path,
+        min_name: Option<&str>,
+    ) -> Result<Vec<ObjectMeta>> {
         if let Some(directory) = &self.directory {
-            return Ok(directory.list_entries(prefix).await?.0);
+            return Ok(directory.list_entries(prefix, min_name).await?.0);
         }
-        let objects = self.retry_request(|| self.store.list(Some(prefix)).try_collect()).await;
+        let list = || match min_name {
+            Some(name) => self.store.list_with_offset(Some(prefix), &prefix.clone().join(name)),
+            None => self.store.list(Some(prefix)),
+        };
+        let objects = self.retry_request(|| list().try_collect()).await;
         objects.with_context(|| format!("cannot list {prefix} in the backup"))
     }
 
@@ -180,7 +202,7 @@ impl Backup {
     /// Returns the prefixes that are one level below `prefix`.
     pub(super) async fn list_prefixes(&self, prefix: &Path) -> Result<Vec<Path>> {
         if let Some(directory) = &self.directory {
-            return Ok(directory.list_entries(prefix).await?.1);
+            return Ok(directory.list_entries(prefix, None).await?.1);
         }
         let listing = self.retry_request(|| self.store.list_with_delimiter(Some(prefix))).await;
         Ok(listing.with_context(|| format!("cannot list {prefix} in the backup"))?.common_prefixes)

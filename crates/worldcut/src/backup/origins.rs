@@ -43,9 +43,11 @@ impl Backup {
         let ids = self.list_manifest_ids().await?;
         let displaced_ids = self.list_numbers(DISPLACED_PREFIX).await?;
         // A take-over that was interrupted may have displaced every manifest.
-        let newest = match self.find_last_intact_manifest(&ids).await? {
-            Some(copy) => self.append_intact_segments(&copy).await?,
-            None => restored.clone(),
+        let (newest, last_id) = match self.find_last_intact_manifest(&ids).await? {
+            Some(copy) => {
+                self.find_restore_point(&copy).await.map(|it| (it.manifest, it.last_id))?
+            }
+            None => (restored.clone(), 0),
         };
         // The name of a damaged object still gives a lower bound.
         let mut generation = newest.get_max_generation().max(restored.get_max_generation());
@@ -53,7 +55,7 @@ impl Backup {
             .iter()
             .chain(&displaced_ids)
             .copied()
-            .fold(newest.snapshot.id.max(restored.snapshot.id), Epoch::max);
+            .fold(last_id.max(restored.snapshot.id), Epoch::max);
         let claims = self.list_numbers(ORIGINS_PREFIX).await?;
         let max_skipped_claim = u64::from(generation.midpoint(MAX_GENERATION));
         let skipped_claims =
@@ -118,7 +120,7 @@ impl Backup {
         for (id, prefix) in later.into_iter().rev() {
             let result = catch_unreadable(self.read_manifest_from(prefix, id).await)?;
             if let Some(manifest) = result.ok().filter(|it| it.cluster_id == copy.cluster_id) {
-                return self.append_intact_segments(&manifest).await;
+                return Ok(self.find_restore_point(&manifest).await?.manifest);
             }
         }
         Ok(copy.clone())

@@ -1,6 +1,7 @@
 //! The layers of a [segment](super::segments). Many share one object, so that the number of requests
 //! follows the changed bytes, and not the number of shards.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 
 use anyhow::Result;
@@ -22,7 +23,7 @@ const PACK_BYTES: usize = 3 << 20;
 /// Locates each shard's layer between two snapshots.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PackedLayers {
-    from: Epoch,
+    pub from: Epoch,
     pub to: Epoch,
     /// Random, because two uploads between the same snapshots can have different bytes.
     nonce: u64,
@@ -41,6 +42,15 @@ impl PackedLayers {
 
     pub(super) fn get_byte_count(&self) -> u64 {
         self.extents.iter().map(|Extent(_, start, end, _)| end - start).sum()
+    }
+
+    /// Lists the path and the size of each pack.
+    pub(super) fn list_packs(&self, cluster_id: &str) -> Vec<(Path, u64)> {
+        let sizes = BTreeMap::from_iter(self.extents.iter().map(|it| (it.0, it.2)));
+        sizes
+            .into_iter()
+            .map(|(index, size)| (self.get_pack_path(cluster_id, index), size))
+            .collect()
     }
 
     pub(super) fn locate_layer(&self, cluster_id: &str, shard: ShardId) -> LayerLocation {

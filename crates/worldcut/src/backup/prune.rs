@@ -13,6 +13,7 @@ use worldcut_protocol::ids::Epoch;
 
 use super::check::describe_damage;
 use super::manifest::parse_layer_epochs;
+use super::objects::catch_unreadable;
 use super::pending::is_expired;
 use super::staging::delete_staging_files;
 use super::{Backup, LAYERS_PREFIX, Listing, MAX_CONCURRENT_REQUESTS, SNAPSHOTS_PREFIX};
@@ -47,7 +48,7 @@ impl Backup {
         let mut listing = self.list_copies().await?;
         let mut report = PruneReport::default();
         if let Some(directory) = self.directory.clone() {
-            let delete = tokio::task::spawn_blocking(move || delete_staging_files(&directory.0));
+            let delete = tokio::task::spawn_blocking(move || delete_staging_files(&directory.path));
             report.deleted_bytes += delete.await??;
         }
         let newest_id = listing.copies.last().map(|(snapshot, _)| snapshot.id);
@@ -59,7 +60,9 @@ impl Backup {
             let expired_ids = list_expired_ids(&listing, recent_count, day_count);
             report.snapshots.retain(|id| expired_ids.contains(id));
         }
-        report.deleted_bytes += self.prune_segments(&listing, segment_duration).await?;
+        let base_id = self.find_base_id(&listing).await?;
+        report.snapshots.retain(|id| Some(*id) != base_id);
+        report.deleted_bytes += self.prune_segments(&listing, segment_duration, base_id).await?;
         // A damaged manifest may be a named snapshot's, and may be repairable.
         let (mut kept_ids, warnings): (BTreeSet<_>, _) = listing.damaged.into_iter().unzip();
         report.warnings = warnings;
@@ -70,6 +73,16 @@ impl Backup {
         kept_ids.extend(listed_ids.filter(|id| !report.snapshots.contains(id)));
         let cluster_ids = listing.ids_by_cluster.into_keys().collect();
         self.delete_copies(report, kept_ids, newest_id, &cluster_ids).await
+    }
+
+    /// Returns the copy from which a restore of the newest snapshot starts.
+    async fn find_base_id(&self, listing: &Listing) -> Result<Option<Epoch>> {
+        let Some((newest, _)) = listing.copies.last() else { return Ok(None) };
+        // A concurrent prune may have deleted the copy.
+        let Ok(copy) = catch_unreadable(self.read_manifest(newest.id).await)? else {
+            return Ok(None);
+        };
+        Ok(Some(self.find_last_route(&copy).await?.base.snapshot.id))
     }
 
     /// Fails unless copy `id` is restorable. If a concurrent command deletes or displaces that copy,
@@ -303,7 +316,7 @@ mod tests {
         trigger_key: &str,
         action: impl Future<Output = Result<Manifest>>,
     ) -> Result<()> {
-        let trigger_path = backup.directory.as_ref().unwrap().0.join(trigger_key);
+        let trigger_path = backup.directory.as_ref().unwrap().path.join(trigger_key);
         fs::create_dir_all(trigger_path.parent().unwrap())?;
         File::create(&trigger_path)?.set_modified(SystemTime::UNIX_EPOCH)?;
         let mut prune = pin!(maybe_done(backup.prune_snapshots(build_options(0))));

@@ -20,7 +20,7 @@ use super::check::describe_damage;
 use super::clones::{collect_disk_ids, has_store_disk_id, is_clone};
 use super::manifest::{Chain, FORMAT_VERSION, compute_fingerprint};
 use super::objects::catch_unreadable;
-use super::{Backup, Manifest, SNAPSHOTS_PREFIX, get_json_path};
+use super::{Backup, Manifest, RestorePoint, SNAPSHOTS_PREFIX, get_json_path};
 use crate::admin::{AdminClient, SnapshotReader, require_placement};
 use crate::cluster::Cluster;
 
@@ -59,6 +59,8 @@ pub(crate) struct PushOptions {
     pub may_take_over: bool,
     /// A pinned snapshot that is copied, unless a later one is.
     pub required_id: Option<Epoch>,
+    /// The caller writes segments, so an idle world's last changes need no copy.
+    pub is_following: bool,
 }
 
 struct Push<'a> {
@@ -83,8 +85,8 @@ struct Push<'a> {
 
 impl Backup {
     /// Copies each retained snapshot that is newer than the backup's newest, oldest first, and an
-    /// idle world's last one. Returns once it has found the newest copy to be intact, and an
-    /// ancestor of the world.
+    /// idle world's last one. Returns once it has found the newest copy and the
+    /// [restore point](super::restore_point) to be intact, and ancestors of the world.
     pub(crate) async fn push_snapshots(
         &self,
         cluster: &Cluster,
@@ -105,7 +107,7 @@ impl Backup {
             cluster_id: cluster.directory.read_id()?,
             options,
             end_id: retained.map(|it| it.id).fold(status.newest_complete_snapshot, Epoch::max),
-            unchanged_since: status.unchanged_since,
+            unchanged_since: status.unchanged_since.filter(|_| !options.is_following),
             disk_ids: collect_disk_ids(&status),
             has_store_disk_id: has_store_disk_id(&status),
             known_ids: Vec::new(),
@@ -124,7 +126,7 @@ impl Backup {
 }
 
 impl Push<'_> {
-    /// Checks the newest copy, and returns its snapshot if nothing is left to do. Otherwise copies
+    /// Returns the snapshot of the restore point if nothing is left to do. Otherwise copies
     /// what is missing, until a concurrent push commits first.
     async fn run_pass(&mut self, scrub_duration: Duration) -> Result<Option<SnapshotInfo>> {
         // In this order, another cluster's commit shows in at least one of the two listings.
@@ -135,8 +137,8 @@ impl Push<'_> {
         self.known_ids = self.backup.list_manifest_ids().await?;
         let newest = self.backup.find_last_intact_manifest(&self.known_ids).await?;
         // The segments are read before the status, so they are of no later history than its lineage.
-        let latest = match &newest {
-            Some(newest) => Some(self.backup.append_intact_segments(newest).await?),
+        let mut point = match &newest {
+            Some(newest) => Some(self.backup.find_restore_point(newest).await?),
             None => None,
         };
         let status = self.admin.get_status().await?;
@@ -153,7 +155,7 @@ impl Push<'_> {
         let (mut next_id, mut parent) = (1, None);
         // Only a running world proves that the leader's catalog is current.
         let is_running = status.state == ClusterState::Running;
-        if let Some((newest, latest)) = newest.zip(latest) {
+        if let Some((newest, latest)) = newest.zip(point.as_ref().map(|it| &it.manifest)) {
             ensure!(
                 newest.cluster_id != self.cluster_id
                     || lineage.contains(latest.locate_snapshot(lineage))
@@ -162,7 +164,7 @@ impl Push<'_> {
                  catalog may be outdated; see `status`, and push again once the cluster runs",
                 latest.snapshot.id
             );
-            if let Some(first_id) = self.check_ownership(&latest, &placement).await?
+            if let Some(first_id) = self.check_ownership(latest, &placement).await?
                 && newest.snapshot.id >= first_id
             {
                 return self.displace_copies(first_id).await.map(|()| None);
@@ -202,9 +204,12 @@ impl Push<'_> {
         if last_retained.is_none()
             && let Some(newest) = parent.as_ref().filter(|newest| is_whole(newest))
             && is_sufficient(newest.locate_snapshot(lineage))
+            && let Some(point) = &mut point
+            && self.check_segments(point, newest.snapshot.id, &placement, is_running).await?
         {
+            let latest = &point.manifest;
             ensure!(
-                is_running || newest.quarantined_tags == list_quarantined_tags(&placement),
+                is_running || latest.quarantined_tags == list_quarantined_tags(&placement),
                 "the backup keeps its quarantines, which differ from the leader's, because the \
                  leader's catalog may be outdated; see `status`, and push again once the cluster runs"
             );
@@ -212,8 +217,10 @@ impl Push<'_> {
             let foreign_ids = pending_ids.into_iter().filter(|id| *id > max_own_id).collect();
             // A fenced push may have committed since the listing.
             let needs_pass = self.backup.create_fences(foreign_ids).await?;
-            return Ok((!needs_pass).then(|| newest.snapshot.clone()));
+            return Ok((!needs_pass).then(|| latest.snapshot.clone()));
         }
+        let damaged_id = point.filter(|it| it.damage.is_some()).map_or(0, |it| it.last_id);
+        let highest_id = highest_id.max(damaged_id);
         // Without a sufficient retained snapshot, the last copy is of the newest complete one.
         let is_last = |id: &Epoch| self.unchanged_since.is_none() || *id == self.end_id;
         let last_id = last_retained.map(|it| it.id).filter(is_last);
@@ -253,6 +260,42 @@ impl Push<'_> {
             (next_id, parent) = (manifest.snapshot.id + 1, Some(manifest));
         }
         Ok(None)
+    }
+
+    /// Returns whether a restore may return `point` in place of the copy `newest_id`: it is intact, an
+    /// ancestor of the world, and has the quarantines and bans of this push. If not, a later copy
+    /// must supersede its segments.
+    async fn check_segments(
+        &mut self,
+        point: &mut RestorePoint,
+        newest_id: Epoch,
+        placement: &Placement,
+        is_running: bool,
+    ) -> Result<bool> {
+        if point.last_id == newest_id {
+            return Ok(true);
+        }
+        let (latest, lineage) = (&point.manifest, &placement.lineage);
+        if !latest.is_ancestor_of_world(lineage) {
+            return Ok(false);
+        }
+        // A segment of a later snapshot has read them during this push.
+        if is_running
+            && latest.snapshot.id <= self.end_id
+            && (latest.quarantined_tags != list_quarantined_tags(placement)
+                || latest.banned_actors != self.admin.list_bans().await?)
+        {
+            return Ok(false);
+        }
+        let (start, scrub_duration) = (Instant::now(), self.options.scrub_duration);
+        self.backup.check_packs(point, |_| start.elapsed() < scrub_duration).await?;
+        if point.damage.is_none() && point.base_id != newest_id {
+            let base = Manifest { segments: Vec::new(), ..point.manifest.clone() };
+            let remaining_duration = scrub_duration.saturating_sub(start.elapsed());
+            let chains = self.backup.check_chains(&base, remaining_duration).await?;
+            point.damage = describe_damage(&base, &chains);
+        }
+        self.report_damage(point.damage.clone()).map(|()| point.damage.is_none())
     }
 
     /// Fails unless the cluster continues the world of `newest`, or a branch that an operator chose
@@ -372,15 +415,19 @@ impl Push<'_> {
         scrub_duration: Duration,
     ) -> Result<Manifest> {
         let chains = self.backup.check_chains(&manifest, scrub_duration).await?;
-        if let Some(damage) = describe_damage(&manifest, &chains) {
-            let count = self.report.warnings.len();
-            ensure!(count < MAX_REPAIR_COUNT, "after {count} repairs, {damage}");
-            self.report.warnings.push(damage);
-        }
+        self.report_damage(describe_damage(&manifest, &chains))?;
         Ok(Manifest {
             chains: chains.into_iter().map(Result::unwrap_or_default).collect(),
             ..manifest
         })
+    }
+
+    fn report_damage(&mut self, damage: Option<String>) -> Result<()> {
+        let Some(damage) = damage else { return Ok(()) };
+        let count = self.report.warnings.len();
+        ensure!(count < MAX_REPAIR_COUNT, "after {count} repairs, {damage}");
+        self.report.warnings.push(damage);
+        Ok(())
     }
 
     /// Uploads the snapshot of `reader`, on the chains of `parent` if that is its ancestor.

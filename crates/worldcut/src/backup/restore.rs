@@ -48,13 +48,7 @@ impl Backup {
 
     /// Downloads the blocks of a layer, and verifies their checksums.
     pub(super) async fn read_layer(&self, location: &LayerLocation) -> Result<Vec<Block>> {
-        let layer = location.layer;
-        let decode = |bytes: bytes::Bytes| {
-            let blocks: Vec<Block> = codec::decode(&bytes)?;
-            ensure!(is_whole_path(&blocks, layer), "its blocks do not form {layer:?}");
-            blocks.iter().try_for_each(Block::verify)?;
-            Ok(blocks)
-        };
+        let decode = |bytes: bytes::Bytes| decode_layer(&bytes, location.layer);
         self.read_range(&location.path, location.range.clone(), decode).await
     }
 
@@ -96,6 +90,14 @@ impl Backup {
         }
         Ok(total.build_verification(manifest.snapshot.id, shard_count))
     }
+}
+
+/// Decodes the blocks of `layer`, and verifies their checksums.
+pub(super) fn decode_layer(bytes: &[u8], layer: LayerId) -> Result<Vec<Block>> {
+    let blocks: Vec<Block> = codec::decode(bytes)?;
+    ensure!(is_whole_path(&blocks, layer), "its blocks do not form {layer:?}");
+    blocks.iter().try_for_each(Block::verify)?;
+    Ok(blocks)
 }
 
 /// Returns whether `blocks` are whole layers that lead from `expected.from` to `expected.to`. Each

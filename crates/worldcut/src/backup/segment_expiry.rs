@@ -12,17 +12,19 @@ use super::{Backup, Listing, PACKS_PREFIX, SEGMENTS_PREFIX};
 
 impl Backup {
     /// Keeps the segments of the last `kept_duration` before the newest copy of `listing`, and those
-    /// after each cluster's last copy. Returns the size of the others, which it deletes.
+    /// after each cluster's last copy or after `base_id`. Returns the size of the others, which it deletes.
     pub(super) async fn prune_segments(
         &self,
         listing: &Listing,
         kept_duration: Duration,
+        base_id: Option<Epoch>,
     ) -> Result<u64> {
         let mut byte_count = 0;
         for prefix in [SEGMENTS_PREFIX, PACKS_PREFIX] {
             for cluster in self.list_prefixes(&prefix.into()).await? {
                 let cluster_id = cluster.filename().unwrap_or_default();
                 let max_id = find_max_expired_id(listing, cluster_id, kept_duration);
+                let max_id = max_id.map(|id| id.min(base_id.unwrap_or(id)));
                 let is_unused = |object: &ObjectMeta| {
                     let Some((_, to)) = parse_layer_epochs(&object.location) else { return false };
                     // A cluster without a copy may be taking over.

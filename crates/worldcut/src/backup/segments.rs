@@ -1,25 +1,25 @@
 //! The continuous part of a backup: the changes since its newest copy.
 //!
 //! A segment leads every shard from one snapshot to a later one. Its name has the id and the
-//! fingerprint of both, so a listing shows which segments continue a copy. Only those that continue
-//! the newest copy count, so the rules that decide who may push also decide whose segments count.
+//! fingerprint of both, so a listing shows which segments continue a copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::ids::{Epoch, ObjectId};
 use worldcut_protocol::lineage::Lineage;
 use worldcut_protocol::protocol::admin::SnapshotInfo;
 
 use super::manifest::{FORMAT_VERSION, UnsupportedFormat, encode_with_checksum, has_checksum};
 use super::packs::PackedLayers;
-use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest, SEGMENTS_PREFIX};
+use super::{Backup, Manifest, SEGMENTS_PREFIX};
 
 /// A snapshot's id and [fingerprint](super::manifest::compute_fingerprint).
 pub(super) type SnapshotKey = (Epoch, String);
+/// The snapshots at which a segment starts and ends.
+pub(super) type Link = (SnapshotKey, SnapshotKey);
 
 /// It is written after its packs, so it marks a whole segment.
 #[derive(Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub(super) struct Segment {
     pub lineage: Lineage,
     pub quarantined_tags: Vec<u32>,
     #[serde(default)]
-    pub banned_actors: std::collections::BTreeSet<worldcut_protocol::ids::ObjectId>,
+    pub banned_actors: BTreeSet<ObjectId>,
     pub layers: PackedLayers,
 }
 
@@ -47,47 +47,55 @@ impl Segment {
         ensure!(actual == shard_count, "it has {actual} layers for {shard_count} shards");
         Ok(Ok(segment))
     }
+
+    /// Lists the path and the size of its packs, and of its own object.
+    fn list_objects(&self, cluster_id: &str, path: Path, byte_count: usize) -> Vec<(Path, u64)> {
+        let mut objects = self.layers.list_packs(cluster_id);
+        objects.push((path, byte_count as u64));
+        objects
+    }
+}
+
+impl Manifest {
+    pub(super) fn append_segment(&mut self, segment: Segment) {
+        self.segments.push(segment.layers);
+        (self.snapshot, self.config) = (segment.snapshot, segment.config);
+        self.banned_actors = segment.banned_actors;
+        (self.lineage, self.quarantined_tags) = (Some(segment.lineage), segment.quarantined_tags);
+    }
 }
 
 impl Backup {
+    /// Returns the path and the size of each of the segment's objects.
     pub(super) async fn write_segment(
         &self,
         cluster_id: &str,
-        (from, to): (&SnapshotKey, &SnapshotKey),
+        link: &Link,
         segment: &Segment,
-    ) -> Result<u64> {
-        let bytes = encode_with_checksum(segment);
-        let byte_count = bytes.len() as u64;
-        self.write_object(&get_segment_path(cluster_id, from, to), bytes).await?;
-        Ok(byte_count)
+    ) -> Result<Vec<(Path, u64)>> {
+        let (path, bytes) = (get_segment_path(cluster_id, link), encode_with_checksum(segment));
+        self.write_object(&path, bytes.clone()).await?;
+        Ok(segment.list_objects(cluster_id, path, bytes.len()))
     }
 
-    /// Returns `copy` with the segments that lead it to snapshot `id`, or as far as any do. Returns
-    /// `copy` unchanged if none leads to `id`.
-    pub(super) async fn append_segments(
+    /// Reads a segment of the cluster that wrote `copy`, and lists its objects.
+    pub(super) async fn read_segment(
         &self,
-        mut copy: Manifest,
-        id: Option<Epoch>,
-    ) -> Result<Manifest> {
-        let Some(start) = copy.layer_ends.last() else { return Ok(copy) };
-        let keys = self.list_keys(&get_cluster_prefix(&copy.cluster_id)).await?;
-        let route = find_route(keys.iter().filter_map(parse_segment_name).collect(), start, id);
-        let paths = route.iter().map(|(from, to)| get_segment_path(&copy.cluster_id, from, to));
-        let shard_count = copy.map.get_shard_count();
-        let read_segment = |path: Path| async move {
-            let decode = |json: bytes::Bytes| Segment::decode(&json, shard_count);
-            anyhow::Ok(self.read_object(&path, decode).await??)
-        };
-        let reads = stream::iter(Vec::from_iter(paths)).map(read_segment);
-        let mut segments = reads.buffered(MAX_CONCURRENT_REQUESTS).boxed();
-        while let Some(segment) = segments.try_next().await? {
-            copy.segments.push(segment.layers);
-            (copy.snapshot, copy.config) = (segment.snapshot, segment.config);
-            copy.banned_actors = segment.banned_actors;
-            (copy.lineage, copy.quarantined_tags) =
-                (Some(segment.lineage), segment.quarantined_tags);
-        }
-        Ok(copy)
+        copy: &Manifest,
+        link: &Link,
+    ) -> Result<(Segment, Vec<(Path, u64)>)> {
+        let (path, shard_count) =
+            (get_segment_path(&copy.cluster_id, link), copy.map.get_shard_count());
+        let decode = |json: bytes::Bytes| Ok((Segment::decode(&json, shard_count)?, json.len()));
+        let (segment, byte_count) = self.read_object(&path, decode).await?;
+        let segment = segment?;
+        let objects = segment.list_objects(&copy.cluster_id, path, byte_count);
+        Ok((segment, objects))
+    }
+
+    pub(super) async fn list_links(&self, cluster_id: &str) -> Result<Vec<Link>> {
+        let keys = self.list_keys(&get_cluster_prefix(cluster_id)).await?;
+        Ok(keys.iter().filter_map(parse_segment_name).collect())
     }
 }
 
@@ -95,11 +103,11 @@ fn get_cluster_prefix(cluster_id: &str) -> Path {
     format!("{SEGMENTS_PREFIX}/{cluster_id}").into()
 }
 
-fn get_segment_path(cluster_id: &str, from: &SnapshotKey, to: &SnapshotKey) -> Path {
+fn get_segment_path(cluster_id: &str, (from, to): &Link) -> Path {
     get_cluster_prefix(cluster_id).join(format!("{}-{}.{}-{}.json", from.0, to.0, from.1, to.1))
 }
 
-fn parse_segment_name(path: &Path) -> Option<(SnapshotKey, SnapshotKey)> {
+fn parse_segment_name(path: &Path) -> Option<Link> {
     let (ids, fingerprints) = path.filename()?.strip_suffix(".json")?.split_once('.')?;
     let (ids, fingerprints) = (ids.split_once('-')?, fingerprints.split_once('-')?);
     let (from, to) = (ids.0.parse().ok()?, ids.1.parse().ok()?);
@@ -108,11 +116,11 @@ fn parse_segment_name(path: &Path) -> Option<(SnapshotKey, SnapshotKey)> {
 
 /// Returns those of `segments` that lead from `start` to snapshot `id`, or else to the highest id
 /// that they reach, in order.
-fn find_route(
-    mut segments: Vec<(SnapshotKey, SnapshotKey)>,
+pub(super) fn find_route(
+    mut segments: Vec<Link>,
     start: &SnapshotKey,
     id: Option<Epoch>,
-) -> Vec<(SnapshotKey, SnapshotKey)> {
+) -> Vec<Link> {
     segments.sort_unstable();
     let mut predecessors = BTreeMap::new();
     for (from, to) in segments {
@@ -125,6 +133,20 @@ fn find_route(
     let mut route: Vec<_> = ends.map(|to| (predecessors[to].clone(), to.clone())).collect();
     route.reverse();
     route
+}
+
+/// Returns the snapshots from which `segments` lead to one that `is_end` accepts.
+pub(super) fn collect_sources(
+    segments: &[Link],
+    is_end: impl Fn(&SnapshotKey) -> bool,
+) -> BTreeSet<&SnapshotKey> {
+    let mut sources = BTreeSet::new();
+    for (from, to) in BTreeSet::from_iter(segments).into_iter().rev() {
+        if is_end(to) || sources.contains(to) {
+            sources.insert(from);
+        }
+    }
+    sources
 }
 
 #[cfg(test)]

@@ -176,7 +176,12 @@ pub(super) async fn run_command(
             cluster.check_started()?;
             let admin = cluster.connect_admin().await?.with_progress(start_progress("copying"));
             let scrub_duration = scrub.get_duration();
-            let push_options = PushOptions { scrub_duration, may_take_over, required_id: None };
+            let push_options = PushOptions {
+                scrub_duration,
+                may_take_over,
+                required_id: None,
+                is_following: false,
+            };
             let report = backup.push_snapshots(&cluster, &admin, push_options).await?;
             drop(admin);
             print_warnings(&report.warnings);
@@ -187,11 +192,10 @@ pub(super) async fn run_command(
         }
         BackupCommand::Follow { location, interval, may_take_over } => {
             ensure!(!interval.is_zero(), "--interval is 0; expected a positive duration");
-            let follower = Follower::new(location.open_backup()?, may_take_over);
             let mut interrupt = signal(SignalKind::interrupt())?;
             let mut terminate = signal(SignalKind::terminate())?;
             tokio::select! {
-                result = follow_world(cli, options, follower, *interval) => result,
+                result = follow_world(cli, options, &location, may_take_over, *interval) => result,
                 _ = interrupt.recv() => Ok(()),
                 _ = terminate.recv() => Ok(()),
             }
@@ -243,23 +247,36 @@ pub(super) async fn run_command(
 async fn follow_world(
     cli: &Cli,
     options: &Options,
-    mut follower: Follower,
+    arguments: &LocationArguments,
+    may_take_over: bool,
     interval: Duration,
 ) -> Result<()> {
+    let mut location = arguments.parse_location()?;
+    let mut follower = Follower::new(location.open_backup()?, may_take_over);
     let mut ticks = tokio::time::interval(interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut connection, mut copied_id) = (None, None);
     loop {
         ticks.tick().await;
-        // The configuration, the topology and the certificate can all change while this runs.
+        // The configuration, the topology, the credentials and the mounts can all change while this runs.
         let copy_present = async {
+            let admin = connection.take();
+            let reload =
+                arguments.s3_credentials.as_ref().map(|it| location.reload_credentials(it));
+            let has_new_credentials = reload.unwrap_or(Ok(false)).unwrap_or_else(|error| {
+                eprintln!("warning: using the previous credentials: {error:#}");
+                false
+            });
+            if has_new_credentials || admin.is_none() {
+                follower.replace_backup(location.open_backup()?).await?;
+            }
             let cluster = Arc::new(cli.open_cluster(options)?);
             cluster.check_started()?;
-            let admin = match connection.take() {
+            let admin = match admin {
                 Some(admin) => admin,
                 None => cluster.connect_admin().await?,
             };
-            let report = follower.copy_present(&cluster, &admin).await?;
+            let report = follower.copy_present(&cluster, &admin, false).await?;
             follower.start_due_push(&cluster, &admin).await?;
             connection = Some(admin);
             anyhow::Ok(report)

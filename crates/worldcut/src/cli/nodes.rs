@@ -131,16 +131,23 @@ pub(super) async fn run_down(
     }
     cluster.get_certificates().check_operator("down")?;
     let mut follower = backup.map(|backup| Follower::new(backup, false));
-    let mut copy_present = async || {
+    if let Some(follower) = &mut follower {
+        // This leaves only a moment's changes to copy while the clients are suspended, which may take
+        // half of `timeout`.
+        let catch_up = async {
+            cluster.check_started()?;
+            follower.catch_up(cluster, admin, timeout / 2).await
+        };
+        print_warnings(
+            &catch_up.await.context("cannot push to the backup, so no node was stopped")?,
+        );
+    }
+    let copy_final = async {
         let Some(follower) = &mut follower else { return Ok(()) };
-        cluster.check_started()?;
-        follower.copy_present(cluster, admin).await.map(|report| print_warnings(&report.warnings))
+        follower.copy_present(cluster, admin, true).await.map(|it| print_warnings(&it.warnings))
     };
-    // This leaves only a moment's changes to copy while the clients are suspended.
-    copy_present().await.context("cannot push to the backup, so no node was stopped")?;
     let admin = admin.with_progress(start_progress("taking the final snapshot"));
-    let snapshot =
-        cluster.get_operations().shut_down_and_copy(&admin, timeout, copy_present()).await?;
+    let snapshot = cluster.get_operations().shut_down_and_copy(&admin, timeout, copy_final).await?;
     let id = snapshot.map(|snapshot| snapshot.id);
     drop(admin);
     let text =

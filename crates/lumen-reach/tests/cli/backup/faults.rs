@@ -16,7 +16,7 @@ use super::{
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
 
 /// Flips a bit as a failing medium does, without a change to the file's metadata.
-fn corrupt_silently(path: &Path) {
+pub(super) fn corrupt_silently(path: &Path) {
     let (mut bytes, time) = (fs::read(path).unwrap(), path.metadata().unwrap().modified().unwrap());
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(path, bytes).unwrap();

@@ -4,34 +4,54 @@ use std::io::{BufRead, BufReader, Lines};
 use std::process::{Child, ChildStdout, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
+use tempfile::NamedTempFile;
 
 use super::*;
 
 /// Follows until it is dropped, and is then killed.
-struct Follower {
+pub(super) struct Follower {
     process: Child,
     reports: Lines<BufReader<ChildStdout>>,
+    warnings: NamedTempFile,
 }
 
 impl Follower {
     /// Returns once the backup has a snapshot.
-    fn start(cluster: &TestCluster, location: &impl fmt::Display) -> Self {
+    pub(super) fn start(cluster: &TestCluster, location: &impl fmt::Display) -> Self {
         let mut command =
             cluster.build_command(&format!("backup follow {location} --interval 300ms --json"));
+        let warnings = NamedTempFile::new().unwrap();
+        command.stderr(warnings.reopen().unwrap());
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let reports = BufReader::new(process.stdout.take().unwrap()).lines();
-        let mut follower = Self { process, reports };
+        let mut follower = Self { process, reports, warnings };
         follower.read_report();
         follower
     }
 
     fn read_report(&mut self) -> Value {
-        let line = self.reports.next().expect("`backup follow` has exited").unwrap();
-        serde_json::from_str(&line).unwrap()
+        let line = self.reports.next();
+        let line =
+            line.unwrap_or_else(|| panic!("`backup follow` has exited: {}", self.read_warnings()));
+        serde_json::from_str(&line.unwrap()).unwrap()
+    }
+
+    pub(super) fn read_warnings(&self) -> String {
+        std::fs::read_to_string(&self.warnings).unwrap()
+    }
+
+    pub(super) fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+    }
+
+    /// Returns the next printed snapshot from `min_id` on.
+    pub(super) fn wait_for_snapshot(&mut self, min_id: u64) -> u64 {
+        let read_id = || self.read_report()["snapshot"].as_u64().unwrap();
+        std::iter::repeat_with(read_id).find(|id| *id >= min_id).unwrap()
     }
 
     /// Waits until the backup has the newest complete snapshot of `cluster`, and returns the reports.
-    fn wait_for_present(&mut self, cluster: &TestCluster) -> Vec<Value> {
+    pub(super) fn wait_for_present(&mut self, cluster: &TestCluster) -> Vec<Value> {
         let id = get_leader_status(cluster).newest_complete_snapshot;
         let mut reports = vec![self.read_report()];
         while reports.last().unwrap()["snapshot"].as_u64().unwrap() < id {
@@ -48,14 +68,14 @@ impl Drop for Follower {
     }
 }
 
-fn restore_newest(location: &impl fmt::Display, options: &str) -> TestCluster {
+pub(super) fn restore_newest(location: &impl fmt::Display, options: &str) -> TestCluster {
     let cluster = TestCluster::new();
     cluster.run_command(&format!("backup restore {location} {options}"));
     cluster.run_command("up --detach");
     cluster
 }
 
-fn list_files(backup: &TestBackup, prefix: &str) -> Vec<PathBuf> {
+pub(super) fn list_files(backup: &TestBackup, prefix: &str) -> Vec<PathBuf> {
     let list = |path: PathBuf| path.read_dir().into_iter().flatten().map(|it| it.unwrap().path());
     list(backup.0.path().join(prefix)).flat_map(list).collect()
 }
@@ -81,7 +101,7 @@ pub(super) fn check_followed_site_loss(location: &str) {
     original.run_command(&format!("snapshot restore {id}"));
     pay_and_copy(16);
     let token = original.run_command(&format!("token --actor {}", payer["id"].as_str().unwrap()));
-    let key = tempfile::NamedTempFile::new().unwrap();
+    let key = NamedTempFile::new().unwrap();
     std::fs::copy(original.get_directory().join("credentials/token.key"), &key).unwrap();
     drop((follower, original));
 
@@ -163,12 +183,11 @@ fn a_follower_passes_over_a_retained_snapshot_that_the_stores_have_lost() {
     let (cluster, backup) = (TestCluster::start("--set cluster.machines=3"), TestBackup::new());
     let [payer, payee] = cluster.find_characters();
     let follower = Follower::start(&cluster, &backup);
-    let pid = Pid::from_child(&follower.process);
-    kill_process(pid, Signal::STOP).unwrap();
+    follower.send_signal(Signal::STOP);
     let (_, last_id) = omissions::lose_retained_snapshot(&cluster);
     cluster.connect_player(&payer).pay_durably(&payee, 3);
     let present_id = get_leader_status(&cluster).newest_complete_snapshot;
-    kill_process(pid, Signal::CONT).unwrap();
+    follower.send_signal(Signal::CONT);
     wait_until(|| backup.list_copies().last().unwrap()["id"].as_u64() >= Some(present_id));
     wait_until(|| backup.0.path().join(format!("snapshots/{last_id}.json")).exists());
     assert_eq!(restore_newest(&backup, "--clone").get_gold_gain(&payee), 3);

@@ -20,6 +20,7 @@ async fn check_push(check: impl AsyncFnOnce(Push, Manifest) -> Result<()>) -> Re
             scrub_duration: Duration::ZERO,
             may_take_over: false,
             required_id: None,
+            is_following: false,
         },
         end_id: 0,
         unchanged_since: None,

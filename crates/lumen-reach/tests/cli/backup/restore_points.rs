@@ -1,0 +1,233 @@
+//! Every command judges a backup by what a restore would return.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use super::follow::{Follower, list_files, restore_newest};
+use super::*;
+use crate::support::expect_success;
+
+/// Returns an idle cluster, its backup, and the follower that has brought that up to date.
+fn follow_idle_world(options: &str) -> (TestCluster, TestBackup, Follower) {
+    let (cluster, backup) =
+        (TestCluster::start(&format!("{IDLE_OPTIONS} {options}")), TestBackup::new());
+    wait_until_idle(&cluster);
+    let follower = Follower::start(&cluster, &backup);
+    (cluster, backup, follower)
+}
+
+/// Pays `amount`, and returns a snapshot that has the payment, and that a follower will reach.
+fn pay_until_idle(cluster: &TestCluster, [payer, payee]: &[Value; 2], amount: u64) -> u64 {
+    cluster.connect_player(payer).pay_durably(payee, amount);
+    let min_id = get_leader_status(cluster).newest_complete_snapshot;
+    let mut unchanged_since = None;
+    wait_until(|| {
+        unchanged_since = get_leader_status(cluster).unchanged_since;
+        unchanged_since.is_some()
+    });
+    unchanged_since.unwrap().min(min_id)
+}
+
+/// Lists the files under `prefix` that start at or after the newest copy, oldest first.
+fn list_required_files(backup: &TestBackup, prefix: &str) -> Vec<PathBuf> {
+    let parse_id = |path: &Path| -> u64 {
+        path.file_name()
+            .unwrap()
+            .to_str()
+            .unwrap()
+            .split(['-', '.'])
+            .next()
+            .unwrap()
+            .parse()
+            .unwrap()
+    };
+    let copies = backup.0.path().join("snapshots").read_dir().unwrap();
+    let copy_id = copies.map(|entry| parse_id(&entry.unwrap().path())).max().unwrap();
+    let mut paths = list_files(backup, prefix);
+    paths.retain(|path| parse_id(path) >= copy_id);
+    paths.sort_by_key(|path| parse_id(path));
+    paths
+}
+
+#[test]
+fn a_copy_through_which_no_segment_passes_hides_no_segment() {
+    let (cluster, backup, mut follower) = follow_idle_world("");
+    let characters = cluster.find_characters();
+    follower.send_signal(Signal::STOP);
+    pay_until_idle(&cluster, &characters, 1);
+    // The push commits only after the follower has overtaken its snapshot.
+    let copy_id = backup.push_from(&cluster)["snapshots"].as_array().unwrap().last().cloned();
+    let path = format!("{backup}/snapshots/{}.json", copy_id.unwrap());
+    let manifest = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    let id = pay_until_idle(&cluster, &characters, 2);
+    follower.send_signal(Signal::CONT);
+    let id = follower.wait_for_snapshot(id);
+    drop((follower, cluster));
+    fs::write(path, manifest).unwrap();
+
+    let offline = TestCluster::new();
+    offline.run_command(&format!(
+        "backup prune {backup} --keep 1 --keep-daily 0 --keep-continuous 0s"
+    ));
+    offline.run_command(&format!("backup verify {backup} --snapshot {id}"));
+    assert!(backup.list_copies().pop().unwrap()["id"].as_u64() >= Some(id));
+    assert_eq!(restore_newest(&backup, "--clone").get_gold_gain(&characters[1]), 3);
+}
+
+#[test]
+fn a_missing_or_damaged_part_of_a_segment_fails_a_restore_until_a_push() {
+    let (cluster, backup) = (TestCluster::start(""), TestBackup::new());
+    let delete_file: fn(&Path) = |path| fs::remove_file(path).unwrap();
+    let faults =
+        [("segments", delete_file), ("packs", delete_file), ("packs", faults::corrupt_silently)];
+    for (prefix, damage_file) in faults {
+        let follower = Follower::start(&cluster, &backup);
+        wait_until(|| list_required_files(&backup, "segments").len() > 3);
+        drop(follower);
+        let path = &list_required_files(&backup, prefix)[1];
+        let (last_intact_id, _) =
+            path.file_name().unwrap().to_str().unwrap().split_once('-').unwrap();
+        let option = format!("--snapshot {last_intact_id}");
+        damage_file(path);
+        for command in ["verify", "restore"] {
+            TestCluster::new().expect_error(&format!("backup {command} {backup}"), &option);
+        }
+        cluster.run_command(&format!("backup verify {backup} {option}"));
+        let warnings = backup.push_from(&cluster)["warnings"].to_string();
+        assert!(warnings.contains(&option), "{warnings}");
+        cluster.run_command(&format!("backup verify {backup}"));
+    }
+}
+
+#[test]
+fn a_running_follower_replaces_a_missing_segment_or_pack() {
+    let (cluster, backup, mut follower) = follow_idle_world("");
+    let characters = cluster.find_characters();
+    for prefix in ["segments", "packs"] {
+        follower.wait_for_snapshot(pay_until_idle(&cluster, &characters, 1));
+        follower.send_signal(Signal::STOP);
+        list_files(&backup, prefix).iter().for_each(|path| _ = fs::remove_file(path));
+        follower.send_signal(Signal::CONT);
+        let id = follower.wait_for_snapshot(pay_until_idle(&cluster, &characters, 1));
+        let verification = cluster.run_json(&format!("backup verify {backup}"));
+        assert!(verification["id"].as_u64() >= Some(id), "{verification}");
+    }
+}
+
+#[test]
+fn a_push_supersedes_the_segments_of_a_revoked_branch() {
+    let (cluster, backup) = (TestCluster::start("--set cluster.machines=3"), TestBackup::new());
+    let [payer, payee] = cluster.find_characters();
+    backup.push_from(&cluster);
+    let id = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command(&format!("snapshot verify {id}"));
+    cluster.run_command("node stop store-2");
+    cluster.connect_player(&payer).pay_durably(&payee, 10);
+    Follower::start(&cluster, &backup).wait_for_present(&cluster);
+    cluster.stop_nodes();
+    for node in ["store-0", "store-1", "manager-0", "manager-1", "manager-2"] {
+        fs::remove_dir_all(cluster.get_directory().join("data").join(node)).unwrap();
+    }
+    cluster.run_command("up --detach --no-restart --no-wait");
+    cluster.run_command("manager recover --accept-data-loss");
+    assert_eq!(cluster.get_gold_gain(&payee), 0);
+    backup.push_from(&cluster);
+    assert_eq!(restore_newest(&backup, "--clone").get_gold_gain(&payee), 0);
+}
+
+#[test]
+fn segments_do_not_override_the_bans_of_a_later_push() {
+    let (cluster, backup) = (TestCluster::start(""), TestBackup::new());
+    let [banned, _] = cluster.find_characters();
+    Follower::start(&cluster, &backup).wait_for_present(&cluster);
+    cluster.run_command(&format!("player ban {}", banned["id"].as_str().unwrap()));
+    backup.push_from(&cluster);
+    assert!(restore_newest(&backup, "--clone").find_refusal(&banned).is_some());
+}
+
+#[test]
+fn a_follower_copies_a_ban_in_an_idle_world() {
+    let (cluster, backup, _follower) = follow_idle_world("");
+    let [banned, _] = cluster.find_characters();
+    let id = banned["id"].as_str().unwrap();
+    cluster.run_command(&format!("player ban {id}"));
+    wait_until(|| {
+        let clone = TestCluster::new();
+        clone.run_command(&format!("backup restore {backup} --clone"));
+        let origin = fs::read(clone.get_directory().join("origin.json")).unwrap();
+        serde_json::from_slice::<Value>(&origin).unwrap()["banned_actors"][0] == id
+    });
+}
+
+#[test]
+fn a_follower_writes_nothing_to_an_unused_mount_point() {
+    let (cluster, backup, mut follower) = follow_idle_world("");
+    let (characters, unmounted) = (cluster.find_characters(), TestBackup::new());
+    fs::rename(backup.0.path(), unmounted.0.path()).unwrap();
+    let is_empty = || backup.0.path().read_dir().map_or(true, |mut it| it.next().is_none());
+    let id = pay_until_idle(&cluster, &characters, 1);
+    for has_mount_point in [false, true] {
+        if has_mount_point {
+            fs::create_dir(backup.0.path()).unwrap();
+        }
+        let count_warnings =
+            || follower.read_warnings().matches("check that it is mounted").count();
+        let expected_count = count_warnings() + 3;
+        wait_until(|| count_warnings() >= expected_count || !is_empty());
+        assert!(is_empty());
+    }
+    // Another mount of the same files has another inode.
+    let remounted = TestBackup::new();
+    crate::support::copy_directory(&unmounted.0.path().join("."), remounted.0.path());
+    fs::rename(remounted.0.path(), backup.0.path()).unwrap();
+    follower.wait_for_snapshot(id);
+    assert_eq!(restore_newest(&backup, "--clone").get_gold_gain(&characters[1]), 1);
+}
+
+#[test]
+fn down_copies_the_final_snapshot_of_an_idle_world() {
+    let (cluster, backup, _) = follow_idle_world("");
+    let id = cluster.run_json(&format!("down --push {backup}"))["final_snapshot"].take();
+    assert!(backup.list_copies().last().unwrap()["id"].as_u64() >= id.as_u64());
+}
+
+#[test]
+fn down_stops_nothing_if_the_final_copy_would_time_out() {
+    let (cluster, backup) = (TestCluster::start(""), TestBackup::new());
+    cluster.expect_error(&format!("down --push {backup} --timeout 10us"), "no node was stopped");
+    cluster.run_command("snapshot create");
+}
+
+/// The programs that the container runs are stubs, which record the secret that they have got.
+#[test]
+fn the_followers_container_exits_when_its_secret_is_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = |name: &str| directory.path().join(name);
+    let stubs =
+        [("install-directory", "cat >installed"), ("worldcut", "touch started; exec sleep 200")];
+    for (name, script) in stubs {
+        // Another thread's child could inherit a file that this process writes, and keep it busy.
+        let mut write = Command::new("sh");
+        write.args(["-c", r#"printf '#!/bin/sh\n%s\n' "$0" >"$1""#, script]).arg(path(name));
+        expect_success(write.output().unwrap());
+        fs::set_permissions(path(name), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    fs::write(path("directory.tar"), "old").unwrap();
+    let manifest = include_str!("../../../../../deploy/kubernetes/backup.yaml");
+    let script = manifest.split_once("- |\n").unwrap().1.split_once("volumeMounts").unwrap().0;
+    // The kubelet replaces `$$` in a command by `$`.
+    let script = script.replace("/secret/", "").replace("$$", "$");
+    let search_path = format!("{}:{}", directory.path().display(), std::env::var("PATH").unwrap());
+    let mut command = Command::new("sh");
+    command.args(["-ec", &script]).current_dir(&directory).env("PATH", search_path);
+    let mut container = command.spawn().unwrap();
+    wait_until(|| path("started").exists());
+    assert_eq!(fs::read(path("installed")).unwrap(), b"old");
+    assert!(container.try_wait().unwrap().is_none());
+    fs::write(path("directory.tar"), "new").unwrap();
+    wait_until(|| container.try_wait().unwrap().is_some());
+}
