@@ -110,8 +110,11 @@ pub async fn remove_machine(
         };
         change_topology(environment, remove).await?;
     }
-    let removed = list_removed_nodes(environment).await?;
+    let mut removed = Arc::unwrap_or_clone(list_removed_nodes(environment).await?);
     ensure!(removed.machines.contains_key(&machine), "the cluster has no {name}");
+    // A patch removes servers from machines that stay, so `removed` has no address for them.
+    removed.nodes.retain(|_, address| removed.machines.contains_key(&address.machine));
+    let removed = Arc::new(removed);
     let stop_environment = environment.with_addresses(removed.clone()).with_timeout(STOP_TIMEOUT);
     let mut stop = MachineStop::new(&stop_environment, removed, Some(machine));
     stop.stop_nodes(|_| true).await?;

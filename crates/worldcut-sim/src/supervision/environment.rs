@@ -104,7 +104,10 @@ impl Environment for SimulatedHost {
         self.clone()
     }
 
-    fn with_addresses(&self, _: Arc<Topology>) -> Self {
+    fn with_addresses(&self, topology: Arc<Topology>) -> Self {
+        for (node, address) in &topology.nodes {
+            assert!(topology.machines.contains_key(&address.machine), "{node} has no host");
+        }
         self.clone()
     }
 
