@@ -66,6 +66,21 @@ fn sigterm_on_the_leaders_machine_and_another_costs_no_rollback() {
 }
 
 #[test]
+fn sigterm_uses_a_drain_timeout_that_was_raised_after_the_supervisor_started() {
+    let hosts = Hosts::start(4, "--set failure.drain_timeout_ms=1");
+    hosts.signal_supervisor(3, Signal::KILL);
+    let container = start_container(&hosts, 3);
+    wait_until_ready(&hosts, 3);
+    wait_for_shards(&hosts, 3);
+    let mut cluster = Cluster::open(hosts.machines[3].get_directory()).unwrap();
+    let mut config = cluster.get_config().clone();
+    config.apply_overrides(&["failure.drain_timeout_ms=120000"]).unwrap();
+    cluster.save_config(config).unwrap();
+    kill_process(Pid::from_child(&container), Signal::TERM).unwrap();
+    expect_success(container.wait_with_output().unwrap());
+}
+
+#[test]
 fn sigterm_on_every_machine_saves_every_accepted_action() {
     let hosts = Hosts::create(3, "--set snapshot.interval_ms=300000");
     let containers = [0, 1, 2].map(|index| start_container(&hosts, index));

@@ -104,8 +104,9 @@ impl Signals {
         };
         let name = format_machine(index);
         tracing::info!("draining {name}; SIGINT stops it at once");
-        let timeout =
-            Duration::from_millis(cluster.get_config().get_settings().failure.drain_timeout_ms);
+        let timeout = Duration::from_millis(
+            cluster.read_current_config().get_settings().failure.drain_timeout_ms,
+        );
         let environment = CommandEnvironment::new(cluster, &admin);
         // A signal to the process group arrives again through `run-machine`, so SIGTERM has no further effect.
         let stopped = tokio::select! {

@@ -189,6 +189,15 @@ impl Cluster {
         Ok(())
     }
 
+    /// Returns the configuration that a node would get if it started now. A supervisor outlives the
+    /// restarts that apply an edit.
+    pub(crate) fn read_current_config(&self) -> Config {
+        load_config(&self.directory, &self.get_topology()).unwrap_or_else(|error| {
+            tracing::warn!("keeping the configuration of this process's start: {error:#}");
+            Config::clone(&self.config)
+        })
+    }
+
     /// Fails if the engine refuses the file, or `[cluster]` was edited.
     pub(crate) fn check_config_file(&self) -> Result<()> {
         let config = Config::load(self.directory.join(CONFIG_FILE))?;
