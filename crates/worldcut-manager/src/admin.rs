@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use worldcut_protocol::departure::Obstacle;
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role, ShardId};
 use worldcut_protocol::node::Effects;
 use worldcut_protocol::protocol::Message;
@@ -563,13 +564,21 @@ impl<'a> Evaluator<'a> {
         Step::Propose(vec![change, Change::SetOperation(key, Operation::Done)])
     }
 
+    /// A machine without a server is drained under the name of its gateway.
     fn check_server(&self, server: NodeId) -> Result<(), String> {
-        match server.role == Role::Server
-            && self.context.placement.topology.nodes.contains_key(&server)
-        {
-            true => Ok(()),
-            false => Err(format!("{server} is not a server of this cluster")),
-        }
+        let LeaderContext { catalog, placement, .. } = self.context;
+        let topology = &placement.topology;
+        let is_valid = topology.get_machine(server).is_some_and(|machine| {
+            let has_server = || {
+                topology
+                    .list_nodes(Role::Server)
+                    .any(|it| topology.get_machine(it) == Some(machine))
+            };
+            server.role == Role::Server
+                || server.role == Role::Gateway
+                    && (catalog.drained.contains(&server) || !has_server())
+        });
+        if is_valid { Ok(()) } else { Err(format!("{server} is not a server of this cluster")) }
     }
 
     fn drain_server(&self, server: NodeId, is_for_restart: bool) -> StepResult {
@@ -590,15 +599,15 @@ impl<'a> Evaluator<'a> {
         let shards = placement.shards.iter();
         let moved_count = shards.filter(|shard| shard.server != server).count();
         let machine = placement.topology.get_machine(server);
-        let mut stores = super::drains::list_needed_stores(self.context);
-        stores.retain(|store| !is_for_restart && placement.topology.get_machine(*store) == machine);
-        let finished_steps = (moved_count + placement.groups.len() - stores.len()) as u64;
+        let machine = machine.filter(|it| catalog.list_drained_machines().contains(it));
+        let obstacles = machine.map(|it| super::drains::list_drain_obstacles(self.context, it));
+        let obstacles = obstacles.unwrap_or_default();
+        let copying_groups =
+            obstacles.iter().filter(|it| matches!(it, Obstacle::UnfinishedCopy { .. }));
+        let finished_steps = (moved_count + placement.groups.len() - copying_groups.count()) as u64;
         let total_steps = (placement.shards.len() + placement.groups.len()) as u64;
-        let is_vote_moving = machine.is_some_and(|machine| {
-            catalog.list_drained_machines().contains(&machine)
-                && !self.settled_drains.contains(&machine)
-        });
-        Ok(match self.context.is_in_use(server) || !stores.is_empty() || is_vote_moving {
+        let is_vote_moving = machine.is_some_and(|it| !self.settled_drains.contains(&it));
+        Ok(match self.context.is_in_use(server) || !obstacles.is_empty() || is_vote_moving {
             true => self.wait_for_copies(finished_steps, total_steps),
             false => Step::Reply(AdminReply::Done),
         })

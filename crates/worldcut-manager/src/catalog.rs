@@ -219,6 +219,7 @@ pub(super) struct Catalog {
     pub kept: BTreeMap<Epoch, KeptSnapshot>,
     /// Each shard's server, in the snapshots from the key up to the next key.
     pub(super) owners: BTreeMap<Epoch, Vec<NodeId>>,
+    /// Servers, and the gateway of each drained machine that has no server.
     pub drained: BTreeSet<NodeId>,
     /// Those of `drained` that are drained only for a restart.
     pub restart_drains: BTreeSet<NodeId>,
@@ -523,20 +524,18 @@ impl Catalog {
             && !self.placement.as_ref().is_some_and(|placement| placement.is_standby(server))
     }
 
-    /// Lists the machines whose servers an operator has all drained, other than for a restart.
+    /// Lists the machines that an operator has drained with all their servers, other than for a restart.
     pub(super) fn list_drained_machines(&self) -> BTreeSet<MachineIndex> {
         let Some(placement) = self.placement.as_ref().filter(|_| !self.drained.is_empty()) else {
             return BTreeSet::new();
         };
         let topology = &placement.topology;
-        let list_machines = |is_drained: bool| {
-            let servers = placement.list_active_servers().filter(|server| {
-                is_drained
-                    == (self.drained.contains(server) && !self.restart_drains.contains(server))
-            });
-            BTreeSet::from_iter(servers.filter_map(|server| topology.get_machine(server)))
-        };
-        &list_machines(true) - &list_machines(false)
+        let drained = &self.drained - &self.restart_drains;
+        let nodes = drained.iter().filter(|node| !placement.is_standby(**node));
+        let mut machines = BTreeSet::from_iter(nodes.filter_map(|it| topology.get_machine(*it)));
+        let others = placement.list_active_servers().filter(|server| !drained.contains(server));
+        others.filter_map(|it| topology.get_machine(it)).for_each(|it| _ = machines.remove(&it));
+        machines
     }
 
     /// Returns whether the machine of `node` has a [`PlannedStop`].

@@ -1,18 +1,20 @@
 //! Keeps a quorum of each group's replicas off the machines that an operator has drained, since those
 //! may be destroyed with their disks. Draining one machine, or one rack of three, so moves no replica.
 
+pub(super) mod departures;
+
 use std::collections::BTreeSet;
 
+use worldcut_protocol::departure::{DepartureKind, Obstacle};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::placement::ReplicaGroup;
-use worldcut_protocol::replicas::Requirement;
-use worldcut_protocol::transfers::Copies;
+use worldcut_protocol::topology::MachineIndex;
 
+use self::departures::{Departure, Departures, MIN_COPY_COUNT, Votes, list_absent_machines};
 use super::join_names;
 use super::observations::LeaderContext;
-use super::transfer_copies::can_copy;
 
-/// The stores on machines whose servers an operator has all drained, or that are stopping.
+/// The stores on machines that an operator has drained, or that are stopping.
 pub(super) struct DrainedStores {
     stores: BTreeSet<NodeId>,
     /// The number of other stores that are up and stay in the cluster.
@@ -48,27 +50,17 @@ impl DrainedStores {
     }
 }
 
-/// Lists the drained stores that have snapshots or transfer records of a group which are not on a quorum
-/// of other stores yet. A store appears once for each such group.
-pub(super) fn list_needed_stores(context: LeaderContext) -> Vec<NodeId> {
-    let (drained, copies) = (DrainedStores::new(context), Copies::new(context.get_replicas()));
-    let mut needed = BTreeSet::new();
-    for (index, group) in (0..).zip(&context.placement.groups) {
-        let replicas = context.get_replicas().list_replicas(index, Requirement::RepairedSince(0));
-        if drained.lacks_quorum(group, replicas.filter(|store| group.stores.contains(store))) {
-            needed.extend(group.list_holders().map(|store| (index, store)));
-        }
-    }
-    for (index, sources) in copies.list_sources() {
-        let group = &context.placement.groups[index as usize];
-        let undrained = group.stores.iter().copied().filter(|store| !drained.contains(*store));
-        let (whole, lacking): (Vec<_>, Vec<_>) =
-            undrained.partition(|it| copies.has_copy(*it, index, 0));
-        if whole.len() < group.get_quorum() && lacking.into_iter().any(|it| can_copy(context, it)) {
-            needed.extend(sources.iter().map(|store| (index, *store)));
-        }
-    }
-    needed.into_iter().map(|(_, store)| store).filter(|store| drained.contains(*store)).collect()
+/// Lists what the drained `machine` has yet to hand over, as far as the other machines can take it.
+pub(super) fn list_drain_obstacles(
+    context: LeaderContext,
+    machine: MachineIndex,
+) -> BTreeSet<Obstacle> {
+    let absent_machines = list_absent_machines(context.catalog, DepartureKind::Drain);
+    let mut departures = Departures::new(context, Votes::default());
+    departures.min_copy_count = MIN_COPY_COUNT.min(DrainedStores::new(context).other_count);
+    let (machines, absent_machines) = (&[machine].into(), &absent_machines);
+    departures
+        .list_obstacles(Departure { kind: DepartureKind::Drain, machines, absent_machines }, None)
 }
 
 pub(super) fn describe_unfinished_drain(context: LeaderContext) -> Option<String> {

@@ -1,4 +1,5 @@
-//! Checks that a shard's server will reach a write quorum after a handoff, or after a store retires.
+//! Checks that a shard's server will reach a write quorum after a handoff, or without a store that
+//! retires or whose machine leaves.
 //!
 //! A preload needs only one store, and a quorum hides one broken link. So a broken link would show
 //! after the change, and cost a rollback.
@@ -21,6 +22,20 @@ pub(super) type GroupLink = (NodeId, u32);
 /// The store that each replica group is about to retire, and the group's stores at that time.
 type Retirements = BTreeMap<u32, (NodeId, Vec<NodeId>)>;
 
+/// The most departures whose links are probed at once, since each probe visits every check.
+const MAX_DEPARTURE_CHECKS: usize = 64;
+
+/// A departure that has not been asked about for this long is abandoned, and so is its verified check.
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The stores on which no server may count for a write quorum.
+#[derive(Default)]
+struct LeavingStores {
+    retirements: Retirements,
+    /// The stores of machines that are about to leave, and the time of the last request for each.
+    departures: BTreeMap<NodeId, Duration>,
+}
+
 /// Probes links until each has reached a write quorum.
 #[derive(Default)]
 struct PendingLinks {
@@ -33,13 +48,13 @@ impl PendingLinks {
     fn reconcile(
         &mut self,
         context: LeaderContext,
-        retirements: &Retirements,
+        leaving: &LeavingStores,
     ) -> Vec<(Link, ProbePath)> {
         let LeaderContext { placement, health, .. } = context;
         let mut stores_by_server = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
         self.links.retain(|(server, index)| {
             let group = &placement.groups[*index as usize];
-            let stores = list_staying_stores(context, retirements, *index);
+            let stores = list_staying_stores(context, leaving, *index);
             let stores = stores.filter(|store| health.is_writable(*store));
             let count = stores.clone().filter(|it| self.probes.has_reached(*server, *it)).count();
             let is_pending = placement.members.contains_key(server)
@@ -65,7 +80,11 @@ pub(super) enum MoveStep {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
     Handoff(MoveStep),
-    Retirement { group: u32 },
+    Retirement {
+        group: u32,
+    },
+    /// It is named after the first of its stores.
+    Departure(NodeId),
 }
 
 struct LinkCheck {
@@ -77,7 +96,7 @@ struct LinkCheck {
 #[derive(Default)]
 pub(super) struct HandoffLinks {
     checks: BTreeMap<Subject, LinkCheck>,
-    retirements: Retirements,
+    leaving: LeavingStores,
     /// The links that were still pending after a failure timeout.
     failed: PendingLinks,
     pub due_probes: Vec<(Link, ProbePath)>,
@@ -86,19 +105,29 @@ pub(super) struct HandoffLinks {
 impl HandoffLinks {
     pub(super) fn reconcile(&mut self, context: LeaderContext) {
         let LeaderContext { placement, health, .. } = context;
-        self.retirements.retain(|group, (_, it)| placement.groups[*group as usize].stores == *it);
+        self.leaving
+            .retirements
+            .retain(|group, (_, it)| placement.groups[*group as usize].stores == *it);
+        self.leaving.departures.retain(|_, time| health.clock <= *time + DEPARTURE_TIMEOUT);
         for check in self.checks.values_mut() {
-            self.due_probes.extend(check.pending.reconcile(context, &self.retirements));
+            self.due_probes.extend(check.pending.reconcile(context, &self.leaving));
         }
-        let expired =
-            self.checks.extract_if(.., |_, it| health.clock > it.start_time + health.timeout);
+        let expired = self.checks.extract_if(.., |subject, check| match subject {
+            Subject::Departure(store) if !self.leaving.departures.contains_key(store) => {
+                check.pending.links.clear();
+                true
+            }
+            // A tool collects the result with its next request.
+            Subject::Departure(_) if check.pending.links.is_empty() => false,
+            _ => health.clock > check.start_time + health.timeout,
+        });
         for link in Vec::from_iter(expired.flat_map(|(_, check)| check.pending.links)) {
             tracing::warn!("{}", self.describe_failure(context, link));
             self.failed.links.insert(link);
             // An earlier probe of one of its stores must not count for this link.
             self.failed.probes = Admissions::default();
         }
-        self.due_probes.extend(self.failed.reconcile(context, &self.retirements));
+        self.due_probes.extend(self.failed.reconcile(context, &self.leaving));
     }
 
     /// Returns whether probes have just verified the links that `moves` need. Otherwise they are
@@ -127,13 +156,33 @@ impl HandoffLinks {
         }
         let subject = Subject::Retirement { group };
         let retirement = (store, placement.groups[group as usize].stores.clone());
-        if self.retirements.insert(group, retirement.clone()) != Some(retirement) {
+        if self.leaving.retirements.insert(group, retirement.clone()) != Some(retirement) {
             self.checks.remove(&subject);
         }
         let targets = placement.list_moves().map(|(shard, it)| get_link(context, shard, it));
         let links = placement.shards.iter().map(|shard| (shard.server, shard.group)).chain(targets);
         let links = BTreeSet::from_iter(links.filter(|it| it.1 == group && health.is_up(it.0)));
         links.is_disjoint(&self.failed.links) && self.verify_links(context, subject, links)
+    }
+
+    /// Like [`Self::verify_retirement`], for `links` without any of `stores`, which is not empty.
+    pub(super) fn verify_departure(
+        &mut self,
+        context: LeaderContext,
+        stores: &[NodeId],
+        links: BTreeSet<GroupLink>,
+    ) -> bool {
+        let subject = Subject::Departure(stores[0]);
+        for store in stores {
+            if self.leaving.departures.insert(*store, context.health.clock).is_none() {
+                self.checks.remove(&subject);
+            }
+        }
+        let departure_checks =
+            self.checks.keys().rev().take_while(|it| matches!(it, Subject::Departure(_)));
+        (self.checks.contains_key(&subject) || departure_checks.count() < MAX_DEPARTURE_CHECKS)
+            && links.iter().all(|link| !self.failed.links.contains(link))
+            && self.verify_links(context, subject, links)
     }
 
     fn verify_links(
@@ -145,7 +194,7 @@ impl HandoffLinks {
         let previous = self.checks.remove(&subject).filter(|check| check.links == links);
         let check = previous.unwrap_or_else(|| {
             let mut pending = PendingLinks { links: links.clone(), ..PendingLinks::default() };
-            self.due_probes.extend(pending.reconcile(context, &self.retirements));
+            self.due_probes.extend(pending.reconcile(context, &self.leaving));
             LinkCheck { links, start_time: context.health.clock, pending }
         });
         let is_verified = check.pending.links.is_empty();
@@ -196,7 +245,7 @@ impl HandoffLinks {
     }
 
     fn describe_failure(&self, context: LeaderContext, (server, group): GroupLink) -> String {
-        let stores = join_names(list_staying_stores(context, &self.retirements, group));
+        let stores = join_names(list_staying_stores(context, &self.leaving, group));
         format!("{server} cannot take shards: it reaches too few of {stores}")
     }
 }
@@ -205,12 +254,20 @@ fn get_link(context: LeaderContext, shard: ShardId, target: NodeId) -> GroupLink
     (target, context.placement.shards[shard.to_index()].group)
 }
 
-fn list_staying_stores<'a>(
-    context: LeaderContext<'a>,
-    retirements: &Retirements,
+fn list_staying_stores(
+    context: LeaderContext,
+    leaving: &LeavingStores,
     group: u32,
-) -> impl Iterator<Item = NodeId> + Clone + use<'a> {
-    let surplus = retirements.get(&group).map(|(store, _)| *store);
-    let stores = context.placement.groups[group as usize].stores.iter().copied();
-    stores.filter(move |store| Some(*store) != surplus)
+) -> impl Iterator<Item = NodeId> + Clone + use<> {
+    let surplus = leaving.retirements.get(&group).map(|(store, _)| *store);
+    let group = &context.placement.groups[group as usize];
+    let mut stores = group.stores.clone();
+    stores.retain(|store| Some(*store) != surplus);
+    let stays = |store: &NodeId| !leaving.departures.contains_key(store);
+    let staying = stores.iter().filter(|it| stays(it) && context.health.is_writable(**it));
+    // Departures that would leave no quorum must not weaken a check.
+    if staying.count() >= group.get_quorum() {
+        stores.retain(stays);
+    }
+    stores.into_iter()
 }

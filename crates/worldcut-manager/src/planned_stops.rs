@@ -2,7 +2,7 @@
 //!
 //! A supervisor repeats [`AdminRequest::PrepareStop`], and the catalog marks its machine as stopping.
 //! The balancer then moves its shards, and its manager loses its vote. The leader releases the
-//! machine once it holds no shard, and no quorum needs it. The mark ends when the machine returns.
+//! machine once [`Departures`] finds no obstacle. The mark ends when the machine returns.
 //!
 //! If no server remains to take the shards, the world stops as with `down`: the leader suspends
 //! every gateway, completes a final snapshot, and releases all stopping machines at once.
@@ -12,17 +12,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use worldcut_protocol::departure::{DepartureKind, Obstacle};
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role};
 use worldcut_protocol::node::Effects;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{StopProgress, Suspension};
-use worldcut_protocol::replicas::Requirement;
 use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 use worldcut_protocol::topology::MachineIndex;
 
+use super::Event;
 use super::catalog::{Catalog, Change, PlannedStop};
+use super::drains::departures::{
+    Departure, Departures, Votes, index_machine_nodes, list_absent_machines,
+};
+use super::handoff_links::HandoffLinks;
 use super::observations::LeaderContext;
-use super::{Event, join_names};
 
 /// A machine that keeps running, but has not repeated its request for this long, is not stopping:
 /// its supervisor has been killed or replaced.
@@ -30,6 +34,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a gateway serves no client after each request. It covers a change of leader, and the
 /// time from the exit of the managers to that of the servers.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(5);
+/// A machine that has just started gets this many failure timeouts for its servers to join.
+const JOIN_TIMEOUTS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct PlannedStops {
@@ -40,6 +46,8 @@ pub(super) struct PlannedStops {
     /// Why each stopping machine was not released by the last call of [`Self::plan_releases`].
     obstacles: BTreeMap<MachineIndex, StopProgress>,
     shutdown: Option<Shutdown>,
+    /// The result of [`find_final_snapshot`] in the last call of [`Self::plan_marks`].
+    final_snapshot: Option<Epoch>,
 }
 
 /// The stop of the whole world. A new leader or generation starts it again.
@@ -103,21 +111,34 @@ impl PlannedStops {
     /// Marks the machines that have asked to stop, and unmarks those that have returned. It must
     /// precede the planning of a generation, which avoids marked machines.
     pub(super) fn plan_marks(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
-        let LeaderContext { catalog, health, .. } = context;
+        let LeaderContext { catalog, placement, health, .. } = context;
+        self.final_snapshot = find_final_snapshot(context);
+        self.shutdown.take_if(|it| {
+            it.generation != placement.generation || catalog.planned_stops.is_empty()
+        });
+        if catalog.planned_stops.is_empty() && self.new_requests.is_empty() {
+            return None;
+        }
+        let machine_nodes = index_machine_nodes(&placement.topology);
         let get_incarnation =
             |node| health.get_incarnation(node).filter(|_| health.is_responsive(node));
         let list_incarnations = |machine| {
-            let nodes = list_machine_nodes(context, machine);
+            let nodes = machine_nodes.get(&machine).into_iter().flatten().copied();
             BTreeMap::from_iter(nodes.filter_map(|node| Some((node, get_incarnation(node)?))))
         };
         let mut changes = Vec::new();
         for (&machine, stop) in &catalog.planned_stops {
             let request_time = self.request_times.get(&machine).copied().unwrap_or_default();
             let is_expired = health.clock > request_time + REQUEST_TIMEOUT;
-            let has_returned = list_incarnations(machine)
-                .iter()
-                .any(|(node, it)| is_expired || stop.incarnations.get(node) != Some(it));
-            if has_returned || !context.placement.topology.machines.contains_key(&machine) {
+            // The crash of another node must not end the mark that keeps clients from the servers.
+            let awaits_server = stop.final_snapshot.is_some()
+                && stop.incarnations.keys().any(|node| node.role == Role::Server);
+            let has_returned = list_incarnations(machine).iter().any(|(node, incarnation)| {
+                is_expired
+                    || stop.incarnations.get(node) != Some(incarnation)
+                        && (node.role == Role::Server || !awaits_server)
+            });
+            if has_returned || !placement.topology.machines.contains_key(&machine) {
                 tracing::info!("machine-{machine} is no longer stopping");
                 changes.push(Change::SetPlannedStop(machine, None));
             }
@@ -133,31 +154,42 @@ impl PlannedStops {
         Some(changes).filter(|changes| !changes.is_empty())
     }
 
-    /// Releases the machines that may stop. `voters` has every manager that a quorum may need.
+    /// Releases the machines that may stop. Unless the world `is_steady`, that needs a final snapshot.
     pub(super) fn plan_releases(
         &mut self,
         context: LeaderContext,
-        voters: &BTreeSet<NodeId>,
+        is_steady: bool,
+        get_votes: impl FnOnce() -> Votes,
+        links: &mut HandoffLinks,
         effects: &mut Effects<Event>,
     ) -> Option<Vec<Change>> {
-        let final_snapshot = self.advance_shutdown(context, effects);
-        let stops = &context.catalog.planned_stops;
-        let released = stops.iter().filter(|(_, stop)| stop.is_released);
-        let mut released = BTreeSet::from_iter(released.map(|(machine, _)| *machine));
-        let mut changes = Vec::new();
+        let new_snapshot = is_steady.then(|| self.advance_shutdown(context, effects)).flatten();
+        let final_snapshot = self.final_snapshot.or(new_snapshot);
         self.obstacles.clear();
+        let stops = &context.catalog.planned_stops;
+        if stops.values().all(|stop| stop.is_released) {
+            return None;
+        }
+        let (kind, departures) = (DepartureKind::Stop, Departures::new(context, get_votes()));
+        let mut absent_machines = list_absent_machines(context.catalog, kind);
+        let mut changes = Vec::new();
         for (&machine, stop) in stops.iter().filter(|(_, stop)| !stop.is_released) {
-            match find_obstacle(context, machine, voters, &released) {
-                Some(obstacle) if final_snapshot.is_none() => {
-                    _ = self.obstacles.insert(machine, obstacle)
-                }
-                _ => {
-                    tracing::info!("machine-{machine} may stop");
-                    released.insert(machine);
-                    let stop = PlannedStop { is_released: true, final_snapshot, ..stop.clone() };
-                    changes.push(Change::SetPlannedStop(machine, Some(stop)));
-                }
+            let machines = &[machine].into();
+            let departure = Departure { kind, machines, absent_machines: &absent_machines };
+            let find_obstacle = || {
+                let links = Some(&mut *links).filter(|_| is_steady);
+                let mut obstacles = departures.list_obstacles(departure, links);
+                obstacles.extend((!is_steady).then_some(Obstacle::NotRunning));
+                obstacles.pop_first()
+            };
+            if let Some(obstacle) = final_snapshot.is_none().then(find_obstacle).flatten() {
+                self.obstacles.insert(machine, describe_obstacle(obstacle));
+                continue;
             }
+            tracing::info!("machine-{machine} may stop");
+            absent_machines.insert(machine);
+            let stop = PlannedStop { is_released: true, final_snapshot, ..stop.clone() };
+            changes.push(Change::SetPlannedStop(machine, Some(stop)));
         }
         if final_snapshot.is_some() && !changes.is_empty() {
             changes.push(super::builds::open_type_lock(context));
@@ -172,7 +204,7 @@ impl PlannedStops {
         effects: &mut Effects<Event>,
     ) -> Option<Epoch> {
         let LeaderContext { catalog, placement, rounds, health, .. } = context;
-        let previous = self.shutdown.take().filter(|it| it.generation == placement.generation);
+        let previous = self.shutdown.take();
         if !is_world_stopping(context) {
             return None;
         }
@@ -223,53 +255,43 @@ pub(super) fn list_released_storeless_machines(catalog: &Catalog) -> BTreeSet<Ma
     machines
 }
 
+/// Returns the snapshot after which the owners of this generation were released, if they were.
+fn find_final_snapshot(context: LeaderContext) -> Option<Epoch> {
+    let LeaderContext { catalog, placement, rounds, .. } = context;
+    catalog.planned_stops.values().find_map(|stop| {
+        let id = stop.final_snapshot.filter(|id| *id >= placement.first_epoch)?;
+        stop.incarnations.keys().any(|node| rounds.is_essential(*node)).then_some(id)
+    })
+}
+
 /// Returns whether a stopping server runs shards that no other server can take.
 fn is_world_stopping(context: LeaderContext) -> bool {
-    let LeaderContext { catalog, placement, health, .. } = context;
+    let LeaderContext { catalog, placement, health, rounds, .. } = context;
     let members = placement.members.iter();
     let live = members.filter(|(server, member)| health.describe_loss(**server, member).is_none());
     let mut live = live.map(|(server, _)| *server);
     !catalog.planned_stops.is_empty()
         && live.clone().all(|server| !catalog.is_assignable(server))
-        && live.any(|it| catalog.is_stopping(it) && health.is_up(it) && context.is_in_use(it))
+        && live.any(|it| catalog.is_stopping(it) && health.is_up(it) && rounds.is_essential(it))
+        && !is_server_joining(context)
 }
 
-fn list_machine_nodes(
-    context: LeaderContext<'_>,
-    machine: MachineIndex,
-) -> impl Iterator<Item = NodeId> {
-    let nodes = context.placement.topology.nodes.iter();
-    nodes.filter(move |(_, address)| address.machine == machine).map(|(node, _)| *node)
-}
-
-/// Returns why `machine` cannot stop in addition to the `released` ones.
-fn find_obstacle(
-    context: LeaderContext,
-    machine: MachineIndex,
-    voters: &BTreeSet<NodeId>,
-    released: &BTreeSet<MachineIndex>,
-) -> Option<StopProgress> {
-    let nodes = || list_machine_nodes(context, machine);
-    let servers =
-        join_names(nodes().filter(|it| it.role == Role::Server && context.is_in_use(*it)));
-    if !servers.is_empty() {
-        return Some(StopProgress::Draining { reason: format!("shards remain on {servers}") });
-    }
-    if let Some(voter) = nodes().find(|node| voters.contains(node)) {
-        return Some(StopProgress::Needed {
-            reason: format!("{voter} has no successor as a voter"),
-        });
-    }
-    let (replicas, topology) = (context.get_replicas(), &context.placement.topology);
-    (0..).zip(&context.placement.groups).find_map(|(index, group)| {
-        let store = group.stores.iter().find(|it| topology.get_machine(**it) == Some(machine))?;
-        let remaining = group.stores.iter().filter(|other| {
-            topology.get_machine(**other).is_some_and(|it| it != machine && !released.contains(&it))
-                && context.health.is_writable(**other)
-                && replicas.has_replica(**other, index, Requirement::Recent)
-        });
-        (remaining.count() < group.get_quorum()).then(|| StopProgress::Needed {
-            reason: format!("replica group {index} has no quorum without {store}"),
-        })
+/// Returns whether a machine whose server may be given shards has just started.
+fn is_server_joining(LeaderContext { catalog, placement, health, .. }: LeaderContext) -> bool {
+    let topology = &placement.topology;
+    let servers = topology.list_nodes(Role::Server).filter(|it| catalog.is_assignable(*it));
+    let machines = BTreeSet::from_iter(servers.filter_map(|server| topology.get_machine(server)));
+    topology.nodes.iter().any(|(node, address)| {
+        machines.contains(&address.machine)
+            && health.is_responsive(*node)
+            && health.get_uptime(*node) < health.timeout * JOIN_TIMEOUTS
     })
+}
+
+/// Returns what a stop at the timeout would cost, given the most urgent `obstacle`.
+fn describe_obstacle(obstacle: Obstacle) -> StopProgress {
+    match obstacle {
+        Obstacle::Shards { .. } => StopProgress::Draining { reason: obstacle.to_string() },
+        _ => StopProgress::Needed { reason: obstacle.to_string() },
+    }
 }

@@ -43,11 +43,16 @@ pub(super) fn find_lost_new_rows(context: LeaderContext) -> Option<String> {
     Some(format!("{SHARDS_NEED_REWRITE}, and {server} has evicted rows of the new world"))
 }
 
-/// Returns whether `server` runs, and retains a shard whose owner may still need it.
+/// Returns whether `server` runs, and may retain a shard whose owner still needs it.
 pub(super) fn has_retained_copies(context: LeaderContext, server: NodeId) -> bool {
-    let record = context.health.servers.get(&server).filter(|_| context.health.is_up(server));
-    let mut copies = record.into_iter().flat_map(|it| &it.status.residency.retained_shards);
-    copies.any(|copy| !is_superseded(context, *copy))
+    let LeaderContext { placement, health, .. } = context;
+    health.servers.get(&server).filter(|_| health.is_up(server)).is_some_and(|record| {
+        let mut copies = record.status.residency.retained_shards.iter();
+        // A member reports a copy only once it has the placement that took the shard away.
+        placement.members.contains_key(&server)
+            && record.status.placement_version < placement.version
+            || copies.any(|copy| !is_superseded(context, *copy))
+    })
 }
 
 /// Tells each server which of its retained copies to free.

@@ -2,9 +2,11 @@
 //!
 //! The leader decides, because only it knows which other machines are stopping.
 
+use std::cell::RefCell;
+use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow};
 use worldcut_protocol::ids::{Epoch, Role};
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, StopProgress};
 use worldcut_protocol::topology::MachineIndex;
@@ -15,15 +17,18 @@ use crate::{Environment, format_machine};
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// Without a leader for this long, nothing can be drained.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(15);
-/// The part of the timeout that is reserved for a snapshot, if shards have not moved by then.
-const LAST_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time in which a machine learns that the last one has received its signal.
+const SIGNAL_DELAY: Duration = Duration::from_millis(300);
+/// How long a snapshot may delay the stop after the timeout: the final one, or one that shortens a rollback.
+const LAST_SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(1700);
 /// The time for which managers outlive a final snapshot, so that every machine learns of it.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(1500);
 /// The time for which servers outlive the managers, so that no leader starts a rollback.
 const MANAGER_EXIT_DELAY: Duration = Duration::from_millis(500);
 
-/// Drains the local `machine` for at most `timeout`, and stops it. Returns the final snapshot if the
-/// whole world has stopped. It stops the nodes anyway, and fails, if that may cost a rollback.
+/// Drains the local `machine` for `timeout`, and stops it at most four seconds later. Returns the final
+/// snapshot if the whole world has stopped. It stops the nodes anyway, and fails, if that may cost a
+/// rollback, or if only the stopping machines have a retained snapshot or a transfer record.
 pub async fn terminate_machine(
     environment: &impl Environment,
     machine: MachineIndex,
@@ -40,8 +45,7 @@ pub async fn terminate_machine(
         environment.sleep(MANAGER_EXIT_DELAY).await;
     }
     environment.stop_local_machines(Some(machine)).await?;
-    let name = format_machine(machine);
-    result.map_err(|it| it.context(format!("{name} was stopped, but the world may roll back")))
+    result
 }
 
 async fn drain_machine(
@@ -49,32 +53,50 @@ async fn drain_machine(
     machine: MachineIndex,
     timeout: Duration,
 ) -> Result<Option<Epoch>> {
-    let mut progress = StopProgress::Draining { reason: "no leader has answered".into() };
-    let follow_progress = async {
+    let nodes = list_machine_nodes(&environment.get_topology(), machine).unwrap_or_default();
+    let reason = "no leader has answered".into();
+    let progress = RefCell::new(match nodes.iter().any(|node| node.role == Role::Server) {
+        true => StopProgress::Draining { reason },
+        false => StopProgress::Needed { reason },
+    });
+    let mut follow_progress = pin!(async {
         loop {
-            progress = match environment.send_request(AdminRequest::PrepareStop { machine }).await?
-            {
-                AdminReply::StopProgress(progress) => progress,
+            match environment.send_request(AdminRequest::PrepareStop { machine }).await? {
+                AdminReply::StopProgress(StopProgress::Released { final_snapshot }) => {
+                    return Ok(final_snapshot);
+                }
+                AdminReply::StopProgress(reported) => _ = progress.replace(reported),
                 reply => return reject_reply(&reply),
-            };
-            if let StopProgress::Released { .. } = progress {
-                return Ok(());
             }
             environment.sleep(POLL_PERIOD).await;
         }
-    };
-    let snapshot_timeout = LAST_SNAPSHOT_TIMEOUT.min(timeout / 2);
-    run_with_timeout(environment, timeout - snapshot_timeout, follow_progress).await.transpose()?;
-    match progress {
-        StopProgress::Released { final_snapshot } => Ok(final_snapshot),
-        StopProgress::Needed { reason } => {
-            tracing::warn!("saving may pause until a machine returns or is replaced: {reason}");
-            Ok(None)
+    });
+    let result = run_with_timeout(environment, timeout + SIGNAL_DELAY, &mut follow_progress).await;
+    let last_progress = progress.borrow().clone();
+    match last_progress {
+        _ if result.is_some() => {}
+        // At a long interval, this shortens the rollback from minutes to a moment.
+        StopProgress::Draining { .. } => {
+            run_with_timeout(environment, LAST_SNAPSHOT_TIMEOUT, create_snapshot(environment))
+                .await;
         }
-        StopProgress::Draining { reason } => {
-            // At a long interval, this shortens the rollback from minutes to a moment.
-            run_with_timeout(environment, snapshot_timeout, create_snapshot(environment)).await;
-            bail!("after failure.drain_timeout_ms = {}, {reason}", timeout.as_millis())
-        }
+        _ => {}
     }
+    let (name, cause) = match result {
+        Some(Ok(final_snapshot)) => return Ok(final_snapshot),
+        Some(Err(error)) => (format_machine(machine), error),
+        None => (
+            format_machine(machine),
+            anyhow!("failure.drain_timeout_ms = {} has passed", timeout.as_millis()),
+        ),
+    };
+    let problem = match progress.borrow().clone() {
+        StopProgress::Released { final_snapshot } => return Ok(final_snapshot),
+        StopProgress::Needed { reason } => {
+            tracing::warn!("stopping {name}, although {reason}: {cause:#}");
+            return Ok(None);
+        }
+        StopProgress::Draining { reason } => format!("the world may roll back, since {reason}"),
+    };
+    Err(cause.context(format!("{name} was stopped, but {problem}")))
 }

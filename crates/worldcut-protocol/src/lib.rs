@@ -13,6 +13,7 @@ pub mod capacity;
 pub mod codec;
 pub mod columns;
 pub mod defect;
+pub mod departure;
 pub mod disk;
 pub mod envelope;
 pub mod failure_domains;

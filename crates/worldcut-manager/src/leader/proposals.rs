@@ -10,6 +10,7 @@ use worldcut_protocol::patch::PatchStage;
 use super::Leader;
 use crate::catalog::{Catalog, Change, record_fork};
 use crate::consensus::RaftNode;
+use crate::drains::departures::Votes;
 use crate::probation::is_on_slow_machine;
 use crate::retention::{self};
 use crate::splitter::{self};
@@ -170,12 +171,9 @@ impl Leader {
             let orders = self.splitter.plan_orders(context).into_iter();
             effects.sends.extend(orders.map(|order| splitter::address_order(context, order)));
         }
-        if is_steady
-            && let Some(changes) = self.planned_stops.plan_releases(
-                context,
-                &raft_node.list_needed_managers(),
-                effects,
-            )
+        let (votes, links) = (|| Votes::new(now, raft_node), &mut self.handoffs.links);
+        if let Some(changes) =
+            self.planned_stops.plan_releases(context, is_steady, votes, links, effects)
         {
             return Some(changes);
         }

@@ -1,5 +1,8 @@
 //! The replicas on machines that an operator has drained.
 
+use std::cell::OnceCell;
+
+use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 
 use super::{Cluster, SECOND, to_server, to_store};
@@ -55,6 +58,49 @@ fn a_drain_waits_until_the_other_stores_have_copied_every_retained_snapshot() {
     }
     cluster.status_edits.clear();
     assert!(matches!(cluster.finish_request(99, request), AdminReply::Done));
+}
+
+#[test]
+fn a_drain_waits_for_a_status_that_follows_the_move_of_the_shards() {
+    let mut cluster = Cluster::launch(4, 4);
+    let (server, version) = (to_server(3), OnceCell::new());
+    // The server reports no placement after that of the handoff's last cut.
+    cluster.edit_server_status(server, move |status| {
+        if status.load.as_ref().is_some_and(|load| load.shards.is_empty()) {
+            status.placement_version = *version.get_or_init(|| status.placement_version);
+        }
+    });
+    let request = AdminRequest::DrainServer { server };
+    for _ in 0..200 {
+        let replies = cluster.ask_managers(99, &request);
+        assert!(!replies.iter().any(|reply| matches!(reply, AdminReply::Done)));
+    }
+    assert_eq!(cluster.count_shards(server), 0);
+    cluster.status_edits.clear();
+    assert!(matches!(cluster.finish_request(99, request), AdminReply::Done));
+}
+
+#[test]
+fn the_drain_of_machines_without_servers_moves_their_votes_and_replicas() {
+    let mut cluster = Cluster::launch(6, 3);
+    let to_gateway = |index| NodeId::new(Role::Gateway, index);
+    let reply = cluster.run_request(AdminRequest::DrainServer { server: to_gateway(0) });
+    assert!(matches!(reply, AdminReply::Failed(_)), "{reply:?}");
+    for server in (3..6).map(to_gateway) {
+        let reply = cluster.run_request(AdminRequest::DrainServer { server });
+        assert!(matches!(reply, AdminReply::Done), "{reply:?}");
+    }
+    for group in &cluster.get_placement().groups {
+        assert!(group.stores.iter().filter(|store| store.index < 3).count() >= 2, "{group:?}");
+    }
+    let voters = cluster.get_status().voters;
+    assert!(
+        2 * voters.iter().filter(|voter| voter.index >= 3).count() < voters.len(),
+        "{voters:?}"
+    );
+    let reply = cluster.run_request(AdminRequest::UndrainServer { server: to_gateway(3) });
+    assert!(matches!(reply, AdminReply::Done), "{reply:?}");
+    assert!(!cluster.get_status().nodes[&to_gateway(3)].is_drained);
 }
 
 #[test]

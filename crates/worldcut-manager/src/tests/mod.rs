@@ -15,6 +15,7 @@ mod lost_chains;
 mod monitoring;
 mod nodes;
 mod placement;
+mod planned_stops;
 mod probation;
 mod quarantine;
 mod reads;

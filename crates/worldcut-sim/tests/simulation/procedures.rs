@@ -5,10 +5,11 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use worldcut_client::Outcome;
 use worldcut_operations::termination::terminate_machine;
-use worldcut_operations::{Environment, membership, restart, shutdown};
+use worldcut_operations::{Environment, membership, patch, restart, shutdown};
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
 use worldcut_protocol::protocol::admin::AdminRequest;
 use worldcut_protocol::topology::MachineIndex;
+use worldcut_sim::game::Build;
 use worldcut_sim::{Fault, Plan, StopMode, SupervisedCluster};
 
 use crate::support::{Result, has_progress, milliseconds, start_loaded_cluster, submit_loot};
@@ -174,6 +175,29 @@ fn sigterm_on_every_machine_loses_no_accepted_action() -> Result {
 }
 
 #[test]
+fn sigterm_on_the_last_machine_just_within_the_timeout_loses_no_accepted_action() -> Result {
+    check_world_stop(0, async |cluster| {
+        let terminate_last = async {
+            cluster.connect_host(None).sleep(DRAIN_TIMEOUT - milliseconds(1_000)).await;
+            terminate_machines(cluster, &[3], Duration::ZERO).await
+        };
+        let terminate_others = terminate_machines(cluster, &[0, 1, 2], Duration::ZERO);
+        assert!(join(terminate_last, terminate_others).await.0[0].is_some());
+    })
+}
+
+#[test]
+fn machines_without_servers_stop_at_once_after_the_final_snapshot() -> Result {
+    let cluster = start_supervised_cluster(Plan { server_count: 1, ..build_plan(0, 5) })?;
+    let snapshots = cluster.run_procedure(terminate_machines(&cluster, &[0], Duration::ZERO))?;
+    assert!(snapshots[0].is_some());
+    cluster.run_procedure(cluster.connect_host(None).sleep(milliseconds(3_000)))?;
+    let stop = terminate_machines(&cluster, &[1, 2, 3, 4], Duration::ZERO);
+    assert_eq!(cluster.run_procedure(stop)?, [snapshots[0]; 4]);
+    Ok(())
+}
+
+#[test]
 fn down_loses_no_accepted_action() -> Result {
     (0..SEED_COUNT).try_for_each(|seed| {
         check_world_stop(seed, async |cluster| {
@@ -250,5 +274,23 @@ fn a_repeated_replacement_leaves_one_successor_without_a_rollback() -> Result {
         assert!(host.get_topology().machines.keys().eq(&[1, 2, 3]));
         finish_without_rollback(&cluster)?;
     }
+    Ok(())
+}
+
+#[test]
+fn machines_can_be_removed_after_a_patch() -> Result {
+    let plan = Plan { build: Some(Build::Original), ..build_plan(0, 5) };
+    let cluster = SupervisedCluster::without_supervisors(start_loaded_cluster(plan)?);
+    let host = cluster.connect_host(None);
+    let program_hash = cluster.use_simulation(|it| it.compute_program_hash(Build::Extended));
+    cluster.run_procedure(async {
+        let patching_host = host.clone().with_build(Build::Extended);
+        patch::prepare_patch(&patching_host, program_hash, &[0, 1, 2, 3, 4]).await.unwrap();
+        patch::activate_patch(&host, program_hash).await.unwrap();
+        for machine in [4, 3] {
+            membership::remove_machine(&host, machine).await.unwrap();
+        }
+    })?;
+    assert!(host.get_topology().machines.keys().eq(&[0, 1, 2]));
     Ok(())
 }
