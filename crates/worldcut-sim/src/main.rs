@@ -44,6 +44,9 @@ struct Arguments {
     /// Lets the servers of every seed evict cold rows.
     #[arg(long, global = true)]
     evictions: bool,
+    /// Makes the servers' rows cross their limit in both directions, with streams of many chunks.
+    #[arg(long, global = true)]
+    memory_oscillation: bool,
     /// Gives every seed the default interval between snapshots, and cuts on demand.
     #[arg(long, global = true)]
     cuts_on_demand: bool,
@@ -68,6 +71,9 @@ impl Arguments {
         plan.stream_delay = self.stream_delay_ms.map(Duration::from_millis).or(plan.stream_delay);
         if self.evictions {
             plan = plan.with_random_resident_limit();
+        }
+        if self.memory_oscillation {
+            plan = plan.with_memory_oscillation();
         }
         if let Some(count) = self.server_count {
             (plan.server_count, plan.machine_count) = (count, count.div_ceil(4).max(3));

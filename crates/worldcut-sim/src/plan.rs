@@ -37,6 +37,10 @@ pub struct Plan {
     pub credits_per_tick: u32,
     /// If the game allows lazy loading, how long each shard has only the cold rows of its misses.
     pub stream_delay: Option<Duration>,
+    /// The size of the chunks in which stores send rows, unless it is the default.
+    pub row_chunk_bytes: Option<u64>,
+    /// Unless it is 0, half of the actions resize a cold row of their player, to at most this size.
+    pub max_padding_bytes: usize,
     pub settings: Settings,
     pub defects: Defects,
     pub network: NetworkProfile,
@@ -95,6 +99,8 @@ impl Plan {
             has_subscriptions: false,
             credits_per_tick: 0,
             stream_delay: None,
+            row_chunk_bytes: None,
+            max_padding_bytes: 0,
             settings: build_direct_settings(),
             defects: Defects::default(),
             network: NetworkProfile::RELIABLE,
@@ -132,7 +138,7 @@ impl Plan {
             plan.gateway_load_factor = 10_000;
             plan.settings.gateway.max_linger_us = random.choose_one(&[5_000, 10_000, 50_000]);
         }
-        plan
+        plan.draw_memory_oscillation()
     }
 
     /// Like [`Self::from_seed`], without cuts on demand and held results.
@@ -157,6 +163,8 @@ impl Plan {
             has_subscriptions: false,
             credits_per_tick: 0,
             stream_delay: None,
+            row_chunk_bytes: None,
+            max_padding_bytes: 0,
             settings: draw_settings(random),
             defects: Defects::default(),
             network: draw_network(random),
@@ -252,7 +260,11 @@ impl Plan {
 
     /// Returns the number of objects in each shard that have cold rows, and that no action uses.
     pub fn get_statue_count(&self) -> usize {
-        if self.stream_delay.is_some() && self.canvas_bytes < 100_000 { 2 } else { 0 }
+        match self.stream_delay.is_some() && self.canvas_bytes < 100_000 {
+            true if self.max_padding_bytes > 0 => 16,
+            true => 2,
+            false => 0,
+        }
     }
 
     pub fn list_players(&self) -> impl Iterator<Item = ObjectId> + '_ {

@@ -1,5 +1,7 @@
 //! The part of a [`Plan`] in which servers evict cold rows.
 
+use std::time::Duration;
+
 use worldcut_protocol::ids::ObjectId;
 
 use crate::disasters::Disaster;
@@ -33,6 +35,33 @@ impl Plan {
         let needs_all_rows = self.disasters.contains(&Disaster::LostQuorum);
         match self.stream_delay.is_some() && !needs_all_rows && random.draw_bool(0.5) {
             true => self.with_random_resident_limit(),
+            false => self,
+        }
+    }
+
+    /// Makes the servers' rows cross their limit in both directions, so that evictions meet streams of
+    /// many chunks.
+    pub fn with_memory_oscillation(mut self) -> Self {
+        let random = &mut Random::new(self.seed.rotate_left(32) ^ 2, Stream::Plan);
+        // A chunk has whole pages, and each object of this size fills one.
+        self.canvas_bytes = 33_000;
+        self.row_chunk_bytes = Some(random.choose_one(&[10_000, 33_000, 33_000, 66_000]));
+        (self.server_count, self.shards_per_server, self.player_count) = (2, 1, 2);
+        self.jobs.limit = Duration::from_millis(20);
+        self.stream_delay = Some(Duration::ZERO);
+        self.max_padding_bytes = 24 * self.canvas_bytes;
+        self.load_duration = Duration::from_millis(1_500);
+        self.mean_action_gap = self.load_duration / 200;
+        self.mean_fault_gap = self.mean_fault_gap.max(self.load_duration / 2);
+        let limit_bytes = random.choose_one(&[26, 30, 34]) * self.canvas_bytes;
+        self.with_resident_limit(limit_bytes)
+    }
+
+    /// Applies [`Self::with_memory_oscillation`] to a tenth of the plans with a limit.
+    pub(crate) fn draw_memory_oscillation(self) -> Self {
+        let random = &mut Random::new(self.seed.rotate_left(32) ^ 3, Stream::Plan);
+        match self.settings.server.max_resident_bytes != 0 && random.draw_bool(0.1) {
+            true => self.with_memory_oscillation(),
             false => self,
         }
     }

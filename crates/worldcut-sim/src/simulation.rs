@@ -130,6 +130,12 @@ impl Simulation {
         self.start_load();
         self.run_for(self.plan.load_duration)?;
         let mut statistics = self.finish()?;
+        if self.plan.max_padding_bytes > 0 {
+            // Only a base shows the checkers the rows that idle objects have in memory.
+            let (is_full, is_retained, name) = (true, false, None);
+            self.send_admin_request(AdminRequest::CreateSnapshot { is_full, is_retained, name });
+            statistics = self.finish()?;
+        }
         for _ in 0..if self.plan.has_splits { SPLIT_CHANGE_COUNT } else { 0 } {
             statistics = self.change_split()?;
         }

@@ -67,6 +67,12 @@ impl Workload {
         if self.plan.uses_features && self.random.draw_bool(0.5) {
             return Operation::UseFeature(self.draw_feature());
         }
+        if self.plan.max_padding_bytes > 0 && self.random.draw_bool(0.5) {
+            let byte_count = self.random.draw_index(self.plan.max_padding_bytes);
+            return Operation::ResizePadding {
+                byte_count: self.random.choose_one(&[0, byte_count]),
+            };
+        }
         let kind = self.random.choose_weighted(&self.plan.operation_weights);
         let (to, amount) = (self.draw_player(), self.random.draw_between(1, 1_000));
         let delay_ticks = self.random.draw_between(0, 4);

@@ -19,7 +19,6 @@ use super::file::StoredBlock;
 use super::index::Graph;
 use super::merge::{ALL_OBJECTS, MergeError, MergeInputs, overlaps, read_tail};
 use super::prefetch::Prefetch;
-use super::streams::TARGET_CHUNK_BYTES;
 
 /// A cached view keeps its files from their removal, so it expires even if it is in use.
 const VIEW_LIFETIME: Duration = Duration::from_secs(20);
@@ -156,7 +155,12 @@ pub(super) struct RowStream {
 }
 
 impl RowStream {
-    pub(super) fn new(view: Arc<View>, layer: LayerId, objects: &ObjectSet) -> Self {
+    pub(super) fn new(
+        view: Arc<View>,
+        layer: LayerId,
+        objects: &ObjectSet,
+        target_chunk_bytes: u64,
+    ) -> Self {
         let (plan, chunk_count, chunk_bytes) = match *objects {
             ObjectSet::Listed(_) => {
                 let ranges = list_ranges(objects);
@@ -166,7 +170,7 @@ impl RowStream {
             }
             ObjectSet::From(first) => {
                 let byte_count = view.estimate_bytes(first);
-                let chunk_count = byte_count.div_ceil(TARGET_CHUNK_BYTES).max(1);
+                let chunk_count = byte_count.div_ceil(target_chunk_bytes).max(1);
                 (ChunkPlan::From(first, OnceLock::new()), chunk_count, byte_count / chunk_count)
             }
         };

@@ -20,10 +20,10 @@ use super::file::{ReadError, StoredBlock};
 use super::index::Graph;
 use super::merge::{MergeError, get_paged_tags};
 use super::row_reads::{RowStream, ViewCache};
-use super::{Event, StoreEvent};
+use super::{Event, Store, StoreEvent};
 
 /// A chunk ends with the block that takes it past this size.
-pub(super) const TARGET_CHUNK_BYTES: u64 = 512 << 10;
+const TARGET_CHUNK_BYTES: u64 = 512 << 10;
 /// As many again may be of [`ReadClass::Miss`].
 const MAX_CONCURRENT_READS: usize = 8;
 const MAX_STREAM_COUNT: usize = 8192;
@@ -117,6 +117,16 @@ pub(super) struct Streams {
     /// The start time of each running read.
     reads: BTreeMap<ChunkId, Time>,
     read_timeout: Duration,
+    /// The size of the chunks of an [`ObjectSet::From`].
+    row_chunk_bytes: u64,
+}
+
+impl Store {
+    /// Divides streams of rows into chunks of `byte_count` bytes, so that a small simulated shard has many.
+    #[doc(hidden)]
+    pub fn set_row_chunk_bytes(&mut self, byte_count: u64) {
+        self.streams.row_chunk_bytes = byte_count;
+    }
 }
 
 /// Divides the smallest path that answers `request` into chunks. With `hot_tags`, it omits the blocks
@@ -177,6 +187,7 @@ impl Streams {
             queues: BTreeMap::new(),
             reads: BTreeMap::new(),
             read_timeout,
+            row_chunk_bytes: TARGET_CHUNK_BYTES,
         }
     }
 
@@ -209,7 +220,8 @@ impl Streams {
             Selection::All => plan_path(graph, request, None),
             Selection::Rows(query) => {
                 let layer = LayerId { shard, from: 0, to: to.epoch };
-                let stream = RowStream::new(open_view(query)?, layer, &query.objects);
+                let view = open_view(query)?;
+                let stream = RowStream::new(view, layer, &query.objects, self.row_chunk_bytes);
                 Some(Source::Rows(Arc::new(stream)))
             }
             Selection::Hot(hot_tags) => {

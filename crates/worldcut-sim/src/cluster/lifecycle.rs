@@ -115,7 +115,11 @@ impl Cluster {
                 }
                 build_program(server)
             }
-            Role::Store => build_program(Store::open(config, disk.clone())?),
+            Role::Store => {
+                let mut store = Store::open(config, disk.clone())?;
+                self.plan.row_chunk_bytes.inspect(|it| store.set_row_chunk_bytes(*it));
+                build_program(store)
+            }
             Role::Gateway => build_program(Gateway::new(config)),
             Role::Tool => unreachable!("a topology has no tools"),
         };

@@ -14,7 +14,7 @@ use super::work::{WorkClock, register_work, run_work};
 use super::{
     Action, Behavior, CHEST_KIND, CONTINUATION_TAG, Canvas, CanvasDigest, Change, Effect,
     FINAL_STEP, FIRST_MESSAGE_TAG, Hop, INITIAL_GOLD, LastStage, NewId, Operation, PLAYER_KIND,
-    Receipt, ReceiptCount, Stage, Visit, hash_canvas,
+    Padding, Receipt, ReceiptCount, Stage, Visit, hash_canvas,
 };
 use crate::plan::Plan;
 
@@ -101,6 +101,9 @@ pub(crate) fn build_game(
     game.add_component::<CanvasDigest>();
     game.add_component::<LastStage>();
     game.add_blob::<Canvas>();
+    if plan.max_padding_bytes > 0 {
+        game.add_blob::<Padding>();
+    }
     if plan.uses_features {
         super::features::register_features(&mut game);
     }
@@ -236,6 +239,7 @@ fn start_action(
         Operation::Work(work) => run_work(cx, work, clock)?,
         Operation::UseFeature(feature) => return super::features::use_feature(cx, stage, feature),
         Operation::WriteMark => cx.set((), super::builds::PatchMark(1)),
+        Operation::ResizePadding { byte_count } => cx.set_blob::<Padding>(0, &vec![0; byte_count]),
         Operation::RewriteRow => {
             let mut canvas = cx.get_blob::<Canvas>(0).unwrap_or_default().to_vec();
             for chunk in canvas.chunks_mut(8) {

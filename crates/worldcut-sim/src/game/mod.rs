@@ -67,6 +67,8 @@ pub enum Operation {
     WriteMark,
     /// Needs [`crate::Plan::uses_features`].
     UseFeature(Feature),
+    /// Replaces a cold row that only takes memory. Needs [`crate::Plan::max_padding_bytes`].
+    ResizePadding { byte_count: usize },
 }
 
 /// One object on the route of a payment.
@@ -188,6 +190,13 @@ pub(crate) struct Canvas;
 
 impl Blob for Canvas {
     const TAG: u32 = 5;
+}
+
+/// The row of [`Operation::ResizePadding`].
+pub(crate) struct Padding;
+
+impl Blob for Padding {
+    const TAG: u32 = 22;
 }
 
 /// The hash of the [`Canvas`], written by the handler that patched it.

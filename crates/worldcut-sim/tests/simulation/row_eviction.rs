@@ -260,3 +260,11 @@ fn every_promise_holds_for_seeds_with_evictions() {
     let total = run_seeds(0..60, build_plan);
     assert!(total.rollback_count >= 20 && total.handoff_count >= 10, "{total:?}");
 }
+
+#[test]
+fn every_promise_holds_for_seeds_whose_rows_cross_the_limit_in_both_directions() {
+    run_seeds(0..40, |seed| {
+        let plan = Plan { disasters: Vec::new(), has_splits: false, ..Plan::from_seed(seed) };
+        plan.with_memory_oscillation()
+    });
+}
