@@ -23,11 +23,7 @@ pub(super) struct ColdRead {
     /// When the read started, or last received rows.
     pub progress_time: Time,
     objects: ObjectSet,
-    /// The lowest id that has yet to be installed, or `None` after the highest possible one.
-    next_object: Option<ObjectId>,
     rows: ColdRows,
-    /// `rows` is complete for every requested object up to this one.
-    last_complete_object: Option<ObjectId>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -54,9 +50,7 @@ impl ColdRead {
             queue: DecodeQueue::new(0, None),
             progress_time: now,
             objects,
-            next_object: Some(ObjectId(0)),
             rows: ColdRows::default(),
-            last_complete_object: None,
         }
     }
 
@@ -85,18 +79,17 @@ impl ColdRead {
         row_budget: &mut usize,
     ) -> Result<ReadState, BlockError> {
         while let Some(object) = self.find_next_object(shard) {
-            if Some(object) > self.last_complete_object {
+            if !self.rows.covers_object(object) {
                 match self.queue.pop_step() {
                     None => return Ok(ReadState::Waiting),
                     Some(LoadStep::Blocks(blocks)) => {
-                        self.rows = ColdRows::from_blocks(blocks?);
-                        self.last_complete_object = self.rows.get_last_object();
+                        self.rows.replace_blocks(blocks?);
                         self.progress_time = now;
                     }
                     // Another store repeats the rows from the start.
                     Some(LoadStep::Restart) => {}
                     Some(LoadStep::Done) => {
-                        self.last_complete_object = Some(ObjectId(u64::MAX));
+                        self.rows.cover_remaining_objects();
                         self.progress_time = now;
                     }
                 }
@@ -105,17 +98,17 @@ impl ColdRead {
             if *row_budget == 0 {
                 return Ok(ReadState::Installing);
             }
-            let rows = self.rows.take_object(object);
+            let rows = self.rows.take_object(object)?;
             *row_budget = row_budget.saturating_sub(1 + rows.len());
-            shard.install_cold_rows(object, rows, self.min_epoch);
-            self.next_object = object.0.checked_add(1).map(ObjectId);
+            shard.install_cold_rows(object, rows, self.min_epoch)?;
         }
         Ok(ReadState::Finished)
     }
 
-    /// Returns the lowest requested object from `next_object` on that `shard` still lacks.
+    /// Returns the lowest requested object that `shard` lacks, and that the read has not passed. One that
+    /// is evicted behind the read needs another.
     fn find_next_object(&self, shard: &Shard) -> Option<ObjectId> {
-        let (next, residency) = (self.next_object?, &shard.residency);
+        let (next, residency) = (self.rows.get_next_object()?, &shard.residency);
         match &self.objects {
             ObjectSet::From(first) => {
                 let late_object =
@@ -130,6 +123,62 @@ impl ColdRead {
                 let remaining = &ids[ids.partition_point(|id| *id < next)..];
                 remaining.iter().copied().find(|id| !residency.is_resident(*id))
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_protocol::archive::{
+        Block, Change, FetchEvent, HotTags, LayerId, Operation, Tail,
+    };
+    use worldcut_protocol::codec::{self, Slice};
+    use worldcut_protocol::ids::ShardId;
+    use worldcut_protocol::rows::{Meta, RowKey, tag};
+
+    use super::*;
+    use crate::world::Value;
+
+    const SHARD: ShardId = ShardId(0);
+    const COLD_KEY: RowKey = RowKey::new(tag::FIRST_COMPONENT, 0);
+
+    fn deliver_rows(read: &mut ColdRead, shard: &mut Shard, objects: &[ObjectId]) {
+        let mut changes = Vec::new();
+        for &object in objects {
+            let operation = Operation::Put(Slice(b"row"));
+            Change { object, key: COLD_KEY, operation }.encode_into(&mut changes);
+        }
+        let layer = LayerId { shard: SHARD, from: 0, to: 1 };
+        let block = Block::from_changes(layer, 0, changes, Some(&Tail::default()));
+        let mut event = Some(FetchEvent::Blocks(vec![block]));
+        for decode in read.queue.start_jobs(1, false, &mut || event.take()) {
+            read.queue.handle_decoded(decode());
+        }
+        read.install_objects(Time::ZERO, shard, &mut 100).unwrap();
+    }
+
+    #[test]
+    fn an_object_that_is_evicted_after_a_read_has_discarded_its_rows_stays_nonresident() {
+        let ids = [0, 1, 2, 3].map(|serial| ObjectId::from_genesis(SHARD, serial));
+        for objects in [ObjectSet::From(ids[0]), ObjectSet::Listed(ids.into())] {
+            let mut shard = Shard::new(SHARD);
+            let meta = codec::encode(&Meta { kind: "chest", migration_count: 0 });
+            for id in ids {
+                shard.table.write_row(id, RowKey::META, Some(meta[..].into()));
+            }
+            shard.mark_nonresident(1, Default::default());
+            shard.build_resident_set(1, HotTags::default(), Default::default());
+            for id in [ids[1], ids[2]] {
+                shard.install_cold_rows(id, vec![(COLD_KEY, Value::from(&b"row"[..]))], 1).unwrap();
+            }
+            shard.summary.tick += 100;
+            let fetch = Fetch::new(1, SHARD, 0, Default::default(), Vec::new());
+            let mut read = ColdRead::new(1, fetch, 1..=1, objects, Time::ZERO);
+            deliver_rows(&mut read, &mut shard, &ids[..2]);
+            deliver_rows(&mut read, &mut shard, &ids[2..3]);
+            assert_eq!(shard.visit_resident_object(0, 1), 1);
+            deliver_rows(&mut read, &mut shard, &ids[3..]);
+            assert_eq!(ids.map(|id| shard.residency.is_resident(id)), [true, false, true, true]);
         }
     }
 }

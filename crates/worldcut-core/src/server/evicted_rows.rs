@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use worldcut_protocol::archive::{BlockError, ObjectSet};
+use worldcut_protocol::archive::{BlockError, ColdSize, ObjectSet};
 use worldcut_protocol::ids::{ObjectId, ShardId};
 use worldcut_protocol::node::{JobClass, Time};
 use worldcut_protocol::placement::ReplicaGroup;
@@ -18,7 +18,7 @@ use crate::world::{ColdRows, RowImage};
 pub(super) struct EvictedRows {
     pub read: ColdRead,
     /// The objects that were nonresident at the cut, in ascending order.
-    objects: Arc<Vec<ObjectId>>,
+    objects: Arc<Vec<(ObjectId, Option<ColdSize>)>>,
     /// The number of `objects` whose rows have been taken.
     taken_count: usize,
     /// Since when no store has been able to supply the rows.
@@ -26,12 +26,12 @@ pub(super) struct EvictedRows {
 }
 
 /// Returns rows for the base. It runs in the job that encodes them.
-pub(super) type RowBatch = Box<dyn FnOnce() -> Vec<RowImage> + Send>;
+pub(super) type RowBatch = Box<dyn FnOnce() -> Result<Vec<RowImage>, BlockError> + Send>;
 
 impl EvictedRows {
     /// Returns the lowest object whose rows have yet to be taken.
     pub(super) fn get_next_object(&self) -> Option<ObjectId> {
-        self.objects.get(self.taken_count).copied()
+        self.objects.get(self.taken_count).map(|(object, _)| *object)
     }
 
     /// Returns the time of the next call. Without `is_urgent`, the stores' bulk budget paces the read.
@@ -51,19 +51,16 @@ impl EvictedRows {
 
     /// Takes the next rows that have arrived.
     pub(super) fn take_batch(&mut self) -> Result<Option<RowBatch>, BlockError> {
-        let (rows, last_object) = match self.read.queue.pop_step() {
+        let mut rows = ColdRows::default();
+        match self.read.queue.pop_step() {
             None => return Ok(None),
-            Some(LoadStep::Blocks(blocks)) => {
-                let rows = ColdRows::from_blocks(blocks?);
-                let last_object = rows.get_last_object();
-                (rows, last_object)
-            }
+            Some(LoadStep::Blocks(blocks)) => rows.replace_blocks(blocks?),
             // Another store repeats the rows from the start.
-            Some(LoadStep::Restart) => (ColdRows::default(), None),
-            Some(LoadStep::Done) => (ColdRows::default(), Some(ObjectId(u64::MAX))),
-        };
+            Some(LoadStep::Restart) => {}
+            Some(LoadStep::Done) => rows.cover_remaining_objects(),
+        }
         let (start, objects) = (self.taken_count, self.objects.clone());
-        let end = start.max(objects.partition_point(|id| Some(*id) <= last_object));
+        let end = start.max(objects.partition_point(|(id, _)| rows.covers_object(*id)));
         self.taken_count = end;
         Ok(Some(Box::new(move || rows.into_images(&objects[start..end]))))
     }
@@ -73,10 +70,11 @@ impl Server {
     /// Prepares the read of the rows that `shard` lacks now, if any.
     pub(super) fn create_evicted_rows(&mut self, shard: ShardId) -> Option<EvictedRows> {
         let residency = &self.shards.get(&shard)?.shard.residency;
-        let objects = Arc::new(Vec::from_iter(residency.list_nonresident(ObjectId(0))));
-        let all_objects = ObjectSet::From(*objects.first()?);
+        let objects = Arc::new(Vec::from_iter(residency.list_missing_sizes()));
+        let all_objects = ObjectSet::From(objects.first()?.0);
         let epochs = residency.get_min_epoch(&all_objects)..=self.executor.complete;
-        let read = self.create_read(Time::ZERO, shard, all_objects, epochs, (0, None));
+        let store_choice = (self.run.rewrite.read_error_count, None);
+        let read = self.create_read(Time::ZERO, shard, all_objects, epochs, store_choice);
         Some(EvictedRows { read, objects, taken_count: 0, failure_time: None })
     }
 }

@@ -134,7 +134,7 @@ impl Image {
     fn keep_players(&mut self, blocks: Vec<DecodedBlock>, game: &Game) {
         let (mut rows, hot_tags) = (ColdRows::from_blocks(blocks), game.get_hot_tags());
         for player in BTreeSet::from_iter(self.shard.list_nonresident_players()) {
-            let mut player_rows = rows.take_object(player);
+            let mut player_rows = rows.take_object(player).unwrap_or_default();
             if !player_rows.is_empty() {
                 player_rows.retain(|(key, _)| !hot_tags.is_hot(player, key.tag));
                 self.shard.keep_cold_rows(player, player_rows);

@@ -174,7 +174,9 @@ impl Server {
         let old_count = table.residency.count_nonresident();
         for (object, rows) in objects {
             let rows = rows.into_iter().map(|(key, row)| (key, row[..].into()));
-            table.install_cold_rows(object, rows.collect(), snapshot.epoch);
+            if let Err(error) = table.install_cold_rows(object, rows.collect(), snapshot.epoch) {
+                tracing::error!(%shard, %error, "cannot load cold rows from a retained copy");
+            }
         }
         let object_count = old_count - table.residency.count_nonresident();
         self.run.cold.has_installed = true;

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_protocol::archive::{Block, LayerId, Tail};
+use worldcut_protocol::archive::{Block, BlockError, LayerId, Tail};
 use worldcut_protocol::defect::Defect;
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::node::{JobClass, Time};
@@ -69,6 +69,8 @@ pub(super) struct Rewrite {
     /// No periodic cut will come soon, because the world is idle or the interval is long.
     are_cuts_rare: bool,
     pub needs_repair_cut: bool,
+    /// The bases whose evicted rows were invalid. Each one moves the next read to another store.
+    pub read_error_count: usize,
 }
 
 struct Base {
@@ -107,11 +109,13 @@ enum EncoderState {
     Idle(Box<BaseEncoder>),
     InJob,
     Finished,
+    /// A store has supplied invalid rows.
+    Failed(BlockError),
 }
 
 pub(super) struct EncodedRows {
     base_id: u64,
-    step: EncodedStep,
+    step: Result<EncodedStep, BlockError>,
 }
 
 impl Rewrite {
@@ -191,11 +195,15 @@ impl Rewrite {
 
     pub(super) fn handle_encoded_rows(&mut self, rows: EncodedRows) {
         if let Some(base) = self.bases.front_mut().filter(|base| base.id == rows.base_id) {
-            base.state = rows.step.encoder.map_or(EncoderState::Finished, EncoderState::Idle);
-            base.is_drained = rows.step.is_drained;
-            base.blocks.extend(rows.step.blocks);
-            base.uncharged_bytes += rows.step.byte_count;
-            base.encoded_bytes += rows.step.byte_count;
+            let step = match rows.step {
+                Ok(step) => step,
+                Err(error) => return base.state = EncoderState::Failed(error),
+            };
+            base.state = step.encoder.map_or(EncoderState::Finished, EncoderState::Idle);
+            base.is_drained = step.is_drained;
+            base.blocks.extend(step.blocks);
+            base.uncharged_bytes += step.byte_count;
+            base.encoded_bytes += step.byte_count;
         }
     }
 
@@ -472,10 +480,7 @@ impl Server {
             if base.is_drained && base.next_batch.is_none() {
                 match rows.take_batch() {
                     Ok(batch) => base.next_batch = batch,
-                    Err(error) => {
-                        tracing::error!(%shard, %error, "cannot read evicted rows from the archive");
-                        has_failed = true;
-                    }
+                    Err(error) => base.state = EncoderState::Failed(error),
                 }
             }
             // Decoded rows wait for the encoder, whose job causes the next poll.
@@ -484,6 +489,10 @@ impl Server {
             } else {
                 now + READ_POLL_PERIOD
             });
+        }
+        if let EncoderState::Failed(error) = &base.state {
+            tracing::error!(%shard, %error, "cannot read evicted rows from the archive");
+            (has_failed, rewrite.read_error_count) = (true, rewrite.read_error_count + 1);
         }
         let is_finished =
             matches!(base.state, EncoderState::Finished) && backlog == 0 && !must_wait;
@@ -579,11 +588,13 @@ impl Server {
                 });
             }
             encoder.add_rows(rows);
-            batch.into_iter().for_each(|list_rows| encoder.add_rows(list_rows()));
-            let step = match is_scanned {
-                true => encoder.encode_step(incomplete_object, tail.as_deref()),
-                false => EncodedStep { encoder: Some(encoder), ..EncodedStep::default() },
-            };
+            let step = batch.map_or(Ok(Vec::new()), |list_rows| list_rows()).map(|evicted_rows| {
+                encoder.add_rows(evicted_rows);
+                match is_scanned {
+                    true => encoder.encode_step(incomplete_object, tail.as_deref()),
+                    false => EncodedStep { encoder: Some(encoder), ..EncodedStep::default() },
+                }
+            });
             Event(JobResult::BaseEncoded(EncodedRows { base_id, step }))
         });
         Time::MAX

@@ -90,7 +90,7 @@ fn a_system_is_refused_and_causes_a_miss_unless_its_handler_is_hot() {
     assert!(world.shards[0].residency.take_misses().is_empty());
     assert_eq!(world.run_handler(object, paint).unwrap_err().code, Error::NOT_RESIDENT);
     assert!(world.shards[0].residency.take_misses().keys().eq([&object]));
-    world.shards[0].install_cold_rows(object, rows, 1);
+    world.shards[0].install_cold_rows(object, rows, 1).unwrap();
     world.run_handler(object, paint).unwrap();
 }
 
@@ -149,7 +149,7 @@ fn a_tick_handler_makes_up_for_each_tick_that_it_waited() {
     world.run_ticks(2);
     let rows = unload_object(&mut world, object);
     world.run_ticks(3);
-    world.shards[0].install_cold_rows(object, rows, 1);
+    world.shards[0].install_cold_rows(object, rows, 1).unwrap();
     world.run_ticks(1);
     assert_eq!(read_log(&mut world, object), [1, 2, 3, 4, 5, 6]);
 }
@@ -162,7 +162,7 @@ fn timers_keep_their_order_if_the_rows_arrive_between_two_of_them() {
     }
     let (rows, mut progress) = (unload_object(&mut world, object), TickProgress::default());
     world.run_system(SHARD, |zone| zone.dispatcher.run_tick_step(&mut progress));
-    world.shards[0].install_cold_rows(object, rows, 1);
+    world.shards[0].install_cold_rows(object, rows, 1).unwrap();
     world.run_system(SHARD, |zone| while !zone.dispatcher.run_tick_step(&mut progress) {});
     world.run_ticks(1);
     assert_eq!(read_log(&mut world, object), [1, 2]);
@@ -181,7 +181,7 @@ fn a_timer_fires_although_an_undone_one_with_its_id_has_waited() {
     world.run_ticks(2);
     world.roll_back();
     assert_eq!(start_timer(&mut world, 5), undone_id);
-    world.shards[0].install_cold_rows(object, rows, 1);
+    world.shards[0].install_cold_rows(object, rows, 1).unwrap();
     world.run_ticks(6);
     assert_eq!(read_log(&mut world, object), [5]);
 }
@@ -191,7 +191,7 @@ fn a_rollback_keeps_installed_rows_and_undoes_later_changes() {
     let (mut world, object) = create_world();
     world.run_handler(object, |context| append_entry(context, 1)).unwrap();
     let rows = unload_object(&mut world, object);
-    world.shards[0].install_cold_rows(object, rows, 1);
+    world.shards[0].install_cold_rows(object, rows, 1).unwrap();
     world.run_handler(object, |context| append_entry(context, 2)).unwrap();
     world.run_handler(object, |context| context.migrate_to(ShardId(1))).unwrap();
     world.roll_back();
@@ -214,7 +214,7 @@ fn a_tick_handler_skips_no_tick_if_the_rows_arrive_in_the_middle_of_one() {
             world.run_system(SHARD, |zone| zone.dispatcher.run_tick_step(&mut progress))
         };
         let has_ended = (0..step_count).any(|_| run_step(&mut world));
-        world.shards[0].install_cold_rows(object, rows, 1);
+        world.shards[0].install_cold_rows(object, rows, 1).unwrap();
         while !has_ended && !run_step(&mut world) {}
         world.run_ticks(1);
         assert_eq!(read_log(&mut world, object), [1, 2, 3, 4, 5], "after {step_count} steps");
@@ -227,7 +227,7 @@ fn rows_from_before_an_eviction_are_not_installed() {
     let old_rows = unload_object(&mut world, object);
     let shard = &mut world.shards[0];
     shard.build_resident_set(1, world.game.get_hot_tags(), Default::default());
-    shard.install_cold_rows(object, old_rows.clone(), 1);
+    shard.install_cold_rows(object, old_rows.clone(), 1).unwrap();
     let set_log = |context: &mut Context| {
         context.set((), Log(vec![7]));
         Ok(())
@@ -239,8 +239,27 @@ fn rows_from_before_an_eviction_are_not_installed() {
     shard.summary.tick += 100;
     let evicted_counts = [4, 4, 5].map(|saved_epoch| shard.visit_resident_object(0, saved_epoch));
     assert_eq!(evicted_counts, [0, 0, 1]);
-    shard.install_cold_rows(object, old_rows, 4);
+    shard.install_cold_rows(object, old_rows, 4).unwrap();
     assert!(!shard.residency.is_resident(object));
-    shard.install_cold_rows(object, new_rows, 5);
+    shard.install_cold_rows(object, new_rows, 5).unwrap();
     assert_eq!(read_log(&mut world, object), [7]);
+}
+
+#[test]
+fn an_evicted_object_accepts_only_rows_of_the_size_that_it_had() {
+    let (mut world, object) = create_world();
+    let rows = unload_object(&mut world, object);
+    let shard = &mut world.shards[0];
+    shard.build_resident_set(1, world.game.get_hot_tags(), Default::default());
+    shard.install_cold_rows(object, rows.clone(), 1).unwrap();
+    shard.summary.tick += 100;
+    assert_eq!(shard.visit_resident_object(0, 1), 1);
+    let longer_row = (rows[0].0, Value::from(&[0; 100][..]));
+    let empty_row = (RowKey::new(rows[0].0.tag, 1), Value::EMPTY);
+    for wrong_rows in [Vec::new(), vec![longer_row], vec![rows[0].clone(), empty_row]] {
+        assert!(shard.install_cold_rows(object, wrong_rows, 1).is_err());
+        assert!(!shard.residency.is_resident(object));
+    }
+    shard.install_cold_rows(object, rows, 1).unwrap();
+    assert!(shard.residency.is_resident(object));
 }

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use worldcut_protocol::archive::{Block, BlockError, Change, HotTags, Operation, TailPart};
+use worldcut_protocol::archive::{
+    Block, BlockError, Change, ColdSize, HotTags, Operation, TailPart,
+};
+use worldcut_protocol::codec::DecodeError;
 use worldcut_protocol::columns::Column;
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::rows::RowKey;
@@ -97,47 +100,93 @@ impl DecodedBlock {
     }
 }
 
+fn build_error(cause: String) -> BlockError {
+    DecodeError::new::<ColdRows>(cause).into()
+}
+
 /// Consecutive blocks of a [`worldcut_protocol::archive::Selection::Rows`], so in ascending order of
 /// object, and with each object's rows in one block.
+///
+/// It *covers* the objects after `passed_object`, up to `last_object`. Only for those does the absence
+/// of a row mean that the object has none.
 #[derive(Default)]
-pub(crate) struct ColdRows(VecDeque<VecDeque<(ObjectId, RowKey, OwnedOperation)>>);
+pub(crate) struct ColdRows {
+    blocks: VecDeque<VecDeque<(ObjectId, RowKey, OwnedOperation)>>,
+    /// The rows of the objects up to this one have been taken or discarded.
+    passed_object: Option<ObjectId>,
+    last_object: Option<ObjectId>,
+}
 
 impl ColdRows {
     pub(crate) fn from_blocks(blocks: Vec<DecodedBlock>) -> Self {
-        let changes = blocks.into_iter().map(|block| VecDeque::from(block.changes));
-        Self(changes.filter(|changes| !changes.is_empty()).collect())
+        let mut rows = Self::default();
+        rows.replace_blocks(blocks);
+        rows
     }
 
-    pub(crate) fn get_last_object(&self) -> Option<ObjectId> {
-        self.0.back()?.back().map(|(object, ..)| *object)
+    /// Discards the remaining rows for the answer's next `blocks`. After a restart those repeat earlier ones.
+    pub(crate) fn replace_blocks(&mut self, blocks: Vec<DecodedBlock>) {
+        let changes = blocks.into_iter().map(|block| VecDeque::from(block.changes));
+        self.blocks = changes.filter(|changes| !changes.is_empty()).collect();
+        self.passed_object = self.passed_object.max(self.last_object);
+        self.last_object = self.blocks.back().and_then(VecDeque::back).map(|(object, ..)| *object);
+    }
+
+    /// Records that the answer has no further block.
+    pub(crate) fn cover_remaining_objects(&mut self) {
+        self.last_object = Some(ObjectId(u64::MAX));
+    }
+
+    pub(crate) fn covers_object(&self, object: ObjectId) -> bool {
+        self.passed_object < Some(object) && Some(object) <= self.last_object
+    }
+
+    /// Returns the lowest object that these blocks or later ones can cover.
+    pub(crate) fn get_next_object(&self) -> Option<ObjectId> {
+        self.passed_object.map_or(Some(0), |it| it.0.checked_add(1)).map(ObjectId)
     }
 
     /// Returns the lowest object from `first` on that has a row.
     pub(crate) fn find_object(&self, first: ObjectId) -> Option<ObjectId> {
-        let rows = self.0.iter().map(|it| it.get(it.partition_point(|(id, ..)| *id < first)));
+        let rows = self.blocks.iter().map(|it| it.get(it.partition_point(|(id, ..)| *id < first)));
         rows.flatten().next().map(|(object, ..)| *object)
     }
 
-    /// Returns the rows of `objects`, which are in ascending order.
-    pub(crate) fn into_images(mut self, objects: &[ObjectId]) -> Vec<RowImage> {
+    /// Returns the rows of `objects`, which are in ascending order. Fails if one's have another size.
+    pub(crate) fn into_images(
+        mut self,
+        objects: &[(ObjectId, Option<ColdSize>)],
+    ) -> Result<Vec<RowImage>, BlockError> {
         let mut images = Vec::new();
-        for &id in objects {
-            images.extend(self.take_object(id).into_iter().map(|(key, row)| (id, key, row)));
+        for &(id, size) in objects {
+            let rows = self.take_object(id)?;
+            ColdSize::check_rows(size, id, rows.iter().map(|(_, row)| row.len()))?;
+            images.extend(rows.into_iter().map(|(key, row)| (id, key, row)));
         }
-        images
+        Ok(images)
     }
 
-    /// Removes the rows of every object up to `object`, and returns those of `object`.
-    pub(crate) fn take_object(&mut self, object: ObjectId) -> Vec<(RowKey, Value)> {
-        while self.0.pop_front_if(|it| it.back().is_none_or(|(id, ..)| *id < object)).is_some() {}
-        let Some(changes) = self.0.front_mut() else { return Vec::new() };
+    /// Removes the rows of every object up to `object`, and returns those of `object`. Fails unless it is covered.
+    pub(crate) fn take_object(
+        &mut self,
+        object: ObjectId,
+    ) -> Result<Vec<(RowKey, Value)>, BlockError> {
+        if !self.covers_object(object) {
+            return Err(build_error(format!("the current blocks do not cover object {object}")));
+        }
+        self.passed_object = Some(object);
+        let blocks = &mut self.blocks;
+        while blocks.pop_front_if(|it| it.back().is_none_or(|(id, ..)| *id < object)).is_some() {}
+        let Some(changes) = blocks.front_mut() else { return Ok(Vec::new()) };
         changes.drain(..changes.partition_point(|(id, ..)| *id < object));
-        let rows = changes.drain(..changes.partition_point(|(id, ..)| *id == object));
-        Vec::from_iter(rows.map(|(_, key, operation)| match operation {
-            OwnedOperation::Write(Some(value)) => (key, value),
-            _ => {
-                panic!("a store has answered a query for object {object} with a change to {key:?}")
-            }
-        }))
+        let changes = changes.drain(..changes.partition_point(|(id, ..)| *id == object));
+        let mut rows = Vec::with_capacity(changes.len());
+        for (_, key, operation) in changes {
+            let OwnedOperation::Write(Some(value)) = operation else {
+                return Err(build_error(format!("row {key:?} of object {object} has no value")));
+            };
+            rows.push((key, value));
+        }
+        Ok(rows)
     }
 }

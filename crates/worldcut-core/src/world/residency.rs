@@ -10,7 +10,7 @@ mod resident_set;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
-use worldcut_protocol::archive::ObjectSet;
+use worldcut_protocol::archive::{BlockError, ColdSize, ObjectSet};
 use worldcut_protocol::codec;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
@@ -32,13 +32,20 @@ pub(crate) enum LoadPriority {
     Tick,
 }
 
+/// What is known of the cold rows that an object lacks.
+#[derive(Clone, Copy)]
+struct MissingRows {
+    min_epoch: Epoch,
+    /// `None` if they have not been in this table.
+    size: Option<ColdSize>,
+}
+
 #[derive(Default)]
 pub(crate) struct Residency {
     /// The snapshot whose hot rows the shard was loaded with.
     pub load_epoch: Epoch,
-    /// The minimum epoch of each nonresident object.
-    nonresident_objects: BTreeMap<ObjectId, Epoch>,
-    /// No value of `nonresident_objects` is higher.
+    nonresident_objects: BTreeMap<ObjectId, MissingRows>,
+    /// No minimum epoch of `nonresident_objects` is higher.
     highest_min_epoch: Epoch,
     /// Present if the server may evict.
     resident_set: Option<ResidentSet>,
@@ -83,22 +90,31 @@ impl Residency {
         self.nonresident_objects.range(first..).map(|(id, _)| *id)
     }
 
+    /// Lists all nonresident objects in ascending order, each with the size of its cold rows if that is known.
+    pub(crate) fn list_missing_sizes(&self) -> impl Iterator<Item = (ObjectId, Option<ColdSize>)> {
+        self.nonresident_objects.iter().map(|(id, missing)| (*id, missing.size))
+    }
+
     /// Returns the oldest snapshot that has the current cold rows of all nonresident `objects`.
     pub(crate) fn get_min_epoch(&self, objects: &ObjectSet) -> Epoch {
         let ObjectSet::Listed(ids) = objects else { return self.highest_min_epoch };
-        let epochs = ids.iter().filter_map(|id| self.nonresident_objects.get(id).copied());
+        let epochs = ids.iter().filter_map(|id| Some(self.nonresident_objects.get(id)?.min_epoch));
         epochs.max().unwrap_or(self.load_epoch)
     }
 
     /// Returns whether `object` lacks cold rows that every complete snapshot from `epoch` on has.
     pub(crate) fn needs_rows_from(&self, object: ObjectId, epoch: Epoch) -> bool {
-        self.nonresident_objects.get(&object).is_some_and(|min_epoch| *min_epoch <= epoch)
+        self.nonresident_objects.get(&object).is_some_and(|missing| missing.min_epoch <= epoch)
     }
 
-    fn record_eviction(&mut self, object: ObjectId, min_epoch: Epoch) {
+    fn record_eviction(&mut self, object: ObjectId, min_epoch: Epoch, size: ColdSize) {
         let min_epoch =
             if self.defects.contains(Defect::KeepMinEpoch) { self.load_epoch } else { min_epoch };
-        self.nonresident_objects.insert(object, min_epoch);
+        // The size would hide these defects from the checks that must find them.
+        let size = Some(size).filter(|_| {
+            !matches!(self.defects.0, Some(Defect::KeepMinEpoch | Defect::EvictUnsavedRows))
+        });
+        self.nonresident_objects.insert(object, MissingRows { min_epoch, size });
         self.highest_min_epoch = self.highest_min_epoch.max(min_epoch);
     }
 
@@ -151,7 +167,9 @@ impl Shard {
         let ids = objects.map(|(id, _)| id).filter(|id| *id != ObjectId::from_zone(self.id));
         self.residency = Residency {
             load_epoch: epoch,
-            nonresident_objects: ids.map(|id| (id, epoch)).collect(),
+            nonresident_objects: ids
+                .map(|id| (id, MissingRows { min_epoch: epoch, size: None }))
+                .collect(),
             highest_min_epoch: epoch,
             defects,
             ..Residency::default()
@@ -176,17 +194,20 @@ impl Shard {
 
     /// Makes `object` resident with `rows`, which are all of its cold ones in some complete snapshot
     /// from `source_epoch` on. Does nothing if the object may have changed since `source_epoch`.
+    /// Fails, and leaves the object nonresident, if it was evicted with rows of another size.
     pub(crate) fn install_cold_rows(
         &mut self,
         object: ObjectId,
         rows: Vec<(RowKey, Value)>,
         source_epoch: Epoch,
-    ) {
+    ) -> Result<(), BlockError> {
         let residency = &mut self.residency;
         if !residency.needs_rows_from(object, source_epoch) && !residency.accepts_late_rows() {
-            return;
+            return Ok(());
         }
-        if let Some(min_epoch) = residency.nonresident_objects.remove(&object)
+        let size = residency.nonresident_objects.get(&object).and_then(|it| it.size);
+        ColdSize::check_rows(size, object, rows.iter().map(|(_, row)| row.len()))?;
+        if let Some(MissingRows { min_epoch, .. }) = residency.nonresident_objects.remove(&object)
             && let Some(set) = residency.resident_set.as_mut().filter(|_| !rows.is_empty())
         {
             set.record_installation(object, min_epoch, self.summary.tick);
@@ -194,6 +215,7 @@ impl Shard {
         self.table.load_rows(object, rows);
         residency.installed_objects.push(object);
         residency.has_installed_objects = true;
+        Ok(())
     }
 
     /// Lists the nonresident objects that work will soon need. The last entry of each one counts.

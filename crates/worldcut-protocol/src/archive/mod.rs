@@ -25,5 +25,5 @@ pub use fetch::{Fetch, FetchEvent};
 pub use image::{ImageError, ShardImage};
 pub use message_log::{MessageLog, Messages};
 pub use pages::{Page, PageIndex, PagedWriter};
-pub use selection::{HotTags, ObjectSet, RowFilter, RowQuery, Selection};
+pub use selection::{ColdSize, HotTags, ObjectSet, RowFilter, RowQuery, Selection};
 pub use tail_parts::{TailPart, TailParts, TailScope};

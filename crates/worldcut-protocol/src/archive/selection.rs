@@ -3,10 +3,12 @@
 //! A shard can run once it has its *hot* rows. All other rows are *cold*. Each request carries its
 //! own [`HotTags`], so the tags with which a layer was written affect only the cost of a read.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::DecodeError;
 use crate::ids::{Epoch, ObjectId};
 use crate::rows::tag;
 
@@ -42,6 +44,37 @@ impl From<Vec<u32>> for HotTags {
 impl FromIterator<u32> for HotTags {
     fn from_iter<I: IntoIterator<Item = u32>>(row_tags: I) -> Self {
         Vec::from_iter(row_tags).into()
+    }
+}
+
+/// The size of an object's cold rows. Its eviction records it, and any rows that replace those must have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ColdSize {
+    row_count: NonZeroU32,
+    byte_count: u32,
+}
+
+impl ColdSize {
+    /// Returns `None` if there is no row.
+    pub fn from_lengths(row_lengths: impl Iterator<Item = usize>) -> Option<Self> {
+        let (row_count, byte_count) =
+            row_lengths.fold((0, 0), |(count, sum), length| (count + 1, sum + length));
+        Some(Self { row_count: NonZeroU32::new(row_count)?, byte_count: byte_count as u32 })
+    }
+
+    /// Fails if the size of `object` is known to be `expected`, and `row_lengths` have another.
+    pub fn check_rows(
+        expected: Option<Self>,
+        object: ObjectId,
+        row_lengths: impl Iterator<Item = usize>,
+    ) -> Result<(), DecodeError> {
+        let Some(expected) = expected else { return Ok(()) };
+        match Self::from_lengths(row_lengths) {
+            Some(actual) if actual == expected => Ok(()),
+            actual => Err(DecodeError::new::<Self>(format!(
+                "object {object} was evicted with {expected:?}, but its supplied rows have {actual:?}"
+            ))),
+        }
     }
 }
 

@@ -8,14 +8,14 @@ use std::cell::Cell;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use worldcut_protocol::archive::HotTags;
+use worldcut_protocol::archive::{ColdSize, HotTags};
 use worldcut_protocol::codec;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
 use worldcut_protocol::rows::{RowKey, tag};
 
 use super::PREFETCHED_TICK_COUNT;
-use crate::world::{Object, Shard};
+use crate::world::{Object, Shard, Value};
 
 /// The most passes that an object survives without a use.
 const MAX_CREDIT_COUNT: u8 = 3;
@@ -57,12 +57,12 @@ impl ResidentSet {
     }
 }
 
-fn list_cold_keys(
-    (id, object): (ObjectId, &Object),
+fn list_cold_rows<'a>(
+    (id, object): (ObjectId, &'a Object),
     hot_tags: &HotTags,
-) -> impl Iterator<Item = RowKey> {
-    let keys = object.list_rows(RowKey::new(tag::FIRST_COMPONENT, 0)).map(|(key, _)| key);
-    keys.filter(move |key| !hot_tags.is_hot(id, key.tag))
+) -> impl Iterator<Item = (RowKey, &'a Value)> {
+    let rows = object.list_rows(RowKey::new(tag::FIRST_COMPONENT, 0));
+    rows.filter(move |(key, _)| !hot_tags.is_hot(id, key.tag))
 }
 
 impl Shard {
@@ -74,7 +74,7 @@ impl Shard {
         defects: Defects,
     ) {
         let objects = self.table.get_objects().iter();
-        let objects = objects.filter(|object| list_cold_keys(*object, &hot_tags).next().is_some());
+        let objects = objects.filter(|object| list_cold_rows(*object, &hot_tags).next().is_some());
         let entries =
             objects.map(|(id, _)| (id, Entry { min_epoch, ..Entry::default() })).collect();
         self.residency.resident_set = Some(ResidentSet { hot_tags, entries });
@@ -136,14 +136,11 @@ impl Shard {
         let set = self.residency.resident_set.as_mut().expect("it has had the entry");
         set.entries.swap_remove_index(index);
         let object = self.table.get_object(id);
-        let keys = Vec::from_iter(
-            object.into_iter().flat_map(|it| list_cold_keys((id, it), &set.hot_tags)),
-        );
-        if keys.is_empty() {
-            return 0;
-        }
+        let rows = object.into_iter().flat_map(|it| list_cold_rows((id, it), &set.hot_tags));
+        let (keys, values): (Vec<_>, Vec<_>) = rows.unzip();
+        let Some(size) = ColdSize::from_lengths(values.iter().map(|it| it.len())) else { return 0 };
         self.table.unload_rows(id, &keys);
-        self.residency.record_eviction(id, min_epoch);
+        self.residency.record_eviction(id, min_epoch, size);
         keys.len()
     }
 
