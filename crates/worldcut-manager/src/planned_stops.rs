@@ -164,7 +164,6 @@ impl PlannedStops {
         effects: &mut Effects<Event>,
     ) -> Option<Vec<Change>> {
         let new_snapshot = is_steady.then(|| self.advance_shutdown(context, effects)).flatten();
-        let final_snapshot = self.final_snapshot.or(new_snapshot);
         self.obstacles.clear();
         let stops = &context.catalog.planned_stops;
         if stops.values().all(|stop| stop.is_released) {
@@ -174,6 +173,9 @@ impl PlannedStops {
         let mut absent_machines = list_absent_machines(context.catalog, kind);
         let mut changes = Vec::new();
         for (&machine, stop) in stops.iter().filter(|(_, stop)| !stop.is_released) {
+            // A new server may get shards while its machine announces the final snapshot.
+            let old_snapshot = self.final_snapshot.filter(|_| !departures.has_new_server(machine));
+            let final_snapshot = old_snapshot.or(new_snapshot);
             let machines = &[machine].into();
             let departure = Departure { kind, machines, absent_machines: &absent_machines };
             let find_obstacle = || {
@@ -191,7 +193,7 @@ impl PlannedStops {
             let stop = PlannedStop { is_released: true, final_snapshot, ..stop.clone() };
             changes.push(Change::SetPlannedStop(machine, Some(stop)));
         }
-        if final_snapshot.is_some() && !changes.is_empty() {
+        if new_snapshot.is_some() && !changes.is_empty() {
             changes.push(super::builds::open_type_lock(context));
         }
         Some(changes).filter(|changes| !changes.is_empty())
@@ -255,11 +257,12 @@ pub(super) fn list_released_storeless_machines(catalog: &Catalog) -> BTreeSet<Ma
     machines
 }
 
-/// Returns the snapshot after which the owners of this generation were released, if they were.
+/// Returns the snapshot after which an owner of this generation was released, if one was. The
+/// servers exit at different times, so a rollback may have given their shards to the last ones.
 fn find_final_snapshot(context: LeaderContext) -> Option<Epoch> {
-    let LeaderContext { catalog, placement, rounds, .. } = context;
+    let LeaderContext { catalog, rounds, .. } = context;
     catalog.planned_stops.values().find_map(|stop| {
-        let id = stop.final_snapshot.filter(|id| *id >= placement.first_epoch)?;
+        let id = stop.final_snapshot?;
         stop.incarnations.keys().any(|node| rounds.is_essential(*node)).then_some(id)
     })
 }

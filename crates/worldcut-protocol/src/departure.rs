@@ -46,6 +46,8 @@ pub enum Obstacle {
     UnfinishedCopy { group: u32 },
     #[error("{server} may retain cold rows that their new owner has not loaded")]
     ColdRows { server: NodeId },
+    #[error("{server} is loading cold rows of replica group {group}")]
+    LoadingRows { server: NodeId, group: u32 },
     #[error("no running gateway would remain")]
     Gateways,
     /// It is reported alone, and ends within the failure timeout.

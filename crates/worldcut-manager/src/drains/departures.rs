@@ -96,6 +96,8 @@ pub(crate) struct Departures<'a> {
     /// The groups of which each store is a member, or from which it is retiring.
     held_groups: BTreeMap<NodeId, Vec<u32>>,
     handoff_targets: BTreeSet<NodeId>,
+    /// By group index, a server that lacks cold rows of one of its shards.
+    loading_servers: BTreeMap<u32, NodeId>,
     retained_ids: BTreeSet<Epoch>,
     copies: Copies<'a>,
     /// By group index, the servers that own or are about to own one of its shards.
@@ -104,13 +106,18 @@ pub(crate) struct Departures<'a> {
 
 impl<'a> Departures<'a> {
     pub(crate) fn new(context: LeaderContext<'a>, votes: Votes) -> Self {
-        let LeaderContext { catalog, placement, .. } = context;
+        let LeaderContext { catalog, placement, health, .. } = context;
         let mut held_groups = BTreeMap::<_, Vec<_>>::new();
         for (index, group) in (0..).zip(&placement.groups) {
             group
                 .list_holders()
                 .for_each(|store| held_groups.entry(store).or_default().push(index));
         }
+        let statuses = health.list_member_statuses(placement).filter(|(it, _)| health.is_up(*it));
+        let loading_servers = statuses.flat_map(|(server, status)| {
+            let shards = status.residency.partial_shards.iter();
+            shards.filter_map(move |it| Some((placement.shards.get(it.to_index())?.group, server)))
+        });
         let retained = catalog.kept.iter().filter(|(_, kept)| kept.info.is_retained);
         Self {
             context,
@@ -119,6 +126,7 @@ impl<'a> Departures<'a> {
             machine_nodes: index_machine_nodes(&placement.topology),
             held_groups,
             handoff_targets: placement.list_moves().map(|(_, target)| target).collect(),
+            loading_servers: loading_servers.collect(),
             retained_ids: retained.map(|(id, _)| *id).collect(),
             copies: Copies::new(context.get_replicas()),
             group_servers: OnceCell::new(),
@@ -139,6 +147,10 @@ impl<'a> Departures<'a> {
         let groups = BTreeSet::from_iter(groups);
         for &group in &groups {
             obstacles.extend(self.check_write_quorum(departure, group));
+            // The store may be that server's only source with the bandwidth for its misses.
+            let server =
+                self.loading_servers.get(&group).filter(|_| departure.kind == DepartureKind::Stop);
+            obstacles.extend(server.map(|&server| Obstacle::LoadingRows { server, group }));
         }
         if departure.kind != DepartureKind::Restart {
             for &group in &groups {
@@ -153,7 +165,9 @@ impl<'a> Departures<'a> {
             obstacles.insert(Obstacle::Gateways);
         }
         // Shards move away from a broken link while the stop waits for cold rows.
-        let is_due = obstacles.iter().all(|it| matches!(it, Obstacle::ColdRows { .. }));
+        let is_due = obstacles
+            .iter()
+            .all(|it| matches!(it, Obstacle::ColdRows { .. } | Obstacle::LoadingRows { .. }));
         if let Some(links) = links.filter(|_| is_due) {
             let link_obstacle = self.check_links(departure, &groups, links);
             let is_reported =
@@ -161,6 +175,15 @@ impl<'a> Departures<'a> {
             obstacles.extend(link_obstacle.filter(is_reported));
         }
         obstacles
+    }
+
+    /// Returns whether `machine` has a server whose process is not known to be a member.
+    pub(crate) fn has_new_server(&self, machine: MachineIndex) -> bool {
+        let LeaderContext { placement, health, .. } = self.context;
+        let nodes = self.machine_nodes.get(&machine).into_iter().flatten();
+        nodes.filter(|node| node.role == Role::Server).any(|server| {
+            !health.is_up(*server) || health.get_member_status(placement, *server).is_none()
+        })
     }
 
     fn list_nodes(&self, departure: Departure, role: Role) -> impl Iterator<Item = NodeId> {

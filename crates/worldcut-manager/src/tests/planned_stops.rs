@@ -125,3 +125,16 @@ fn a_stop_first_moves_the_shards_whose_owner_needs_its_store_for_a_quorum() {
         assert!(members.filter(|store| !stores[..2].contains(store)).count() >= 2, "{owned:?}");
     }
 }
+
+#[test]
+fn a_stop_waits_for_a_server_that_loads_cold_rows_of_its_store() {
+    let mut cluster = Cluster::launch(4, 4);
+    let (placement, shard) = (cluster.get_placement(), ShardId::default());
+    let owner = placement.get_owner(shard, 0);
+    let store =
+        *placement.get_group(shard).stores.iter().find(|it| it.index != owner.index).unwrap();
+    cluster.edit_server_status(owner, move |status| status.residency.partial_shards = vec![shard]);
+    assert_eq!(count_released(&request_stops(&mut cluster, &[store.index], 10 * SECOND)), 0);
+    cluster.status_edits.clear();
+    assert_eq!(count_released(&request_stops(&mut cluster, &[store.index], SECOND)), 1);
+}
