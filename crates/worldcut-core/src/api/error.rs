@@ -49,8 +49,8 @@ impl Error {
     pub const QUARANTINED: &'static str = "quarantined";
     /// The handler panicked or misused the API.
     pub const INTERNAL: &'static str = "internal";
-    /// A callee has committed its effects, and the engine then refused or undid a later step. The
-    /// message has that step's error. Repeating the work repeats the callee's effects.
+    /// A step has committed its effects, and the engine then refused or undid a later one. The
+    /// message has that step's error. Repeating the work repeats those effects.
     pub const INCOMPLETE: &'static str = "incomplete";
     /// The space is closing, and takes no more members.
     pub const SPACE_CLOSED: &'static str = "space_closed";

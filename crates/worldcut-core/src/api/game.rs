@@ -121,6 +121,7 @@ impl Game {
         super::presence::register_presence(&mut game);
         super::spaces::register_spaces(&mut game);
         game.add_type::<super::Credit>();
+        game.add_type::<crate::world::ContinuationRetry>();
         super::resources::register_resources(&mut game);
         game.has_builtins = true;
         game

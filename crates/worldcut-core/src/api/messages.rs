@@ -132,7 +132,8 @@ impl Context<'_> {
 
     /// Sends a request, and runs the handler registered for `continuation` on its reply. Assets
     /// that come with the reply are already in the main pocket by then. While the continuation is
-    /// quarantined, the reply and its assets wait.
+    /// quarantined, the reply and its assets wait. If it panics or cannot commit after an earlier step
+    /// had effects, the caller gets `incomplete`, and it runs again until it commits or returns `Err`.
     pub fn call_then<M: Message, C: Message>(
         &mut self,
         to: impl Into<Address>,

@@ -34,8 +34,8 @@ pub(crate) use self::record::record_layouts;
 pub(crate) use self::round_trip::assert_round_trip;
 pub(crate) use self::sampling::{Sampler, TypeTracer};
 pub(crate) use self::signatures::Signatures;
-use crate::api::{CallRow, Game, IndexCheck, ResourceRow, Result, TimerRow, TypedExt};
-use crate::world::can_resume_systems;
+use crate::api::{CallRow, Game, IndexCheck, ResourceRow, Result, Stored, TimerRow, TypedExt};
+use crate::world::{ContinuationRetry, can_resume_systems};
 
 const AMBIGUOUS_SYSTEMS: &str = "this build cannot tell which systems have run, because it renames \
     several, or because the cut fell between slow closures of one function; rename one system in each \
@@ -219,7 +219,13 @@ impl Checker<'_> {
                     (Usage::Resource, value)
                 }
                 tag::ITEM => (Usage::Item, codec::decode::<ItemRow>(row)?.data),
-                tag::TIMER => (Usage::Timer, codec::decode::<TimerRow>(row)?.message),
+                tag::TIMER => match codec::decode::<TimerRow>(row)?.message {
+                    message if message.tag == ContinuationRetry::TAG => {
+                        self.check_retry(object, &message.decode()?);
+                        continue;
+                    }
+                    message => (Usage::Timer, message),
+                },
                 tag::CALL => match codec::decode::<CallRow>(row)?.continuation {
                     Some(continuation) => {
                         self.count_unanswered(object, Usage::Continuation, continuation);
@@ -262,6 +268,14 @@ impl Checker<'_> {
             self.add_failure((u32::MAX, 0, Usage::Systems), (object, 1), AMBIGUOUS_SYSTEMS.into());
         }
         Ok(())
+    }
+
+    fn check_retry(&mut self, object: ObjectId, retry: &ContinuationRetry) {
+        self.count_unanswered(object, Usage::Continuation, retry.get_continuation());
+        self.check_value(object, None, Usage::Continuation, retry.get_continuation());
+        if let Ok(value) = retry.get_reply() {
+            self.check_value(object, None, Usage::Reply, value);
+        }
     }
 
     fn count_unanswered(&mut self, object: ObjectId, usage: Usage, value: Typed) {

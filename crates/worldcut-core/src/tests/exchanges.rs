@@ -1,4 +1,4 @@
-//! An exchange of two steps whose continuation is quarantined, or fails after a refund.
+//! An exchange of two steps whose continuation is quarantined, panics, or fails after a refund.
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -6,6 +6,7 @@ use worldcut_protocol::protocol::traffic::Pressure;
 
 use super::*;
 use crate::api::{Asset, Error, Outcome, Stored};
+use crate::compatibility::CompatibilityReport;
 
 const GOLD: Currency = Currency::GOLD;
 const ORE: Currency = Currency(1);
@@ -41,20 +42,27 @@ fn forge(cx: &mut Context, Forge(craft, fee): Forge, reply: Result<()>) -> Outco
     cx.reply(())
 }
 
+type ForgeHandler = fn(&mut Context, Forge, Result<()>) -> Outcome<Forge>;
+
+/// Replaces the game by one with `continuation`, as a patch does.
+fn install_game(world: &mut TestWorld, continuation: ForgeHandler) {
+    world.game = Game::new(Json::Null);
+    world.game.add_action("craft", |cx, craft: Craft| {
+        let fee = cx.create_escrow();
+        cx.move_assets(Pocket::Main, fee, &[Asset::Amount(GOLD, 1)])?;
+        cx.call_then(craft.guild, TakeOre, &[], Forge(craft, fee))
+    });
+    world.game.add_handler("guild", |cx, TakeOre| {
+        cx.move_assets(Pocket::Main, Pocket::Attached, &[Asset::Amount(ORE, 1)])?;
+        cx.reply(())
+    });
+    world.game.add_continuation(continuation);
+}
+
 /// Returns a world, its player and its guild.
 fn create_world() -> (TestWorld, ObjectId, ObjectId) {
-    let mut world = TestWorld::new(|game| {
-        game.add_action("craft", |cx, craft: Craft| {
-            let fee = cx.create_escrow();
-            cx.move_assets(Pocket::Main, fee, &[Asset::Amount(GOLD, 1)])?;
-            cx.call_then(craft.guild, TakeOre, &[], Forge(craft, fee))
-        });
-        game.add_handler("guild", |cx, TakeOre| {
-            cx.move_assets(Pocket::Main, Pocket::Attached, &[Asset::Amount(ORE, 1)])?;
-            cx.reply(())
-        });
-        game.add_continuation(forge);
-    });
+    let mut world = TestWorld::new(|_| {});
+    install_game(&mut world, forge);
     let [player, guild] =
         [(0, "player", GOLD), (1, "guild", ORE)].map(|(shard, kind, currency)| {
             world.create_object(ShardId(shard), kind, |cx| {
@@ -105,6 +113,64 @@ fn a_release_resumes_a_backlog_over_several_ticks_beside_one_that_stays_quaranti
     let counts = [Pressure::Normal; 4].map(count_items_after_tick);
     assert_eq!(counts, [[0, 0], [0, 112], [0, 368], [0, 400]]);
     world.take_snapshot();
+}
+
+/// Continuations that panic, and that cannot commit because they make two steps.
+const FAULTY_CONTINUATIONS: [ForgeHandler; 2] = [
+    |_, _, _| std::panic::resume_unwind(Box::new(())),
+    |cx, state, reply| forge(cx, state, reply).and_then(|_| cx.reply(())),
+];
+
+#[test]
+fn a_faulty_continuation_finishes_its_exchange_once_after_a_patch() {
+    for continuation in FAULTY_CONTINUATIONS {
+        // The zone's object refuses the request, so that the fee is the only effect.
+        for (is_refused, expected) in
+            [(false, (1, INITIAL_AMOUNT - 1)), (true, (0, INITIAL_AMOUNT))]
+        {
+            let (mut world, player, guild) = create_world();
+            install_game(
+                &mut world,
+                if is_refused { FAULTY_CONTINUATIONS[0] } else { continuation },
+            );
+            let guild = if is_refused { ObjectId(0) } else { guild };
+            let result = world.run_action(player, json!({"kind": "craft", "guild": guild}));
+            assert_eq!(result.unwrap_err().code, Error::INCOMPLETE);
+            world.run_ticks(130);
+            world.run_handler(player, |cx| cx.migrate_to(ShardId(7))).unwrap();
+            world.take_snapshot();
+            world.roll_back();
+            install_game(&mut world, |cx, Forge(craft, fee), reply| match reply {
+                Ok(()) => forge(cx, Forge(craft, fee), reply),
+                Err(error) => {
+                    cx.move_assets(fee, Pocket::Main, &[Asset::All])?;
+                    cx.reply_error(error)
+                }
+            });
+            world.set_quarantine::<Forge>(true);
+            world.run_ticks(70);
+            assert_eq!(world.get_balance(player, GOLD), INITIAL_AMOUNT - 1);
+            world.set_quarantine::<Forge>(false);
+            world.run_ticks(130);
+            assert_eq!((world.list_items(player).len(), world.get_balance(player, GOLD)), expected);
+            assert!(world.shards[7].table.indexes.timers.is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_patch_cannot_remove_a_continuation_that_will_run_again() {
+    let (mut world, player, guild) = create_world();
+    install_game(&mut world, FAULTY_CONTINUATIONS[0]);
+    world.run_action(player, json!({"kind": "craft", "guild": guild})).unwrap_err();
+    let check_patch = |game: &Game| {
+        let rows = world.shards[0].table.list_rows().map(|(id, key, row)| (id, key, &row[..]));
+        CompatibilityReport::check_shard(game, rows, &Default::default())
+            .unwrap()
+            .describe_failure()
+    };
+    assert_eq!(check_patch(&world.game), None);
+    assert!(check_patch(&Game::new(Json::Null)).is_some_and(|it| it.contains("as Continuation")));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use worldcut_protocol::rows::{Body, Envelope, RowKey, Typed, tag};
 use worldcut_protocol::transfers::Cause;
 
 use super::object::get_row_bytes;
-use super::{Executor, Shard};
+use super::{ContinuationRetry, Executor, Shard};
 use crate::api::{
     ATTACHED_POCKET, CallRow, Context, Error, Game, MAIN_POCKET, MAX_OBJECT_BYTES, MAX_SENT_BYTES,
     Origin, Progress, Result, Sender, Zone, check_size,
@@ -203,12 +203,26 @@ impl Dispatcher<'_> {
         let (game, invocation) =
             (self.game, Invocation::new(slot, call.sender, origin).with_cause(cause));
         let result = match call.continuation {
-            Some(continuation) => self.execute_handler(invocation, |context| {
-                context.executor.staging.progress = progress;
-                let run = |cx: &mut Context| game.run_continuation(cx, continuation, reply);
-                context.attach_refund_after(refund, run)?;
-                context.conclude_step()
-            }),
+            Some(continuation) => {
+                let mut has_returned_error = false;
+                let result = self.execute_handler(invocation, |context| {
+                    context.executor.staging.progress = progress;
+                    context.attach_refund_after(refund, |cx| {
+                        game.run_continuation(cx, continuation, reply.clone())
+                            .inspect_err(|_| has_returned_error = true)
+                    })?;
+                    context.conclude_step()
+                });
+                result.map_err(|error| {
+                    if has_returned_error || progress < Progress::CallerChanged {
+                        return error;
+                    }
+                    let retry = ContinuationRetry::new(call.sender, continuation, reply);
+                    self.schedule_retry(slot, retry);
+                    let message = format!("a continuation will run again after: {error}");
+                    Error::new(Error::INCOMPLETE, message)
+                })
+            }
             None => reply.and_then(|value| {
                 self.execute(invocation, |context| {
                     context.executor.staging.progress = progress;

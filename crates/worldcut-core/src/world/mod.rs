@@ -7,6 +7,7 @@ mod action_log;
 mod arrivals;
 mod bucket;
 mod cells;
+mod continuation_retries;
 mod decoded_block;
 mod destructions;
 mod directory;
@@ -44,6 +45,7 @@ mod ticking;
 mod transfers;
 mod view;
 
+pub(crate) use continuation_retries::ContinuationRetry;
 pub(crate) use decoded_block::{ColdRows, DecodedBlock};
 pub(crate) use dispatch::{Dispatcher, Invocation};
 pub(crate) use executor::Executor;

@@ -19,8 +19,10 @@ use worldcut_protocol::transfers::Cause;
 
 use super::dispatch::Dispatcher;
 use super::table::Table;
-use super::{Invocation, PREFETCH_COUNT};
-use crate::api::{Error, FIRST_WALL_CLOCK_DUE, Origin, Sender, TimerRow, Zone, get_wall_clock_due};
+use super::{ContinuationRetry, Invocation, PREFETCH_COUNT};
+use crate::api::{
+    Error, FIRST_WALL_CLOCK_DUE, Origin, Sender, Stored, TimerRow, Zone, get_wall_clock_due,
+};
 
 /// The most due timers that one tick lists. The next tick continues after them, so that those which
 /// stay due block no others.
@@ -232,6 +234,9 @@ impl Dispatcher<'_> {
         };
         if timer.due > now || !self.shard.admit_timer(object, (timer.due, timer_id)) {
             return;
+        }
+        if timer.message.tag == ContinuationRetry::TAG {
+            return self.retry_continuation(slot, key, timer.message);
         }
         let counters = self.shard.summary.counters;
         let invocation =
