@@ -33,6 +33,8 @@ impl Game {
             if context.get_sender() == super::Sender::Timer {
                 handler(context, credit)?;
             }
+            // Like a tick handler, it may have made any number of steps, whose replies nobody awaits.
+            context.executor.staging.step_count = 0;
             context.reply(())
         });
     }

@@ -97,3 +97,20 @@ fn the_limit_counts_the_jobs_that_the_running_handler_has_started() {
     });
     assert_eq!(error_codes.unwrap(), [Error::OVERLOADED]);
 }
+
+#[test]
+fn a_credit_handler_can_start_jobs() {
+    let (mut world, player) = create_world();
+    world.game.add_credit_handler("player", |cx, _| {
+        [2, 3]
+            .into_iter()
+            .try_for_each(|value| cx.start_job(Square { value }, MintResult).map(drop))
+    });
+    let pay = |cx: &mut Context| {
+        cx.mint_currency(Currency::GOLD, 100, 0)?;
+        cx.credit_object(player, Pocket::Main)
+    };
+    world.run_handler(ObjectId(0), pay).unwrap();
+    world.run_ticks(3);
+    assert_eq!(world.get_balance(player, Currency::GOLD), 113);
+}
