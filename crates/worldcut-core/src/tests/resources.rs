@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::*;
-use crate::api::{Error, MAX_RESOURCE_BYTES, Stored};
+use crate::api::{Error, MAX_RESOURCE_BYTES, Message, Stored};
 use crate::compatibility::CompatibilityReport;
 
 #[derive(Serialize, Deserialize, Stored)]
@@ -88,5 +88,42 @@ fn all_handlers_of_an_epoch_see_one_value_however_slow_the_messages_are() {
         assert!(rates.values().all(|seen| seen.len() <= 1), "seed {seed}: {rates:?}");
         assert!(rates.values().flatten().is_sorted(), "seed {seed}: {rates:?}");
         assert_eq!(read_rates(&mut world), [2].into());
+    }
+}
+
+#[derive(Serialize, Deserialize, Stored)]
+#[worldcut(tag = 2, crate = crate::api)]
+struct Day(u32);
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 3, crate = crate::api)]
+enum Reset {
+    Drops(u32),
+    Day(u32),
+}
+
+#[test]
+fn the_replacements_of_timers_wait_for_the_one_under_way() {
+    for seed in 0..10 {
+        let mut world = TestWorld::with_options(register, Json::Null, WorldMap::new(16, 1), seed);
+        world.game.add_resource("day", Day(0));
+        world.game.add_handler("calendar", |cx, reset| match reset {
+            Reset::Drops(rate) => cx.replace_resource(&Drops { rate, padding: String::new() }),
+            Reset::Day(day) => cx.replace_resource(&Day(day)),
+        });
+        let calendar = world.create_object(ShardId(3), "calendar", |cx| {
+            cx.start_timer(1, Reset::Drops(2));
+            (1..=5).for_each(|day| _ = cx.start_timer(day.into(), Reset::Day(day)));
+            Ok(())
+        });
+        for _ in 0..100 {
+            world.run_ticks(1);
+            world.take_snapshot();
+        }
+        assert_eq!(read_rates(&mut world), [2].into(), "seed {seed}");
+        let day = world.run_handler(calendar, |cx| cx.get_resource::<Day>()).unwrap();
+        assert_eq!(day.0, 5, "seed {seed}");
+        // That fails while a call has no reply.
+        world.run_handler(calendar, |cx| cx.destroy_object()).unwrap();
     }
 }

@@ -12,9 +12,9 @@ use worldcut_protocol::codec;
 use worldcut_protocol::ids::{Epoch, ObjectId};
 use worldcut_protocol::rows::{RowKey, Typed, tag};
 
-use self::replacement::{Activation, COORDINATOR, Replace};
+use self::replacement::{Activation, COORDINATOR, Replace, ReplaceInTurn};
 use super::{
-    Context, Error, Game, MAX_TAG, Message, Outcome, Result, Step, Stored, TypedExt, Zone,
+    Context, Error, Game, MAX_TAG, Message, Origin, Outcome, Result, Step, Stored, TypedExt, Zone,
 };
 use crate::world::Shard;
 
@@ -152,7 +152,10 @@ impl Context<'_> {
     }
 
     /// Replaces the resource `R` in the whole world, as `resource set` does. The handler's reply follows
-    /// once `value` applies, or is `overloaded` if another replacement is under way.
+    /// once `value` applies.
+    ///
+    /// If another replacement is under way, an action's reply is `overloaded`. Any other handler's
+    /// replacement waits, and fails with `overloaded` only if a later one of `R` supersedes it.
     ///
     /// # Panics
     /// If `R` is not registered with [`Game::add_resource`].
@@ -166,7 +169,11 @@ impl Context<'_> {
     fn call_coordinator(&mut self, request: Replace) -> Result<Step<()>> {
         let byte_count = request.value.as_ref().map_or(0, |(_, bytes)| bytes.len());
         super::check_size("a resource", byte_count, MAX_RESOURCE_BYTES)?;
-        self.call(ObjectId::from_zone(COORDINATOR), request, &[])
+        let coordinator = ObjectId::from_zone(COORDINATOR);
+        match self.origin {
+            Origin::Action { .. } => self.call(coordinator, request, &[]),
+            _ => self.call(coordinator, ReplaceInTurn(request), &[]),
+        }
     }
 }
 

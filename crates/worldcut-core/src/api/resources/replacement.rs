@@ -9,7 +9,9 @@ use worldcut_protocol::ids::{Epoch, ObjectId, ShardId};
 use worldcut_protocol::rows::{RowKey, Typed, tag};
 
 use super::{MAX_TOTAL_RESOURCE_BYTES, ResourceRow};
-use crate::api::{Context, Error, Game, MAX_TAG, Message, Outcome, Result, check_size};
+use crate::api::{
+    Context, Error, Game, MAX_TAG, Message, Outcome, Result, Stored, TimerRow, check_size,
+};
 use crate::world::Value;
 
 pub(super) const COORDINATOR: ShardId = ShardId(0);
@@ -35,6 +37,20 @@ pub(super) struct Replace {
     pub tag: u32,
     /// The version and the stored form.
     pub value: Option<(u16, Vec<u8>)>,
+}
+
+/// A [`Replace`] that waits for the one under way, since its sender may have nobody to repeat it.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = MAX_TAG + 226, crate = crate::api)]
+pub(super) struct ReplaceInTurn(pub Replace);
+
+/// The coordinator's timer for a [`ReplaceInTurn`] that waits. Each resource has at most one.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = MAX_TAG + 227, crate = crate::api)]
+struct StartWaiting {
+    /// The call whose reply answers the request.
+    call_id: u64,
+    request: Replace,
 }
 
 #[derive(Clone, Serialize, Deserialize, Message)]
@@ -76,7 +92,20 @@ struct Coordinator {
 }
 
 pub(super) fn register_messages(game: &mut Game) {
-    game.add_engine_handler(start_replacement);
+    game.add_engine_handler(|cx, request: Replace| {
+        cx.await_reply(None, |cx, call_id| start_replacement(cx, call_id, &request))
+    });
+    game.add_engine_handler(replace_in_turn);
+    game.add_engine_handler(|cx, StartWaiting { call_id, request }| {
+        cx.executor.staging.is_exempt_from_limits = true;
+        match start_replacement(cx, call_id, &request) {
+            Ok(()) => {}
+            // The timer stays due.
+            Err(error) if error.is_temporary() => return Err(error),
+            Err(error) => cx.send_reply(cx.id, call_id, Err(&error.truncate())),
+        }
+        cx.reply(())
+    });
     game.add_engine_handler(follow_order);
     game.add_engine_handler(|cx, Confirm { is_late }| {
         let mut coordinator = read_coordinator(cx)?;
@@ -97,7 +126,34 @@ fn read_coordinator(cx: &mut Context) -> Result<Coordinator> {
     Ok(cx.decode_row(RowKey::RESOURCE_COORDINATOR)?.expect("the coordinator awaits this message"))
 }
 
-fn start_replacement(cx: &mut Context, Replace { tag, value }: Replace) -> Outcome<Replace> {
+fn replace_in_turn(cx: &mut Context, ReplaceInTurn(request): ReplaceInTurn) -> Outcome<Replace> {
+    let superseded = cx.list_rows(tag::TIMER).find_map(|(id, row)| {
+        let message = codec::decode::<TimerRow>(row).expect("only the engine writes it").message;
+        // These are the first fields of a `StartWaiting`.
+        let fields = (message.tag == StartWaiting::TAG).then_some(message.bytes.0);
+        let (call_id, tag) = codec::decode_next::<(u64, u32)>(&mut fields?).expect("they decode");
+        (tag == request.tag).then_some((id, call_id))
+    });
+    if let Some((timer_id, call_id)) = superseded {
+        cx.remove_row(RowKey::new(tag::TIMER, timer_id));
+        let error = Error::new(Error::OVERLOADED, "a later replacement of the resource came first");
+        cx.send_reply(cx.id, call_id, Err(&error));
+    }
+    cx.await_reply(None, |cx, call_id| match start_replacement(cx, call_id, &request) {
+        Err(error) if error.is_temporary() => {
+            cx.start_timer(1, StartWaiting { call_id, request });
+            Ok(())
+        }
+        result => result,
+    })
+}
+
+/// Arranges the reply to the call `call_id`, or fails without an effect.
+fn start_replacement(
+    cx: &mut Context,
+    call_id: u64,
+    &Replace { tag, ref value }: &Replace,
+) -> Result<()> {
     if cx.read_row(RowKey::RESOURCE_COORDINATOR).is_some() {
         return Err(Error::new(Error::OVERLOADED, "another resource is being replaced"));
     }
@@ -115,17 +171,15 @@ fn start_replacement(cx: &mut Context, Replace { tag, value }: Replace) -> Outco
     let byte_count = row.len() + others.map(|(_, row)| row.len()).sum::<usize>();
     check_size("all resources", byte_count, MAX_TOTAL_RESOURCE_BYTES)?;
     cx.executor.staging.rows.write_row(RowKey::NEXT_RESOURCE, Value::from(&row[..]));
-    cx.await_reply(None, |cx, call_id| {
-        let coordinator = Coordinator {
-            call_id,
-            order: Order::Store(Vec::new()),
-            sent_count: 0,
-            confirmed_count: 0,
-            is_late: false,
-            margin_epochs: FIRST_MARGIN_EPOCHS,
-        };
-        advance_coordinator(cx, coordinator, true)
-    })
+    let coordinator = Coordinator {
+        call_id,
+        order: Order::Store(Vec::new()),
+        sent_count: 0,
+        confirmed_count: 0,
+        is_late: false,
+        margin_epochs: FIRST_MARGIN_EPOCHS,
+    };
+    advance_coordinator(cx, coordinator, true)
 }
 
 /// Starts the next order if all zones have confirmed the current one, and sends what `may_send` or
