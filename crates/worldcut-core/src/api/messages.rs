@@ -16,6 +16,7 @@ use super::{
     ATTACHED_POCKET, Address, Asset, Context, Error, FIRST_WALL_CLOCK_DUE, MAIN_POCKET, Message,
     Pocket, Result, Sender, Stored, check_size,
 };
+use crate::world::Executor;
 
 /// The most bytes in a request or a reply, the data of attached items included.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -405,7 +406,9 @@ impl Context<'_> {
         let staging = &mut self.executor.staging;
         if staging.step_count != 1 {
             let message = format!("a handler made {} replies or calls, not 1", staging.step_count);
-            return Err(Error::new(Error::INTERNAL, message));
+            let error = Error::new(Error::INTERNAL, message);
+            self.record_commit_failure(&error);
+            return Err(error);
         }
         let call_id = staging.call_id;
         let (tag, version) = match &staging.reply {
@@ -432,7 +435,14 @@ impl Context<'_> {
     /// Sends `outcome` to whoever waits for it, with what is left in the attached pocket.
     pub(crate) fn answer_origin(&mut self, outcome: Result<Typed, &Error>) -> Result<()> {
         match self.origin {
-            Origin::Discard => self.return_attached(),
+            Origin::Discard => {
+                if let Err(error) = outcome {
+                    let Executor { process, staging, tick, .. } = &mut *self.executor;
+                    let work = (self.id, staging.transfers.handler_tag);
+                    process.handler_meter.log_discarded_error(self.game, *tick, work, error);
+                }
+                self.return_attached()
+            }
             Origin::Action { key } => {
                 self.finish_action(key, outcome)?;
                 self.return_attached()

@@ -7,6 +7,7 @@ mod commands;
 mod continents;
 mod creation;
 mod crowds;
+mod discarded_errors;
 mod exchanges;
 mod indexes;
 mod jobs;

@@ -282,7 +282,8 @@ impl Dispatcher<'_> {
     ) -> Result<T> {
         let result = self.execute(invocation, |context| {
             let value = handler(context)?;
-            check_object_limits(context)?;
+            check_object_limits(context)
+                .inspect_err(|error| context.record_commit_failure(error))?;
             Ok(value)
         });
         let is_overloaded = result.as_ref().is_err_and(|error| error.code == Error::OVERLOADED);
@@ -418,6 +419,12 @@ impl Shard {
 }
 
 impl Context<'_> {
+    /// Counts and logs an `error` of the latest handler that the game's code has not returned.
+    #[cold]
+    pub(crate) fn record_commit_failure(&mut self, error: &Error) {
+        self.executor.process.handler_meter.record_error(self.game, self.executor.tick, error);
+    }
+
     /// Turns a panic of `step` into the error `internal`.
     #[inline]
     pub(super) fn catch_panic<T>(
@@ -429,10 +436,7 @@ impl Context<'_> {
             let error = Error::new(Error::INTERNAL, message);
             match self.executor.process.tracker.get_running_handler() {
                 // The system that has run `step` goes on, and the watchdog must still see it.
-                Some((_, handler)) if handler.is_system() => {
-                    let executor = &mut *self.executor;
-                    executor.process.handler_meter.record_error(self.game, executor.tick, &error);
-                }
+                Some((_, handler)) if handler.is_system() => self.record_commit_failure(&error),
                 _ => self.leave_failed_handler(&error),
             }
             Err(error)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use worldcut_protocol::ids::Tick;
+use worldcut_protocol::ids::{ObjectId, Tick};
 use worldcut_protocol::protocol::telemetry::{HandlerCounters, HandlerUsage};
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::settings::TICK_PERIOD;
@@ -55,6 +55,23 @@ impl HandlerMeter {
             let (handler, error) = (game.handler_names.get(&tag), error.truncate());
             let (code, cause) = (&*error.code, &*error.message);
             tracing::info!(handler, tag, %object, code, cause, error_count, "a handler failed");
+        }
+    }
+
+    /// Logs the `error` of work on `object` that has no caller. `tag` is that of its message, if known.
+    #[cold]
+    pub(crate) fn log_discarded_error(
+        &mut self,
+        game: &Game,
+        tick: Tick,
+        (object, tag): (ObjectId, Option<u32>),
+        error: &Error,
+    ) {
+        // If a handler has returned the error, this period already has a line for it.
+        if self.admit_log_line(tag.unwrap_or(u32::MAX), &error.code, tick) {
+            let message_type = tag.and_then(|tag| Some(game.types.get(&tag)?.name));
+            let (code, cause) = (&*error.code, &*error.message);
+            tracing::info!(message_type, tag, %object, code, cause, "no caller receives an error");
         }
     }
 
