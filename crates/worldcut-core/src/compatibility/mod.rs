@@ -71,6 +71,8 @@ pub enum Usage {
     EngineRow,
     /// The remaining systems of an interrupted tick. It has no tag.
     Systems,
+    /// An ordered index that cannot be built from the rows of an object.
+    Index,
 }
 
 /// The unreadable values of one type, version and usage.
@@ -254,9 +256,16 @@ impl Checker<'_> {
             };
             self.check_value(object, Some(kind), usage, value);
         }
-        for (object, tag, version) in indexes.list_outdated_indexes(self.game) {
-            let cause = format!("`get_key` no longer yields the entries that object {object} has");
-            self.add_failure((tag, version, Usage::Layout), (object, 1), cause);
+        for failure in indexes.list_failures(self.game) {
+            let (object, (tag, version)) = (failure.object, failure.index);
+            let (usage, cause) = match failure.build_error {
+                Some(cause) => (Usage::Index, cause),
+                None => (
+                    Usage::Layout,
+                    format!("`get_key` no longer yields the entries that object {object} has"),
+                ),
+            };
+            self.add_failure((tag, version, usage), (object, 1), cause);
         }
         if let (Some(tick_row), Some((object, names_row))) = (unfinished_tick, system_names)
             && !can_resume_systems(

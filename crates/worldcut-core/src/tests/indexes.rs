@@ -227,3 +227,44 @@ fn long_keys_sort_and_a_key_above_the_limit_fails_its_handler() {
         .for_each(|length| assert_eq!(set_length(length), Ok(Some(length))));
     assert_eq!(set_length(MAX_INDEX_KEY_BYTES - 1).unwrap_err().code, Error::INTERNAL);
 }
+
+/// Has a key above the limit for the score 2,000, and panics for 2,001.
+struct ByLabel;
+
+impl OrderedIndex for ByLabel {
+    const TAG: u32 = 3;
+    type Component = Score;
+    type Key = String;
+
+    fn get_key(_: u64, Score(score): &Score) -> Option<String> {
+        assert_ne!(*score, 2_001);
+        Some("a".repeat(if *score == 2_000 { MAX_INDEX_KEY_BYTES } else { 1 }))
+    }
+}
+
+#[test]
+fn an_index_that_cannot_be_built_fails_the_patch_check_and_its_reads_with_the_cause() {
+    for (score, cause, code) in [
+        (2_000, "row 7000: the size of a key", Error::LIMIT_EXCEEDED),
+        (2_001, "row 7000: `get_key` panicked", Error::INTERNAL),
+    ] {
+        let (mut world, board, _) = create_board(Game::add_component::<Score>, 4_000);
+        let write_score = |cx: &mut Context| {
+            cx.set(7_000, Score(score));
+            Ok(())
+        };
+        world.run_handler(board, write_score).unwrap();
+        install_patch(&mut world, Game::add_index::<ByLabel>);
+        let failure = check_patch(&world).unwrap();
+        assert!(failure.contains("ByLabel") && failure.contains(cause), "{failure}");
+        let read_after_ticks = |world: &mut TestWorld| {
+            let read = |cx: &mut Context| cx.get_index::<ByLabel>().map(drop);
+            _ = world.run_handler(board, read);
+            world.run_ticks(5);
+            world.run_handler(board, read).map_err(|error| error.code)
+        };
+        assert_eq!(read_after_ticks(&mut world), Err(code.into()));
+        world.run_handler(board, |cx| cx.remove::<Score>(7_000)).unwrap();
+        assert_eq!((check_patch(&world), read_after_ticks(&mut world)), (None, Ok(())));
+    }
+}

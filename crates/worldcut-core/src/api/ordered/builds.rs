@@ -8,20 +8,26 @@ use worldcut_protocol::rows::RowKey;
 
 use super::tree::TreeWriter;
 use super::{IndexType, State};
-use crate::api::{Context, Origin, Result, Sender};
+use crate::api::{Context, Error, Origin, Result, Sender};
 use crate::world::{Dispatcher, Invocation};
 
 /// The most rows that one tick of a server adds to indexes or removes from them.
 const TICK_ROW_COUNT: usize = 2_048;
 
-/// The indexes that handlers have found unbuilt, by object and tag, and whether each must start over.
-/// It is not saved: the headers have the progress, and the next read repeats the request.
+/// The unbuilt indexes, by object and tag. It is not saved: the headers have the progress, and the
+/// next read repeats the request.
 #[derive(Default)]
-pub(crate) struct IndexBuilds(RefCell<BTreeMap<(ObjectId, u32), (IndexType, bool)>>);
+pub(crate) struct IndexBuilds {
+    /// Those that handlers have found, and whether each must start over.
+    requests: RefCell<BTreeMap<(ObjectId, u32), (IndexType, bool)>>,
+    /// Those whose last step has failed, and why.
+    pub(super) errors: BTreeMap<(ObjectId, u32), Error>,
+}
 
 impl IndexBuilds {
     pub(super) fn request_build(&self, object: ObjectId, index: IndexType, is_stale: bool) {
-        self.0.borrow_mut().entry((object, index.tag)).or_insert((index, false)).1 |= is_stale;
+        self.requests.borrow_mut().entry((object, index.tag)).or_insert((index, false)).1 |=
+            is_stale;
     }
 }
 
@@ -33,7 +39,7 @@ impl Dispatcher<'_> {
         }
         while self.executor.index_build_usage.1 < TICK_ROW_COUNT
             && let Some(((object, tag), (index, is_stale))) =
-                self.shard.index_builds.0.get_mut().pop_first()
+                self.shard.index_builds.requests.get_mut().pop_first()
         {
             let slot = self.shard.table.find_object(object);
             let Some(slot) = slot.filter(|_| self.shard.residency.is_resident(object)) else {
@@ -45,13 +51,16 @@ impl Dispatcher<'_> {
             });
             self.executor.index_build_usage.1 += 1;
             let (meter, tick) = (&mut self.executor.process.handler_meter, self.executor.tick);
+            self.shard.index_builds.errors.remove(&(object, tag));
             match result {
                 Ok(State::Ready) => {}
                 Ok(_) => self.shard.index_builds.request_build(object, index, false),
-                Err(error) if meter.admit_log_line(tag, "index build", tick) => {
-                    tracing::warn!(%object, tag, %error, "an index cannot be built");
+                Err(error) => {
+                    if meter.admit_log_line(tag, "index build", tick) {
+                        tracing::warn!(%object, tag, %error, "an index cannot be built");
+                    }
+                    self.shard.index_builds.errors.insert((object, tag), error);
                 }
-                Err(_) => {}
             }
         }
     }

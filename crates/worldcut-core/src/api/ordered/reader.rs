@@ -39,7 +39,8 @@ impl Context<'_> {
     /// Returns this object's index `I`.
     ///
     /// The first call after a patch that has added or changed `I` starts to build it, at about 40,000
-    /// rows a second. Until then it fails with `overloaded` if the object has over 1,024 rows.
+    /// rows a second. Until then it fails with `overloaded` if the object has over 1,024 rows, or with
+    /// the error that has stopped the build.
     ///
     /// # Panics
     /// If `I` is not registered.
@@ -65,7 +66,8 @@ impl Context<'_> {
             self.shard.index_builds.request_build(self.id, index, false);
         }
         if rows.len() > MAX_UNINDEXED_ROW_COUNT {
-            return Err(self.describe_unbuilt_index::<I>());
+            let error = self.shard.index_builds.errors.get(&(self.id, I::TAG)).cloned();
+            return Err(error.unwrap_or_else(|| self.describe_unbuilt_index::<I>()));
         }
         let entries =
             rows.into_iter().filter_map(|(key, row)| (index.encode_entry)(key, row).transpose());
