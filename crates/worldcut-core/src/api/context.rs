@@ -94,10 +94,10 @@ impl<'a> Context<'a> {
         self.shard.get_object_tick(self.id).min(self.executor.max_object_tick)
     }
 
-    /// Returns whether a client is connected to this object.
+    /// Returns whether a client is connected to this object. After a rollback or a restart, a client
+    /// counts as connected until its time to return has ended.
     pub fn is_online(&self) -> bool {
-        let connection = self.shard.table.indexes.connections.get(&self.id);
-        connection.is_some_and(|row| row.generation == self.executor.generation)
+        self.shard.table.indexes.connections.contains_key(&self.id)
     }
 
     /// Returns a uniform random number. It is not suitable for cryptography.

@@ -149,10 +149,8 @@ impl Zone<'_> {
         // The caller is about to look each one up.
         let table = &self.dispatcher.shard.table;
         _ = table.get_objects().prefetch_entries(table.indexes.connections.keys().copied());
-        let connections = table.indexes.connections.iter();
-        let generation = self.dispatcher.executor.generation;
-        let players = connections.filter(move |(_, row)| row.generation == generation);
-        players.map(|(id, _)| *id).filter(|id| !self.dispatcher.is_hidden_from_system(*id))
+        let players = table.indexes.connections.keys().copied();
+        players.filter(|id| !self.dispatcher.is_hidden_from_system(*id))
     }
 
     /// Runs `handler` atomically on an object of this zone. It fails with `not_resident` only in a

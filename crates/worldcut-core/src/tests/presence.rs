@@ -261,3 +261,21 @@ fn a_second_rollback_to_one_snapshot_leaves_the_same_time_to_return() {
     world.run_ticks(101);
     assert_eq!(get_history(&mut world, player), "+-");
 }
+
+#[test]
+fn a_player_is_online_from_a_new_generation_until_its_disconnect_is_reported() {
+    let (mut world, players) = create_world();
+    world.run_ticks(1);
+    world.take_snapshot();
+    world.disconnect_client(players[0]);
+    world.roll_back();
+    let mut is_reported = false;
+    for _ in 0..250 {
+        let listed_count = world.run_system(ShardId(0), |zone| zone.list_players().count());
+        let was_online = is_online(&mut world, players[0]);
+        assert_eq!((was_online, listed_count), (!is_reported, if is_reported { 1 } else { 2 }));
+        world.run_ticks(1);
+        is_reported = !world.shards[0].table.indexes.connections.contains_key(&players[0]);
+    }
+    assert_eq!(get_history(&mut world, players[0]), "+-");
+}

@@ -109,11 +109,8 @@ impl Space<'_> {
 
     /// Lists the members that have a client connected.
     pub fn list_players(&self) -> impl Iterator<Item = ObjectId> {
-        let Dispatcher { shard, executor, .. } = &self.zone.dispatcher;
-        self.list_positions().map(|(id, _)| id).filter(|id| {
-            let connection = shard.table.indexes.connections.get(id);
-            connection.is_some_and(|row| row.generation == executor.generation)
-        })
+        let connections = &self.zone.dispatcher.shard.table.indexes.connections;
+        self.list_positions().map(|(id, _)| id).filter(|id| connections.contains_key(id))
     }
 
     /// Returns the kind of `member`, if it is in this space.
