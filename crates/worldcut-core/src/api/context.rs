@@ -195,8 +195,15 @@ impl<'a> Context<'a> {
         self.remove_row(self.get_blob_key::<B>(key));
     }
 
-    /// Starts or stops running the kind's tick handler on this object.
+    /// Starts or stops running the kind's tick handler on this object, and the systems of a space.
     pub fn set_ticking(&mut self, is_ticking: bool) {
+        self.write_ticking(is_ticking);
+        if self.read_row(RowKey::SPACE).is_some() && !self.is_cell() {
+            self.record_pause(!is_ticking);
+        }
+    }
+
+    pub(super) fn write_ticking(&mut self, is_ticking: bool) {
         let key = RowKey::TICKING;
         if is_ticking { self.write_row(key, &()) } else { self.remove_row(key) }
     }

@@ -23,6 +23,7 @@ mod repair_plans;
 mod residency;
 mod resources;
 mod sessions;
+mod space_ticks;
 mod spaces;
 mod splits;
 mod ticks;

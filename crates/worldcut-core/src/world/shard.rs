@@ -185,6 +185,7 @@ impl Shard {
         let Some(row) = self.find_new_build(game) else { return false };
         self.table.write_row(ObjectId::from_zone(self.id), RowKey::BUILD, Some(row));
         record_layouts(self, game);
+        self.start_idle_spaces(game);
         true
     }
 

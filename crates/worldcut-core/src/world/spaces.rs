@@ -65,6 +65,11 @@ impl Spaces {
         self.memberships.len()
     }
 
+    /// Lists the spaces that have members in this shard, in no particular order.
+    pub(crate) fn list_occupied(&self) -> impl Iterator<Item = ObjectId> {
+        self.maps.keys().copied()
+    }
+
     pub(crate) fn has_cells(&self) -> bool {
         !self.cells.is_empty()
     }

@@ -167,6 +167,8 @@ define_keys! {
     SPACE_EXIT = (SPACE, 2);
     /// In a member of a space, which has no [`RowKey::POSITION`]: its position, and its height if the space has one.
     SPACE_POSITION = (SPACE, 3);
+    /// In a space that was ever paused, and its cells: the number of changes, and whether it is paused.
+    SPACE_PAUSE = (SPACE, 4);
     /// In a keyed object, and in its home shard while it is elsewhere: its kind and its key.
     OBJECT_KEY = (OBJECT_KEY, 0);
     /// In a zone object: the actor to which its outbox is pushed.

@@ -101,7 +101,7 @@ pub(super) fn register_messages(game: &mut Game) {
     game.add_engine_handler(|cx, RemoveCell| {
         cx.executor.staging.is_exempt_from_limits = true;
         cx.remove_row(RowKey::CELL);
-        cx.set_ticking(false);
+        cx.write_ticking(false);
         cx.start_timer(1, FinishClosing);
         cx.reply(())
     });
@@ -158,9 +158,10 @@ impl Context<'_> {
         let space_row = self.read_space_row()?;
         let (layout, capacity) = (continent.layout.clone(), continent.cell_capacity);
         let row = CellRow { continent: self.describe_space(space_row), layout, capacity };
+        let pause = self.read_pause();
         let cell = self.create_space_object(CELL_KIND, space_row.dimensions, holder, |cell| {
             cell.write_row(RowKey::CELL, &row);
-            cell.set_ticking(true);
+            cell.store_pause(pause);
             Ok(())
         })?;
         continent.cells.push((holder, cell));

@@ -224,7 +224,7 @@ impl Context<'_> {
         let row = SpaceRow { member_count: row.member_count - 1, ..row };
         self.write_row(RowKey::SPACE, &row);
         if row.member_count == 0 && !self.is_cell() {
-            self.set_ticking(false);
+            self.write_ticking(false);
             self.remove_cells();
         }
         match row.grace_ticks {

@@ -7,13 +7,13 @@ mod cell_layout;
 mod continents;
 mod coordinates;
 mod membership;
+mod pauses;
 mod placement;
 mod system;
 
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, ShardId};
-use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::{RowKey, tag};
 use worldcut_protocol::topology::Position;
 
@@ -126,6 +126,7 @@ pub(super) fn register_spaces(game: &mut Game) {
     coordinates::register_view_rows(game);
     membership::register_messages(game);
     continents::register_messages(game);
+    pauses::register_messages(game);
 }
 
 impl Context<'_> {
@@ -369,10 +370,8 @@ impl Context<'_> {
     /// `row` already counts `member`.
     fn record_admission(&mut self, member: ObjectId, row: SpaceRow) {
         if self.list_records().next().is_none() && !self.is_cell() {
-            let (game, tag) = (self.game, HandlerId::compute_tick_tag(self.get_kind()));
-            self.set_ticking(
-                game.tick_handlers.contains_key(&tag) || game.space_systems.contains_key(&tag),
-            );
+            // Even if this build has nothing to run, since a patch can add something.
+            self.set_ticking(true);
         }
         self.write_row(get_member_key(member), &(self.count_admissions(member) + 1));
         self.write_row(RowKey::SPACE, &row);

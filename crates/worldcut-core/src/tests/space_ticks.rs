@@ -1,0 +1,100 @@
+//! The ticks in which a space's systems run, and in which they see a member.
+
+use serde::{Deserialize, Serialize};
+use worldcut_protocol::rows::RowKey;
+
+use super::*;
+use crate::api::{Position, SpaceOptions};
+
+const POSITION: Position = Position { x: 1.0, y: 1.0 };
+
+/// The ticks in which a system or a tick handler has seen an object.
+#[derive(Default, Serialize, Deserialize, Component)]
+#[worldcut(tag = 1, crate = crate::api)]
+struct Visits(Vec<u64>);
+
+fn record_visit(cx: &mut Context) -> Result<()> {
+    let Visits(mut ticks) = cx.find(())?.unwrap_or_default();
+    ticks.push(cx.get_tick());
+    cx.set((), Visits(ticks));
+    Ok(())
+}
+
+fn list_visits(world: &mut TestWorld, object: ObjectId) -> Vec<u64> {
+    world.get_component::<Visits>(object, ()).unwrap_or_default().0
+}
+
+fn register(game: &mut Game) {
+    game.add_component::<Visits>();
+    game.add_tick_handler("room", record_visit);
+    game.add_space_system("room", "visit", |space| {
+        for (member, _) in Vec::from_iter(space.list_positions()) {
+            space.run_handler(member, record_visit).unwrap();
+        }
+    });
+}
+
+/// Returns a room in `shard` with `cell_count` cells, or none for 0, and its member.
+fn create_room(world: &mut TestWorld, shard: u16, cell_count: usize) -> [ObjectId; 2] {
+    let options = SpaceOptions::new(400.0, 400.0).with_shard(ShardId(shard));
+    let options = if cell_count > 0 { options.with_cells(cell_count, 2) } else { options };
+    let room = world.create_space("room", options, |_| Ok(()));
+    let member = world.run_handler(room, |cx| cx.create_member("cat", POSITION, |_| Ok(())));
+    world.deliver_all_messages();
+    [room, member.unwrap()]
+}
+
+fn set_ticking(world: &mut TestWorld, object: ObjectId, is_ticking: bool) {
+    let handler = |cx: &mut Context| {
+        cx.set_ticking(is_ticking);
+        Ok(())
+    };
+    world.run_handler(object, handler).unwrap();
+}
+
+fn install_patch(world: &mut TestWorld, executable_hash: u64, register: fn(&mut Game)) {
+    world.game = Game::new(Json::Null);
+    register(&mut world.game);
+    world.game.set_build(executable_hash);
+    world.shards.iter_mut().for_each(|shard| assert!(shard.record_build(&world.game)));
+}
+
+#[test]
+fn the_systems_that_a_patch_adds_run_in_each_occupied_space_that_is_not_paused() {
+    for (cell_count, is_from_earlier_engine) in [(0, false), (0, true), (4, false), (4, true)] {
+        let mut world = TestWorld::new(|_| {});
+        let [running, paused] = [(); 2].map(|()| create_room(&mut world, 1, cell_count));
+        set_ticking(&mut world, paused[0], false);
+        if is_from_earlier_engine {
+            world.shards[1].table.write_row(running[0], RowKey::TICKING, None);
+            install_patch(&mut world, 1, |_| {});
+        }
+        world.run_ticks(2);
+        install_patch(&mut world, 2, register);
+        world.run_ticks(2);
+        assert_eq!(running.map(|id| list_visits(&mut world, id)), [[3, 4]; 2], "{cell_count}");
+        assert_eq!(paused.map(|id| list_visits(&mut world, id).len()), [0; 2], "{cell_count}");
+    }
+}
+
+#[test]
+fn a_continent_pauses_all_its_cells_in_whatever_order_they_hear_of_it() {
+    for seed in 0..10 {
+        let mut world = TestWorld::with_options(register, Json::Null, WorldMap::new(16, 1), seed);
+        let [continent, _] = create_room(&mut world, 1, 1);
+        [false, true, false].into_iter().for_each(|it| set_ticking(&mut world, continent, it));
+        let members = [10.0, 20.0, 30.0, 40.0].map(|x| {
+            let create =
+                |cx: &mut Context| cx.create_member("cat", Position { x, y: x }, |_| Ok(()));
+            world.run_handler(continent, create).unwrap()
+        });
+        world.deliver_all_messages();
+        world.run_ticks(200);
+        assert!(world.list_cell_shards(continent).len() > 1, "no cell was created in the pause");
+        assert_eq!(members.map(|id| list_visits(&mut world, id).len()), [0; 4]);
+        [true, false, true].into_iter().for_each(|it| set_ticking(&mut world, continent, it));
+        world.deliver_all_messages();
+        world.run_ticks(2);
+        assert_eq!(members.map(|id| list_visits(&mut world, id)), [[201, 202]; 4]);
+    }
+}
