@@ -91,7 +91,10 @@ impl<'a> Context<'a> {
 
     /// Returns world time, which is saved and is comparable between servers.
     pub fn get_tick(&self) -> Tick {
-        self.shard.get_object_tick(self.id).min(self.executor.max_object_tick)
+        match self.executor.is_in_tick_function {
+            true => self.executor.get_system_tick(self.shard),
+            false => self.shard.get_object_tick(self.id).min(self.executor.max_object_tick),
+        }
     }
 
     /// Returns whether a client is connected to this object. After a rollback or a restart, a client

@@ -6,7 +6,7 @@ use worldcut_protocol::ids::{NodeId, ObjectId, ShardId, Tick};
 use worldcut_protocol::protocol::traffic::Pressure;
 use worldcut_protocol::topology::{Position, WorldMap};
 
-use super::{Context, MAX_VIEW_RADIUS, Result};
+use super::{Context, Error, MAX_VIEW_RADIUS, Result};
 use crate::world::{Circle, Dispatcher, PREFETCH_COUNT};
 
 /// Access to the objects of one zone, for systems and for world creation.
@@ -161,6 +161,13 @@ impl Zone<'_> {
         handler: impl FnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
         self.dispatcher.check_residency(object)?;
+        let Dispatcher { shard, executor, .. } = &self.dispatcher;
+        if executor.is_in_tick_function
+            && shard.has_load_backlog(object, executor.get_system_tick(shard))
+        {
+            let message = format!("object {object} has yet to make up for the ticks of its load");
+            return Err(Error::new(Error::NOT_RESIDENT, message));
+        }
         self.run_unchecked_handler(object, handler)
     }
 
@@ -169,8 +176,13 @@ impl Zone<'_> {
         object: ObjectId,
         handler: impl FnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
-        if self.dispatcher.executor.is_in_tick_function {
-            self.dispatcher.shard.skip_missed_ticks(object);
+        let dispatcher = &mut self.dispatcher;
+        if dispatcher.executor.is_in_tick_function
+            && dispatcher.shard.table.indexes.handled_ticks.contains_key(&object)
+            && !dispatcher.is_hidden_from_system(object)
+        {
+            let tick = dispatcher.executor.get_system_tick(dispatcher.shard);
+            dispatcher.shard.skip_missed_ticks(object, tick);
         }
         self.dispatcher.run_handler(object, handler)
     }

@@ -98,3 +98,85 @@ fn a_continent_pauses_all_its_cells_in_whatever_order_they_hear_of_it() {
         assert_eq!(members.map(|id| list_visits(&mut world, id)), [[201, 202]; 4]);
     }
 }
+
+/// Runs the tasks of the next tick of `shard`, except that of `deferred`, and `interleave` after each.
+fn run_shard_tick(
+    world: &mut TestWorld,
+    shard: ShardId,
+    deferred: Option<ObjectId>,
+    mut interleave: impl FnMut(&mut TestWorld),
+) {
+    let mut progress = TickProgress::default();
+    while let Some(task) = world.run_system(shard, |it| it.dispatcher.take_tick_task(&mut progress))
+    {
+        match deferred.filter(|id| task.get_object() == Some(*id)) {
+            Some(id) => world.shards[shard.to_index()].record_deferred_tick(id),
+            None => world.run_system(shard, |zone| zone.dispatcher.run_tick_task(task)),
+        }
+        interleave(world);
+    }
+}
+
+fn move_member(world: &mut TestWorld, member: ObjectId, room: ObjectId) {
+    world.run_handler(room, |cx| cx.add_member(member, POSITION)).unwrap();
+    world.deliver_all_messages();
+}
+
+#[test]
+fn a_member_that_changes_spaces_within_a_tick_of_one_shard_has_that_tick_once() {
+    let mut world = TestWorld::new(register);
+    world.game.add_tick_handler("dog", record_visit);
+    let [[first, cat], [second, _]] = [(); 2].map(|()| create_room(&mut world, 0, 0));
+    let dog = world.create_object(ShardId(0), "dog", |_| Ok(()));
+    set_ticking(&mut world, dog, true);
+    let kennel = world.create_space(
+        "kennel",
+        SpaceOptions::new(9.0, 9.0).with_shard(ShardId(0)),
+        |_| Ok(()),
+    );
+    let mut has_moved = false;
+    for _ in 0..3 {
+        run_shard_tick(&mut world, ShardId(0), None, |world| {
+            if list_visits(world, first) == [1, 2] && !std::mem::replace(&mut has_moved, true) {
+                move_member(world, cat, second);
+                move_member(world, dog, kennel);
+            }
+        });
+    }
+    assert_eq!([cat, dog].map(|id| list_visits(&mut world, id)), [[1, 2, 3]; 2]);
+}
+
+#[test]
+fn a_space_that_makes_up_for_ticks_omits_those_that_a_member_has_had_elsewhere() {
+    for cell_count in [0, 1] {
+        let mut world = TestWorld::new(register);
+        let [_, runner] = create_room(&mut world, 0, 0);
+        let [late_room, resident] = create_room(&mut world, 1, cell_count);
+        let cell = world.shards[1].table.indexes.spaces.get_cell(late_room).map(|it| it.object);
+        for tick in 1..=6 {
+            let deferred = cell.or(Some(late_room)).filter(|_| tick < 6);
+            run_shard_tick(&mut world, ShardId(0), None, |_| {});
+            run_shard_tick(&mut world, ShardId(1), deferred, |_| {});
+            if tick == 3 {
+                move_member(&mut world, runner, late_room);
+            }
+        }
+        assert_eq!(
+            [runner, resident].map(|id| list_visits(&mut world, id)),
+            [[1, 2, 3, 4, 5, 6]; 2]
+        );
+    }
+}
+
+#[test]
+fn a_system_that_runs_a_handler_on_its_own_space_cancels_none_of_its_missed_ticks() {
+    let mut world = TestWorld::new(register);
+    world.game.add_space_system("room", "inspect", |space| {
+        space.run_handler(space.get_id(), |_| Ok(())).unwrap();
+    });
+    let [room, cat] = create_room(&mut world, 0, 0);
+    for tick in 1..=5 {
+        run_shard_tick(&mut world, ShardId(0), (tick < 5).then_some(room), |_| {});
+    }
+    assert_eq!([room, cat].map(|id| list_visits(&mut world, id)), [[1, 2, 3, 4, 5]; 2]);
+}

@@ -324,3 +324,60 @@ fn a_mint_does_not_copy_the_ledger_that_a_snapshot_shares() {
     world.roll_back();
     assert_eq!(world.shards[0].get_supply(Currency::GOLD), 0);
 }
+
+/// Returns a world whose system visits each object with a position, by a hot handler if `is_hot`.
+/// Those visits are minted as gold, whose amount is the tick.
+fn create_visited_world(is_hot: bool) -> TestWorld {
+    let mut world = create_recording_world();
+    world.game.add_system(move |zone| {
+        for (id, _) in Vec::from_iter(zone.list_positions()) {
+            let visit = |cx: &mut Context| cx.mint_currency(Currency::GOLD, cx.get_tick(), 0);
+            _ = if is_hot { zone.run_hot_handler(id, visit) } else { zone.run_handler(id, visit) };
+        }
+    });
+    world
+}
+
+/// Runs the next tick of `shard`, and `interleave` between its tick handlers and its systems.
+fn run_interleaved_tick(
+    world: &mut TestWorld,
+    shard: ShardId,
+    interleave: impl Fn(&mut TestWorld),
+) {
+    let mut progress = TickProgress::default();
+    while let Some(task) = world.run_system(shard, |it| it.dispatcher.take_tick_task(&mut progress))
+    {
+        if task.get_object().is_none() {
+            interleave(world);
+        }
+        world.run_system(shard, |zone| zone.dispatcher.run_tick_task(task));
+    }
+}
+
+#[test]
+fn a_system_cancels_no_tick_that_an_object_has_missed_in_a_lazy_load() {
+    for (is_hot, expected_gold) in [(true, 1 + 2 + 3 + 4 + 5), (false, 5)] {
+        let mut world = create_visited_world(is_hot);
+        let monster = create_monster(&mut world, ShardId(0));
+        world.shards[0].mark_nonresident(1, Default::default());
+        world.run_ticks(3);
+        run_interleaved_tick(&mut world, ShardId(0), |world| world.shards[0].mark_kept(monster));
+        world.run_ticks(1);
+        let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
+        assert_eq!(visits, [1, 2, 3, 4, 5]);
+        assert_eq!(world.get_balance(monster, Currency::GOLD), expected_gold);
+    }
+}
+
+#[test]
+fn a_system_cancels_no_tick_that_an_object_has_missed_in_a_migration() {
+    let mut world = create_visited_world(false);
+    let monster = create_monster(&mut world, ShardId(0));
+    world.run_ticks(1);
+    world.run_handler(monster, |cx| cx.migrate_to(ShardId(1))).unwrap();
+    (2..=3).for_each(|_| world.run_tick());
+    run_interleaved_tick(&mut world, ShardId(1), TestWorld::deliver_all_messages);
+    run_shard_tick(&mut world, ShardId(1));
+    let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
+    assert_eq!(visits, [1, 2, 3, 4, 5]);
+}

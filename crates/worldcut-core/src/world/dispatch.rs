@@ -326,6 +326,8 @@ impl Dispatcher<'_> {
 
     fn commit_staging(&mut self, id: ObjectId, slot: usize) {
         let (staging, shard) = (&mut self.executor.staging, &mut *self.shard);
+        let old_space =
+            staging.has_new_membership.then(|| shard.table.indexes.spaces.get_space(id));
         shard.summary.counters = staging.counters;
         staging.transfers.commit(&mut shard.table);
         for (counter, amount) in &staging.counter_increments {
@@ -362,6 +364,9 @@ impl Dispatcher<'_> {
             self.remove_destroyed_object(id);
         } else if let Some(target) = migration_target {
             self.migrate_object(id, target);
+        } else if old_space.is_some_and(|old| old != self.shard.table.indexes.spaces.get_space(id))
+        {
+            self.shard.record_local_arrival(id);
         }
     }
 

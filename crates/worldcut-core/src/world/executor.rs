@@ -15,7 +15,6 @@ use worldcut_protocol::protocol::traffic::{Flow, Pressure};
 use worldcut_protocol::quarantine::{HandlerId, HandlerTracker};
 use worldcut_protocol::topology::WorldMap;
 
-use super::BorderSet;
 use super::destructions::Destructions;
 use super::directory::Hints;
 use super::handler_meter::HandlerMeter;
@@ -23,6 +22,7 @@ use super::outbox::Outbox;
 use super::prefetch::{RandomSlots, prefetch_value};
 use super::session::UnansweredChecks;
 use super::staging::Staging;
+use super::{BorderSet, Shard};
 use crate::api::{CounterValues, Error, Game, Result};
 
 /// Counters since the start of the process.
@@ -192,6 +192,12 @@ impl Executor {
 
     pub(crate) fn is_budget_low(used: usize, limit: usize) -> bool {
         used >= limit / 8
+    }
+
+    /// Returns the tick for which a system runs in `shard`. A space's can make up for a missed one.
+    #[inline]
+    pub(crate) fn get_system_tick(&self, shard: &Shard) -> Tick {
+        shard.summary.tick.min(self.max_object_tick)
     }
 
     pub(crate) fn owns_shard(&self, shard: ShardId) -> bool {

@@ -62,11 +62,19 @@ impl Shard {
         }
     }
 
-    /// Advances `id` to the current tick, in which a system is about to see it.
+    /// Returns whether the tick handler of `id` has waited for its cold rows, and is behind `tick`.
     #[inline]
-    pub(crate) fn skip_missed_ticks(&mut self, id: ObjectId) {
-        if self.get_object_tick(id) < self.summary.tick {
-            self.write_handled_tick(id, self.summary.tick - 1);
+    pub(crate) fn has_load_backlog(&self, id: ObjectId, tick: Tick) -> bool {
+        self.get_object_tick(id) < tick
+            && (self.load_backlogs.contains(&id) || !self.residency.is_resident(id))
+    }
+
+    /// Advances `id` to `tick`, in which a system is about to see it, if its tick handler is behind
+    /// because it is slow.
+    #[inline]
+    pub(crate) fn skip_missed_ticks(&mut self, id: ObjectId, tick: Tick) {
+        if self.get_object_tick(id) < tick && !self.has_load_backlog(id, tick) {
+            self.write_handled_tick(id, tick - 1);
         }
     }
 
@@ -94,6 +102,7 @@ impl Shard {
     /// Lists the tasks that bring each arrived object's handler up to the tick before the current one.
     pub(super) fn list_missed_ticks(&mut self) -> Vec<TickTask> {
         let (mut tasks, tick) = (Vec::new(), self.summary.tick);
+        self.load_backlogs.retain(|id| self.table.indexes.handled_ticks.contains_key(id));
         for id in Vec::from_iter(self.table.indexes.handled_ticks.keys().copied()) {
             if !self.table.get_object(id).is_some_and(|object| object.is_ticking) {
                 self.table.write_row(id, RowKey::HANDLED_TICK, None);
@@ -122,6 +131,7 @@ impl Shard {
 
     /// Makes a later tick run the handler of `id` for `tick`, which it has to miss.
     fn postpone_tick(&mut self, id: ObjectId, tick: Tick) {
+        self.load_backlogs.insert(id);
         if tick == self.summary.tick
             && !self.has_had_tick(id)
             && !self.table.indexes.handled_ticks.contains_key(&id)

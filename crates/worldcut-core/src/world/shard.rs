@@ -1,6 +1,7 @@
 //! A shard's whole state, and the two ways to obtain it: world creation and the archive.
 
 use std::cell::{Cell, OnceCell};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use worldcut_protocol::archive::{MessageLog, Summary, Tail, TailPart};
@@ -33,6 +34,8 @@ pub(crate) struct Shard {
     /// The net of the changes between the ledger in `summary` and the last cut.
     net_changes: Totals,
     pub residency: Residency,
+    /// The objects whose tick handler has waited for their cold rows, and may not have caught up.
+    pub load_backlogs: BTreeSet<ObjectId>,
     pub mirrors: Mirrors,
     pub views: Views,
     pub feeds: Feeds,
@@ -71,6 +74,7 @@ impl Shard {
             ledger_changes: Ledger::default(),
             net_changes: Totals::default(),
             residency: Residency::default(),
+            load_backlogs: BTreeSet::new(),
             mirrors: Mirrors::default(),
             views: Views::default(),
             feeds: Feeds::default(),

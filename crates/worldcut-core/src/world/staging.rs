@@ -62,6 +62,8 @@ pub(crate) struct Staging {
     pub reply_bytes: Vec<u8>,
     pub migration_target: Option<ShardId>,
     pub is_destroyed: bool,
+    /// The object has entered or left a space, or both.
+    pub has_new_membership: bool,
     /// The handler is the engine's and must not fail, so the object may exceed its size limit.
     pub is_exempt_from_limits: bool,
 }
@@ -95,6 +97,7 @@ impl Staging {
         self.reply = None;
         self.migration_target = None;
         self.is_destroyed = false;
+        self.has_new_membership = false;
         self.is_exempt_from_limits = false;
     }
 

@@ -177,6 +177,7 @@ impl Context<'_> {
             self.write_word(Column::Position, Word::ABSENT);
         }
         self.write_row(RowKey::MEMBERSHIP, space);
+        self.executor.staging.has_new_membership = true;
         if recorder != space.id {
             self.write_row(RowKey::RECORDING_CELL, &recorder);
         }
@@ -194,6 +195,7 @@ impl Context<'_> {
         let recorder = self.get_recorder()?;
         let exit: Exit = self.decode_row(RowKey::SPACE_EXIT).ok()?.expect("a member has this row");
         exit.closing_timers.iter().for_each(|timer| self.cancel_timer(*timer));
+        self.executor.staging.has_new_membership = true;
         for key in [RowKey::MEMBERSHIP, RowKey::SPACE_EXIT, RowKey::SPACE_POSITION] {
             self.remove_row(key);
         }

@@ -87,7 +87,7 @@ impl Space<'_> {
 
     /// Returns the current tick.
     pub fn get_tick(&self) -> Tick {
-        self.zone.get_tick().min(self.zone.dispatcher.executor.max_object_tick)
+        self.zone.dispatcher.executor.get_system_tick(self.zone.dispatcher.shard)
     }
 
     /// Returns a uniform random number. It is not suitable for cryptography.
