@@ -55,7 +55,7 @@ pub(super) struct Inbox {
     arrival_count: usize,
     /// Messages for shards that are still being loaded.
     held: Vec<u8>,
-    /// Batches of one message each, by the nonresident object that they wait for.
+    /// Batches of one message each, by the object whose cold rows or mirrors they wait for.
     waiting: BTreeMap<(ShardId, ObjectId), Vec<Bytes>>,
     waiting_count: usize,
     /// See [`Defect::SkipWaitingMessages`].
@@ -285,7 +285,7 @@ impl Server {
         }
     }
 
-    /// Applies `message`, or keeps it until `shard` is loaded and its object is resident. Returns the
+    /// Applies `message`, or keeps it until `shard` has loaded its rows and its mirrors. Returns the
     /// cost, and the tag of the continuation that has run, if any.
     fn apply_message(
         &mut self,
@@ -294,7 +294,11 @@ impl Server {
         step: &mut Step,
     ) -> (Duration, Option<u32>) {
         if let Some(owned) = self.shards.get(&shard) {
-            if let Some(object) = owned.shard.find_awaited_object(&self.game, message) {
+            let awaited = owned.shard.find_awaited_object(&self.game, message).or_else(|| {
+                let is_blocked = owned.shard.mirrors.is_awaited() && may_run_game_code(message);
+                is_blocked.then(|| peek_destination(message).1)
+            });
+            if let Some(object) = awaited {
                 self.run.inbox.omits_waiting_messages =
                     self.config.defects.contains(Defect::SkipWaitingMessages);
                 self.run.inbox.push_waiting((shard, object), message);
@@ -337,6 +341,11 @@ impl Server {
             object.inspect(|object| object.prefetch_outer_rows());
         }
     }
+}
+
+fn may_run_game_code(message: &[u8]) -> bool {
+    let envelope: Envelope = codec::decode(message).expect("only the engine writes envelopes");
+    matches!(envelope.body, Body::Request { .. } | Body::KeyedRequest { .. } | Body::Reply { .. })
 }
 
 /// Returns `None` for a message that involves no type of the game's. A reply belongs to the type of

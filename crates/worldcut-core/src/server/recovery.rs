@@ -202,6 +202,7 @@ impl Server {
         }
         self.resume_unfinished_tick(&mut owned.shard);
         let shard = owned.shard.id;
+        self.run.ticker.mirror_waits.extend(owned.shard.await_mirrors().then_some(shard));
         self.shards.insert_sorted(shard, owned);
         self.start_cold_loading(shard);
         self.run.inbox.release_held();

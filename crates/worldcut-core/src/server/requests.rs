@@ -165,13 +165,17 @@ impl Server {
         }
     }
 
-    /// Suspends `flow` if its oldest request would run game code on a nonresident actor, so that the
-    /// later ones keep their order. Returns whether it has.
+    /// Suspends `flow` if its oldest request would run game code on a nonresident actor or without
+    /// mirrors, so that the later ones keep their order. Returns whether it has.
     fn suspend_for_residency(&mut self, flow: RequestFlow) -> bool {
-        if self.run.cold.loaders.is_empty() && self.get_resident_limit().is_none() {
+        if self.run.cold.loaders.is_empty()
+            && self.get_resident_limit().is_none()
+            && self.run.ticker.mirror_waits.is_empty()
+        {
             return false;
         }
         let (shards, requests) = (&self.shards, &mut self.run.requests);
+        let mirror_waits = &self.run.ticker.mirror_waits;
         let awaited = requests.queues.update_items(flow, |queue| {
             let (_, SessionRequest { shard, actor, kind, .. }) = queue.front()?;
             let runs_handler = !matches!(
@@ -181,7 +185,8 @@ impl Server {
                     | RequestKind::Detach
                     | RequestKind::Keyframe
             );
-            (runs_handler && !shards.get(shard)?.shard.request_residency(*actor))
+            let host = &shards.get(shard).filter(|_| runs_handler)?.shard;
+            (!host.request_residency(*actor) || mirror_waits.contains(shard))
                 .then_some((*shard, *actor))
         });
         if let Some(actor) = awaited {

@@ -83,6 +83,7 @@ impl Server {
             return;
         }
         let mut step = Step::new(self.clock.clone(), now);
+        self.continue_mirror_waits(&mut step);
         let max_cost = self.run.scheduler.next_max_cost.take();
         match max_cost.or_else(|| self.advance_tick(&mut step)) {
             Some(max_cost) if step.now == now => self.run_queued_work(max_cost, &mut step),
@@ -123,6 +124,7 @@ impl Server {
         } else if ticker.is_in_tick()
             || scheduler.has_stalled
             || scheduler.next_max_cost.is_some()
+            || self.find_due_mirror_wait().is_some()
             || self.choose_turn(ticker.get_gap_slack(now)).is_some()
         {
             now

@@ -108,6 +108,7 @@ impl Server {
     pub(super) fn defer_late_arrivals(&mut self) {
         for (id, object) in std::mem::take(&mut self.executor.late_arrivals) {
             let owned = self.shards.get_mut(&id).filter(|_| self.executor.owns_shard(id));
+            let owned = owned.filter(|owned| !owned.shard.mirrors.is_awaited());
             if let Some(owned) = owned.filter(|owned| owned.shard.is_late_arrival(object)) {
                 let (game, executor) = (&*self.game, &mut self.executor);
                 let dispatcher = Dispatcher { game, shard: &mut owned.shard, executor };

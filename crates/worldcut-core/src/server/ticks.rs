@@ -6,10 +6,13 @@ mod actor_limit_tests;
 mod job_tests;
 #[cfg(test)]
 mod migration_tests;
+mod mirror_waits;
+#[cfg(test)]
+mod move_tests;
 #[cfg(test)]
 mod resume_tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use worldcut_protocol::ids::{ShardId, Tick};
@@ -55,6 +58,8 @@ pub(super) struct Ticker {
     /// The shards that have yet to finish the current tick, last first.
     pending_shards: Vec<ShardId>,
     progress: BTreeMap<ShardId, TickProgress>,
+    /// The shards that run no game code until they have their mirrors.
+    pub mirror_waits: BTreeSet<ShardId>,
     /// Every shard has had its regular tick, and `pending_shards` make up for missed ones.
     is_catching_up: bool,
     /// How many regular ticks in a row have left no time for missed ones.
@@ -138,6 +143,7 @@ impl Server {
     /// rest. A patch cannot tell systems with one name apart, so those get a quarter of the failure timeout.
     pub(super) fn finish_systems(&mut self) {
         let shard = self.run.ticker.pending_shards.last().copied();
+        let shard = shard.filter(|shard| !self.run.ticker.mirror_waits.contains(shard));
         let Some(shard) = shard.filter(|shard| self.runs_shard(*shard)) else { return };
         let mut step = Step::new(self.clock.clone(), Time::ZERO);
         let max_time = Duration::from_millis(self.config.settings.failure.timeout_ms) / 4;
@@ -254,7 +260,10 @@ impl Server {
         }
         (ticker.is_catching_up, ticker.handler_time) = (true, Duration::ZERO);
         for (&id, owned) in self.shards.iter_mut().filter(|_| has_time) {
-            if owned.shard.summary.tick < self.executor.tick && self.executor.owns_shard(id) {
+            if owned.shard.summary.tick < self.executor.tick
+                && self.executor.owns_shard(id)
+                && !owned.shard.mirrors.is_awaited()
+            {
                 owned.shard.is_catching_up = true;
                 ticker.pending_shards.push(id);
             }
@@ -326,6 +335,10 @@ impl Server {
         let owned = self.shards.get_mut(&shard).filter(|_| self.executor.owns_shard(shard))?;
         let (game, executor, run) = (&*self.game, &mut self.executor, &mut self.run);
         let mut dispatcher = Dispatcher { game, shard: &mut owned.shard, executor };
+        if dispatcher.shard.mirrors.is_awaited() {
+            dispatcher.count_mirror_tick();
+            return None;
+        }
         let mut task = dispatcher.take_tick_task(progress)?;
         let is_over_budget = run.ticker.handler_time > HANDLER_BUDGET;
         if run.tick_queue.defer_task(&dispatcher, task, is_over_budget) {

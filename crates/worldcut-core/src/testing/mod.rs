@@ -338,6 +338,22 @@ impl TestWorld {
         self.in_flight.clone_from(&self.snapshot.1);
         self.executor.generation += 1;
         self.executor.epoch += 1;
+        self.restore_mirrors();
         self.attach_all_clients();
+    }
+
+    /// Exchanges mirrors until each shard has its own again, as servers do before they run game code.
+    fn restore_mirrors(&mut self) {
+        let shards = self.shards.iter_mut();
+        let mut waiting =
+            Vec::from_iter(shards.filter_map(|it| it.await_mirrors().then_some(it.id)));
+        while !waiting.is_empty() {
+            waiting.retain(|&shard| {
+                self.run_system(shard, |zone| {
+                    zone.dispatcher.continue_mirror_wait();
+                    zone.dispatcher.shard.mirrors.is_awaited()
+                })
+            });
+        }
     }
 }

@@ -625,3 +625,20 @@ fn walkers_at_a_corner_are_neither_outdated_nor_missing_while_its_dense_shards_m
         }
     }
 }
+
+#[test]
+fn a_rollback_restores_the_mirrors_until_a_build_without_views_has_run() {
+    let mut world = create_world(4, 0);
+    world.game.add_system(|zone| zone.refresh_views(RADIUS, 1));
+    let [observer, _] = [94.0, 106.0].map(|x| create_monster(&mut world, Position { x, y: 20.0 }));
+    world.run_ticks(2);
+    world.take_snapshot();
+    world.game.systems.clear();
+    world.executor.process.has_views = false;
+    world.roll_back();
+    let counts = [0, 10, 200].map(|tick_count| {
+        world.run_ticks(tick_count);
+        list_seen(&mut world, observer).len()
+    });
+    assert_eq!(counts, [1, 1, 0]);
+}

@@ -12,6 +12,7 @@ mod packets;
 mod receiver;
 mod regions;
 mod sender;
+mod startup;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,6 +63,12 @@ pub(crate) struct Mirrors {
     /// The objects whose migration to this shard was in flight at its load, and is not yet applied.
     /// No source shows them any more, so the first round waits for them.
     pub expected_migrations: BTreeSet<ObjectId>,
+    /// See [`Self::is_awaited`].
+    is_awaited: bool,
+    /// The server's tick at the last round of that wait.
+    startup_round_tick: Option<Tick>,
+    /// The radius of the last round that the game has asked for.
+    view_radius: Option<f32>,
     sources: BTreeMap<ShardId, Source>,
     /// The round of the last [`packets::Content::Backlog`] of each backlogged neighbor.
     backlogs: BTreeMap<ShardId, u64>,
@@ -108,17 +115,23 @@ impl Mirrors {
         }
     }
 
+    /// Lists the neighbors of which no set has arrived.
+    fn list_unknown_neighbors(&self) -> impl Iterator<Item = ShardId> {
+        let neighbors = self.subscribers.iter().filter(|(_, it)| !it.regions.is_empty());
+        neighbors.map(|it| *it.0).filter(|it| !self.sources.contains_key(it))
+    }
+
     fn start_round(&mut self) {
         self.round_count += 1;
         self.backlogs.retain(|_, round| self.round_count < *round + BACKLOG_ROUNDS);
-        let neighbors = self.subscribers.iter().filter(|(_, it)| !it.regions.is_empty());
-        let mut unknown = neighbors.map(|it| it.0).filter(|it| !self.sources.contains_key(it));
         if self.round_count == 1 {
-            self.missed.extend(unknown.map(|shard| (*shard, None)));
+            let unknown = Vec::from_iter(self.list_unknown_neighbors());
+            self.missed.extend(unknown.into_iter().map(|shard| (shard, None)));
         } else if !self.is_complete {
-            self.is_complete = unknown.all(|shard| {
-                self.round_count > STARTUP_ROUNDS * get_wait_factor(&self.backlogs, *shard)
+            let is_complete = self.list_unknown_neighbors().all(|shard| {
+                self.round_count > STARTUP_ROUNDS * get_wait_factor(&self.backlogs, shard)
             });
+            self.is_complete = is_complete;
         }
         if self.is_complete && self.backlogs.is_empty() && std::mem::take(&mut self.has_moved) {
             self.subscribers.values_mut().for_each(|subscriber| subscriber.version = None);
@@ -166,6 +179,10 @@ impl Dispatcher<'_> {
     /// Runs one round, for observers that see as far as `radius`.
     pub(crate) fn refresh_mirrors(&mut self, radius: f32) {
         self.executor.process.has_views = true;
+        self.run_map_round(radius);
+    }
+
+    fn run_map_round(&mut self, radius: f32) {
         let (shard, map) = (&mut *self.shard, self.executor.map);
         if shard.mirrors.awaits_migrations() {
             return;
@@ -178,9 +195,8 @@ impl Dispatcher<'_> {
         self.run_mirror_round();
     }
 
-    /// Runs a round among the cells of split zones if the game runs none, so that a split hides no
-    /// object from the others of its zone.
-    pub(super) fn refresh_cell_mirrors(&mut self) {
+    /// Counts a tick that the shard starts, or for which it awaits its mirrors.
+    pub(crate) fn count_mirror_tick(&mut self) {
         let was_starting = self.is_first_round_expected();
         self.shard.mirrors.tick_count += u64::from(!self.shard.is_catching_up);
         if was_starting && !self.is_first_round_expected() {
@@ -190,17 +206,29 @@ impl Dispatcher<'_> {
                 .into_keys()
                 .for_each(|id| store.remove_copy(self.shard.id, id));
         }
+        self.expire_view_radius();
+    }
+
+    /// Runs a round among the cells of split zones if the game runs none, so that a split hides no
+    /// object from the others of its zone.
+    pub(super) fn refresh_cell_mirrors(&mut self) {
+        self.count_mirror_tick();
         let shard = &mut *self.shard;
         let is_due = shard.is_period_due(2, 0) || shard.mirrors.round_count == 0;
         let is_idle = shard.mirrors.round_count == 0 && shard.is_unsplit_zone();
         if self.executor.process.has_views
             || is_idle
             || !is_due
+            || shard.read_view_radius().is_some()
             || !shard.admit_round(self.executor.tick)
         {
             return;
         }
-        let map = self.executor.map;
+        self.run_split_round();
+    }
+
+    fn run_split_round(&mut self) {
+        let (shard, map) = (&mut *self.shard, self.executor.map);
         let cells = shard.list_own_splits().flat_map(|split| split.list_cells(map));
         let holders = BTreeSet::from_iter(cells.map(|(holder, _)| holder));
         let mut neighbors = shard.list_neighbors(map, MAX_VIEW_RADIUS);
@@ -214,7 +242,7 @@ impl Dispatcher<'_> {
         mirrors.drop_outdated_departures(map);
         mirrors.start_round();
         let (epoch, sets) = (self.executor.epoch, &mut self.executor.border_sets);
-        self.shard.send_round(self.game, epoch, ROUND_COPY_COUNT, sets);
+        self.shard.send_round(self.game, epoch, self.shard.mirrors.get_copy_budget(), sets);
     }
 
     /// Returns whether the shard has just been loaded, and may yet run its first round.

@@ -53,6 +53,7 @@ impl Dispatcher<'_> {
             return;
         }
         let limits = Limits { radius: radius.clamp(0.0, MAX_VIEW_RADIUS), max_object_count };
+        self.shard.record_view_radius(limits.radius);
         self.refresh_mirrors(limits.radius);
         // If game code panics, the half-updated state is dropped, and every stream restarts.
         let mut views = std::mem::take(&mut self.shard.views);

@@ -157,6 +157,8 @@ define_keys! {
     SIGNATURES = (BUILD, 2);
     /// The sample values from which layouts were traced, if any were needed.
     SAMPLES = (BUILD, 3);
+    /// The radius with which the game refreshes the shard's views, if it does.
+    VIEW_RADIUS = (BUILD, 4);
     /// In a new object that has not handled its first message: its creator, and that message's tag.
     FIRST_MESSAGE = (FIRST_MESSAGE, 0);
     /// In a space: its dimensions, its number of members, and whether it is closing.

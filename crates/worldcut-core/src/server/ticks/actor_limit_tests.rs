@@ -14,6 +14,8 @@ use worldcut_protocol::protocol::session::{
 use super::tests::start_server;
 use crate::api::{Game, Message};
 use crate::server::Server;
+use crate::server::cut::OwnedShard;
+use crate::world::Dispatcher;
 
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = 1, reply = String, crate = crate::api)]
@@ -194,4 +196,19 @@ fn known_issue_the_timers_of_a_player_count_towards_its_share() {
     fixture.run_connections(Principal::Player, 1);
     let count = fixture.timer_count.load(Relaxed);
     assert!(count <= 285, "{count} timers of 20 ms have run in 20 s");
+}
+
+#[test]
+fn actions_wait_until_a_loaded_shard_has_its_mirrors() {
+    let mut fixture = Fixture::new(0);
+    let server = &mut fixture.server;
+    let mut shard = server.shards.pop().unwrap().1.shard;
+    Dispatcher { game: &server.game, shard: &mut shard, executor: &mut server.executor }
+        .refresh_views(10.0, 1);
+    shard.mirrors = Default::default();
+    server.activate_shard(OwnedShard::new(shard, 0, Default::default()), 0);
+    // The first round waits about a second for this object.
+    server.shards[0].shard.mirrors.expected_migrations.insert(ObjectId(1));
+    fixture.connect_and_submit(Principal::Player, 2);
+    assert_eq!([500, 2_000].map(|duration_ms| fixture.count_results(duration_ms)), [0, 2]);
 }

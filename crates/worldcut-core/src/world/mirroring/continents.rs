@@ -12,7 +12,7 @@ use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
 use worldcut_protocol::topology::Position;
 
 use super::regions::{is_in_regions, list_cell_neighbors};
-use super::{BorderSet, LocalMap, Mirrors, ROUND_COPY_COUNT};
+use super::{BorderSet, LocalMap, Mirrors};
 use crate::api::Game;
 use crate::world::mirrors::{Mirror, MirrorStore};
 use crate::world::positions::PositionChange;
@@ -104,13 +104,18 @@ impl Shard {
 impl Dispatcher<'_> {
     /// Runs a round for each cell of a continent in this shard, in every second tick.
     pub(in crate::world) fn refresh_continent_mirrors(&mut self) {
-        let (shard, executor) = (&mut *self.shard, &mut *self.executor);
+        let shard = &mut *self.shard;
         let spaces = &shard.table.indexes.spaces;
         shard.mirrors.cells.retain(|continent, _| spaces.get_cell(*continent).is_some());
-        if !shard.is_period_due(2, 0) || shard.mirrors.awaits_migrations() {
-            return;
+        if shard.is_period_due(2, 0) && !shard.mirrors.awaits_migrations() {
+            self.run_continent_rounds();
         }
-        let is_catching_up = shard.is_catching_up;
+    }
+
+    pub(super) fn run_continent_rounds(&mut self) {
+        let (shard, executor) = (&mut *self.shard, &mut *self.executor);
+        let (is_catching_up, copy_budget) = (shard.is_catching_up, shard.mirrors.get_copy_budget());
+        let spaces = &shard.table.indexes.spaces;
         let list_neighbors = |(id, cell)| (id, list_cell_neighbors(cell, shard.id));
         for (continent, neighbors) in BTreeMap::from_iter(spaces.list_cells().map(list_neighbors)) {
             let (cell, map) = shard.open_cell(continent).expect("the shard has this cell");
@@ -121,7 +126,7 @@ impl Dispatcher<'_> {
                 cell.mirrors.set_neighbors(neighbors);
                 cell.mirrors.start_round();
                 let sets = &mut executor.border_sets;
-                cell.send_round((self.game, executor.epoch), map, ROUND_COPY_COUNT, sets);
+                cell.send_round((self.game, executor.epoch), map, copy_budget, sets);
             }
         }
     }
