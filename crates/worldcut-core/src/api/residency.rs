@@ -66,11 +66,16 @@ impl Context<'_> {
         &mut self,
         handler: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        let was_restricted = std::mem::replace(&mut self.executor.staging.is_hot_only, true);
+        let staging = &mut self.executor.staging;
+        let was_restricted = std::mem::replace(&mut staging.is_hot_only, true);
+        // The initializer of a keyed object has used the same buffer, and may have staged a migration.
+        let earlier_target = staging.migration_target;
         let result = handler(self);
         let staging = &mut self.executor.staging;
-        staging.is_hot_only = was_restricted;
-        if result.is_ok() && (staging.migration_target.is_some() || staging.is_destroyed) {
+        // That initializer lifts the restriction for itself.
+        let is_restricted = std::mem::replace(&mut staging.is_hot_only, was_restricted);
+        let has_migrated = staging.migration_target.is_some_and(|it| Some(it) != earlier_target);
+        if is_restricted && result.is_ok() && (has_migrated || staging.is_destroyed) {
             let message = format!("a hot handler cannot migrate or destroy object {}", self.id);
             return Err(Error::new(Error::INTERNAL, message));
         }

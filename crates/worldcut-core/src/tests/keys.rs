@@ -149,3 +149,20 @@ fn a_key_has_at_most_one_object_through_migrations_destructions_and_rollbacks() 
         );
     }
 }
+
+#[test]
+fn an_initializer_can_migrate_its_object_although_the_first_request_is_hot() {
+    for target in [ShardId(2), ShardId(3)] {
+        let mut world = TestWorld::new(|game| {
+            game.add_keyed_kind("vault", move |cx| cx.migrate_to(target));
+            game.add_action("deposit", |cx, it: Deposit| {
+                cx.call(ObjectKey::new("vault", "a"), it, &[])
+            });
+            game.add_handler("vault", |cx, _: Deposit| cx.reply(cx.get_id()));
+            game.declare_hot_handler::<Deposit>();
+        });
+        world.run_action(ObjectId(0), json!({"kind": "deposit"})).unwrap();
+        let vault = world.find_keyed_object("vault", "a").unwrap();
+        assert_eq!(world.find_shard(vault), Some(target));
+    }
+}
