@@ -2,6 +2,7 @@
 
 use std::any::{TypeId, type_name};
 use std::panic::catch_unwind;
+use std::sync::Once;
 
 use serde_json::Value as Json;
 use worldcut_protocol::rows::Typed;
@@ -19,6 +20,8 @@ pub(crate) struct TypeEntry {
     pub convert_to_json: fn(Typed) -> Result<Vec<u8>>,
     /// `None` for a blob.
     pub tracer: Option<TypeTracer>,
+    /// Completes when the log has said that a value has no JSON form for clients.
+    pub json_warning: Once,
 }
 
 impl TypeEntry {
@@ -117,7 +120,15 @@ impl Game {
         convert_to_json: fn(Typed) -> Result<Vec<u8>>,
     ) {
         let (id, name) = (TypeId::of::<T>(), type_name::<T>());
-        let entry = TypeEntry { id, name, version, check_value, convert_to_json, tracer };
+        let entry = TypeEntry {
+            id,
+            name,
+            version,
+            check_value,
+            convert_to_json,
+            tracer,
+            json_warning: Once::new(),
+        };
         self.reserve_tag::<T>(tag);
         self.types.entry(tag).or_insert(entry);
     }
@@ -160,6 +171,16 @@ impl Game {
         let encoded = Typed::encode(value, buffer);
         self.sampler.observe_value(encoded);
         encoded
+    }
+
+    /// Like [`Self::convert_to_json`], for a view or a subscription, which has nobody to pass an error to.
+    pub(crate) fn convert_for_client(&self, value: Typed) -> Option<Vec<u8>> {
+        let TypeEntry { name, convert_to_json, json_warning, .. } = self.types.get(&value.tag)?;
+        let log_error = |error: &Error| {
+            json_warning
+                .call_once(|| tracing::warn!(name, %error, "clients cannot receive a value"));
+        };
+        convert_to_json(value).inspect_err(log_error).ok()
     }
 
     pub(crate) fn convert_to_json(&self, value: Typed) -> Result<Vec<u8>> {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::api::{Blob, Error, MAX_OBJECT_BYTES, Stored};
+use crate::api::{Blob, Error, MAX_OBJECT_BYTES, Position, Stored};
 
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = 1, crate = crate::api)]
@@ -58,4 +58,24 @@ fn the_refusal_of_a_request_whose_reply_nobody_receives_is_logged() {
         world.deliver_all_messages();
         assert!(has_log_line(&mut world, Ping::TAG, code), "{code}");
     }
+}
+
+/// JSON has no map with such keys.
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(tag = 3, visible, crate = crate::api)]
+struct Grid(BTreeMap<(u8, u8), u8>);
+
+#[test]
+fn a_component_that_views_omit_is_logged() {
+    let mut world = TestWorld::new(|game| {
+        game.add_component::<Grid>();
+        game.enable_views(10.0);
+    });
+    let player = world.create_object(ShardId(0), "player", |cx| {
+        cx.set((), Grid([((1, 2), 3)].into()));
+        cx.set_position(Position { x: 50.0, y: 50.0 })
+    });
+    world.connect_client(player, Principal::Player);
+    world.run_ticks(6);
+    assert!(world.game.types[&Grid::TAG].json_warning.is_completed());
 }

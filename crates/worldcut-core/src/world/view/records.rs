@@ -71,7 +71,7 @@ impl Row {
     /// Returns `None` for a component that this build cannot read, or does not show.
     fn encode(game: &Game, key: u64, value: Typed) -> Option<Self> {
         game.view_names.get_name(value.tag)?;
-        let json = String::from_utf8(game.convert_to_json(value).ok()?).ok()?;
+        let json = String::from_utf8(game.convert_for_client(value)?).ok()?;
         let (tag, version, bytes) = (value.tag, value.version, Value::from(value.bytes.0));
         Some(Self { tag, key, version, bytes, json })
     }
