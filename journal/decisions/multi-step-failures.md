@@ -22,7 +22,7 @@ A model tester who wrote a game against the manual got three wrong results.
 A tick examines at most 256 such rows, and one for a handler that is quarantined on all objects. The price is that the action stays pending until the release.
 Eight pending actions would fill the gateway's window after a migration and block the player, so a timeout now widens that window.
 
-A continuation that runs and panics is still lost. Repeating it would need its assets taken out of `Main` again, and it would usually panic again.
+A continuation that runs and panics was at first lost. It now [runs again from a timer](../bugs/ticks-and-game-api/panicking-continuation.md).
 
 ## Creation
 

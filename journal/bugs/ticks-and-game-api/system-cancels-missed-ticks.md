@@ -1,0 +1,15 @@
+# A system's handler canceled the ticks that its object had missed
+
+**Found by** an independent model tester.
+
+**How it showed.** After a drain, crops that a system's hot handler visited never ran their tick handler for the ticks of the lazy load.
+
+**Cause.** To keep an object's tick from [going back](tick-goes-backward.md), every handler of a system ended its object's backlog. That also hit an object that had arrived just before the systems, and a space whose system ran a handler on the space itself.
+
+**Fix.** Only the backlog of a slow tick handler ends, and only up to the tick for which the system runs. An arrival is hidden from systems until it has caught up. After a load, `run_handler` fails with `not_resident` until then, and a hot handler runs and leaves the backlog.
+
+**Rejected.** Showing that hot handler the object's first missed tick. A system that pays in every 20th tick would pay in each run.
+
+**Tests.** `a_system_cancels_no_tick_that_an_object_has_missed_in_a_lazy_load`, the same `_in_a_migration`, and `a_system_that_runs_a_handler_on_its_own_space_cancels_none_of_its_missed_ticks`.
+
+**Cost.** A system can miss such an object for one more tick. During a load, a system's hot handler sees later ticks than the tick handler does afterwards.
