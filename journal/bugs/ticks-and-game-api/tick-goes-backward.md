@@ -7,7 +7,7 @@
 **Cause.** A deferred tick handler ran for past ticks while the object's other handlers saw the zone's.
 
 **Fix.** Until its tick handler has caught up, all of an object's handlers see the first tick that it has missed, and its timers are due by that.
-The backlog is now the row that a migration uses, so it also migrates and is saved. A system must see the zone's tick, so its handler ends the backlog.
+The backlog is now the row that a migration uses, so it also migrates and is saved. A system must see the zone's tick, so its handler ended the backlog, [until that lost ticks](system-cancels-missed-ticks.md).
 Running the backlog inside the system instead could stall a server for seconds.
 
 **Tests.** `the_tick_of_an_object_never_goes_back_while_its_deferred_handler_catches_up`. The same tester's lost tick after a load has

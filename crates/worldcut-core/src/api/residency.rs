@@ -56,7 +56,7 @@ impl Zone<'_> {
         object: ObjectId,
         handler: impl FnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
-        self.run_unchecked_handler(object, |context| context.restrict_to_hot_rows(handler))
+        self.dispatcher.run_handler(object, |context| context.restrict_to_hot_rows(handler))
     }
 }
 

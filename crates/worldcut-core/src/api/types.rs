@@ -173,7 +173,7 @@ impl Game {
         encoded
     }
 
-    /// Like [`Self::convert_to_json`], for a view or a subscription, which has nobody to pass an error to.
+    /// Like [`Self::convert_to_json`], for a view, which has nobody to pass an error to.
     pub(crate) fn convert_for_client(&self, value: Typed) -> Option<Vec<u8>> {
         let TypeEntry { name, convert_to_json, json_warning, .. } = self.types.get(&value.tag)?;
         let log_error = |error: &Error| {

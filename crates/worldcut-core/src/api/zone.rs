@@ -168,22 +168,6 @@ impl Zone<'_> {
             let message = format!("object {object} has yet to make up for the ticks of its load");
             return Err(Error::new(Error::NOT_RESIDENT, message));
         }
-        self.run_unchecked_handler(object, handler)
-    }
-
-    pub(super) fn run_unchecked_handler<T>(
-        &mut self,
-        object: ObjectId,
-        handler: impl FnOnce(&mut Context) -> Result<T>,
-    ) -> Result<T> {
-        let dispatcher = &mut self.dispatcher;
-        if dispatcher.executor.is_in_tick_function
-            && dispatcher.shard.table.indexes.handled_ticks.contains_key(&object)
-            && !dispatcher.is_hidden_from_system(object)
-        {
-            let tick = dispatcher.executor.get_system_tick(dispatcher.shard);
-            dispatcher.shard.skip_missed_ticks(object, tick);
-        }
         self.dispatcher.run_handler(object, handler)
     }
 

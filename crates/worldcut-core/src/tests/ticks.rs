@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::*;
 use crate::api::{Error, Message, Position};
+use crate::world::TickTask;
 
 /// The ticks in which the tick handler, and two systems, have seen an object.
 #[derive(Default, Serialize, Deserialize, Component)]
@@ -240,7 +241,6 @@ fn the_backlog_of_a_deferred_tick_handler_migrates_with_its_object() {
         world.shards[0].record_deferred_tick(monster);
     }
     (1..=5).for_each(|_| run_shard_tick(&mut world, target));
-    // Unlike a system's handler, this one does not end the backlog.
     let migrate = |context: &mut Context| context.migrate_to(target);
     world.run_system(source, |zone| zone.dispatcher.run_handler(monster, migrate)).unwrap();
     world.deliver_all_messages();
@@ -380,4 +380,19 @@ fn a_system_cancels_no_tick_that_an_object_has_missed_in_a_migration() {
     run_shard_tick(&mut world, ShardId(1));
     let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
     assert_eq!(visits, [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_system_cancels_no_tick_of_a_handler_that_a_catch_up_has_deferred() {
+    let mut world = create_visited_world(false);
+    let monster = create_monster(&mut world, ShardId(0));
+    for _ in 1..=3 {
+        world.shards[0].summary.tick += 1;
+        world.shards[0].record_deferred_tick(monster);
+        world.run_system(ShardId(0), |zone| zone.dispatcher.run_tick_task(TickTask::System(0)));
+    }
+    run_shard_tick(&mut world, ShardId(0));
+    let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
+    assert_eq!(visits, [1, 2, 3, 4]);
+    assert_eq!(world.get_balance(monster, Currency::GOLD), 1 + 2 + 3 + 4);
 }

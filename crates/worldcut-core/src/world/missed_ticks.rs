@@ -65,17 +65,7 @@ impl Shard {
     /// Returns whether the tick handler of `id` has waited for its cold rows, and is behind `tick`.
     #[inline]
     pub(crate) fn has_load_backlog(&self, id: ObjectId, tick: Tick) -> bool {
-        self.get_object_tick(id) < tick
-            && (self.load_backlogs.contains(&id) || !self.residency.is_resident(id))
-    }
-
-    /// Advances `id` to `tick`, in which a system is about to see it, if its tick handler is behind
-    /// because it is slow.
-    #[inline]
-    pub(crate) fn skip_missed_ticks(&mut self, id: ObjectId, tick: Tick) {
-        if self.get_object_tick(id) < tick && !self.has_load_backlog(id, tick) {
-            self.write_handled_tick(id, tick - 1);
-        }
+        self.load_backlogs.contains(&id) && self.get_object_tick(id) < tick
     }
 
     /// Gives an object that is about to leave a [`RowKey::HANDLED_TICK`] row, if it is ticking.

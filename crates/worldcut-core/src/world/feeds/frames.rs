@@ -200,7 +200,7 @@ impl<'a> FrameEncoder<'a> {
             }
             row_tag => {
                 let value = Typed::from_row(row_tag - tag::FIRST_COMPONENT, row).ok()?;
-                Some(self.game.convert_for_client(value)?.into())
+                Some(self.game.convert_to_json(value).ok()?.into())
             }
         }
     }
@@ -208,7 +208,7 @@ impl<'a> FrameEncoder<'a> {
     fn encode_item(&self, data: Typed) -> Bytes {
         let name = self.game.types.get(&data.tag).map(|entry| shorten_type_name(entry.name));
         let name = serde_json::Value::from(name).to_string();
-        let value = self.game.convert_for_client(data).unwrap_or_else(|| b"null".into());
+        let value = self.game.convert_to_json(data).unwrap_or_else(|_| b"null".into());
         [br#"{"name":"#, name.as_bytes(), br#","value":"#, &value, b"}"].concat().into()
     }
 }
