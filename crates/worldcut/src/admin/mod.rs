@@ -18,6 +18,7 @@ mod records;
 mod repairs;
 mod reports;
 mod shared_request;
+mod times;
 mod transfers;
 mod verify;
 
@@ -31,6 +32,7 @@ pub use reader::SnapshotReader;
 pub use records::{Assets, ComponentRow, LedgerRecord, MessageRecord, ObjectRecord, Record};
 pub(crate) use repairs::{RepairPlan, SourceObject, Withdrawal};
 pub use reports::SnapshotReport;
+pub(crate) use times::parse_time;
 pub(crate) use transfers::{
     FeedCursor, FeedLine, TransferFeed, TransferQuery, TransferRecord, parse_since,
 };

@@ -2,16 +2,20 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use worldcut_core::api::{Game, RepairRecord};
 use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
+use worldcut_protocol::lineage::Lineage;
 use worldcut_protocol::protocol::admin::SnapshotInfo;
 
 use super::Options;
 use super::history::take_components;
 use super::output::{format_time, print_json, print_line, print_result};
-use crate::admin::{AdminClient, Assets, ComponentRow, ObjectRecord, Record, SnapshotReader};
+use crate::admin::{
+    AdminClient, Assets, ComponentRow, ObjectRecord, Record, SnapshotReader, parse_time,
+    require_placement,
+};
 
 #[derive(Subcommand)]
 pub(super) enum ObjectCommand {
@@ -37,7 +41,7 @@ pub(super) struct ObjectArguments {
     /// Read this snapshot; `show` defaults to the newest
     #[arg(long, value_name = "ID")]
     snapshot: Option<Epoch>,
-    /// Read the last retained snapshot up to this time in UTC, such as 2027-01-09T21:30:00Z
+    /// Read the last retained snapshot up to this time, such as 2027-01-09T21:30:00Z
     #[arg(long, value_name = "TIME", conflicts_with = "snapshot")]
     #[arg(value_parser = parse_max_time_ms)]
     at: Option<u64>,
@@ -46,8 +50,23 @@ pub(super) struct ObjectArguments {
 impl ObjectArguments {
     /// Returns `None` for the newest snapshot.
     async fn resolve_snapshot(&self, admin: &AdminClient) -> Result<Option<Epoch>> {
-        let Some(time) = &self.at else { return Ok(self.snapshot) };
-        choose_snapshot(&admin.list_snapshots().await?, *time)
+        if self.at.is_none() && self.snapshot.is_none() {
+            return Ok(None);
+        }
+        let (snapshots, status) = (admin.list_snapshots().await?, admin.get_status().await?);
+        let lineage = &require_placement(&status)?.lineage;
+        let id = match self.at {
+            Some(time) => choose_snapshot(&snapshots, lineage, time)?,
+            None => self.snapshot,
+        };
+        let present = lineage.locate(status.newest_complete_snapshot);
+        let is_revoked = |info: &&SnapshotInfo| {
+            Some(info.id) == id && !lineage.is_ancestor(lineage.locate(info.id), present)
+        };
+        if let Some(SnapshotInfo { id, .. }) = snapshots.iter().find(is_revoked) {
+            eprintln!("warning: a restore has revoked actions of snapshot {id}");
+        }
+        Ok(id)
     }
 }
 
@@ -96,23 +115,48 @@ async fn show_object(
 /// Returns the last Unix time, in milliseconds, that `text` covers. A time of `snapshot list` covers a
 /// whole second. One of the transfer log has a fraction, and is exact.
 fn parse_max_time_ms(text: &str) -> Result<u64> {
-    let time = humantime::parse_rfc3339_weak(text)?.duration_since(std::time::UNIX_EPOCH)?;
+    let time = parse_time(text)?.duration_since(std::time::UNIX_EPOCH)?;
     Ok(u64::try_from(time.as_millis())? + if text.contains('.') { 0 } else { 999 })
 }
 
 /// Returns the last of `snapshots` up to `max_time_ms`. `None` stands for the newest one, which no id
-/// can name unless it is retained.
-fn choose_snapshot(snapshots: &[SnapshotInfo], max_time_ms: u64) -> Result<Option<Epoch>> {
-    let is_before = |info: &SnapshotInfo| info.unix_time_ms <= max_time_ms;
-    if snapshots.last().is_some_and(is_before) {
-        return Ok(None);
+/// can name unless it is retained. Fails if the snapshots' times leave that in doubt, or if a restore
+/// may have revoked that snapshot by then.
+fn choose_snapshot(
+    snapshots: &[SnapshotInfo],
+    lineage: &Lineage,
+    max_time_ms: u64,
+) -> Result<Option<Epoch>> {
+    let newest_id = snapshots.last().map(|info| info.id);
+    let is_readable = |info: &&SnapshotInfo| info.is_retained || Some(info.id) == newest_id;
+    let time = format_time(max_time_ms);
+    // `manager recover` records time 0 for a snapshot that only the stores know.
+    let is_before = |info: &SnapshotInfo| (1..=max_time_ms).contains(&info.unix_time_ms);
+    let (before, after) =
+        snapshots.split_at(snapshots.iter().rposition(is_before).map_or(0, |index| index + 1));
+    let chosen = before.iter().rfind(is_readable);
+    // A clock that has gone back gives an earlier snapshot a later time.
+    let overtaken = before.iter().find(|info| info.unix_time_ms > max_time_ms);
+    let undated = after.iter().take_while(|info| info.unix_time_ms == 0).find(is_readable);
+    if let Some(SnapshotInfo { id, .. }) = overtaken.or(undated) {
+        bail!(
+            "snapshot {id} may be from before or after {time}; give --snapshot an id from \
+             `snapshot list`"
+        );
     }
-    let info = snapshots.iter().rfind(|info| info.is_retained && is_before(info));
-    let info = info.with_context(|| {
-        let time = format_time(max_time_ms);
+    let info = chosen.with_context(|| {
         format!("no retained snapshot is as old as {time}; see `snapshot list`")
     })?;
-    Ok(Some(info.id))
+    let next = after.iter().find(|next| next.unix_time_ms > 0);
+    ensure!(
+        next.is_none_or(
+            |next| lineage.is_ancestor(lineage.locate(info.id), lineage.locate(next.id))
+        ),
+        "snapshot {} is the last retained one up to {time}, but a restore may have revoked it by \
+         then; give --snapshot an id from `snapshot history`",
+        info.id
+    );
+    Ok(Some(info.id).filter(|id| Some(*id) != newest_id))
 }
 
 async fn format_object(
@@ -197,11 +241,33 @@ mod tests {
         });
         let select_snapshot = |seconds: &str| {
             let time = parse_max_time_ms(&format!("1970-01-01T00:00:{seconds}Z")).unwrap();
-            choose_snapshot(&snapshots, time).ok()
+            choose_snapshot(&snapshots, &Lineage::default(), time).ok()
         };
         let actual = ["09", "10", "29", "39", "40"].map(select_snapshot);
         assert_eq!(actual, [None, Some(Some(1)), Some(Some(1)), Some(Some(3)), Some(None)]);
         let actual = ["10.000", "10.899", "10.900"].map(select_snapshot);
         assert_eq!(actual, [None, None, Some(Some(1))]);
+    }
+
+    #[test]
+    fn a_time_has_its_offset() {
+        let parse = |text| parse_max_time_ms(text).unwrap();
+        assert_eq!(parse("1970-01-01T09:00:01.5+09:00"), 1_500);
+        assert_eq!(parse("1970-01-01T00:00:01-00:01"), 61_999);
+    }
+
+    #[test]
+    fn a_time_is_refused_next_to_a_snapshot_whose_time_is_unknown_or_out_of_order() {
+        let snapshots = [(1, 10), (2, 0), (3, 30), (4, 60), (5, 50), (6, 70), (7, 90)];
+        let snapshots = snapshots.map(|(id, unix_time_ms)| SnapshotInfo {
+            id,
+            unix_time_ms,
+            is_retained: true,
+            ..SnapshotInfo::default()
+        });
+        let actual = [5, 20, 40, 55, 80]
+            .map(|it| choose_snapshot(&snapshots, &Lineage::default(), it).ok().flatten());
+        assert_eq!(actual, [None, None, Some(3), None, Some(6)]);
+        assert!(choose_snapshot(&snapshots[..2], &Lineage::default(), 20).is_err());
     }
 }
