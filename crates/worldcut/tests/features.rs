@@ -93,7 +93,10 @@ async fn check_dungeon(cluster: &Cluster) -> Result<()> {
     };
     let error = replace_drops(r#"{"gold": -1}"#).expect_err("the amount is invalid").to_string();
     ensure!(error.contains("gold: invalid value"), "{error}");
-    replace_drops(r#"{"gold": 8}"#)?;
+    let error =
+        replace_drops(r#"{"gold": 1, "gold": 2}"#).expect_err("the key repeats").to_string();
+    ensure!(error.contains("duplicate key"), "{error}");
+    replace_drops("\u{feff}{\"gold\": 8}")?;
     verify_snapshot(cluster)?;
     run_command(cluster, "down")?;
     run_command(cluster, "up --detach")?;

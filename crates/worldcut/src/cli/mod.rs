@@ -7,6 +7,7 @@ mod drains;
 mod handlers;
 mod history;
 mod inspect;
+mod json_files;
 mod nodes;
 mod objects;
 mod output;

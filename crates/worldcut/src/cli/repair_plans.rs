@@ -8,6 +8,7 @@ use serde_json::json;
 use worldcut_core::api::{Game, RepairOutcome};
 
 use super::Options;
+use super::json_files::read_json_text;
 use super::output::print_result;
 use crate::admin::{AdminClient, RepairPlan};
 use crate::cluster::Cluster;
@@ -29,8 +30,7 @@ pub(super) async fn apply_plan(
     build_game: impl FnOnce() -> Result<Game>,
 ) -> Result<()> {
     cluster.get_certificates().check_operator("repair apply")?;
-    let json = std::fs::read_to_string(&path);
-    let json = json.with_context(|| format!("cannot read {}", path.display()))?;
+    let json = read_json_text(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let plan = RepairPlan::parse(&json)
         .with_context(|| format!("{} is malformed, and nothing was applied", path.display()))?;
     let operator = cluster.get_certificates().get_certificate().holder;

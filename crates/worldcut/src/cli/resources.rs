@@ -7,6 +7,7 @@ use clap::Subcommand;
 use serde_json::{Value as Json, json};
 
 use super::Options;
+use super::json_files::{parse_value, read_json_text};
 use super::output::print_result;
 use crate::admin::AdminClient;
 
@@ -44,7 +45,7 @@ pub(super) async fn run_command(
             return print_result(options, &value, format!("{value:#}"));
         }
         ResourceCommand::Set { name, file } => {
-            let read_value = || anyhow::Ok(std::fs::read_to_string(&file)?.parse::<Json>()?);
+            let read_value = || anyhow::Ok(parse_value(&read_json_text(&file)?)?);
             let value = read_value().with_context(|| format!("cannot read {}", file.display()))?;
             ensure!(
                 !value.is_null(),
