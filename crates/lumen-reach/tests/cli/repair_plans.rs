@@ -1,5 +1,7 @@
 //! `repair apply` and `object restore`.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use serde_json::{Value, json};
 
 use crate::support::TestCluster;
@@ -121,4 +123,84 @@ fn a_restored_object_gets_back_only_the_items_that_exist_nowhere() {
     let output = cluster.build_command(&format!("repair apply {first}")).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains(&cause), "{output:?}");
     cluster.run_command(&format!("snapshot verify {}", cluster.run_json("snapshot create")["id"]));
+}
+
+#[test]
+fn a_recreation_is_decided_after_the_earlier_repairs_of_its_item() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [owner, other] = cluster.find_characters();
+    let (id, item) = (&owner["id"], cluster.connect_player(&owner).mint_item());
+    let snapshot = cluster.run_json("snapshot create")["id"].take();
+    let recreate = |from| json!({"recreate": {"object": id, "item": item, "from_snapshot": from}});
+    let destroy = |object| json!({"destroy": {"object": object, "items": [item]}});
+    let give = json!({"move": {"object": id, "items": [item], "to": other["id"]}});
+    let has_item = |id| cluster.get_object(id)["items"].as_array().unwrap().contains(&json!(item));
+
+    let repairs =
+        json!([destroy(id), recreate(&snapshot), give, destroy(&other["id"]), recreate(&snapshot)]);
+    let path = write_plan(&cluster, "T-1", repairs);
+    assert_eq!(apply_plan(&cluster, &format!("{path} --dry-run")), ["would_apply"; 5]);
+    assert_eq!(apply_plan(&cluster, &path), ["applied"; 5]);
+    assert_eq!(apply_plan(&cluster, &path), ["already_applied"; 5]);
+    assert!(has_item(id));
+
+    let path = write_plan(&cluster, "T-2", json!([destroy(id), recreate(&json!(1 << 30))]));
+    assert_eq!(apply_plan(&cluster, &path), ["failed"; 2]);
+    assert!(has_item(id));
+}
+
+#[test]
+fn a_plan_may_start_with_a_byte_order_mark() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [character, _] = cluster.find_characters();
+    let path =
+        write_plan(&cluster, "T-1", json!([{"mint": {"object": character["id"], "amount": 1}}]));
+    std::fs::write(&path, format!("\u{feff}{}", std::fs::read_to_string(&path).unwrap())).unwrap();
+    assert_eq!(apply_plan(&cluster, &path), ["applied"]);
+}
+
+#[test]
+#[should_panic(expected = "the plan has minted gold that another object holds")]
+fn known_issue_a_restored_object_takes_its_gold_back_from_the_receiver() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [victim, thief] = cluster.find_characters();
+    let before = cluster.run_json("snapshot create")["id"].take();
+    cluster.connect_player(&victim).pay_durably(&thief, 5);
+    let (id, path) = (victim["id"].as_str().unwrap(), get_plan_path(&cluster, "plan"));
+    cluster.run_command(&format!("object restore {id} --snapshot {before} --output {path}"));
+    apply_plan(&cluster, &path);
+    assert_eq!(cluster.get_gold_gain(&victim), 0);
+    assert_eq!(
+        cluster.get_gold_gain(&thief),
+        0,
+        "the plan has minted gold that another object holds"
+    );
+}
+
+#[test]
+fn a_time_after_a_restore_selects_no_snapshot_that_it_revoked() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [character, _] = cluster.find_characters();
+    let id = character["id"].as_str().unwrap();
+    let before = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command(&format!("repair mint {id} --amount 1000"));
+    let revoked = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command(&format!("snapshot restore {before} --yes"));
+    let last = cluster.run_json("snapshot create");
+    let time = UNIX_EPOCH + Duration::from_millis(last["unix_time_ms"].as_u64().unwrap());
+    let command = format!("object restore {id} --at {}", humantime::format_rfc3339_millis(time));
+    cluster.run_command(&command);
+
+    // The snapshots since the restore expire, and the one from just before it never does.
+    cluster.run_command("snapshot create");
+    for snapshot in cluster.run_json("snapshot list").as_array().unwrap() {
+        if snapshot["generation"] == last["generation"]
+            && snapshot["id"].as_u64() <= last["id"].as_u64()
+        {
+            _ = cluster.build_command(&format!("snapshot delete {}", snapshot["id"])).output();
+        }
+    }
+    cluster.expect_error(&command, "a restore may have revoked it");
+    let output = cluster.build_command(&format!("object show {id} --snapshot {revoked}")).output();
+    assert!(String::from_utf8(output.unwrap().stderr).unwrap().contains("has revoked actions"));
 }

@@ -1,13 +1,15 @@
 //! Applies a plan: in order where repairs share an object, and otherwise concurrently.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use worldcut_core::api::{ApplyRepairs, PlannedRepair, RepairOutcome, RepairOutcomes};
 use worldcut_protocol::codec;
+use worldcut_protocol::ids::{ItemId, ObjectId};
 
+use super::preparation::check_item_is_absent;
 use super::{PlanEntry, RepairPlan};
 use crate::admin::AdminClient;
 
@@ -33,10 +35,21 @@ impl AdminClient {
         let (mut pending, mut idle_rounds) = (Vec::from_iter(0..ids.len()), 0);
         while !pending.is_empty() && idle_rounds < MAX_IDLE_ROUNDS {
             let entries = Vec::from_iter(pending.iter().map(|it| (ids[*it], &plan.repairs[*it])));
-            let preparations =
-                self.prepare_repairs(&self.open_new_snapshot().await?, &entries).await?;
+            let current = self.open_new_snapshot().await?;
+            let preparations = self.prepare_repairs(&current, &entries).await?;
+            let mut ready = Vec::from_iter(pending.iter().copied().zip(preparations));
+            let mut barrier = ScanBarrier::default();
+            ready.retain(|(index, it)| it.is_err() || barrier.admit_entry(&plan.repairs[*index]));
+            let items = ready.iter().filter(|(_, preparation)| preparation.is_ok());
+            let items = items.filter_map(|(index, _)| plan.repairs[*index].get_recreated_item());
+            let holders = current.locate_items(&items.collect()).await?;
+            drop(current);
             let mut lanes = BTreeMap::<_, Vec<_>>::new();
-            for (index, preparation) in pending.iter().copied().zip(preparations) {
+            for (index, preparation) in ready {
+                let preparation = preparation.and_then(|repair| {
+                    let result = check_item_is_absent(&plan.repairs[index], &holders);
+                    result.map(|()| repair).map_err(|it| RepairOutcome::Failed(it.to_string()))
+                });
                 match preparation {
                     Ok(repair) => {
                         lanes.entry(lane_indexes[index]).or_default().push((index, repair))
@@ -86,6 +99,32 @@ impl AdminClient {
             results.extend(batch.iter().map(|(index, _)| *index).zip(outcomes));
         }
         Ok(results)
+    }
+}
+
+/// Chooses the entries of one round. A scan decides a recreation, so that waits until the earlier
+/// entries with its item have run. So do the entries that must follow it.
+#[derive(Default)]
+struct ScanBarrier {
+    earlier_items: HashSet<ItemId>,
+    waiting_items: HashSet<ItemId>,
+    waiting_objects: HashSet<ObjectId>,
+}
+
+impl ScanBarrier {
+    /// Returns whether `entry`, the next one of the plan, runs in this round.
+    fn admit_entry(&mut self, entry: &PlanEntry) -> bool {
+        let (items, objects) = (entry.list_items(), entry.list_objects());
+        let must_wait =
+            entry.get_recreated_item().is_some_and(|it| self.earlier_items.contains(&it))
+                || items.iter().any(|item| self.waiting_items.contains(item))
+                || objects.iter().any(|object| self.waiting_objects.contains(object));
+        self.earlier_items.extend(items);
+        if must_wait {
+            self.waiting_items.extend(items);
+            self.waiting_objects.extend(objects);
+        }
+        !must_wait
     }
 }
 

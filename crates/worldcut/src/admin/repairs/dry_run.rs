@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use worldcut_core::api::{Game, RepairOutcome};
 use worldcut_protocol::ids::{Currency, ItemId, ObjectId};
 
-use super::preparation::MAX_CONCURRENT_LOOKUPS;
+use super::preparation::{MAX_CONCURRENT_LOOKUPS, check_item_is_absent};
 use super::{PlanEntry, RepairPlan, Withdrawal};
 use crate::admin::{AdminClient, Assets, ObjectRecord};
 
@@ -71,7 +71,8 @@ impl Holdings {
 /// The objects that a plan names, as its repairs so far would leave them.
 struct Model {
     objects: BTreeMap<ObjectId, Option<Holdings>>,
-    recreated_items: BTreeSet<ItemId>,
+    /// Has each item that the plan recreates, while it exists.
+    item_holders: BTreeMap<ItemId, String>,
 }
 
 impl Model {
@@ -88,15 +89,18 @@ impl Model {
             }
             PlanEntry::Destroy(assets) | PlanEntry::Move(assets) => {
                 self.get_object(assets.object)?.withdraw_assets(assets)?;
+                assets.items.iter().for_each(|item| _ = self.item_holders.remove(item));
                 if let Withdrawal { to: Some(to), currency, amount, items, .. } = assets {
                     self.get_object(*to)?.deposit_assets(*currency, *amount, items);
+                    self.item_holders.extend(items.iter().map(|it| (*it, format!("object {to}"))));
                 }
             }
             PlanEntry::Component { tag, .. } => {
                 ensure!(game.has_type(*tag), "the game has no type with tag {tag}");
             }
             PlanEntry::Recreate { object, item, .. } => {
-                ensure!(self.recreated_items.insert(*item), "an earlier repair recreates {item}");
+                check_item_is_absent(entry, &self.item_holders)?;
+                self.item_holders.insert(*item, format!("object {object}"));
                 self.get_object(*object)?.deposit_assets(0, 0, &[*item]);
             }
         }
@@ -119,7 +123,9 @@ impl AdminClient {
             anyhow::Ok((id, current.find_any_object(id).await?.as_ref().map(Holdings::from)))
         });
         let objects = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
-        let mut model = Model { objects, recreated_items: BTreeSet::new() };
+        let prepared = plan.repairs.iter().zip(&preparations).filter(|(_, it)| it.is_ok());
+        let items = prepared.filter_map(|(entry, _)| entry.get_recreated_item()).collect();
+        let mut model = Model { objects, item_holders: current.locate_items(&items).await? };
         let outcomes = entries.into_iter().zip(preparations).map(|((id, entry), preparation)| {
             if model.get_object(entry.get_object()).is_ok_and(|it| it.repair_ids.contains(&id)) {
                 return RepairOutcome::AlreadyApplied;

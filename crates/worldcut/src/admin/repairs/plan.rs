@@ -132,6 +132,21 @@ impl PlanEntry {
         }
     }
 
+    pub(super) fn list_items(&self) -> &[ItemId] {
+        match self {
+            Self::Destroy(assets) | Self::Move(assets) => &assets.items,
+            Self::Recreate { item, .. } => std::slice::from_ref(item),
+            Self::Mint { .. } | Self::Component { .. } => &[],
+        }
+    }
+
+    pub(super) fn get_recreated_item(&self) -> Option<ItemId> {
+        match self {
+            Self::Recreate { item, .. } => Some(*item),
+            _ => None,
+        }
+    }
+
     pub(super) fn get_source_snapshot(&self) -> Option<Epoch> {
         match *self {
             Self::Component { from_snapshot, .. } | Self::Recreate { from_snapshot, .. } => {

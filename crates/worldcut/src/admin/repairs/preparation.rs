@@ -114,7 +114,6 @@ struct Sources<'a> {
     current: &'a SnapshotReader,
     /// An error fails only the entries that name the snapshot and are not yet applied.
     older: BTreeMap<Epoch, Result<SnapshotReader, String>>,
-    item_holders: BTreeMap<ItemId, String>,
 }
 
 impl AdminClient {
@@ -125,36 +124,64 @@ impl AdminClient {
         self.open_snapshot(None).await
     }
 
-    /// Prepares each entry, which comes with its id, against the snapshot `current`.
+    /// Prepares each entry, which comes with its id, against the snapshot `current`. The caller must
+    /// pass each recreation through [`check_item_is_absent`].
     pub(super) async fn prepare_repairs(
         &self,
         current: &SnapshotReader,
         entries: &[(u64, &PlanEntry)],
     ) -> Result<Vec<Preparation>> {
-        let (mut older, mut items) = (BTreeMap::new(), BTreeSet::new());
+        let mut older = BTreeMap::new();
         for (_, entry) in entries {
             if let Some(id) = entry.get_source_snapshot().filter(|id| !older.contains_key(id)) {
                 let reader = self.open_snapshot(Some(id)).await;
                 older.insert(id, reader.map_err(|error| format!("{error:#}")));
             }
-            if let PlanEntry::Recreate { item, .. } = entry {
-                items.insert(*item);
+        }
+        let sources = Sources { current, older };
+        let preparations = Vec::from_iter(entries.iter().map(|(id, it)| sources.prepare(*id, it)));
+        let mut preparations: Vec<_> =
+            stream::iter(preparations).buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
+
+        // A plan that resets an item must not destroy it if it cannot bring it back.
+        let mut failed_items = BTreeSet::new();
+        for ((id, entry), preparation) in entries.iter().zip(&mut preparations).rev() {
+            if matches!(preparation, Err(RepairOutcome::Failed(_))) {
+                failed_items.extend(entry.get_recreated_item());
+            } else if let PlanEntry::Destroy(assets) = entry
+                && let Some(item) = assets.items.iter().find(|item| failed_items.contains(item))
+                && !sources.is_applied(*id, assets.object).await?
+            {
+                let cause =
+                    format!("the later repair that recreates item {item} cannot be applied");
+                *preparation = Err(RepairOutcome::Failed(cause));
             }
         }
-        let sources = Sources { current, older, item_holders: current.locate_items(&items).await? };
-        let preparations = Vec::from_iter(entries.iter().map(|(id, it)| sources.prepare(*id, it)));
-        stream::iter(preparations).buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await
+        Ok(preparations)
+    }
+}
+
+/// Fails if `entry` recreates an item that has one of the `holders`.
+pub(super) fn check_item_is_absent(
+    entry: &PlanEntry,
+    holders: &BTreeMap<ItemId, String>,
+) -> Result<()> {
+    match entry.get_recreated_item().and_then(|item| holders.get_key_value(&item)) {
+        Some((item, holder)) => bail!("item {item} still exists, in {holder}"),
+        None => Ok(()),
     }
 }
 
 impl Sources<'_> {
+    async fn is_applied(&self, id: u64, object: ObjectId) -> Result<bool> {
+        let record = self.current.find_any_object(object).await?;
+        Ok(record.is_some_and(|record| record.repairs.contains_key(&id)))
+    }
+
     async fn prepare(&self, id: u64, entry: &PlanEntry) -> Result<Preparation> {
         let object = entry.get_object();
         // An applied repair needs no source, which may have expired, and its item does exist.
-        if entry.get_source_snapshot().is_some()
-            && let Some(record) = self.current.find_any_object(object).await?
-            && record.repairs.contains_key(&id)
-        {
+        if entry.get_source_snapshot().is_some() && self.is_applied(id, object).await? {
             return Ok(Err(RepairOutcome::AlreadyApplied));
         }
         let repair = self.build_change(entry).await.and_then(|change| {
@@ -179,9 +206,6 @@ impl Sources<'_> {
                 self.read_source(object, from_snapshot).await?.build_component_repair(tag)?
             }
             PlanEntry::Recreate { object, item, from_snapshot } => {
-                if let Some(holder) = self.item_holders.get(&item) {
-                    bail!("item {item} still exists, in {holder}");
-                }
                 let source = self.read_source(object, from_snapshot).await?;
                 let ((tag, row), scanned) =
                     (source.get_item_data(item)?, self.current.get_snapshot());
