@@ -25,3 +25,7 @@ Prunes then apply their rules to the copies up to `ID` separately, and `list` an
 pushing clusters can read, are the same in both. A rule that refuses the first push would stop unattended backups after each power cut. A rule that accepts the second would let every stale image
 displace production. The second cluster's pushes therefore fail and raise the alert on the backup's age, and the manual says how to return the location.
 `known_issue_a_clone_of_the_volumes_that_pushes_first_does_not_displace_the_original` is expected to fail.
+
+**Considered again.** Two things outside the volumes can differ in a clone. The host's identity also differs when the original's volumes move, as each rescheduled pod's do. The serial number of the block device
+stays with the original, but a cloned virtual machine can keep it, loop and mapped devices have none, and a platform that renumbers its disks would stop unattended backups after each cold start. It would narrow the case
+and not close it, and was not built, since no device with a chosen serial number was available for a test.

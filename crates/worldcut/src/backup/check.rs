@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use object_store::path::Path;
 use tokio_util::task::AbortOnDropHandle;
@@ -22,6 +23,38 @@ use super::packs::PackedLayers;
 use super::restore::{LayerLocation, decode_layer};
 use super::restore_point::{RestorePoint, SegmentObjects};
 use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest, PACKS_PREFIX, SEGMENTS_PREFIX};
+
+/// Checks the chains of one copy in turn, a few at a time, and scrubs none.
+pub(super) struct RollingCheck {
+    /// Its chains have the ETags that were last found intact.
+    copy: Manifest,
+    next_index: usize,
+}
+
+impl RollingCheck {
+    pub(super) fn new(copy: Manifest) -> Self {
+        Self { copy, next_index: 0 }
+    }
+
+    pub(super) fn get_copy_id(&self) -> Epoch {
+        self.copy.snapshot.id
+    }
+
+    /// Returns whether the next chains are intact. After the last ones, it also reads the manifest.
+    pub(super) async fn check_next(&mut self, backup: &Backup) -> Result<bool> {
+        let copy = &self.copy;
+        let shards = copy.map.list_shards().skip(self.next_index).take(MAX_CONCURRENT_REQUESTS);
+        let checks = shards.map(|shard| backup.check_chain(copy, shard, false));
+        let Ok(chains) = catch_unreadable(try_join_all(checks).await)? else { return Ok(false) };
+        for chain in chains {
+            self.copy.chains[self.next_index] = chain;
+            self.next_index += 1;
+        }
+        self.next_index %= self.copy.chains.len();
+        Ok(self.next_index > 0
+            || catch_unreadable(backup.read_manifest(self.get_copy_id()).await)?.is_ok())
+    }
+}
 
 impl Backup {
     /// Returns, for each shard, its chain with the current ETags or a description of its damage.

@@ -9,6 +9,17 @@ use super::objects::catch_unreadable;
 use super::{Backup, Manifest};
 use crate::cluster::Config;
 
+impl Config {
+    /// Removes `gateway.public_url`, which names the gateways of the cluster that wrote the backup.
+    pub(crate) fn remove_public_url(&self) -> Result<Self> {
+        let mut table: toml::Table = self.to_toml().parse()?;
+        if let Some(toml::Value::Table(gateway)) = table.get_mut("gateway") {
+            gateway.remove("public_url");
+        }
+        Self::parse(&table.to_string())
+    }
+}
+
 impl Backup {
     /// Returns the first of these that `prepare` accepts: the configuration of the newest earlier
     /// copy from the same cluster, or that of `manifest` without its misspelled sections. Also

@@ -15,6 +15,7 @@ use worldcut_protocol::ids::{Epoch, ObjectId};
 use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::protocol::admin::{ClusterState, SnapshotInfo};
 
+use super::check::RollingCheck;
 use super::directory::describe_unmounted;
 use super::manifest::{FORMAT_VERSION, compute_fingerprint};
 use super::objects::catch_unreadable;
@@ -54,6 +55,7 @@ struct Tail {
     end: SnapshotReader,
     /// Has a key for each snapshot that they pass through, from the newest copy on.
     objects: SegmentObjects,
+    copy_check: RollingCheck,
     /// The quarantined tags and the banned players that a restore of `end` gets.
     restrictions: (Vec<u32>, BTreeSet<ObjectId>),
     /// The highest id that the backup has had. A restore must return no earlier snapshot.
@@ -235,10 +237,26 @@ impl Follower {
             return Ok(None);
         }
         self.copy_id = copy_id;
+        if !self.check_copy(&mut tail.copy_check).await? {
+            // The push that this causes repairs the copy.
+            self.checked_history = None;
+            return Ok(None);
+        }
         if self.copy_pin.as_ref().is_none_or(|pin| pin.get_snapshot().id < copy_id) {
             self.copy_pin = admin.open_snapshot(Some(copy_id)).await.ok();
         }
         Ok(admin.open_snapshot(Some(end_id)).await.is_ok().then_some(tail))
+    }
+
+    /// Returns whether the next part of the newest copy is intact.
+    async fn check_copy(&self, check: &mut RollingCheck) -> Result<bool> {
+        if check.get_copy_id() != self.copy_id {
+            let Ok(copy) = catch_unreadable(self.backup.read_manifest(self.copy_id).await)? else {
+                return Ok(false);
+            };
+            *check = RollingCheck::new(copy);
+        }
+        check.check_next(&self.backup).await
     }
 
     /// Continues the restore point if it is intact, or else the newest copy. Pushes first in a new
@@ -270,6 +288,7 @@ impl Follower {
         let is_extensible = point.damage.is_none() && point.base_id == copy.snapshot.id;
         report.warnings.extend(point.damage);
         let mut objects = SegmentObjects::from([(copy.snapshot.id, Vec::new())]);
+        let copy_check = RollingCheck::new(copy.clone());
         let (end, manifest) = match open_original(admin, &point.manifest).await {
             Some(end) if is_extensible => {
                 objects.extend(point.objects);
@@ -278,7 +297,13 @@ impl Follower {
             _ => (reader, copy),
         };
         let restrictions = (manifest.quarantined_tags, manifest.banned_actors);
-        Ok(Tail { end, objects, restrictions, min_id: point.last_id.max(self.copied_id) })
+        Ok(Tail {
+            end,
+            objects,
+            copy_check,
+            restrictions,
+            min_id: point.last_id.max(self.copied_id),
+        })
     }
 
     async fn open_newest_copy(

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::local::LocalFileSystem;
+use object_store::path::Path as Key;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
 use serde::{Deserialize, Serialize};
@@ -42,7 +43,14 @@ impl S3Credentials {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Location {
     Directory(PathBuf),
-    S3 { bucket: String, prefix: String, credentials: S3Credentials },
+    S3 {
+        bucket: String,
+        prefix: String,
+        credentials: S3Credentials,
+        /// Otherwise the keys have `prefix` percent-encoded, as earlier releases wrote them.
+        #[serde(default)]
+        is_prefix_literal: bool,
+    },
 }
 
 impl Location {
@@ -52,7 +60,12 @@ impl Location {
             (Some(path), Some(credentials)) => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
                 ensure!(!bucket.is_empty(), "{text} names no bucket");
-                Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into(), credentials })
+                Ok(Self::S3 {
+                    bucket: bucket.into(),
+                    prefix: prefix.into(),
+                    credentials,
+                    is_prefix_literal: false,
+                })
             }
             (Some(_), None) => bail!("{text} needs --s3-credentials FILE"),
             (None, Some(_)) => bail!("--s3-credentials needs s3://BUCKET/PREFIX, not {text}"),
@@ -63,6 +76,22 @@ impl Location {
                 })?))
             }
         }
+    }
+
+    /// Takes the prefix as it was typed, unless only its percent-encoded form has a backup.
+    pub(crate) async fn resolve_prefix(self) -> Result<Self> {
+        let mut literal = self.clone();
+        let Self::S3 { prefix, is_prefix_literal, .. } = &mut literal else { return Ok(self) };
+        if !Key::parse(&prefix).is_ok_and(|key| key != Key::from(prefix.as_str())) {
+            return Ok(self);
+        }
+        *is_prefix_literal = true;
+        for location in [&literal, &self] {
+            if !location.open_backup()?.list_manifest_ids().await?.is_empty() {
+                return Ok(location.clone());
+            }
+        }
+        Ok(literal)
     }
 
     /// Loads the credentials from `path` again, and returns whether they have changed. A pipe can be
@@ -88,7 +117,10 @@ impl Location {
                 let store = LocalFileSystem::new_with_prefix(&directory.path)?.with_fsync(true);
                 return Ok(Backup::new(store, Some(directory)));
             }
-            Self::S3 { bucket, prefix, credentials } => (bucket, prefix, credentials),
+            Self::S3 { bucket, prefix, credentials, is_prefix_literal: true } => {
+                (bucket, Key::parse(prefix)?, credentials)
+            }
+            Self::S3 { bucket, prefix, credentials, .. } => (bucket, prefix.into(), credentials),
         };
         let S3Credentials { endpoint, region, access_key_id, secret_access_key, session_token } =
             credentials;
@@ -114,6 +146,8 @@ impl Location {
             .with_retry(retry)
             // Several S3-compatible servers lack DeleteObjects.
             .with_disable_bulk_delete(true)
+            // A bucket with Object Lock refuses an upload without one.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_endpoint(endpoint)
             .with_region(region)
             .with_bucket_name(bucket)

@@ -9,6 +9,7 @@
 //! | `displaced/ID.json` | A replaced cluster's manifest, whose id would hide the new cluster's. |
 //! | `pending/ID.NONCE` | An empty marker of a push that is about to write the manifest `ID`. |
 //! | `pending/ID.json` | A second manifest of a copy that a push has named recently. |
+//! | `pending/ID.omitted` | An empty marker of a retained snapshot that a push could not copy. |
 //! | `fences/ID.json` | A marker: the manifest `ID` is a replaced cluster's, and is ignored. |
 //! | `forks/ID.json` | A marker: a second cluster continues the copy `ID`, and has been refused. |
 //! | `origins/GENERATION.json` | The numbers that a restored cluster has claimed. |

@@ -143,6 +143,13 @@ impl Backup {
         }
     }
 
+    /// Like [`Self::create_object`], but also returns true if the existing object has `bytes`, as
+    /// the repeat of a request whose response was lost finds.
+    pub(super) async fn create_or_find_object(&self, path: &Path, bytes: Bytes) -> Result<bool> {
+        Ok(self.create_object(path, bytes.clone()).await?
+            || catch_damage(self.read_object(path, Ok).await)? == Ok(bytes))
+    }
+
     /// Ignores objects that a concurrent command has deleted.
     pub(super) async fn delete_objects(&self, paths: Vec<Path>) -> Result<()> {
         let delete = || async {

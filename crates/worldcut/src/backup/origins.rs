@@ -25,10 +25,8 @@ impl Backup {
         let origin = self.plan_origin(restored).await?;
         let generation = origin.restore.generation;
         let path = get_json_path(ORIGINS_PREFIX, generation.into());
-        let is_created = self.create_object(&path, serde_json::to_vec(&origin)?.into()).await?;
-        // The repeat of a request whose response was lost finds its own claim.
         let is_created =
-            is_created || self.find_origin(generation.into()).await?.as_ref() == Some(&origin);
+            self.create_or_find_object(&path, serde_json::to_vec(&origin)?.into()).await?;
         ensure!(is_created, "a concurrent restore has claimed generation {generation}; try again");
         Ok(origin)
     }

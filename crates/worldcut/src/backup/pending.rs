@@ -6,6 +6,8 @@
 //!
 //! A prune may have chosen a copy for deletion just before a push names it. So that push first leaves
 //! the named manifest among the markers, and the prune writes it back after its deletions.
+//!
+//! A push that passes over a retained snapshot leaves a marker for it, so that a later one copies it.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
@@ -21,8 +23,23 @@ use super::{Backup, DISPLACED_PREFIX, Manifest, PENDING_PREFIX, SNAPSHOTS_PREFIX
 
 /// An older marker is taken for a killed push's, and is deleted.
 const MAX_MARKER_AGE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+const OMISSION_SUFFIX: &str = "omitted";
 
 impl Backup {
+    pub(super) async fn record_omission(&self, id: Epoch) -> Result<()> {
+        self.write_object(&get_omission_path(id), Bytes::new()).await.map(drop)
+    }
+
+    pub(super) async fn list_omitted_ids(&self) -> Result<Vec<Epoch>> {
+        let paths = self.list_keys(&PENDING_PREFIX.into()).await?;
+        let markers = paths.iter().filter(|path| path.extension() == Some(OMISSION_SUFFIX));
+        Ok(markers.filter_map(parse_marker_id).collect())
+    }
+
+    pub(super) async fn delete_omission(&self, id: Epoch) -> Result<()> {
+        self.delete_objects(vec![get_omission_path(id)]).await
+    }
+
     /// Announces the manifest of snapshot `id`, and returns the marker's path.
     pub(super) async fn create_marker(&self, id: Epoch) -> Result<Path> {
         let path = format!("{PENDING_PREFIX}/{id}.{:016x}", rand::random::<u64>()).into();
@@ -83,6 +100,10 @@ impl Backup {
 /// Returns whether the push that wrote `object` counts as finished or killed.
 pub(super) fn is_expired(object: &ObjectMeta) -> bool {
     SystemTime::from(object.last_modified).elapsed().is_ok_and(|age| age > MAX_MARKER_AGE)
+}
+
+fn get_omission_path(id: Epoch) -> Path {
+    format!("{PENDING_PREFIX}/{id}.{OMISSION_SUFFIX}").into()
 }
 
 fn parse_marker_id(path: &Path) -> Option<Epoch> {

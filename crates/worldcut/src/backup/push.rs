@@ -14,6 +14,7 @@ use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus, SnapshotInfo};
 use worldcut_protocol::protocol::trust::CertificateRole;
 use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::replicas::Replicas;
 use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 
 use super::check::describe_damage;
@@ -118,6 +119,11 @@ impl Backup {
             if let Some(newest) = push.run_pass(std::mem::take(&mut scrub_duration)).await? {
                 if let Err(error) = admin.record_backup(&newest).await {
                     push.report.warnings.push(format!("cannot update the backup's age: {error:#}"));
+                }
+                if let Err(error) = push.copy_omitted_snapshots().await {
+                    push.report
+                        .warnings
+                        .push(format!("cannot copy an omitted snapshot: {error:#}"));
                 }
                 return Ok(push.report);
             }
@@ -251,15 +257,44 @@ impl Push<'_> {
                     None => last_reader.clone(),
                 };
             let manifest = self.copy_layers(reader, parent).await?;
+            let omitted = lost_ids.iter().filter(|id| (next_id..manifest.snapshot.id).contains(id));
+            for id in omitted.clone() {
+                self.backup.record_omission(*id).await?;
+            }
             if !self.commit_copy(&manifest).await? {
                 break;
             }
             self.report.snapshots.push(manifest.snapshot.id);
-            let omitted = lost_ids.iter().filter(|id| (next_id..manifest.snapshot.id).contains(id));
             self.report.omitted_snapshots.extend(omitted);
             (next_id, parent) = (manifest.snapshot.id + 1, Some(manifest));
         }
         Ok(None)
+    }
+
+    /// Copies each snapshot that an earlier push has passed over, once the stores have it again. It is
+    /// copied whole, because its marker protects no other copy's layers from a prune.
+    async fn copy_omitted_snapshots(&mut self) -> Result<()> {
+        for id in self.backup.list_omitted_ids().await? {
+            let status = self.admin.get_status().await?;
+            let is_unavailable = |it: Replicas| it.list_unavailable_snapshots().contains(&id);
+            if status.state != ClusterState::Running
+                || status.get_replicas().is_none_or(is_unavailable)
+            {
+                continue;
+            }
+            let is_retained =
+                self.admin.list_snapshots().await?.iter().any(|it| it.id == id && it.is_retained);
+            if is_retained && !self.known_ids.contains(&id) {
+                let manifest =
+                    self.copy_layers(self.admin.open_snapshot(Some(id)).await?, None).await?;
+                if !self.commit_copy(&manifest).await? {
+                    break;
+                }
+                self.report.snapshots.push(id);
+            }
+            self.backup.delete_omission(id).await?;
+        }
+        Ok(())
     }
 
     /// Returns whether a restore may return `point` in place of the copy `newest_id`: it is intact, an
@@ -491,10 +526,12 @@ impl Push<'_> {
         let path = get_json_path(SNAPSHOTS_PREFIX, id);
         match self.known_ids.binary_search(&id) {
             Ok(_) => self.backup.replace_manifest(manifest).await?,
-            Err(_) if !self.backup.create_object(&path, manifest.encode()).await? => {
-                return Ok(false);
+            Err(index) => {
+                if !self.backup.create_or_find_object(&path, manifest.encode()).await? {
+                    return Ok(false);
+                }
+                self.known_ids.insert(index, id);
             }
-            Err(index) => self.known_ids.insert(index, id),
         }
         // After a pause that outlasted the marker, a prune may have deleted layers.
         if !self.backup.has_marker(marker).await?

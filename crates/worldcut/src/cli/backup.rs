@@ -141,10 +141,9 @@ pub(super) struct FinalPushArguments {
 }
 
 impl FinalPushArguments {
-    pub(super) fn open_backup(self) -> Result<Option<Backup>> {
-        let Self { push, s3_credentials } = self;
-        push.map(|location| LocationArguments { location, s3_credentials }.open_backup())
-            .transpose()
+    pub(super) async fn open_backup(self) -> Result<Option<Backup>> {
+        let Self { push: Some(location), s3_credentials } = self else { return Ok(None) };
+        LocationArguments { location, s3_credentials }.open_backup().await.map(Some)
     }
 }
 
@@ -155,13 +154,13 @@ impl ScrubArguments {
 }
 
 impl LocationArguments {
-    fn parse_location(&self) -> Result<Location> {
+    async fn parse_location(&self) -> Result<Location> {
         let credentials = self.s3_credentials.as_deref().map(S3Credentials::load).transpose()?;
-        Location::parse(&self.location, credentials)
+        Location::parse(&self.location, credentials)?.resolve_prefix().await
     }
 
-    fn open_backup(&self) -> Result<Backup> {
-        self.parse_location()?.open_backup()
+    async fn open_backup(&self) -> Result<Backup> {
+        self.parse_location().await?.open_backup()
     }
 }
 
@@ -172,7 +171,7 @@ pub(super) async fn run_command(
 ) -> Result<()> {
     match command {
         BackupCommand::Push { location, scrub, may_take_over } => {
-            let (backup, cluster) = (location.open_backup()?, cli.open_cluster(options)?);
+            let (backup, cluster) = (location.open_backup().await?, cli.open_cluster(options)?);
             cluster.check_started()?;
             let admin = cluster.connect_admin().await?.with_progress(start_progress("copying"));
             let scrub_duration = scrub.get_duration();
@@ -201,7 +200,7 @@ pub(super) async fn run_command(
             }
         }
         BackupCommand::List(location) => {
-            let backup = location.open_backup()?;
+            let backup = location.open_backup().await?;
             let listing = backup.list_snapshots().await?;
             print_warnings(&backup.describe_forks().await?);
             print_warnings(listing.damaged.iter().map(|(_, error)| error));
@@ -211,7 +210,7 @@ pub(super) async fn run_command(
             print_result(options, Vec::from_iter(reports), table)
         }
         BackupCommand::Verify { location, snapshot, is_compared } => {
-            let backup = location.open_backup()?;
+            let backup = location.open_backup().await?;
             let manifest = backup.find_manifest(snapshot).await?;
             let mut original = None;
             if is_compared {
@@ -226,7 +225,7 @@ pub(super) async fn run_command(
             snapshots::report_verification(options, &verification)
         }
         BackupCommand::Prune { location, keep, keep_daily, keep_continuous, scrub } => {
-            let backup = location.open_backup()?;
+            let backup = location.open_backup().await?;
             let prune_options = PruneOptions {
                 recent_count: keep,
                 day_count: keep_daily,
@@ -251,7 +250,7 @@ async fn follow_world(
     may_take_over: bool,
     interval: Duration,
 ) -> Result<()> {
-    let mut location = arguments.parse_location()?;
+    let mut location = arguments.parse_location().await?;
     let mut follower = Follower::new(location.open_backup()?, may_take_over);
     let mut ticks = tokio::time::interval(interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -312,7 +311,7 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     let directory = options.directory.display();
     ensure!(!Cluster::exists(&options.directory), "{directory} has a cluster; give a new --dir");
     let token_keys = read_token_keys(&token_key_paths, token_secret)?;
-    let location = location.parse_location()?;
+    let location = location.parse_location().await?;
     let backup = location.open_backup()?;
     let manifest = backup.find_manifest(snapshot).await?;
     print_warnings(&backup.describe_forks().await?);
@@ -320,6 +319,18 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     let next_step = if hosts.is_empty() { "up" } else { "up --machine NAME" };
     overrides.extend((!hosts.is_empty()).then(|| format!("cluster.machines={}", hosts.len())));
     let mut config = select_config(cli, &backup, &manifest, &overrides).await?;
+    if let Some(url) = config.get_settings().gateway.public_url.clone()
+        && !overrides.iter().any(|text| text.contains("public_url"))
+    {
+        // A cluster that replaces the old one may take over its names, and a clone never does.
+        if is_clone {
+            config = config.remove_public_url()?;
+        }
+        let effect = if is_clone { "the clone omits it" } else { "the new cluster advertises it" };
+        eprintln!(
+            "warning: gateway.public_url, {url}, is the old cluster's; {effect} unless --set gives another"
+        );
+    }
     config.assign_zones(&zones)?;
     let (shape, shard_count) = (config.get_shape(), manifest.map.get_shard_count() as u32);
     ensure!(

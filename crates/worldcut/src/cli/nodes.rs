@@ -49,7 +49,7 @@ pub(super) async fn run_admin_command(
     }
     match command {
         AdminCommand::Down { machine, timeout, push } => {
-            run_down(cluster, admin, options, machine, *timeout, push.open_backup()?).await
+            run_down(cluster, admin, options, machine, *timeout, push.open_backup().await?).await
         }
         AdminCommand::Status => {
             let status = cluster.get_status_reader().get_status(admin).await?;

@@ -65,3 +65,22 @@ fn a_copy_with_an_invalid_configuration_is_restored() {
     write_config(&restored, &valid);
     restored.run_command("up --detach");
 }
+
+#[test]
+fn a_clone_does_not_advertise_the_originals_gateways() {
+    let (cluster, backup) = (
+        TestCluster::start("--set gateway.public_url=ws://127.0.0.1:1/old-{index}"),
+        TestBackup::new(),
+    );
+    backup.push_from(&cluster);
+    let restore_config = |options: &str| {
+        let restored = TestCluster::new();
+        restored.run_command(&format!("backup restore {backup} {options}"));
+        std::fs::read_to_string(restored.get_directory().join("worldcut.toml")).unwrap()
+    };
+    assert!(!restore_config("--clone").contains("old-"));
+    assert!(
+        restore_config("--clone --set gateway.public_url=ws://127.0.0.1:1/new").contains("/new")
+    );
+    assert!(restore_config("").contains("old-"));
+}

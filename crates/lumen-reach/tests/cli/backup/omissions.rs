@@ -14,7 +14,8 @@ pub(super) fn lose_retained_snapshot(cluster: &TestCluster) -> (Value, Value) {
     let lost_id = cluster.run_json("snapshot create --name lost")["id"].take();
     for store in ["store-0", "store-1"] {
         cluster.run_command(&format!("node stop {store}"));
-        fs::remove_dir_all(cluster.get_directory().join("data").join(store)).unwrap();
+        let directory = cluster.get_directory();
+        fs::rename(directory.join("data").join(store), directory.with_file_name(store)).unwrap();
     }
     (0..3).for_each(|index| drop(cluster.run_command(&format!("node start store-{index}"))));
     let last_id = cluster.run_json("snapshot create")["id"].take();
@@ -33,6 +34,23 @@ fn a_lost_snapshot_is_reported_and_later_ones_are_copied() {
     cluster.expect_error(&format!("backup push {backup}"), &expected);
     assert_eq!(backup.verify_all_copies().pop().unwrap()["id"], last_id);
     backup.push_from(&cluster);
+}
+
+#[test]
+fn an_omitted_snapshot_is_copied_once_a_store_has_it_again() {
+    let (cluster, backup) = (TestCluster::start("--set cluster.machines=3"), TestBackup::new());
+    backup.push_from(&cluster);
+    let (lost_id, _) = lose_retained_snapshot(&cluster);
+    cluster.expect_error(&format!("backup push {backup}"), "omits the retained snapshots");
+
+    cluster.run_command("node stop store-0");
+    let path = cluster.get_directory().join("data/store-0");
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(cluster.get_directory().with_file_name("store-0"), path).unwrap();
+    cluster.run_command("node start store-0");
+    wait_until(|| backup.push_from(&cluster)["snapshots"].as_array().unwrap().contains(&lost_id));
+    backup.prune_old_copies();
+    cluster.run_command(&format!("backup verify {backup} --snapshot {lost_id}"));
 }
 
 #[test]

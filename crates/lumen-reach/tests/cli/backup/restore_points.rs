@@ -10,13 +10,15 @@ use super::follow::{Follower, list_files, restore_newest};
 use super::*;
 use crate::support::expect_success;
 
-/// Returns an idle cluster, its backup, and the follower that has brought that up to date.
-fn follow_idle_world(options: &str) -> (TestCluster, TestBackup, Follower) {
-    let (cluster, backup) =
-        (TestCluster::start(&format!("{IDLE_OPTIONS} {options}")), TestBackup::new());
-    wait_until_idle(&cluster);
+/// Returns an idle cluster, two of its characters, its backup, and the follower that has brought
+/// that up to date.
+fn follow_idle_world() -> (TestCluster, [Value; 2], TestBackup, Follower) {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    // This retains a snapshot, which a running follower would push.
+    let characters = cluster.find_characters();
+    wait_until(|| get_leader_status(&cluster).unchanged_since.is_some());
     let follower = Follower::start(&cluster, &backup);
-    (cluster, backup, follower)
+    (cluster, characters, backup, follower)
 }
 
 /// Pays `amount`, and returns a snapshot that has the payment, and that a follower will reach.
@@ -31,22 +33,22 @@ fn pay_until_idle(cluster: &TestCluster, [payer, payee]: &[Value; 2], amount: u6
     unchanged_since.unwrap().min(min_id)
 }
 
+/// Returns the first number in the name of a manifest, a segment or a pack.
+fn parse_id(path: &Path) -> u64 {
+    path.file_name().unwrap().to_str().unwrap().split(['-', '.']).next().unwrap().parse().unwrap()
+}
+
+fn find_newest_copy_id(backup: &TestBackup) -> u64 {
+    let copies = backup.0.path().join("snapshots").read_dir().unwrap();
+    copies.map(|entry| parse_id(&entry.unwrap().path())).max().unwrap()
+}
+
 /// Lists the files under `prefix` that start at or after the newest copy, oldest first.
 fn list_required_files(backup: &TestBackup, prefix: &str) -> Vec<PathBuf> {
-    let parse_id = |path: &Path| -> u64 {
-        path.file_name()
-            .unwrap()
-            .to_str()
-            .unwrap()
-            .split(['-', '.'])
-            .next()
-            .unwrap()
-            .parse()
-            .unwrap()
-    };
-    let copies = backup.0.path().join("snapshots").read_dir().unwrap();
-    let copy_id = copies.map(|entry| parse_id(&entry.unwrap().path())).max().unwrap();
+    let copy_id = find_newest_copy_id(backup);
     let mut paths = list_files(backup, prefix);
+    // A killed follower can leave a staging file.
+    paths.retain(|path| !path.to_str().unwrap().contains('#'));
     paths.retain(|path| parse_id(path) >= copy_id);
     paths.sort_by_key(|path| parse_id(path));
     paths
@@ -54,8 +56,7 @@ fn list_required_files(backup: &TestBackup, prefix: &str) -> Vec<PathBuf> {
 
 #[test]
 fn a_copy_through_which_no_segment_passes_hides_no_segment() {
-    let (cluster, backup, mut follower) = follow_idle_world("");
-    let characters = cluster.find_characters();
+    let (cluster, characters, backup, mut follower) = follow_idle_world();
     follower.send_signal(Signal::STOP);
     pay_until_idle(&cluster, &characters, 1);
     // The push commits only after the follower has overtaken its snapshot.
@@ -105,8 +106,7 @@ fn a_missing_or_damaged_part_of_a_segment_fails_a_restore_until_a_push() {
 
 #[test]
 fn a_running_follower_replaces_a_missing_segment_or_pack() {
-    let (cluster, backup, mut follower) = follow_idle_world("");
-    let characters = cluster.find_characters();
+    let (cluster, characters, backup, mut follower) = follow_idle_world();
     for prefix in ["segments", "packs"] {
         follower.wait_for_snapshot(pay_until_idle(&cluster, &characters, 1));
         follower.send_signal(Signal::STOP);
@@ -116,6 +116,42 @@ fn a_running_follower_replaces_a_missing_segment_or_pack() {
         let verification = cluster.run_json(&format!("backup verify {backup}"));
         assert!(verification["id"].as_u64() >= Some(id), "{verification}");
     }
+}
+
+#[test]
+fn a_follower_of_an_idle_world_replaces_a_missing_layer_and_a_damaged_manifest() {
+    let (cluster, _, backup, _follower) = follow_idle_world();
+    let id = find_newest_copy_id(&backup).into();
+    let mut verify = cluster.build_command(&format!("backup verify {backup}"));
+    fs::remove_file(&list_layers(backup.0.path(), &id)[0]).unwrap();
+    wait_until(|| verify.output().unwrap().status.success());
+    fs::write(format!("{backup}/snapshots/{id}.json"), "{").unwrap();
+    wait_until(|| verify.output().unwrap().status.success());
+}
+
+#[test]
+fn a_followers_push_repairs_silent_corruption() {
+    let (cluster, _, backup, _follower) = follow_idle_world();
+    let layers = list_layers(backup.0.path(), &find_newest_copy_id(&backup).into());
+    layers.iter().for_each(|path| faults::corrupt_silently(path));
+    cluster.expect_error(&format!("backup verify {backup}"), "checksum");
+    // Each push reads some shards, from a random one on.
+    wait_until(|| {
+        let id = cluster.run_json("snapshot create")["id"].take();
+        wait_until(|| backup.0.path().join(format!("snapshots/{id}.json")).exists());
+        cluster.build_command(&format!("backup verify {backup}")).output().unwrap().status.success()
+    });
+}
+
+#[test]
+#[should_panic(expected = "the follower has extended a corrupt copy")]
+fn known_issue_a_follower_of_an_idle_world_finds_silent_corruption() {
+    let (cluster, characters, backup, mut follower) = follow_idle_world();
+    let id = find_newest_copy_id(&backup).into();
+    list_layers(backup.0.path(), &id).iter().for_each(|path| faults::corrupt_silently(path));
+    follower.wait_for_snapshot(pay_until_idle(&cluster, &characters, 1));
+    let output = cluster.build_command(&format!("backup verify {backup}")).output().unwrap();
+    assert!(output.status.success(), "the follower has extended a corrupt copy");
 }
 
 #[test]
@@ -134,8 +170,8 @@ fn a_push_supersedes_the_segments_of_a_revoked_branch() {
     }
     cluster.run_command("up --detach --no-restart --no-wait");
     cluster.run_command("manager recover --accept-data-loss");
-    assert_eq!(cluster.get_gold_gain(&payee), 0);
     backup.push_from(&cluster);
+    assert_eq!(cluster.get_gold_gain(&payee), 0);
     assert_eq!(restore_newest(&backup, "--clone").get_gold_gain(&payee), 0);
 }
 
@@ -151,8 +187,7 @@ fn segments_do_not_override_the_bans_of_a_later_push() {
 
 #[test]
 fn a_follower_copies_a_ban_in_an_idle_world() {
-    let (cluster, backup, _follower) = follow_idle_world("");
-    let [banned, _] = cluster.find_characters();
+    let (cluster, [banned, _], backup, _follower) = follow_idle_world();
     let id = banned["id"].as_str().unwrap();
     cluster.run_command(&format!("player ban {id}"));
     wait_until(|| {
@@ -165,8 +200,8 @@ fn a_follower_copies_a_ban_in_an_idle_world() {
 
 #[test]
 fn a_follower_writes_nothing_to_an_unused_mount_point() {
-    let (cluster, backup, mut follower) = follow_idle_world("");
-    let (characters, unmounted) = (cluster.find_characters(), TestBackup::new());
+    let (cluster, characters, backup, mut follower) = follow_idle_world();
+    let unmounted = TestBackup::new();
     fs::rename(backup.0.path(), unmounted.0.path()).unwrap();
     let is_empty = || backup.0.path().read_dir().map_or(true, |mut it| it.next().is_none());
     let id = pay_until_idle(&cluster, &characters, 1);
@@ -190,7 +225,7 @@ fn a_follower_writes_nothing_to_an_unused_mount_point() {
 
 #[test]
 fn down_copies_the_final_snapshot_of_an_idle_world() {
-    let (cluster, backup, _) = follow_idle_world("");
+    let (cluster, _, backup, _) = follow_idle_world();
     let id = cluster.run_json(&format!("down --push {backup}"))["final_snapshot"].take();
     assert!(backup.list_copies().last().unwrap()["id"].as_u64() >= id.as_u64());
 }

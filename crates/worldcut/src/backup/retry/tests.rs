@@ -29,6 +29,7 @@ struct MockBucket {
     objects: BTreeMap<String, Vec<u8>>,
     parts: Option<BTreeMap<u32, Vec<u8>>>,
     failed_kinds: BTreeSet<String>,
+    unverified_upload_count: usize,
 }
 
 const MODIFICATION_HEADER: &str = "Last-Modified: Thu, 01 Jan 2026 00:00:00 GMT";
@@ -38,12 +39,15 @@ impl MockBucket {
     fn apply_request(&mut self, head: &str, body: Vec<u8>) -> (&'static str, u16, Vec<u8>) {
         let [method, target] = [0, 1].map(|index| head.split(' ').nth(index).unwrap());
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        let key = path.trim_start_matches("/bucket/").to_owned();
+        let key = path.trim_start_matches("/bucket/").replace("%25", "%");
         let query = query.split('&').map(|it| it.split_once('=').unwrap_or((it, "")));
         let query = BTreeMap::from_iter(query);
+        self.unverified_upload_count +=
+            usize::from(method == "PUT" && !head.contains("x-amz-checksum-"));
         let (kind, text) = match method {
             "GET" if query.contains_key("list-type") => {
-                let prefix = query["prefix"].replace("%2F", "/");
+                let prefix =
+                    query["prefix"].replace("%2F", "/").replace("%7E", "~").replace("%25", "%");
                 let objects = self.objects.iter().filter(|(key, _)| key.starts_with(&prefix));
                 let entries = String::from_iter(objects.map(|(key, bytes)| {
                     let time = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
@@ -126,6 +130,14 @@ async fn serve_request(stream: TcpStream, bucket: &Mutex<MockBucket>) -> Result<
 async fn start_mock(
     fault: Fault,
 ) -> Result<(Backup, Arc<Mutex<MockBucket>>, AbortOnDropHandle<()>)> {
+    let (location, bucket, server) = start_mock_location(fault, "s3://bucket").await?;
+    Ok((location.open_backup()?, bucket, server))
+}
+
+async fn start_mock_location(
+    fault: Fault,
+    url: &str,
+) -> Result<(Location, Arc<Mutex<MockBucket>>, AbortOnDropHandle<()>)> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let credentials = serde_json::from_value(json!({
         "endpoint": format!("http://{}", listener.local_addr()?),
@@ -140,7 +152,7 @@ async fn start_mock(
             serve_request(stream, &served_bucket).await.unwrap();
         }
     }));
-    Ok((Location::parse("s3://bucket", Some(credentials))?.open_backup()?, bucket, server))
+    Ok((Location::parse(url, Some(credentials))?, bucket, server))
 }
 
 #[tokio::test]
@@ -174,6 +186,39 @@ async fn a_restore_accepts_its_own_claim_after_a_failed_response() -> Result<()>
         let (backup, _, _server) = start_mock(fault).await?;
         let manifest = write_manifest(&backup, 4, &Lineage::default()).await?;
         assert_eq!(backup.claim_origin(&manifest).await?.restore.snapshot, 4);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repeated_creation_finds_its_own_object_and_no_other() -> Result<()> {
+    let (backup, _, _server) = start_mock(Fault::ServerError).await?;
+    assert!(backup.create_or_find_object(&"manifest".into(), "own".into()).await?);
+    assert!(!backup.create_or_find_object(&"manifest".into(), "other".into()).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn every_upload_has_a_checksum() -> Result<()> {
+    let (backup, bucket, _server) = start_mock(Fault::TruncatedBody).await?;
+    backup.create_object(&"created".into(), "1".into()).await?;
+    backup.write_object(&"small".into(), "1".into()).await?;
+    backup.write_object(&"large".into(), vec![1; MAX_UPLOADING_BYTES].into()).await?;
+    assert_eq!(bucket.lock().unwrap().unverified_upload_count, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_prefix_is_literal_unless_its_encoded_form_has_a_backup() -> Result<()> {
+    for (has_old_backup, expected) in [(false, "a~b/new"), (true, "a%7Eb/new")] {
+        let (location, bucket, _server) =
+            start_mock_location(Fault::TruncatedBody, "s3://bucket/a~b").await?;
+        if has_old_backup {
+            write_manifest(&location.open_backup()?, 4, &Lineage::default()).await?;
+        }
+        let backup = location.resolve_prefix().await?.open_backup()?;
+        backup.write_object(&"new".into(), "1".into()).await?;
+        assert!(bucket.lock().unwrap().objects.contains_key(expected), "{expected}");
     }
     Ok(())
 }
