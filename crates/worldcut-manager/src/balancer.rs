@@ -10,7 +10,8 @@ use super::handoff_links::GroupLink;
 use super::observations::LeaderContext;
 use super::planner::shards::MemoryPlan;
 use super::probation::list_spare_servers;
-use super::reserved_machine::{MIN_TENURE, list_reserved_servers};
+use super::reserved_machine::{MIN_TENURE, list_reserved_members};
+use super::residency::has_partial_shards;
 use super::starvation::list_starved_servers;
 
 /// Servers measure their load about once a second.
@@ -80,8 +81,7 @@ impl Balancer {
             return BTreeMap::new();
         }
         let mut layout = self.build_layout(context, failed_links);
-        let reserved =
-            list_reserved_servers(context.leader, &placement.topology, &context.settings.manager);
+        let reserved = list_reserved_members(context.leader, placement, &context.settings.manager);
         layout.plan_evacuation_avoiding(&(&reserved | &list_spare_servers(context)));
         layout.moves
     }
@@ -109,8 +109,7 @@ impl Balancer {
     ) -> Option<BTreeMap<ShardId, NodeId>> {
         let LeaderContext { health, catalog, placement, rounds, .. } = context;
         let is_sample_due = health.clock >= self.next_sample_time;
-        let reserved =
-            list_reserved_servers(context.leader, &placement.topology, &context.settings.manager);
+        let reserved = list_reserved_members(context.leader, placement, &context.settings.manager);
         let spares = list_spare_servers(context);
         let is_empty = |it: &NodeId| {
             catalog.is_assignable(*it)
@@ -129,7 +128,10 @@ impl Balancer {
         layout.fill_servers();
         if is_sample_due {
             self.next_sample_time = health.clock + SAMPLE_PERIOD;
-            if layout.moves.is_empty() && context.settings.manager.balance {
+            if layout.moves.is_empty()
+                && context.settings.manager.balance
+                && !has_partial_shards(context)
+            {
                 self.rebalance_overloaded_servers(&mut layout, splitting);
             }
         }

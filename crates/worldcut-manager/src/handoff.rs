@@ -1,10 +1,10 @@
 //! Takes each [`Handoff`] through its steps. The balancer chooses the moves.
 //!
 //! An *evacuation* moves shards that must leave their server. It starts at once, beside any others,
-//! and cancels the moves that only balance. Those start only while no handoff is in progress.
+//! and cancels the moves that only balance if it needs their memory. Those start only while no handoff
+//! is in progress.
 //! Handoffs preload concurrently, and take their last cuts in the order in which they become ready.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use super::handoff_links::{HandoffLinks, MoveStep};
 use super::join_names;
 use super::observations::LeaderContext;
 use super::planner::shards::MemoryPlan;
-use super::residency::{find_resident_owner, has_partial_shards};
+use super::residency::find_resident_owner;
 
 /// A preload that takes this many failure timeouts is cancelled, so that others can proceed.
 const PRELOAD_TIMEOUTS: u32 = 150;
@@ -163,29 +163,55 @@ impl Handoffs {
         if !has_snapshot(context) || placement.list_handoffs().count() >= MAX_HANDOFF_COUNT {
             return None;
         }
-        // A balancing move takes bandwidth and memory, so the plan must not count on it.
-        let mut urgent = Cow::Borrowed(placement);
-        if placement.list_moves().any(|(shard, _)| !self.links.must_move(context, shard)) {
-            urgent.to_mut().retain_moves(|shard, _| self.links.must_move(context, shard));
+        if let Some(change) = self.separate_urgent_moves(context) {
+            return Some(change);
         }
         if self.evacuation.is_empty() {
-            let context = LeaderContext { placement: &urgent, ..context };
             self.evacuation = self.balancer.plan_evacuation(context, self.links.get_failed_links());
+            if let Some(change) = self.free_memory_for_evacuation(context) {
+                return Some(change);
+            }
         }
-        if self.evacuation.is_empty() && urgent.handoff.is_none() {
+        if self.evacuation.is_empty() {
             return None;
         }
         self.queue.clear();
-        if let Cow::Owned(urgent) = urgent {
-            tracing::info!("cancelling the balancing moves, since an evacuation is due");
-            return Some(edit_placement(&urgent, |_| {}));
-        }
-        if self.evacuation.is_empty()
-            || !self.links.verify_moves(context, MoveStep::Preload, &self.evacuation)
-        {
+        (self.links.verify_moves(context, MoveStep::Preload, &self.evacuation))
+            .then(|| start_handoff(context, std::mem::take(&mut self.evacuation), true))
+    }
+
+    /// Makes an evacuation of those balancing moves whose shards must now leave their servers, so
+    /// that they wait for no other.
+    fn separate_urgent_moves(&mut self, context: LeaderContext) -> Option<Change> {
+        let balancing = context.placement.list_handoffs().find(|it| !it.is_evacuation)?;
+        let mut targets = balancing.targets.clone();
+        targets.retain(|shard, _| self.links.must_move(context, *shard));
+        if targets.is_empty() {
             return None;
         }
-        Some(start_handoff(context, std::mem::take(&mut self.evacuation), true))
+        self.queue.clear();
+        Some(edit_placement(context.placement, |next| {
+            next.retain_moves(|shard, _| !targets.contains_key(&shard));
+            let evacuation = Handoff { targets, is_evacuation: true, ..balancing.clone() };
+            next.set_handoffs(Vec::from_iter(next.list_handoffs().cloned().chain([evacuation])));
+        }))
+    }
+
+    /// Cancels the balancing moves if `evacuation` could move more shards without them.
+    fn free_memory_for_evacuation(&mut self, context: LeaderContext) -> Option<Change> {
+        context.placement.list_handoffs().find(|it| !it.is_evacuation)?;
+        let mut urgent = context.placement.clone();
+        urgent
+            .set_handoffs(context.placement.list_handoffs().filter(|it| it.is_evacuation).cloned());
+        let context = LeaderContext { placement: &urgent, ..context };
+        let moves = self.balancer.plan_evacuation(context, self.links.get_failed_links());
+        (moves.len() > self.evacuation.len()).then(|| {
+            tracing::info!(
+                "cancelling the balancing moves, since an evacuation needs their memory"
+            );
+            (self.evacuation, self.queue) = Default::default();
+            edit_placement(&urgent, |_| {})
+        })
     }
 
     fn start_balancing(
@@ -198,7 +224,6 @@ impl Handoffs {
             || !self.evacuation.is_empty()
             || !has_snapshot(context)
             || context.catalog.get_rewrite_id().is_some()
-            || has_partial_shards(context)
         {
             return None;
         }
@@ -212,15 +237,24 @@ impl Handoffs {
         {
             return None;
         }
-        self.is_queue_started = true;
         let targets = self.take_batch(context);
+        self.is_queue_started |= !targets.is_empty();
         (!targets.is_empty()).then(|| start_handoff(context, targets, false))
     }
 
     /// Takes at least one move for each target from the queue, and drops those that no longer fit.
-    fn take_batch(&mut self, LeaderContext { placement, health, .. }: LeaderContext) -> Moves {
+    /// A move stays queued while either server lacks cold rows, and so understates its memory.
+    fn take_batch(&mut self, context: LeaderContext) -> Moves {
+        let LeaderContext { placement, health, .. } = context;
+        let is_resident = |server| {
+            let status = health.get_member_status(placement, server);
+            status.is_some_and(|status| status.residency.partial_shards.is_empty())
+        };
         let mut bytes_by_target = BTreeMap::<NodeId, u64>::new();
         let batch = self.queue.extract_if(.., |shard, target| {
+            if !is_resident(placement.shards[shard.to_index()].server) || !is_resident(*target) {
+                return false;
+            }
             let is_first = !bytes_by_target.contains_key(target);
             let byte_count = bytes_by_target.entry(*target).or_default();
             *byte_count = byte_count.saturating_add(health.shard_sizes.get_memory_bytes(*shard));
@@ -231,6 +265,7 @@ impl Handoffs {
     }
 
     /// Advances the oldest handoff whose targets have preloaded, or whose snapshot is unavailable.
+    /// Evacuations go first.
     fn finish_preload(&mut self, context: LeaderContext) -> Option<Change> {
         let LeaderContext { placement, catalog, rounds, .. } = context;
         placement.handoff.as_ref()?;
@@ -243,7 +278,8 @@ impl Handoffs {
             tracing::warn!("cancelling a handoff, since no store can supply snapshot {preload}");
             return Some(edit_placement(placement, |next| next.set_handoffs(handoffs)));
         }
-        let index = handoffs.iter().position(|handoff| is_preloaded(context, handoff))?;
+        let preloaded = (0..handoffs.len()).filter(|it| is_preloaded(context, &handoffs[*it]));
+        let index = preloaded.min_by_key(|index| !handoffs[*index].is_evacuation)?;
         if !can_stop_shards(context) {
             return None;
         }

@@ -3,10 +3,12 @@
 //! Every round crosses that machine's network three times and waits for its disk. Without shards it
 //! runs no game logic, forwards no other host's messages, and sums no markers.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::placement::Placement;
 use worldcut_protocol::settings::ManagerSettings;
 use worldcut_protocol::topology::Topology;
 
@@ -36,6 +38,19 @@ pub(super) fn list_reserved_servers(
     Some(BTreeSet::from_iter(servers)).filter(|it| it.len() < server_count).unwrap_or_default()
 }
 
+/// Like [`list_reserved_servers`], for a running world. The standbys of a patch do not count.
+pub(super) fn list_reserved_members(
+    leader: NodeId,
+    placement: &Placement,
+    settings: &ManagerSettings,
+) -> BTreeSet<NodeId> {
+    let mut topology = Cow::Borrowed(&*placement.topology);
+    if placement.patch.is_some() {
+        topology.to_mut().nodes.retain(|node, _| !placement.is_standby(*node));
+    }
+    list_reserved_servers(leader, &topology, settings)
+}
+
 /// Gives the shards that `owners` assigns to `reserved` servers to the others, at even distances.
 pub(super) fn reassign_shards(
     owners: &mut [NodeId],
@@ -54,6 +69,7 @@ pub(super) fn reassign_shards(
 
 #[cfg(test)]
 mod tests {
+    use worldcut_protocol::patch::{Patch, PatchStage};
     use worldcut_protocol::topology::{Machine, WorldMap};
 
     use super::*;
@@ -86,6 +102,19 @@ mod tests {
             let settings = ManagerSettings { reserve_leader_machine, ..Default::default() };
             assert_eq!(list_reserved_servers(LEADER, &topology, &settings).len(), expected_count);
         }
+    }
+
+    #[test]
+    fn the_standbys_of_a_patch_do_not_end_the_reservation() {
+        let mut topology = build_topology(32, 32, WorldMap::new(64, 8));
+        let mut placement =
+            crate::build_initial_placement(&topology.clone().into(), &Default::default());
+        let [server, standby] = [63, 64].map(|index| NodeId::new(Role::Server, index));
+        topology.nodes.insert(standby, topology.nodes[&server].clone());
+        let (standbys, stage) = ([(server, standby)].into_iter().collect(), PatchStage::Preparing);
+        let patch = Patch { program_hash: 1, standbys, preload: 1, stage, failure: None };
+        (placement.topology, placement.patch) = (topology.into(), Some(patch.into()));
+        assert_eq!(list_reserved_members(LEADER, &placement, &Default::default()).len(), 2);
     }
 
     #[test]

@@ -7,7 +7,7 @@ mod store_space;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::ids::{NodeId, Role, ShardId};
 use worldcut_protocol::placement::ReplicaGroup;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 
@@ -188,6 +188,48 @@ fn losing_an_empty_target_cancels_its_handoff_without_a_rollback() {
     cluster.kill_node(server);
     cluster.run_until(SECOND, |cluster| cluster.get_placement().handoff.is_none());
     assert_eq!(cluster.newest.generation, 1);
+}
+
+/// Returns six servers, of which server 0 is empty and has been undrained, but never preloads.
+fn start_refill(edit_statuses: impl FnOnce(&mut Cluster)) -> Cluster {
+    let (mut cluster, server) = (Cluster::launch(3, 6), to_server(0));
+    cluster.run_request(AdminRequest::DrainServer { server });
+    cluster.edit_server_status(server, |status| status.is_preloaded = false);
+    edit_statuses(&mut cluster);
+    cluster.run_for(SECOND);
+    cluster.run_request(AdminRequest::UndrainServer { server });
+    cluster.run_for(SECOND);
+    cluster
+}
+
+#[test]
+fn an_evacuation_cancels_no_balancing_move_of_other_servers() {
+    let mut cluster = start_refill(|_| {});
+    let before = cluster.get_placement();
+    let moves = Vec::from_iter(before.list_moves());
+    let get_source = |shard: ShardId| before.shards[shard.to_index()].server;
+    let server = get_source(moves[0].0);
+    cluster.ask_managers(1, &AdminRequest::DrainServer { server });
+    cluster.run_for(2 * SECOND);
+    let after = cluster.get_placement();
+    for (shard, target) in moves {
+        let (handoff, new_target) = after.find_move(shard).expect("the move continues");
+        assert_eq!((new_target, handoff.is_evacuation), (target, get_source(shard) == server));
+    }
+}
+
+#[test]
+fn a_server_that_lacks_cold_rows_delays_only_its_own_balancing_moves() {
+    let partial = to_server(1);
+    let cluster = start_refill(|cluster| {
+        cluster.edit_server_status(partial, |status| {
+            let loads = status.load.iter().flat_map(|load| &load.shards);
+            status.residency.partial_shards = loads.map(|load| load.shard).collect();
+        });
+    });
+    let placement = cluster.get_placement();
+    let sources = Vec::from_iter(placement.list_moves().map(|it| placement.get_owner(it.0, 0)));
+    assert!(!sources.is_empty() && !sources.contains(&partial), "{sources:?}");
 }
 
 fn get_busy_fraction(cluster: &Cluster, server: NodeId) -> f32 {

@@ -37,7 +37,7 @@ fn wait_until_empty(simulation: &mut Simulation, server: NodeId) -> Result<Durat
 }
 
 #[test]
-fn a_probation_preempts_a_refill_and_empties_the_machine_within_two_seconds() -> Result {
+fn a_probation_overtakes_a_refill_and_empties_the_machine_within_two_seconds() -> Result {
     let mut simulation = start_servers(5)?;
     let refilled = SERVERS[0];
     let initial = simulation.get_placement().clone();
@@ -59,7 +59,7 @@ fn a_probation_preempts_a_refill_and_empties_the_machine_within_two_seconds() ->
     simulation.run_until("the evacuation starts", |it| {
         it.get_placement().list_moves().any(is_evacuated)
     })?;
-    assert!(simulation.get_placement().list_moves().all(is_evacuated), "the refill continues");
+    assert!(!simulation.get_placement().list_moves().all(is_evacuated), "the refill is cancelled");
     wait_until_empty(&mut simulation, slow)?;
     assert!(simulation.get_time() - verdict_time < milliseconds(2_000));
     simulation.release_messages();
