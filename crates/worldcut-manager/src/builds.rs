@@ -3,8 +3,10 @@
 //! Two builds with different type hashes cannot handle each other's messages, so all members of a
 //! generation have the same one. The catalog stores it. A patch replaces it directly, and a shutdown
 //! or a restore opens the [`TypeLock`], so that the servers' binaries decide once more.
+//!
+//! A patch may change only code, so the catalog also lists the programs that patches have replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::ids::{Generation, NodeId};
@@ -57,13 +59,50 @@ pub(super) fn close_type_lock(context: LeaderContext) -> Vec<Change> {
     let is_due = placement.generation > generation
         || context.unix_time_ms.abs_diff(unix_time_ms) > SHUTDOWN_TIMEOUT_MS;
     let status = health.get_member_status(placement, placement.shards[0].server);
-    match status.and_then(|status| status.type_hash).filter(|_| is_due) {
-        Some(hash) => vec![Change::SetTypeHash(Some(hash)), Change::SetTypeLock(TypeLock::Closed)],
-        None => Vec::new(),
+    let Some(hash) = status.and_then(|status| status.type_hash).filter(|_| is_due) else {
+        return Vec::new();
+    };
+    let mut replaced = catalog.replaced_programs.clone();
+    for (_, status) in health.list_member_statuses(placement) {
+        replaced
+            .retain(|it| Some(*it) != status.program_hash || health.refused_programs.contains(it));
     }
+    vec![
+        Change::SetTypeHash(Some(hash)),
+        Change::SetTypeLock(TypeLock::Closed),
+        Change::SetReplacedPrograms(replaced),
+    ]
 }
 
-/// Returns whether `server` is up and no standby, and lacks the catalog's fixed type hash.
+/// Returns the change with which the programs of the `joining` servers replace all others.
+pub(super) fn replace_programs(context: LeaderContext, joining: &BTreeSet<NodeId>) -> Change {
+    let LeaderContext { catalog, health, .. } = context;
+    let mut replaced = catalog.replaced_programs.clone();
+    replaced.extend(health.servers.iter().filter_map(|(_, record)| record.status.program_hash));
+    for hash in joining.iter().filter_map(|server| health.servers[server].status.program_hash) {
+        replaced.remove(&hash);
+    }
+    Change::SetReplacedPrograms(replaced)
+}
+
+/// Lists the programs whose servers may not be members: those that a patch has replaced. While the
+/// lock is open, most live servers can bring one back, which is how `down` and `up` undo a patch.
+pub(super) fn list_refused_programs(catalog: &Catalog, health: &Health) -> BTreeSet<u64> {
+    let mut refused = catalog.replaced_programs.clone();
+    if catalog.type_lock != TypeLock::Closed || catalog.needs_reconstruction {
+        let is_standby = |it| catalog.placement.as_ref().is_some_and(|last| last.is_standby(it));
+        let live =
+            || health.servers.iter().filter(|(it, _)| health.is_up(**it) && !is_standby(**it));
+        refused.retain(|hash| {
+            2 * live().filter(|(_, it)| it.status.program_hash == Some(*hash)).count()
+                <= live().count()
+        });
+    }
+    refused
+}
+
+/// Returns whether `server` is up and no standby, and lacks the catalog's fixed type hash or has a
+/// refused program.
 pub(super) fn has_other_types(context: LeaderContext, server: NodeId) -> bool {
     let LeaderContext { catalog, placement, health, .. } = context;
     describe_mismatch(server, catalog.get_fixed_type_hash(), health).is_some()
@@ -77,7 +116,7 @@ pub(super) fn describe_refused_servers(context: LeaderContext) -> Option<String>
     (!names.is_empty()).then(|| {
         format!(
             "the binary of {names} has other stored types or handlers than the world's, which was \
-             not shut down; start them with the binary that last ran it, or change its types with \
+             not shut down; start them with the binary that last ran it, or change its binary with \
              `down` and then `up`"
         )
     })
@@ -148,19 +187,21 @@ pub(super) fn find_common_type_hash(
     counts.into_iter().max_by_key(|(_, count)| *count)
 }
 
-/// Returns why `server` may not be a member, if it is up and does not have `type_hash`.
+/// Returns why `server` may not be a member, if it is up, and lacks `type_hash` or has a refused program.
 pub(super) fn describe_mismatch(
     server: NodeId,
     type_hash: Option<u64>,
     health: &Health,
 ) -> Option<String> {
-    let is_mismatch = health.servers.get(&server)?.status.type_hash? != type_hash?;
-    (is_mismatch && health.is_up(server)).then(|| {
-        format!(
-            "{server} cannot take shards: its binary has other stored types or handlers than the \
-             world's; start it with the other servers' binary"
-        )
-    })
+    let status = &health.servers.get(&server).filter(|_| health.is_up(server))?.status;
+    let cause = if status.type_hash.zip(type_hash).is_some_and(|(own, world)| own != world) {
+        "its binary has other stored types or handlers than the world's"
+    } else if health.refused_programs.contains(&status.program_hash?) {
+        "a patch has replaced its binary"
+    } else {
+        return None;
+    };
+    Some(format!("{server} cannot take shards: {cause}; start it with the other servers' binary"))
 }
 
 /// Lists the owners whose build cannot read their shards, and the empty members with that build,

@@ -184,6 +184,8 @@ pub(super) enum Change {
     /// Sets [`Catalog::type_hash`].
     SetTypeHash(Option<u64>),
     SetTypeLock(TypeLock),
+    /// Sets [`Catalog::replaced_programs`].
+    SetReplacedPrograms(BTreeSet<u64>),
     /// Adds the standbys of a patch to [`Catalog::removals`], in place of their earlier entries.
     RecordRemoval(Arc<Topology>),
     /// See [`BanList::apply_sanction`].
@@ -258,6 +260,8 @@ pub(super) struct Catalog {
     /// The type hash of the build that last ran the world. See [`super::builds`].
     pub type_hash: Option<u64>,
     pub type_lock: TypeLock,
+    /// The program hashes of the builds that live patches have replaced.
+    pub replaced_programs: BTreeSet<u64>,
     pub bans: Arc<BanList>,
     /// About the memory that each shard needs. It is empty while all of them are small.
     pub shard_memory_mib: Vec<u32>,
@@ -353,6 +357,7 @@ impl Catalog {
             }
             Change::SetShardMemory(sizes) => self.shard_memory_mib = sizes,
             Change::SetBans(bans) => self.bans = bans,
+            Change::SetReplacedPrograms(hashes) => self.replaced_programs = hashes,
             Change::SetTypeHash(hash) => self.type_hash = hash,
             Change::RecordRemoval(removed) => {
                 for earlier in &mut self.removals {

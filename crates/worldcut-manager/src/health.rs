@@ -1,6 +1,6 @@
 //! The leader's failure detector, and the last status of every node.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use worldcut_protocol::ids::{Incarnation, NodeId, Role};
@@ -21,6 +21,9 @@ use super::tick_rate::TickRate;
 
 /// The most that the clock advances at once. A longer gap was a pause of the leader itself.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(100);
+
+/// A node that has missed this many [`StatusRound`]s is silent also for the leader's pauses.
+const MISSED_ROUND_COUNT: u64 = 3;
 
 /// A refusal this soon after an incarnation's first status may have come from before its start.
 /// A status this soon after a refusal may have been sent before the exit.
@@ -43,6 +46,20 @@ struct Contact {
     first_status_time: Duration,
     last_status_time: Duration,
     refusal_time: Option<Duration>,
+    /// The [`StatusRound::index`] of its last status.
+    round_index: u64,
+    /// The part of its silence for which the clock stood still.
+    uncounted_silence: Duration,
+}
+
+/// A period of at least a heartbeat in which most servers report. It shows that the leader is
+/// receiving, however little CPU time it gets.
+#[derive(Default)]
+struct StatusRound {
+    index: u64,
+    start_time: Time,
+    start_clock: Duration,
+    server_count: usize,
 }
 
 #[derive(Default)]
@@ -67,6 +84,11 @@ pub(super) struct Health {
     /// paused or has no quorum, so that no node times out then.
     pub clock: Duration,
     last_update_time: Time,
+    round: StatusRound,
+    /// The servers that had reported within the timeout at the last reconciliation.
+    live_server_count: usize,
+    /// Stands for the nodes that have not reported. Its round is that of the last first report.
+    unheard: Contact,
     /// When any server or store last reported.
     last_contact_time: Duration,
     /// The total of the periods in which none of them reported. They count as no node's silence.
@@ -85,6 +107,8 @@ pub(super) struct Health {
     last_new_server_time: Duration,
     /// The members that have reported a fatal handler. A core dump may delay an exit by seconds.
     pub aborting_members: BTreeMap<NodeId, Member>,
+    /// See [`super::builds::list_refused_programs`].
+    pub refused_programs: BTreeSet<u64>,
     pub servers: NodeTable<ServerRecord>,
     pub shard_sizes: ShardSizes,
     pub stores: NodeTable<StoreRecord>,
@@ -102,6 +126,9 @@ impl Health {
         Self {
             clock: Duration::ZERO,
             last_update_time: now,
+            round: StatusRound { start_time: now, ..StatusRound::default() },
+            live_server_count: 0,
+            unheard: Contact::default(),
             last_contact_time: Duration::ZERO,
             isolation_duration: Duration::ZERO,
             settings: settings.clone(),
@@ -112,6 +139,7 @@ impl Health {
             inherited_silences: BTreeMap::new(),
             last_new_server_time: Duration::ZERO,
             aborting_members: BTreeMap::new(),
+            refused_programs: BTreeSet::new(),
             servers: NodeTable::default(),
             shard_sizes: ShardSizes::default(),
             stores: NodeTable::default(),
@@ -133,8 +161,32 @@ impl Health {
     pub(super) fn advance_clock(&mut self, now: Time, has_quorum_contact: bool) {
         if has_quorum_contact {
             self.clock += (now - self.last_update_time).min(MAX_CLOCK_STEP);
+            self.finish_round(now);
         }
         self.last_update_time = now;
+    }
+
+    /// Counts the pauses of a finished round against the nodes that have missed several. A single
+    /// pause, however long, adds only a quarter of the timeout.
+    fn finish_round(&mut self, now: Time) {
+        let StatusRound { index, start_time, start_clock, server_count } = self.round;
+        if now < start_time + HEARTBEAT_PERIOD || 2 * server_count <= self.live_server_count {
+            return;
+        }
+        self.round = StatusRound {
+            index: index + 1,
+            start_time: now,
+            start_clock: self.clock,
+            server_count: 0,
+        };
+        let pause =
+            (now - start_time).min(self.timeout / 4).saturating_sub(self.clock - start_clock);
+        if !pause.is_zero() {
+            let contacts = self.contacts.iter_mut().map(|(_, it)| it).chain([&mut self.unheard]);
+            for contact in contacts.filter(|it| it.round_index + MISSED_ROUND_COUNT <= index) {
+                contact.uncounted_silence += pause;
+            }
+        }
     }
 
     /// Extends the timeout while most servers are late with their heartbeats. A silent one is then
@@ -145,6 +197,7 @@ impl Health {
         let is_current = |server: &NodeId| self.get_silence(*server) <= least;
         let records = self.servers.iter().filter(|(server, _)| is_current(server));
         let mut delays_ms = Vec::from_iter(records.map(|(_, it)| it.status.heartbeat_delay_ms));
+        self.live_server_count = delays_ms.len();
         let Some(last_index) = delays_ms.len().checked_sub(1) else { return };
         let median =
             Duration::from_millis((*delays_ms.select_nth_unstable(last_index / 2).1).into());
@@ -163,7 +216,8 @@ impl Health {
 
     /// Returns whether `node` has missed a direct copy of this leader. Inherited silence proves none.
     fn has_direct_path_failed(&self, node: NodeId) -> bool {
-        self.clock - self.get_contact(node).last_status_time > self.direct_path_timeout
+        let contact = self.get_contact(node);
+        self.clock - contact.last_status_time + contact.uncounted_silence > self.direct_path_timeout
     }
 
     /// Returns whether most servers are starved of CPU time.
@@ -198,7 +252,10 @@ impl Health {
                 record.retired.truncate(MAX_RETIRED_INCARNATIONS);
                 (record.load, record.stalls) = (None, Stalls::default());
             }
-            None => self.last_new_server_time = self.clock,
+            None => {
+                self.last_new_server_time = self.clock;
+                self.unheard = Contact { round_index: self.round.index, ..Contact::default() };
+            }
         }
         if let Some(load) = status.load.take() {
             self.shard_sizes.record_load(&load);
@@ -225,6 +282,21 @@ impl Health {
         self.gateways.insert(gateway, status);
     }
 
+    /// Lists the gateways that may be serving clients, each with its status if it has sent one. The
+    /// others close their connections by themselves, and need a ticket for each new one.
+    pub(super) fn list_serving_gateways(
+        &self,
+        topology: &Topology,
+    ) -> impl Iterator<Item = (NodeId, Option<&GatewayStatus>)> {
+        // After a long election, a gateway reports a timeout until this leader's first directive.
+        let is_cut_off = |gateway, status: &GatewayStatus| {
+            status.has_leader_timed_out && self.get_uptime(gateway) > self.timeout
+        };
+        let live = topology.list_nodes(Role::Gateway).filter(|gateway| !self.is_lost(*gateway));
+        live.map(|gateway| (gateway, self.gateways.get(&gateway)))
+            .filter(move |(gateway, status)| !status.is_some_and(|it| is_cut_off(*gateway, it)))
+    }
+
     /// Returns whether some gateway is up, and none of those has a connection.
     pub(super) fn has_no_clients(&self) -> bool {
         let mut connected = self.gateways.iter().filter(|(_, status)| status.connection_count > 0);
@@ -239,10 +311,15 @@ impl Health {
             self.discount_contact_gap();
         }
         let contact = self.contacts.get_or_insert_default(node);
-        if contact.incarnation != incarnation {
+        let is_new = contact.incarnation != incarnation;
+        if node.role == Role::Server && (is_new || contact.round_index != self.round.index) {
+            self.round.server_count += 1;
+        }
+        if is_new {
             *contact = Contact { incarnation, first_status_time: clock, ..Contact::default() };
         }
-        contact.last_status_time = clock;
+        (contact.last_status_time, contact.round_index) = (clock, self.round.index);
+        contact.uncounted_silence = Duration::ZERO;
         contact.refusal_time.take_if(|time| clock > *time + REORDERING_WINDOW);
     }
 
@@ -279,7 +356,7 @@ impl Health {
     }
 
     fn get_contact(&self, node: NodeId) -> Contact {
-        let unheard = Contact { last_status_time: self.isolation_duration, ..Contact::default() };
+        let unheard = Contact { last_status_time: self.isolation_duration, ..self.unheard };
         self.contacts.get(&node).copied().unwrap_or(unheard)
     }
 
@@ -291,12 +368,13 @@ impl Health {
         let contact = self.get_contact(node);
         let silence = self.clock - contact.last_status_time;
         if contact.incarnation.is_some() {
-            return silence;
+            return silence + contact.uncounted_silence;
         }
         // Under load a new leader needs seconds to connect to every server. While first reports
         // keep arriving, a node that has sent none may just be among the last.
         let limit = self.clock - self.last_new_server_time + self.timeout * 2 / 5;
         limit.min(silence + self.inherited_silences.get(&node).copied().unwrap_or_default())
+            + contact.uncounted_silence
     }
 
     /// Returns how long this leader has known the current incarnation of `node`.
@@ -391,6 +469,7 @@ impl Health {
     pub(super) fn get_store_outage(&self, store: NodeId) -> Duration {
         let record = self.stores.get(&store);
         self.clock - record.map_or(Duration::ZERO, |record| record.last_writable_time)
+            + self.get_contact(store).uncounted_silence
     }
 
     pub(super) fn is_writable(&self, store: NodeId) -> bool {

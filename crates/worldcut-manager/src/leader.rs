@@ -43,7 +43,7 @@ use super::snapshot_age::SnapshotAge;
 use super::splitter::Splitter;
 use super::standbys::Standbys;
 use super::tickets::Tickets;
-use super::{Event, ManagerOptions, orders};
+use super::{Event, ManagerOptions, builds, orders};
 
 /// Computing the state visits every server.
 const STATE_PERIOD: Duration = Duration::from_millis(250);
@@ -113,6 +113,9 @@ impl Leader {
                 raft_node.get_silence(now, previous),
             );
         }
+        let mut probations = Probations::default();
+        probations.self_test.is_after_transfer = (raft_node.get_previous_leader())
+            .is_some_and(|previous| raft_node.is_in_contact(now, previous));
         let (unix_time_ms, mut snapshot_age) = (options.unix_time_ms, SnapshotAge::default());
         snapshot_age.observe_newest(now, unix_time_ms, &raft_node.catalog.newest);
         let leader_id = LeaderId {
@@ -138,6 +141,7 @@ impl Leader {
                 needs_recovery: false,
                 recovery_cause: None,
                 inventory_request_time: Duration::ZERO,
+                trust_hash: 0,
             },
             applied_index: 0,
             requested_epoch: 0,
@@ -154,7 +158,7 @@ impl Leader {
             handoffs: Handoffs::default(),
             patches: Patches::default(),
             planned_stops: PlannedStops::default(),
-            probations: Probations::default(),
+            probations,
             splitter: Splitter::default(),
             standbys: Standbys::default(),
             retention: Retention::default(),
@@ -220,8 +224,9 @@ impl Leader {
             }
             (Role::Gateway, Message::GatewayStatus(status)) if is_known => {
                 self.observed.health.record_gateway(from, status);
-                let gateways = self.observed.get_topology().list_nodes(Role::Gateway);
-                let live = gateways.filter(|gateway| !self.observed.health.is_lost(*gateway));
+                let serving =
+                    self.observed.health.list_serving_gateways(self.observed.get_topology());
+                let live = serving.map(|(gateway, _)| gateway);
                 if let Some(grant) = self.logins.handle_status(self.term, from, &status, live) {
                     effects.send(from, Message::LoginGrant(grant));
                 }
@@ -266,6 +271,10 @@ impl Leader {
         if self.recovery.handle_probe(&probe, &self.observed.health) || is_awaited {
             self.next_reconciliation_time = Time::ZERO;
         }
+    }
+
+    pub(super) fn set_trust_hash(&mut self, hash: u64) {
+        self.observed.trust_hash = hash;
     }
 
     pub(super) fn handle_refusal(&mut self, peer: NodeId) {
@@ -319,12 +328,15 @@ impl Leader {
         raft_node: &mut RaftNode,
         effects: &mut Effects<Event>,
     ) -> Time {
+        self.queries.measure_answer(now);
         let has_quorum_contact = raft_node.has_quorum_contact(now);
         self.observed.health.advance_clock(now, has_quorum_contact);
         let unix_time_ms = self.options.read_wall_clock(now - self.start_time);
         self.observed.unix_time_ms = unix_time_ms;
         self.observed.snapshot_age.observe_newest(now, unix_time_ms, &raft_node.catalog.newest);
         self.follow_catalog(raft_node);
+        self.observed.health.refused_programs =
+            builds::list_refused_programs(&raft_node.catalog, &self.observed.health);
         if let Some(rounds) = &mut self.observed.rounds {
             let totals = rounds.drain_totals(self.term);
             effects
@@ -354,6 +366,11 @@ impl Leader {
         let node_count = self.observed.get_topology().nodes.len();
         if let Some((key, request)) = self.queries.pop_query(now, node_count) {
             self.serve_admin_request(now, key, request, raft_node, effects);
+            deadline = deadline.min(now + Duration::from_micros(1));
+        }
+        for (tool, request_id) in self.queries.take_due_notices(now) {
+            let reply = AdminReply::Pending { finished_steps: 0, total_steps: 1 };
+            effects.send(tool, Message::AdminReply { request_id, reply });
         }
         deadline = deadline.min(self.queries.get_deadline());
         raft_node.stale_term = self.observed.staleness.as_ref().map(|_| self.term);
@@ -363,13 +380,7 @@ impl Leader {
             deadline = deadline.min(self.cut_if_due(now));
         }
         let rounds = self.observed.rounds.as_ref().filter(|_| is_authoritative);
-        self.tickets.serve_requests(
-            self.observed.leader_id,
-            rounds,
-            &self.observed.health,
-            raft_node,
-            effects,
-        );
+        self.tickets.serve_requests(&self.observed, rounds, raft_node, effects);
         let context = self.observed.get_context(&raft_node.catalog).filter(|_| is_authoritative);
         let directive = build_directive(now, self.term, context, &self.recovery);
         if now >= self.next_state_time {

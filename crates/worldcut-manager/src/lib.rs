@@ -170,6 +170,8 @@ pub struct Manager {
     leader: Option<Leader>,
     /// See [`Node::set_world`].
     known_world: Option<WorldId>,
+    /// See [`Node::set_trust_hash`].
+    trust_hash: u64,
     addresses: Addresses,
 }
 
@@ -188,6 +190,7 @@ impl Manager {
             start_time: None,
             leader: None,
             known_world: None,
+            trust_hash: 0,
         })
     }
 
@@ -300,6 +303,10 @@ impl Node for Manager {
         self.known_world = Some(world);
     }
 
+    fn set_trust_hash(&mut self, hash: u64) {
+        self.trust_hash = hash;
+    }
+
     fn poll(&mut self, now: Time, effects: &mut Effects<Event>) -> Time {
         self.start_time.get_or_insert(now);
         let mut deadline = self.consensus.poll(now, effects);
@@ -310,6 +317,7 @@ impl Node for Manager {
         if let (Some(leader), Some(raft_node)) = (&mut self.leader, self.consensus.get_raft_node())
         {
             leader.identity.known_world = self.known_world;
+            leader.set_trust_hash(self.trust_hash);
             deadline = deadline.min(leader.poll(now, raft_node, effects));
             raft_node.advance(effects);
         }

@@ -92,6 +92,8 @@ pub(super) struct Observations {
     pub recovery_cause: Option<String>,
     /// Since this value of [`Health::clock`], stores have been asked for their inventories.
     pub inventory_request_time: Duration,
+    /// See [`worldcut_protocol::node::Node::set_trust_hash`].
+    pub trust_hash: u64,
 }
 
 impl Observations {

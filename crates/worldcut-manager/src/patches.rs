@@ -18,6 +18,7 @@ use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::control::LoadFailure;
 use worldcut_protocol::topology::Topology;
 
+use super::builds::replace_programs;
 use super::catalog::{Change, KeptSnapshot, RetentionReason, edit_placement};
 use super::failover::{Targets, assign_lost_shards};
 use super::generations::{MemberPlan, advance_generation, start_generation};
@@ -146,9 +147,8 @@ impl Patches {
         // `machine remove` takes both servers of a pair.
         let is_present = |server: &NodeId| placement.topology.nodes.contains_key(server);
         if !patch.standbys.values().all(is_present) {
-            return Some(vec![edit_patch(placement, |it| {
-                it.standbys.retain(|_, it| is_present(it))
-            })]);
+            let pairs = placement.list_standbys().filter(|(_, standby)| is_present(standby));
+            return Some(vec![edit_patch(placement, |it| it.standbys = pairs.collect())]);
         }
         // An old server supplies the cold rows that the stores lose before its successor has them.
         if patch.stage == PatchStage::Retiring
@@ -264,6 +264,7 @@ fn swap_servers(context: LeaderContext, stage: PatchStage) -> Option<(Placement,
         states.filter(|(.., it)| matches!(it, StandbyState::Ready | StandbyState::Loading { .. }));
     let joining = BTreeSet::from_iter(joining.map(|(_, standby, _)| standby));
     let mut changes = vec![Change::SetTypeHash(health.servers[joining.first()?].status.type_hash)];
+    changes.push(replace_programs(context, &joining));
     let member_plan = MemberPlan { joining: joining.clone(), ..MemberPlan::default() };
     let mut next = advance_generation(context, &member_plan);
     let patch = next.patch.as_mut()?;

@@ -22,6 +22,10 @@ const RELAYED_PATH: ProbePath = ProbePath::Link(Lane::Control);
 /// The tests rotate over the servers of this many machines, since each pair costs a connection.
 const TARGET_COUNT: usize = 5;
 
+/// A leader whose predecessor still runs tests nothing for this long. The probes also wait for the
+/// leader's own thread, so the load that made one leader late would make each successor resign.
+const TRANSFER_HOLD: Duration = Duration::from_mins(2);
+
 struct Test {
     start_time: Time,
     /// The probes' [`Probe::server`] and [`Probe::send_time`].
@@ -31,6 +35,8 @@ struct Test {
 
 #[derive(Default)]
 pub(super) struct SelfTest {
+    /// The previous leader was in contact when this one took over.
+    pub is_after_transfer: bool,
     test: Option<Test>,
     test_count: usize,
     next_test_time: Time,
@@ -58,7 +64,8 @@ impl SelfTest {
             (self.test, self.late_count) = Default::default();
         }
         let topology = &context.placement.topology;
-        let is_takeover = context.health.clock < Port::compute_max_turn_delay(topology.nodes.len());
+        let is_takeover = context.health.clock < Port::compute_max_turn_delay(topology.nodes.len())
+            || self.is_after_transfer && context.health.clock < TRANSFER_HOLD;
         if median_lag <= TOLERANCE || now < self.next_test_time || is_takeover {
             return;
         }

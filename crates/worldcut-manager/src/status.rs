@@ -79,6 +79,10 @@ pub(super) fn build_status(
     for (_, standby, state) in states.unwrap_or_default() {
         nodes.entry(standby).and_modify(|node| node.standby = Some(state));
     }
+    for (gateway, status) in health.list_serving_gateways(observed.get_topology()) {
+        let lacks_trust = status.is_none_or(|it| it.trust_hash != observed.trust_hash);
+        nodes.entry(gateway).and_modify(|node| node.lacks_trust = lacks_trust);
+    }
     let voters = raft_node.list_settled_voters();
     let mut warnings = list_node_warnings(observed, recovery, &nodes, &voters);
     if let Some(context) = observed.get_context(catalog) {

@@ -18,7 +18,7 @@ use super::Event;
 use super::confirmations::ConfirmationQueue;
 use super::consensus::RaftNode;
 use super::health::Health;
-use super::histories::LeaderId;
+use super::observations::Observations;
 use super::rounds::Rounds;
 
 /// A long list can take several heartbeats to arrive.
@@ -67,9 +67,8 @@ impl Tickets {
 
     pub(super) fn serve_requests(
         &mut self,
-        leader_id: LeaderId,
+        &Observations { leader_id, ref health, trust_hash, .. }: &Observations,
         rounds: Option<&Rounds>,
-        health: &Health,
         raft_node: &RaftNode,
         effects: &mut Effects<Event>,
     ) {
@@ -86,6 +85,8 @@ impl Tickets {
                 epoch: rounds.cut + 1,
                 mean_connection_count: *mean_connection_count,
                 ban_version: raft_node.catalog.bans.version,
+                applied_index: raft_node.applied_index,
+                trust_hash,
             };
             self.issued_count += u64::from(request.count);
             effects

@@ -14,7 +14,11 @@ use worldcut_protocol::topology::MachineIndex;
 use crate::Environment;
 use crate::environment::{create_snapshot, list_machine_nodes};
 
-const POLL_PERIOD: Duration = Duration::from_millis(100);
+const MIN_POLL_PERIOD: Duration = Duration::from_millis(100);
+const MAX_POLL_PERIOD: Duration = Duration::from_secs(3);
+/// Every machine may run a command at once, and each status takes the leader about a tenth of this
+/// for each node.
+const POLL_PERIOD_PER_MACHINE_AND_NODE: Duration = Duration::from_micros(100);
 /// How long a started standby has to report its build to the leader.
 const START_TIMEOUT: Duration = Duration::from_mins(2);
 
@@ -48,6 +52,12 @@ pub fn is_program_active(status: &ClusterStatus, program_hash: u64) -> bool {
     })
 }
 
+fn compute_poll_period(status: &ClusterStatus) -> Duration {
+    let machine_count = status.placement.as_ref().map_or(0, |it| it.topology.machines.len());
+    (POLL_PERIOD_PER_MACHINE_AND_NODE * (machine_count * status.nodes.len()) as u32)
+        .clamp(MIN_POLL_PERIOD, MAX_POLL_PERIOD)
+}
+
 /// Returns the status once no activation or retirement is in progress, and every owner has reported.
 /// It leaves the directory with that status's topology.
 async fn wait_until_settled(
@@ -65,7 +75,7 @@ async fn wait_until_settled(
             environment.refresh_topology().await?;
             return Ok((status, placement));
         }
-        environment.sleep(POLL_PERIOD).await;
+        environment.sleep(compute_poll_period(&status)).await;
     }
 }
 
@@ -108,7 +118,7 @@ async fn add_standbys(
         let ports = environment.allocate_ports(machine, server_count)?;
         let request = AdminRequest::PreparePatch { program_hash, machine, ports };
         match environment.send_request(request).await {
-            Err(error) if error.is::<Conflict>() => environment.sleep(POLL_PERIOD).await,
+            Err(error) if error.is::<Conflict>() => environment.sleep(MIN_POLL_PERIOD).await,
             result => return result.map(drop),
         }
     }
@@ -157,7 +167,7 @@ async fn wait_for_standbys(
         );
         let (loaded_counts, shard_counts): (Vec<_>, Vec<_>) = loading_counts.into_iter().unzip();
         environment.report_progress(loaded_counts.iter().sum(), shard_counts.iter().sum());
-        environment.sleep(POLL_PERIOD).await;
+        environment.sleep(compute_poll_period(&status)).await;
     }
 }
 

@@ -69,6 +69,10 @@ pub trait Node {
     /// Reports the world that the driver names in its handshakes, once there is one.
     fn set_world(&mut self, _world: WorldId) {}
 
+    /// Reports the [hash](crate::protocol::trust::Trust::compute_hash) of a manager's own trust, or
+    /// of the last one that a gateway has received from a manager and applied.
+    fn set_trust_hash(&mut self, _hash: u64) {}
+
     /// Reports how long the node's messages now wait in the transport's queues. That excludes the
     /// network's own latency and any deliberate linger.
     fn set_transport_delay(&mut self, _delay: Duration) {}

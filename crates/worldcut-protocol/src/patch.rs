@@ -5,6 +5,7 @@
 //! members, and the old servers their standbys.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,13 +19,46 @@ pub const PATCH_ACTIVATED: &str = "an operator activated a patch";
 pub struct Patch {
     /// The program hash of the new build.
     pub program_hash: u64,
-    /// The standby of each server that has one.
-    pub standbys: BTreeMap<NodeId, NodeId>,
+    pub standbys: Standbys,
     /// The snapshot that the standbys load. It is pinned.
     pub preload: Epoch,
     pub stage: PatchStage,
     /// Why the last activation ended in [`PatchStage::Preparing`].
     pub failure: Option<String>,
+}
+
+/// The standby of each server that has one, indexed in both directions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "BTreeMap<NodeId, NodeId>", into = "BTreeMap<NodeId, NodeId>")]
+pub struct Standbys {
+    by_server: BTreeMap<NodeId, NodeId>,
+    standbys: BTreeSet<NodeId>,
+}
+
+impl From<BTreeMap<NodeId, NodeId>> for Standbys {
+    fn from(by_server: BTreeMap<NodeId, NodeId>) -> Self {
+        Self { standbys: by_server.values().copied().collect(), by_server }
+    }
+}
+
+impl From<Standbys> for BTreeMap<NodeId, NodeId> {
+    fn from(standbys: Standbys) -> Self {
+        standbys.by_server
+    }
+}
+
+impl FromIterator<(NodeId, NodeId)> for Standbys {
+    fn from_iter<I: IntoIterator<Item = (NodeId, NodeId)>>(pairs: I) -> Self {
+        BTreeMap::from_iter(pairs).into()
+    }
+}
+
+impl Deref for Standbys {
+    type Target = BTreeMap<NodeId, NodeId>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.by_server
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,18 +94,20 @@ pub enum StandbyState {
 
 impl Placement {
     pub fn is_standby(&self, server: NodeId) -> bool {
-        self.list_standbys().any(|(_, standby)| standby == server)
+        self.patch.as_ref().is_some_and(|patch| patch.standbys.standbys.contains(&server))
     }
 
     /// Lists the topology's servers that are no standbys.
     pub fn list_active_servers(&self) -> impl Iterator<Item = NodeId> {
-        let standbys = BTreeSet::from_iter(self.list_standbys().map(|(_, standby)| standby));
-        self.topology.list_nodes(Role::Server).filter(move |server| !standbys.contains(server))
+        self.topology.list_nodes(Role::Server).filter(|server| !self.is_standby(*server))
     }
 
     /// Lists each server that has a standby, with that standby.
     pub fn list_standbys(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
-        self.patch.iter().flat_map(|it| &it.standbys).map(|(server, standby)| (*server, *standby))
+        self.patch
+            .iter()
+            .flat_map(|it| it.standbys.iter())
+            .map(|(server, standby)| (*server, *standby))
     }
 
     pub fn get_patch_stage(&self) -> Option<PatchStage> {

@@ -12,7 +12,7 @@ use worldcut_protocol::ids::{Incarnation, ObjectId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::bans::BanList;
 use worldcut_protocol::protocol::logins::{LoginGrant, PlayerCounts};
-use worldcut_protocol::protocol::session::Principal;
+use worldcut_protocol::protocol::session::{Principal, Ticket};
 
 use super::cluster_state::ClusterState;
 use super::{Gateway, Identity, SocketId};
@@ -31,6 +31,8 @@ pub(super) struct Admission {
     pub bans: Arc<BanList>,
     /// That of the [`Message::Bans`](worldcut_protocol::protocol::Message::Bans) with `bans`.
     position: (u64, u64),
+    /// See [`Node::set_trust_hash`](worldcut_protocol::node::Node::set_trust_hash).
+    pub trust_hash: u64,
     max_player_count: Option<u32>,
     /// This gateway's connections with a player's session, including `waiting_logins`.
     pub player_count: u32,
@@ -46,6 +48,14 @@ pub(super) struct Admission {
 impl Admission {
     pub(super) fn new(max_player_count: Option<u32>, incarnation: Incarnation) -> Self {
         Self { max_player_count, grant_number: incarnation, ..Self::default() }
+    }
+
+    /// Returns whether the gateway knows every ban and revocation that precedes `ticket`.
+    pub(super) fn can_use_ticket(&self, ticket: &Ticket) -> bool {
+        let (term, index) = self.position;
+        let has_bans = ticket.ban_version == self.bans.version
+            || term == ticket.term && index >= ticket.applied_index;
+        has_bans && ticket.trust_hash == self.trust_hash
     }
 
     pub(super) fn check_identity(&self, identity: Identity) -> Result<(), GatewayError> {

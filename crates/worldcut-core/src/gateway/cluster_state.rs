@@ -38,6 +38,8 @@ pub(super) struct ClusterState {
     leader: Option<NodeId>,
     /// Heartbeats since the last directive. A clock would count this process's pauses.
     silent_heartbeat_count: u32,
+    /// Since the leader timed out here, a server has reported that it hears one.
+    pub is_leader_active: bool,
     /// From the last directive.
     pub is_blocked: bool,
     /// These two are of the history of `placement`.
@@ -56,6 +58,7 @@ impl ClusterState {
             follower: Follower::default(),
             leader: None,
             silent_heartbeat_count: 0,
+            is_leader_active: false,
             is_blocked: false,
             generation: 0,
             epochs: Epochs::default(),
@@ -69,7 +72,7 @@ impl ClusterState {
             return;
         }
         (self.leader, self.silent_heartbeat_count) = (Some(from), 0);
-        self.is_blocked = directive.is_blocked;
+        (self.is_leader_active, self.is_blocked) = (false, directive.is_blocked);
         if Some(directive.history) != self.get_history() {
             return;
         }
@@ -208,15 +211,16 @@ impl ClusterState {
         self.silent_heartbeat_count >= SILENT_HEARTBEAT_COUNT
     }
 
-    fn has_leader_timed_out(&self) -> bool {
+    pub(super) fn has_leader_timed_out(&self) -> bool {
         HEARTBEAT_PERIOD * self.silent_heartbeat_count > self.failure_timeout
     }
 
-    /// Returns whether a leader is cutting snapshots that this gateway does not learn of. Its
-    /// clients would get results, and so see no fault, but never `durable`.
+    /// Returns whether there is a leader that this gateway does not hear. Its clients would get
+    /// results, and so see no fault, but never `durable`, and no ban or revocation would reach them.
     pub(super) fn is_cut_off_from_leader(&self) -> bool {
         self.has_leader_timed_out()
-            && self.epochs.color >= self.epochs.announced + CUT_OFF_EPOCH_COUNT
+            && (self.is_leader_active
+                || self.epochs.color >= self.epochs.announced + CUT_OFF_EPOCH_COUNT)
     }
 
     pub(super) fn send_to_leader<E>(&self, message: Message, effects: &mut Effects<E>) {

@@ -43,6 +43,10 @@ impl Connection {
         (principal == Principal::Player).then_some(actor)
     }
 
+    pub(super) fn is_operator(&self) -> bool {
+        self.session.as_ref().is_some_and(|it| it.identity.principal == Principal::Operator)
+    }
+
     /// Returns the bytes of its actions without a result.
     pub(super) fn get_action_bytes(&self) -> usize {
         let window = self.session.as_ref().and_then(|session| session.window.as_ref());

@@ -353,11 +353,12 @@ impl Gateway {
     }
 
     fn handle_tickets(&mut self, now: Time, request_id: u64, first: Ticket) {
-        // The request is repeated, and the leader sends the bans in answer to the next status.
-        if !self.cluster.is_current_ticket(&first)
-            || first.ban_version != self.admission.bans.version
-        {
+        if !self.cluster.is_current_ticket(&first) {
             return;
+        }
+        // The leader sends what is missing in answer to the next status.
+        if !self.admission.can_use_ticket(&first) {
+            return self.tickets.hold_reply(request_id, first);
         }
         self.update_cluster_state(now, |cluster| {
             cluster.observe_epoch(first.generation, first.epoch)
@@ -376,6 +377,7 @@ impl Gateway {
             return;
         }
         self.cluster.observe_epoch(batch.generation, batch.color);
+        self.cluster.is_leader_active = batch.has_leader && self.cluster.has_leader_timed_out();
         let old_result_bytes = self.result_byte_count;
         let mut events = batch.events.into_iter();
         for index in 0.. {
@@ -422,6 +424,8 @@ impl Gateway {
             durable_latencies: self.outbox.durable_latencies,
             players: self.admission.report_counts(&self.cluster),
             ban_version: self.admission.bans.version,
+            trust_hash: self.admission.trust_hash,
+            has_leader_timed_out: self.cluster.has_leader_timed_out(),
         };
         self.cluster.send_to_leader(Message::GatewayStatus(status), effects);
     }
@@ -430,10 +434,14 @@ impl Gateway {
         self.next_heartbeat = now + HEARTBEAT_PERIOD;
         self.cluster.count_heartbeat();
         self.send_status(effects);
-        if self.cluster.is_cut_off_from_leader() {
+        if self.cluster.has_leader_timed_out() {
             let message = "this gateway cannot reach the archive manager; use another one";
             let error = GatewayError::new(ErrorCode::Overloaded, message);
-            self.update_all_connections(now, |_, _| Err(error.clone()));
+            // An operator may have been revoked meanwhile, so it needs a new ticket in any case.
+            let is_cut_off = self.cluster.is_cut_off_from_leader();
+            self.update_all_connections(now, |connection, _| {
+                if is_cut_off || connection.is_operator() { Err(error.clone()) } else { Ok(()) }
+            });
         }
     }
 
@@ -603,6 +611,10 @@ impl Node for Gateway {
         }
     }
 
+    fn set_trust_hash(&mut self, hash: u64) {
+        self.admission.trust_hash = hash;
+    }
+
     fn poll(&mut self, now: Time, effects: &mut Effects<Self::Event>) -> Time {
         if now >= self.next_heartbeat {
             self.send_heartbeat(now, effects);
@@ -612,6 +624,9 @@ impl Node for Gateway {
             self.send_status(effects);
         }
         self.confirm_attachments(now);
+        if let Some((request_id, first)) = self.tickets.held_reply.take() {
+            self.handle_tickets(now, request_id, first);
+        }
         if let Some(request) = self.tickets.poll_request(now) {
             self.cluster.send_to_leader(request, effects);
         }

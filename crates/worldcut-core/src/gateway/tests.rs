@@ -152,6 +152,7 @@ impl Fixture {
         let events = (0..count).map(build_event).collect();
         self.deliver_message(Message::SessionEvents(SessionEvents {
             history: Default::default(),
+            has_leader: false,
             generation: 1,
             color: 5,
             events,
@@ -168,6 +169,8 @@ impl Fixture {
             epoch,
             mean_connection_count: 500,
             ban_version: 0,
+            applied_index: 0,
+            trust_hash: 0,
         };
         self.deliver_message(Message::Tickets { request_id: self.ticket_request_id, first });
     }
@@ -181,6 +184,7 @@ impl Fixture {
         let events = vec![SessionEvent { connection: CONNECTION, shard: ShardId(shard), kind }];
         self.deliver_message(Message::SessionEvents(SessionEvents {
             history: Default::default(),
+            has_leader: false,
             generation,
             color,
             events,

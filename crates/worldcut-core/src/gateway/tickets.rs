@@ -6,7 +6,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::Incarnation;
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::session::ConnectionId;
+use worldcut_protocol::protocol::session::{ConnectionId, Ticket};
 
 use super::SocketId;
 
@@ -19,6 +19,9 @@ pub(super) struct TicketQueue {
     requested: Vec<SocketId>,
     retry_deadline: Time,
     waiting: BTreeSet<SocketId>,
+    /// The first reply to the request that waits for the leader's bans or revocations. Later ones
+    /// would each wait for a later list, for as long as an operator keeps banning.
+    pub held_reply: Option<(u64, Ticket)>,
 }
 
 impl TicketQueue {
@@ -29,6 +32,7 @@ impl TicketQueue {
             requested: Vec::new(),
             retry_deadline: Time::ZERO,
             waiting: BTreeSet::new(),
+            held_reply: None,
         }
     }
 
@@ -38,6 +42,12 @@ impl TicketQueue {
 
     pub(super) fn remove_socket(&mut self, socket: SocketId) {
         self.waiting.remove(&socket);
+    }
+
+    pub(super) fn hold_reply(&mut self, request_id: u64, first: Ticket) {
+        if request_id == self.request_id && !self.requested.is_empty() {
+            self.held_reply.get_or_insert((request_id, first));
+        }
     }
 
     pub(super) fn get_deadline(&self) -> Option<Time> {

@@ -55,13 +55,14 @@ impl Server {
         self.flush_topics();
         let (generation, color) = (self.executor.generation, self.executor.epoch);
         let history = self.executor.lineage.get_current().id;
+        let has_leader = self.reporter.has_leader;
         self.request_cut_for_results();
         self.executor.events.sort_by_key(|(gateway, _)| *gateway);
         let mut events = self.executor.events.drain(..).peekable();
         while let Some(&(gateway, _)) = events.peek() {
             let same_gateway = std::iter::from_fn(|| events.next_if(|(to, _)| *to == gateway));
             let events = same_gateway.map(|(_, event)| event).collect();
-            let events = SessionEvents { history, generation, color, events };
+            let events = SessionEvents { history, generation, color, has_leader, events };
             effects.send(gateway, Message::SessionEvents(events));
         }
     }

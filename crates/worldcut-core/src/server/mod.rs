@@ -270,7 +270,7 @@ impl Server {
             self.reporter.request_status();
         }
         self.directive = Some((leader, directive));
-        self.reporter.last_directive = now;
+        self.reporter.record_directive(now);
         self.tick_phase.record_directive(now, &directive);
         self.release_spare_copies(directive.complete, effects);
         self.follow_directive(effects);
@@ -409,6 +409,7 @@ impl Node for Server {
                 self.run_world(now);
             }
             self.poll_game_jobs(now, effects);
+            self.reporter.update_leader_contact(now, self.config.settings.failure.get_timeout());
             self.flush_outputs(effects);
             deadline = deadline.min(self.poll_eviction(now));
             deadline = deadline.min(self.poll_cold_loaders(now, &placement, effects));

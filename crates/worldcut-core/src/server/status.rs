@@ -10,6 +10,7 @@ use worldcut_protocol::protocol::residency::ResidencyStatus;
 use worldcut_protocol::protocol::{Lane, Message};
 use worldcut_protocol::router::compute_cut_interval;
 use worldcut_protocol::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, Settings};
+use worldcut_protocol::timeouts::CONTACT_TIMEOUT;
 use worldcut_protocol::topology::Topology;
 
 use super::{Effects, Server};
@@ -34,6 +35,10 @@ pub(super) struct Reporter {
     last_sent: Option<Time>,
     mean_delay: Duration,
     pub last_directive: Time,
+    /// The first directive since the last gap of [`CONTACT_TIMEOUT`].
+    contact_start: Time,
+    /// Directives have arrived throughout the last failure timeout.
+    pub has_leader: bool,
     due: Time,
     core_count: Option<usize>,
     host_interval: Duration,
@@ -46,6 +51,17 @@ pub(super) struct Reporter {
 }
 
 impl Reporter {
+    pub(super) fn record_directive(&mut self, now: Time) {
+        if now > std::mem::replace(&mut self.last_directive, now) + CONTACT_TIMEOUT {
+            self.contact_start = now;
+        }
+    }
+
+    pub(super) fn update_leader_contact(&mut self, now: Time, failure_timeout: Duration) {
+        self.has_leader = now <= self.last_directive + CONTACT_TIMEOUT
+            && now >= self.contact_start + failure_timeout;
+    }
+
     pub(super) fn request_status(&mut self) {
         self.due = Time::ZERO;
     }

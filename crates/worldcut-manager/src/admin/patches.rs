@@ -49,7 +49,7 @@ impl<'a> Evaluator<'a> {
         }
         let mut patch = self.find_patch(program_hash)?.cloned().unwrap_or(Patch {
             program_hash,
-            standbys: BTreeMap::new(),
+            standbys: Default::default(),
             preload: catalog.newest.id,
             stage: PatchStage::Preparing,
             failure: None,
@@ -69,7 +69,7 @@ impl<'a> Evaluator<'a> {
         let mut changes = Vec::from_iter(
             drained.map(|&(_, server)| Change::SetDrained { server, is_drained: true }),
         );
-        patch.standbys.extend(pairs);
+        patch.standbys = placement.list_standbys().chain(pairs).collect();
         let add = |topology: &Arc<Topology>| Arc::new(Topology::clone(topology).union(&added));
         changes.extend([
             Change::SetTargetTopology(catalog.target_topology.as_ref().map(add)),
@@ -83,10 +83,10 @@ impl<'a> Evaluator<'a> {
     /// Lists the servers that stay in the cluster, and neither are nor have a standby.
     fn list_unpaired_servers(&self) -> Vec<NodeId> {
         let LeaderContext { catalog, placement, .. } = self.context;
-        let mut servers = Vec::from_iter(placement.topology.list_nodes(Role::Server));
-        servers.retain(|server| !catalog.is_departing(*server));
-        servers.retain(|it| placement.list_standbys().all(|pair| pair.0 != *it && pair.1 != *it));
-        servers
+        let has_standby =
+            |server| placement.patch.as_ref().is_some_and(|it| it.standbys.contains_key(&server));
+        let servers = placement.list_active_servers();
+        servers.filter(|server| !catalog.is_departing(*server) && !has_standby(*server)).collect()
     }
 
     /// Fails unless `machine` has the memory for the standbys of `servers`.
@@ -202,6 +202,13 @@ impl<'a> Evaluator<'a> {
         tracing::info!("pausing the world, to activate program {program_hash:016x}");
         let pause = |patch: &mut Patch| (patch.stage, patch.failure) = (PatchStage::Pausing, None);
         finish_request(key, vec![edit_patch(placement, pause)])
+    }
+
+    pub(super) fn allow_program(&self, key: RequestKey, program_hash: u64) -> StepResult {
+        let mut replaced = self.context.catalog.replaced_programs.clone();
+        let change =
+            replaced.remove(&program_hash).then_some(Change::SetReplacedPrograms(replaced));
+        finish_request(key, Vec::from_iter(change))
     }
 
     pub(super) fn abort_patch(&self, key: RequestKey, program_hash: u64) -> StepResult {

@@ -30,12 +30,11 @@ impl Evaluator<'_> {
         ]))
     }
 
-    /// A gateway that is not up closes its connections by itself, and needs the list for new ones.
     pub(super) fn report_sanction(&mut self, waiting: &mut WaitingRequest) -> StepResult {
         let (health, version) = (self.context.health, self.context.catalog.bans.version);
         let is_saved = self.poll_checkpoint_sync(waiting)?;
-        let mut gateways = health.gateways.iter().filter(|(gateway, _)| health.is_up(**gateway));
-        let is_applied = gateways.all(|(_, status)| status.ban_version == version);
+        let mut gateways = health.list_serving_gateways(&self.context.placement.topology);
+        let is_applied = gateways.all(|(_, it)| it.is_some_and(|it| it.ban_version == version));
         Ok(if is_saved && is_applied { Step::Reply(AdminReply::Done) } else { NOT_STARTED })
     }
 }

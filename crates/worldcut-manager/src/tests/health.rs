@@ -32,6 +32,24 @@ fn a_pause_of_the_leader_is_no_silence_of_a_server() {
 }
 
 #[test]
+fn a_starved_leader_loses_only_the_silent_server_and_in_time() {
+    for has_reported in [true, false] {
+        let mut health = build_health();
+        (0..4 + u32::from(has_reported)).for_each(|index| record_status(&mut health, index, 2));
+        // The leader runs once in 400 ms, and reads the status of server 3 only after its poll.
+        let loss_time_ms = (400..20_000).step_by(400).find(|&time_ms| {
+            (0..3).for_each(|index| record_status(&mut health, index, time_ms));
+            health.advance_clock(Time::from_millis(time_ms), true);
+            health.adapt_timeout();
+            assert!((0..4).all(|index| health.is_responsive(to_server(index))));
+            record_status(&mut health, 3, time_ms);
+            health.is_lost(to_server(4))
+        });
+        assert!(loss_time_ms.is_some_and(|it| (2_000..=4_000).contains(&it)), "{loss_time_ms:?}");
+    }
+}
+
+#[test]
 fn a_period_without_any_status_does_not_count_as_silence() {
     let mut health = build_health();
     run_clock(&mut health, 2);

@@ -113,6 +113,9 @@ pub enum AdminRequest {
     /// Lets the next generation have another type hash, because the world is about to be shut down.
     /// Answered by `Done`.
     AllowTypeChange,
+    /// Admits servers with `program_hash` again if a patch has replaced it, because `machine restart`
+    /// is about to install it. Answered by `Done`.
+    AllowProgram { program_hash: u64 },
 }
 
 impl AdminRequest {
@@ -335,8 +338,11 @@ pub struct NodeStatus {
     /// A running server's hash of its executable and the game's parameters.
     pub program_hash: Option<u64>,
     pub standby: Option<crate::patch::StandbyState>,
-    /// This server is up, but may not join, because the catalog has fixed another type hash.
+    /// This server is up, but may not join, because the catalog has fixed another type hash, or
+    /// a patch has replaced its program.
     pub has_other_types: bool,
+    /// This gateway may be serving clients, and has not applied the leader's revocations and keys.
+    pub lacks_trust: bool,
     /// Its machine has a restart lease.
     pub is_restarting: bool,
     /// It is down because its machine, which has no store, has stopped as planned. That is no fault.

@@ -316,4 +316,8 @@ pub struct GatewayStatus {
     pub players: super::logins::PlayerCounts,
     /// See [`super::bans::BanList::version`].
     pub ban_version: u64,
+    /// See [`crate::node::Node::set_trust_hash`].
+    pub trust_hash: u64,
+    /// It has had no directive for the failure timeout, and so acts as a gateway that is cut off.
+    pub has_leader_timed_out: bool,
 }

@@ -32,7 +32,7 @@ use crate::inventory::Checkpoint;
 use crate::placement::Placement;
 
 /// Nodes with different protocol versions refuse each other's connections.
-pub const PROTOCOL_VERSION: u32 = 12;
+pub const PROTOCOL_VERSION: u32 = 13;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -162,25 +162,14 @@ pub enum Lane {
 }
 
 impl Message {
-    /// Returns whether the leader exchanges this kind of message with every node, so that routers
-    /// aggregate it.
+    /// Returns whether routers carry this kind of message between a manager and another node. That
+    /// is the default, so a node whose heartbeats arrive also gets everything else.
     pub fn is_routed_control(&self) -> bool {
-        matches!(
+        let needs_direct_link = matches!(
             self,
-            Self::Directive(_)
-                | Self::Placement(_)
-                | Self::Preload(_)
-                | Self::ChainVerdict(_)
-                | Self::Checkpoint(_)
-                | Self::RepairPlan(_)
-                | Self::ServerStatus(_)
-                | Self::BatchTotal(_)
-                | Self::StoreStatus(_)
-                | Self::DeletionProof(_)
-                | Self::StoreReport(_)
-                | Self::GatewayStatus(_)
-                | Self::Telemetry(_)
-        )
+            Self::Consensus(_) | Self::Probe(_) | Self::KeyShare(_) | Self::CopyRequest
+        );
+        self.get_lane() == Lane::Control && !needs_direct_link
     }
 
     pub fn get_lane(&self) -> Lane {

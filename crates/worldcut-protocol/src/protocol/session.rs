@@ -46,8 +46,12 @@ pub struct Ticket {
     pub epoch: Epoch,
     /// Over the gateways that are up. One that is far above it declines moves.
     pub mean_connection_count: u32,
-    /// The gateway must have this [version](super::bans::BanList::version) of the bans to use the ticket.
+    /// To use the ticket, the gateway must have this [version](super::bans::BanList::version) of the
+    /// bans, or a list that the same leader sent at or after `applied_index`.
     pub ban_version: u64,
+    pub applied_index: u64,
+    /// It must also have applied the leader's revocations and token keys, which have this hash.
+    pub trust_hash: u64,
 }
 
 /// Whom a token speaks for.
@@ -157,6 +161,8 @@ pub struct SessionEvents {
     pub generation: Generation,
     /// The server's current epoch.
     pub color: Epoch,
+    /// The server has heard a leader throughout the last failure timeout.
+    pub has_leader: bool,
     pub events: Vec<SessionEvent>,
 }
 

@@ -260,7 +260,7 @@ impl Port {
         if message.get_lane() == Lane::World && from.role != Role::Tool {
             self.uplink.handle_bypass();
         }
-        if message.is_routed_control() {
+        if message.is_routed_control() && from.role != Role::Tool {
             self.copies.record_copy(now, from);
         } else if let (Role::Manager, Message::CopyRequest) = (from.role, message) {
             self.copies.record_request(now, from);

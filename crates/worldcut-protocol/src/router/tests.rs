@@ -187,6 +187,7 @@ impl Network {
         let servers = Vec::from_iter(servers.into_iter().map(to_server));
         let message = Message::SessionEvents(SessionEvents {
             history: Default::default(),
+            has_leader: false,
             generation: 1,
             color: 1,
             events: Vec::new(),
@@ -371,6 +372,28 @@ fn a_privileged_message_without_a_valid_tag_is_dropped_in_every_kind_of_frame() 
 }
 
 #[test]
+fn bans_trust_and_tickets_need_no_direct_link_between_the_leader_and_a_gateway() {
+    let mut network = Network::new(3);
+    let (leader, gateway) = (NodeId::new(Role::Manager, 0), NodeId::new(Role::Gateway, 1));
+    network.ports.extend([leader, gateway].map(|id| (id, build_port(id, &network.topology))));
+    network.send_directive(leader, [gateway]);
+    let messages = [
+        (leader, gateway, Message::Bans { position: (1, 1), list: Default::default() }),
+        (leader, gateway, Message::Trust { request_id: None, trust: Box::default() }),
+        (leader, gateway, Message::SuspendClients { request_id: 1, duration: SECOND }),
+        (leader, gateway, Message::ReleaseCopies(Vec::new())),
+        (gateway, leader, Message::TicketRequest { request_id: 1, count: 1 }),
+    ];
+    for (from, to, message) in messages {
+        network.deliveries.clear();
+        // The network discards direct copies.
+        network.route_messages(from, vec![(to, message.clone())]);
+        network.run_for(10 * STEP);
+        assert_eq!(network.deliveries.len(), 1, "{message:?}");
+    }
+}
+
+#[test]
 fn a_slow_forwarder_delays_nobody_else() {
     let mut network = Network::new(16);
     network.run_for(SECOND);
@@ -523,6 +546,7 @@ fn failovers_back_off_until_a_router_answers() {
 fn a_mesh_replaces_silent_routers_unless_a_host_would_have_too_many_sockets() {
     let message = Message::SessionEvents(SessionEvents {
         history: Default::default(),
+        has_leader: false,
         generation: 1,
         color: 1,
         events: Vec::new(),
@@ -589,8 +613,13 @@ fn the_batches_of_an_epoch_arrive_with_its_markers_on_every_route() {
     }
     let owners = network.vacate_host(1);
     let servers = Vec::from_iter(owners.list_indices().map(to_server));
-    let events =
-        SessionEvents { history: Default::default(), generation: 1, color: 1, events: Vec::new() };
+    let events = SessionEvents {
+        history: Default::default(),
+        has_leader: false,
+        generation: 1,
+        color: 1,
+        events: Vec::new(),
+    };
     // The first messages and the pings start each link's linger.
     for is_cut in [false, true] {
         network.deliveries.clear();

@@ -318,6 +318,33 @@ fn an_activation_needs_the_standbys_of_every_machine() -> Result {
 }
 
 #[test]
+fn a_server_that_has_missed_a_patch_of_code_gets_no_shard_until_its_program_is_allowed() -> Result {
+    let operator = Operator::start_cluster(Plan { build: Some(Build::Extended), ..build_plan(0) })?;
+    let server = NodeId::new(Role::Server, 3);
+    operator.0.use_simulation(|simulation| {
+        simulation.inject_fault(Fault::Pause(vec![server]), milliseconds(12_000));
+        simulation.run_for(milliseconds(4_000))
+    })?;
+    assert_eq!(operator.prepare_machines(Build::Corrected, 0..3)?, Ok(()));
+    assert_eq!(operator.activate_patch(Build::Corrected)?, Ok(()));
+    let status = operator.0.use_simulation(|simulation| {
+        simulation.run_for(milliseconds(20_000))?;
+        simulation.get_status()
+    })?;
+    assert!(status.nodes[&server].is_up);
+    operator.expect_build(Build::Corrected)?;
+    let warning = "server-3 cannot take shards: a patch has replaced its binary";
+    assert!(status.warnings.iter().any(|it| it.contains(warning)), "{:?}", status.warnings);
+
+    let program_hash = operator.hash_program(Build::Extended);
+    operator.0.use_simulation(|simulation| {
+        simulation.send_admin_request(AdminRequest::AllowProgram { program_hash });
+        simulation
+            .run_until("the server joins", |it| it.get_placement().members.contains_key(&server))
+    })
+}
+
+#[test]
 fn the_old_build_resumes_without_a_rollback_if_the_final_check_is_late_or_aborted() -> Result {
     for is_aborted in [false, true] {
         let operator = Operator::start_cluster(build_plan(0))?;

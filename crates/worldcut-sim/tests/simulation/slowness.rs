@@ -437,7 +437,7 @@ fn a_delay_that_follows_the_leadership_moves_it_rarely() -> Result {
         }
         simulation.run_for(milliseconds(100))?;
     }
-    assert_eq!(leaders.len(), 3, "{leaders:?}");
+    assert_eq!(leaders.len(), 2, "{leaders:?}");
     simulation.finish().map(drop)
 }
 

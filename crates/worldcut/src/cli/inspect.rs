@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use worldcut_core::api::{Game, REPAIR_REASON};
 use worldcut_protocol::ids::{Currency, Epoch, ItemId, NodeId};
-use worldcut_protocol::protocol::admin::ClusterState;
+use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState};
 
 use super::Options;
 use super::output::{format_table, print_result, start_progress};
@@ -54,7 +54,8 @@ pub(super) async fn check_snapshot(
 }
 
 /// Fails unless `game` can run beside the build that wrote the newest snapshot. It checks only if no
-/// member runs that build yet, so once for all machines.
+/// member runs that build yet, so once for all machines. The leader then admits it, even if a patch
+/// has replaced it.
 ///
 /// It reads every shard. A server's own check covers only the shards that it takes, and not the
 /// objects that later migrate to it, or the shards that it must take after a failure.
@@ -81,7 +82,7 @@ pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Re
         "this build changes stored types or the set of handlers, so install it with `patch prepare` \
          and `patch activate`, or with `down` and `up`"
     );
-    Ok(())
+    admin.wait_until_done(AdminRequest::AllowProgram { program_hash }).await
 }
 
 /// Warns if neither snapshot results from the other by play alone.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::names::join_names;
+use worldcut_protocol::protocol::admin::ClusterStatus;
 use worldcut_protocol::protocol::trust::{CertificateInfo, CertificateRole, Trust};
 use worldcut_protocol::topology::MachineIndex;
 
@@ -34,7 +35,7 @@ use crate::token::SECRET_FILE;
 
 /// How long nodes have to confirm a change. The others get it from the leader.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long nodes have to load a new certificate and report it to the leader.
+/// How long nodes have to load a new certificate or trust, and report it to the leader.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(8);
 /// Certificates are also issued before the first start, and after they have expired.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -346,6 +347,7 @@ impl Certificates<'_> {
 
     /// Fails unless the leader or a majority of the managers has saved `trust`. They pass it on to all
     /// nodes, whereas fewer managers may have been excluded by a rotation that this directory missed.
+    /// It also fails unless each gateway has applied `trust`, or is cut off from the leader.
     pub(super) async fn publish_change(
         &self,
         trust: &Trust,
@@ -358,23 +360,37 @@ impl Certificates<'_> {
             .list_role(Role::Manager)
             .into_iter()
             .partition(|it| unconfirmed.contains(it));
-        if confirmed.len() > missing.len() {
+        let mut gateways = unconfirmed;
+        gateways.retain(|node| node.role == Role::Gateway);
+        if confirmed.len() > missing.len() && gateways.is_empty() {
             return Ok(());
         }
-        let status = self
-            .cluster
-            .connect_admin()
-            .await?
-            .with_timeout(PUBLICATION_TIMEOUT)
-            .get_status()
-            .await;
+        let admin = self.cluster.connect_admin().await?.with_timeout(PUBLICATION_TIMEOUT);
+        let (start, mut status) = (Instant::now(), admin.get_status().await.ok());
+        let has_leader_confirmed = |status: &ClusterStatus| confirmed.contains(&status.leader);
         ensure!(
-            status.is_ok_and(|status| confirmed.contains(&status.leader)),
+            confirmed.len() > missing.len() || status.as_ref().is_some_and(has_leader_confirmed),
             "{change} applies on the reachable nodes, but neither a leader nor a majority of \
              the managers has confirmed it; repeat `{command}` when these are reachable: {}",
             join_names(missing)
         );
-        Ok(())
+        loop {
+            if let Some(status) = status.filter(has_leader_confirmed) {
+                gateways
+                    .retain(|gateway| status.nodes.get(gateway).is_some_and(|it| it.lacks_trust));
+            }
+            if gateways.is_empty() {
+                return Ok(());
+            }
+            ensure!(
+                start.elapsed() < REPORT_TIMEOUT,
+                "the managers have saved {change}, but these gateways may be serving clients \
+                 without it: {}; repeat `{command}` when they and a leader are reachable",
+                join_names(&gateways)
+            );
+            tokio::time::sleep(POLL_PERIOD).await;
+            status = admin.get_status().await.ok();
+        }
     }
 
     /// Saves `trust` here and on every reachable node, and returns the other nodes.

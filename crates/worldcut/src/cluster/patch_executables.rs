@@ -1,7 +1,8 @@
 //! Lets `up` start the servers from the other executable of a live patch.
 //!
 //! After a reboot, the service manager may run the old build although the patch is active, or the new
-//! one although it is not. The leader refuses servers with other types than the world's.
+//! one although it is not. The leader refuses servers with other types than the world's, or with
+//! the replaced build.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -112,7 +113,7 @@ impl<'a> PatchExecutables<'a> {
             return Ok(false);
         };
         eprintln!(
-            "note: {server} has other types than the world, so it restarts from {}",
+            "note: {server} has another build than the world, so it restarts from {}",
             path.display()
         );
         self.started_builds.insert(server, *build);

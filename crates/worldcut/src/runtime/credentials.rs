@@ -167,8 +167,12 @@ impl Credentials {
         if self.shared.known_trust.lock().unwrap().merge(trust) {
             self.reload_thread.unpark();
         }
-        let state = self.get_state();
-        state.is_saved && !state.files.trust.clone().merge(trust)
+        self.has_trust(trust) && self.get_state().is_saved
+    }
+
+    /// Returns whether every entry of `trust` is in effect, saved or not.
+    pub(super) fn has_trust(&self, trust: &Trust) -> bool {
+        !self.get_trust().merge(trust)
     }
 
     pub(super) fn is_revoked(&self, certificate: &CertificateInfo) -> bool {

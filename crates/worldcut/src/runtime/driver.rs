@@ -71,6 +71,8 @@ pub struct Driver<N: Node> {
     transport: Transport,
     telemetry: TelemetryExchange,
     credentials: Credentials,
+    /// The last trust that a gateway has received from a manager, until it is applied.
+    pending_trust: Option<Trust>,
     effects: Effects<N::Event>,
     event_sender: mpsc::Sender<N::Event>,
     events: mpsc::Receiver<N::Event>,
@@ -79,7 +81,7 @@ pub struct Driver<N: Node> {
 impl<N: Node> Driver<N> {
     /// Opens the node's listener. A node with [`Role::Tool`] has none.
     pub async fn bind(
-        node: N,
+        mut node: N,
         config: &NodeConfig,
         credentials: &Credentials,
         hooks: &FaultHooks,
@@ -92,6 +94,7 @@ impl<N: Node> Driver<N> {
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let (start, effects) = (Instant::now(), Effects::default());
         let credentials = credentials.clone();
+        node.set_trust_hash(credentials.get_state().trust_hash);
         let routing = (settings.transport.mode, settings.transport.relay_count);
         let report = Telemetry {
             incarnation: config.incarnation,
@@ -111,6 +114,7 @@ impl<N: Node> Driver<N> {
             transport,
             telemetry,
             credentials,
+            pending_trust: None,
             effects,
             event_sender,
             events,
@@ -200,10 +204,7 @@ impl<N: Node> Driver<N> {
                 flow = ControlFlow::Break(());
             }
             Delivery::Message { from, message: Message::Telemetry(report) } => {
-                if report.trust_hash != self.credentials.get_state().trust_hash {
-                    let trust = Box::new(self.credentials.get_trust());
-                    self.effects.send(from, Message::Trust { request_id: None, trust });
-                }
+                send_newer_trust(&self.credentials, from, report.trust_hash, &mut self.effects);
                 if let (Role::Manager, Some(routing)) = (self.id.role, report.routing) {
                     self.routing_reports.record_routing(now, self.id, self.routing);
                     self.routing_reports.record_routing(now, from, routing);
@@ -218,6 +219,9 @@ impl<N: Node> Driver<N> {
                 self.telemetry.record_report(from, *report);
             }
             Delivery::Message { from, message: Message::Trust { request_id, trust } } => {
+                if (from.role, self.id.role) == (Role::Manager, Role::Gateway) {
+                    self.pending_trust = Some(Trust::clone(&trust));
+                }
                 if let (true, Some(request_id)) =
                     (self.credentials.merge_received_trust(*trust), request_id)
                 {
@@ -237,6 +241,9 @@ impl<N: Node> Driver<N> {
             }
             Delivery::Message { message: Message::Routing(routing), .. } => new_routing = routing,
             Delivery::Message { from, message } => {
+                if let Message::GatewayStatus(status) = &message {
+                    send_newer_trust(&self.credentials, from, status.trust_hash, &mut self.effects);
+                }
                 self.has_followed_leader |= matches!(message, Message::Directive(_));
                 self.node.handle_message(time, from, message, &mut self.effects);
             }
@@ -245,6 +252,7 @@ impl<N: Node> Driver<N> {
             Delivery::Rejection(..) => {}
         });
         self.adopt_routing(new_routing);
+        self.update_trust_hash();
         if let Some(world) = self.credentials.identity.get_world() {
             self.node.set_world(world);
         }
@@ -254,6 +262,15 @@ impl<N: Node> Driver<N> {
             self.node.handle_event(time, event, &mut self.effects);
         }
         flow
+    }
+
+    fn update_trust_hash(&mut self) {
+        if self.id.role == Role::Manager {
+            self.node.set_trust_hash(self.credentials.get_state().trust_hash);
+        } else if let Some(trust) = self.pending_trust.take_if(|it| self.credentials.has_trust(it))
+        {
+            self.node.set_trust_hash(trust.compute_hash());
+        }
     }
 
     fn adopt_routing(&mut self, routing @ (mode, relay_count): Routing) {
@@ -323,5 +340,18 @@ impl<N: Node> Driver<N> {
         self.transport.send_messages(now, &mut self.effects.sends);
         self.effects.batch_counts.drain(..).for_each(|counts| self.transport.send_counts(&counts));
         has_handled_event
+    }
+}
+
+/// Sends this manager's trust to `node`, unless that has reported its hash.
+fn send_newer_trust<E>(
+    credentials: &Credentials,
+    node: NodeId,
+    reported_hash: u64,
+    effects: &mut Effects<E>,
+) {
+    if reported_hash != credentials.get_state().trust_hash {
+        let trust = Box::new(credentials.get_trust());
+        effects.send(node, Message::Trust { request_id: None, trust });
     }
 }

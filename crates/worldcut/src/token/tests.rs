@@ -207,19 +207,6 @@ fn an_operators_token_of_an_earlier_release_needs_an_operators_signature() {
 }
 
 #[test]
-#[should_panic(expected = "the gateway accepts the retired key")]
-fn known_issue_a_gateway_that_has_missed_a_retirement_refuses_the_key_before_it_reaches_a_manager()
-{
-    let operator = Directory::create();
-    let token = operator.issue_token(Principal::Player);
-    let host = operator.issue_directory(CertificateRole::Machine);
-    operator.retire_key(&format_key_name(operator.load_key().get_public_key()));
-    operator.expect_refusal(&token, "is retired");
-    let result = host.keyring.authenticate_client(&token, SystemTime::now());
-    assert!(result.is_err(), "the gateway accepts the retired key");
-}
-
-#[test]
 fn a_directory_signs_with_its_first_key_that_is_not_retired() {
     let mut operator = Directory::create();
     operator.write_secret(SECRET).unwrap();

@@ -35,12 +35,80 @@ fn a_delayed_list_does_not_end_a_ban() {
 }
 
 #[test]
-fn a_ticket_for_another_ban_list_accepts_no_socket() {
-    let mut fixture = Fixture::new();
-    deliver_bans(&mut fixture, &[Sanction::Kick]);
-    fixture.open_socket(None);
-    fixture.grant_ticket(CONNECTION, 5);
+fn a_ticket_for_a_later_ban_list_accepts_no_socket() {
+    let mut fixture = open_with_tickets(&[(2, 0)]);
+    deliver_bans(&mut fixture, &[Sanction::Unban]);
     assert_eq!(fixture.take_outputs(), NOTHING);
+}
+
+/// Opens a socket, and answers its request with a ticket for each of `versions`: that of the bans,
+/// and the hash of the trust.
+fn open_with_tickets(versions: &[(u64, u64)]) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.open_socket(None);
+    for &(ban_version, trust_hash) in versions {
+        let first = Ticket {
+            term: 1,
+            connection: CONNECTION,
+            history: Default::default(),
+            generation: 1,
+            epoch: 5,
+            mean_connection_count: 1,
+            ban_version,
+            applied_index: ban_version,
+            trust_hash,
+        };
+        fixture.deliver_message(Message::Tickets { request_id: fixture.ticket_request_id, first });
+    }
+    assert_eq!(fixture.take_outputs(), NOTHING);
+    fixture
+}
+
+#[test]
+fn a_socket_is_accepted_only_once_the_leaders_trust_is_applied() {
+    let mut fixture = open_with_tickets(&[(0, 7)]);
+    fixture.gateway.set_trust_hash(7);
+    assert_eq!(fixture.take_outputs(), ["accept"]);
+}
+
+#[test]
+fn a_socket_waits_for_no_ban_that_follows_its_first_ticket() {
+    let mut fixture = open_with_tickets(&[(1, 0), (3, 0)]);
+    deliver_bans(&mut fixture, &[Sanction::Unban; 2]);
+    assert_eq!(fixture.take_outputs(), ["accept"]);
+}
+
+#[test]
+fn a_gateway_closes_its_connections_if_only_the_servers_hear_a_leader() {
+    let mut fixture = Fixture::with_actions(1);
+    fixture.directive = None;
+    for expected in [&NOTHING[..], &["Overloaded"]] {
+        fixture.deliver_message(Message::SessionEvents(SessionEvents {
+            history: Default::default(),
+            generation: 1,
+            color: 5,
+            has_leader: true,
+            events: Vec::new(),
+        }));
+        fixture.advance_time(3_000);
+        assert_eq!(fixture.take_outputs(), expected);
+    }
+}
+
+#[test]
+fn a_gateway_without_a_leader_closes_an_operators_connection() {
+    let mut fixture = Fixture::new();
+    let actor = ObjectId::from_genesis(ShardId(0), 0);
+    let hello = Hello { session: "s".into(), ..Hello::default() };
+    fixture.deliver_input(Input::Opened);
+    fixture.deliver_input(Input::Hello(Identity { actor, principal: Principal::Operator }, hello));
+    fixture.take_requests();
+    fixture.grant_ticket(CONNECTION, 5);
+    fixture.advance_time(3_000);
+    assert_eq!(fixture.take_outputs(), ["accept"]);
+    fixture.directive = None;
+    fixture.advance_time(3_000);
+    assert_eq!(fixture.take_outputs(), ["Overloaded"]);
 }
 
 /// Polls, and returns the counts of the last status.

@@ -62,11 +62,19 @@ fn answer_hello(cause: Cause, base: Epoch, hello: Hello, kind: EventKind) -> Vec
         epoch: 100,
         mean_connection_count: 0,
         ban_version: 0,
+        applied_index: 0,
+        trust_hash: 0,
     };
     fixture.deliver_message(Message::Tickets { request_id: fixture.ticket_request_id, first });
     assert_eq!(fixture.take_outputs(), ["accept"]);
     let events = vec![SessionEvent { connection: CONNECTION, shard: ShardId(0), kind }];
-    let batch = SessionEvents { history: NEW_HISTORY, generation: 2, color: 100, events };
+    let batch = SessionEvents {
+        history: NEW_HISTORY,
+        has_leader: false,
+        generation: 2,
+        color: 100,
+        events,
+    };
     fixture.deliver_message(Message::SessionEvents(batch));
     let describe_notice = |(_, output)| match output {
         Output::Frame(GatewayFrame::Sync(sync)) => format!("restored {:?}", sync.restored),

@@ -20,7 +20,13 @@ fn attach_connection(counter: u64, hello: Hello) -> (Option<u64>, String) {
     };
     let kind = EventKind::Attached { next_seq: 1, ack_seq: 0, resume, restored: None };
     let events = vec![SessionEvent { connection, shard: ShardId(0), kind }];
-    let batch = SessionEvents { history: Default::default(), generation: 1, color: 5, events };
+    let batch = SessionEvents {
+        history: Default::default(),
+        has_leader: false,
+        generation: 1,
+        color: 5,
+        events,
+    };
     fixture.deliver_message(Message::SessionEvents(batch));
     let output = fixture.gateway.drain_outputs().last();
     let Some((_, Output::Frame(GatewayFrame::Sync(sync)))) = output else { panic!("{output:?}") };

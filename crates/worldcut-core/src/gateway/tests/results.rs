@@ -113,7 +113,13 @@ fn a_gateway_full_of_results_closes_the_connection_that_has_left_them_for_longes
         let connection = ConnectionId { counter: CONNECTION.counter + socket.0, ..CONNECTION };
         let kind = build_result(1, 5, json.clone());
         let events = vec![SessionEvent { connection, shard: ShardId(0), kind }];
-        let batch = SessionEvents { history: Default::default(), generation: 1, color: 5, events };
+        let batch = SessionEvents {
+            history: Default::default(),
+            has_leader: false,
+            generation: 1,
+            color: 5,
+            events,
+        };
         fixture.deliver_message(Message::SessionEvents(batch));
         let outputs = fixture.gateway.drain_outputs();
         let errors = outputs.filter(|it| matches!(it.1, Output::Frame(GatewayFrame::Error(_))));

@@ -11,7 +11,8 @@ fn a_result_of_a_sibling_history_is_ignored() {
         SavedResult { start_epoch: 2, epoch: 2, kind: ResultKind::Value, json: "null".into() };
     let kind = EventKind::Result { seq: 1, result };
     let events = vec![SessionEvent { connection: CONNECTION, shard: ShardId(0), kind }];
-    let batch = SessionEvents { history: HistoryId(7), generation: 1, color: 2, events };
+    let batch =
+        SessionEvents { history: HistoryId(7), has_leader: false, generation: 1, color: 2, events };
     fixture.deliver_message(Message::SessionEvents(batch));
     assert_eq!(fixture.take_outputs(), NOTHING);
 }

@@ -31,7 +31,13 @@ impl Fixture {
         let frame = FeedFrame { attempt, sequence, is_keyframe: sequence == 0, audience, content };
         let kind = EventKind::Feed(Box::new(frame));
         let events = vec![SessionEvent { connection: FEED, shard: ShardId(0), kind }];
-        let batch = SessionEvents { history: Default::default(), generation: 1, color: 5, events };
+        let batch = SessionEvents {
+            history: Default::default(),
+            has_leader: false,
+            generation: 1,
+            color: 5,
+            events,
+        };
         self.deliver_message(Message::SessionEvents(batch));
     }
 

@@ -92,6 +92,7 @@ pub(super) fn may_request(
         | AdminRequest::GetTopology
         | AdminRequest::ListSnapshots
         | AdminRequest::ListBans
+        | AdminRequest::AllowProgram { .. }
         | AdminRequest::AwaitRestore { .. }
         | AdminRequest::PinSnapshot { .. }
         | AdminRequest::CreateSnapshot { is_full: false, is_retained: false, name: None } => true,

@@ -1,0 +1,20 @@
+# A server that missed a patch of code rejoined with the old code
+
+**Found by** an independent model tester, with network namespaces.
+
+**How it showed.** One host was cut off while the others took a patch that changed no type. It returned, joined, and got shards. Two builds then ran one world.
+
+**Cause.** An activation skips lost servers, and the leader admitted a server by the hash of its types alone.
+
+**Fix.** The activation records every other program that the leader knows as replaced, and a server with such a program is no member. That also covers a machine that was stopped, and a reboot
+with the old binary, after which `up` restarts the servers from the patch's executable. A later patch or `machine restart` admits the program that it installs. After `down`, so does a
+majority of the live servers.
+
+**Rejected.** Admitting only the patch's program would refuse a rolling update of code by SIGTERM and `up`, which needs no patch.
+
+**Test.** `a_server_that_has_missed_a_patch_of_code_gets_no_shard_until_its_program_is_allowed`.
+
+**Cost.** The catalog has a new field, which earlier catalogs read as empty. After a patch of code and a power failure, a start with the old binary that cannot find the patch's executable blocks, where it used to
+run the old code.
+
+**Limit.** A machine that was down since before an earlier `machine restart` has a program that this leader may never have seen, and is admitted.
