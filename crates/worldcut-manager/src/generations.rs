@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use worldcut_protocol::defect::Defect;
-use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
-use worldcut_protocol::lineage::{Cause, HistoryId, Lineage};
+use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role, ShardId};
+use worldcut_protocol::lineage::{Cause, HistoryId, Lineage, SnapshotRef};
 use worldcut_protocol::origin::Origin;
 use worldcut_protocol::placement::{Member, Placement};
 use worldcut_protocol::protocol::admin::{Conflict, RollbackInfo};
 use worldcut_protocol::protocol::bans::BanList;
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
 use worldcut_protocol::quarantine::HandlerId;
+use worldcut_protocol::replicas::StoreStatuses;
 use worldcut_protocol::settings::Settings;
 use worldcut_protocol::topology::Topology;
 
@@ -27,8 +28,9 @@ use super::{builds, join_names, lost_chains, patches};
 /// A second fault within this time halts the world.
 const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
 
-/// The limit of [`Placement::generation_ends`], which every difference of two placements repeats.
-const MAX_GENERATION_END_COUNT: usize = 32;
+/// The length of [`Placement::generation_ends`] while the transfer log needs no older entry. Every difference
+/// of two placements repeats the list.
+const RECENT_GENERATION_END_COUNT: usize = 32;
 
 const COLD_START: &str = "cold start: no server has survived";
 
@@ -241,13 +243,43 @@ pub(super) fn compute_first_epoch(highest_epoch: Epoch, previous_first_epoch: Ep
     highest_epoch.max(previous_first_epoch - 1) + MAX_OPEN_SNAPSHOTS + 1
 }
 
+/// Removes the older `ends` whose transfer records are on the disks of a quorum of each group. A store that
+/// is down may have the only deltas of the others, and needs the end to tell them from abandoned ones.
+fn trim_generation_ends(context: LeaderContext, ends: &mut Vec<(Generation, SnapshotRef)>) {
+    let Some(old_count) = ends.len().checked_sub(RECENT_GENERATION_END_COUNT) else { return };
+    let LeaderContext { placement, health, .. } = context;
+    let replicas = context.get_replicas();
+    let find_saved_epoch = |index: u32| {
+        let group = &placement.groups[index as usize];
+        let states = group.stores.iter().filter_map(|store| replicas.get_state(*store, index));
+        let mut epochs = Vec::from_iter(states.map(|state| state.transfers.epoch));
+        epochs.sort_unstable();
+        epochs.into_iter().nth_back(group.get_quorum().saturating_sub(1)).unwrap_or(0)
+    };
+    let groups = BTreeSet::from_iter(placement.shards.iter().map(|shard| shard.group));
+    let saved_epoch = groups.into_iter().map(find_saved_epoch).min().unwrap_or(0);
+    // The reported epochs skip these gaps, which end when their records would expire.
+    let stores = placement.topology.list_nodes(Role::Store);
+    let statuses = stores.filter_map(|store| health.get_store_status(store));
+    let gaps = statuses.filter_map(|status| status.transfer_log.unavailable_epochs.clone());
+    let gaps = BTreeSet::from_iter(gaps.map(|gap| gap.into_inner()));
+    let (mut previous_epoch, mut index) = (0, 0);
+    ends.retain(|(_, SnapshotRef { epoch, .. })| {
+        let first_epoch = std::mem::replace(&mut previous_epoch, *epoch) + 1;
+        index += 1;
+        index > old_count
+            || *epoch > saved_epoch
+            || gaps.iter().any(|(first, last)| first <= epoch && *last >= first_epoch)
+    });
+}
+
 /// Returns the placement of the next generation, in which every shard still has its old server.
 pub(super) fn advance_generation(context: LeaderContext, member_plan: &MemberPlan) -> Placement {
     let LeaderContext { catalog, placement: old, .. } = context;
     let mut generation_ends = old.generation_ends.clone();
     generation_ends
         .extend(Completion::new(old, catalog.highest_epoch).map(|it| (old.generation, it.last)));
-    generation_ends.drain(..generation_ends.len().saturating_sub(MAX_GENERATION_END_COUNT));
+    trim_generation_ends(context, &mut generation_ends);
     Placement {
         generation_ends,
         version: old.version + 1,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::{Currency, Epoch, ItemId, NodeId, ObjectId};
 use worldcut_protocol::lineage::SnapshotRef;
+use worldcut_protocol::protocol::transfers::{KeyFilter, TransferReplyBody};
 use worldcut_protocol::transfers::{
     Batch, Coverage, Entry, Key, Movement, Reader, list_complete_spans,
 };
@@ -22,7 +23,11 @@ const READ_STEP: Duration = Duration::from_millis(2);
 pub struct TransferLog {
     batches: Vec<Batch>,
     pub missing: Coverage,
+    /// The highest of `expired_epochs`.
     pub expired_epoch: Epoch,
+    expired_epochs: BTreeMap<NodeId, Epoch>,
+    /// See [`Reader::list_possible_sources`]. A follower passes `missing` only if there is none.
+    pub possible_sources: Vec<NodeId>,
 }
 
 impl TransferLog {
@@ -85,8 +90,10 @@ impl Simulation {
         );
         let reader =
             Reader::new(self.operator.start_node_query(), epochs, &placement, STORE_TIMEOUT);
-        let mut reader = key.into_iter().fold(reader, |reader, key| reader.with_key(key, 0));
-        let (mut batches, mut sends) = (Vec::new(), Vec::new());
+        let mut reader =
+            key.into_iter().fold(reader, |reader, key| reader.with_key(KeyFilter::new(key)));
+        let (mut batches, mut sends, mut expired_epochs) =
+            (Vec::new(), Vec::new(), BTreeMap::new());
         while reader.poll(self.get_time(), &mut sends).is_some() {
             for (store, message) in sends.drain(..) {
                 match source.is_none_or(|source| source == store) {
@@ -96,11 +103,15 @@ impl Simulation {
             }
             self.run_for(READ_STEP)?;
             for (store, reply) in self.operator.transfer_replies.drain(..) {
+                if let TransferReplyBody::Entries(excerpt) = &reply.body {
+                    expired_epochs.insert(store, excerpt.expired_epoch);
+                }
                 batches.extend(reader.handle_reply(store, reply));
             }
         }
         let (missing, expired_epoch) = (reader.get_missing().clone(), reader.get_expired_epoch());
-        Ok(TransferLog { batches, missing, expired_epoch })
+        let possible_sources = reader.list_possible_sources().collect();
+        Ok(TransferLog { batches, missing, expired_epoch, expired_epochs, possible_sources })
     }
 
     /// Checks that the entries between each snapshot and its parent add up to their difference, also
@@ -115,17 +126,20 @@ impl Simulation {
         for snapshot in self.list_snapshots(0).take_while(|snapshot| snapshot.epoch <= newest) {
             self.check_difference(snapshot, &entries, &log.missing)?;
         }
-        check_pairs(&entries, log.missing.is_empty())?;
+        check_pairs(&entries, &log.missing)?;
 
         let keys = Vec::from_iter(entries.iter().flat_map(|entry| entry.record.list_keys()));
         let last_item = keys.iter().rfind(|key| matches!(key, Key::Item(_)));
-        for &key in keys.first().into_iter().chain(last_item).filter(|_| log.missing.is_empty()) {
+        for &key in keys.first().into_iter().chain(last_item) {
             let has_key = |entry: &&Entry| entry.record.list_keys().any(|it| it == key);
             let found = self.read_transfers(Some(key), None)?;
             let actual = found.list_entries();
-            let is_same = entries.iter().filter(has_key).all(|entry| actual.contains(entry))
+            let is_found = |entry @ Entry { history, id, .. }: &Entry| {
+                actual.contains(entry) || found.missing.contains(*history, id.shard, id.epoch)
+            };
+            let is_same = entries.iter().filter(has_key).all(is_found)
                 && actual.iter().all(|entry| has_key(&entry));
-            ensure!(is_same || !found.missing.is_empty(), TransferLog, "the index misses {key:?}");
+            ensure!(is_same, TransferLog, "the index misses {key:?}");
         }
         Ok(log)
     }
@@ -137,9 +151,8 @@ impl Simulation {
             let log = self.check_transfer_log()?;
             // A backup omits the log.
             let origin = self.cluster.origin.as_ref().map(|(origin, _)| origin.restore.first_epoch);
-            let gaps =
-                log.missing.clip(origin.unwrap_or(0).max(log.expired_epoch + 1)..=Epoch::MAX);
-            let gaps = self.checker.transfer_losses.list_unexcused_gaps(gaps);
+            let gaps = log.missing.clip(origin.unwrap_or(0)..=Epoch::MAX);
+            let gaps = self.checker.transfer_losses.list_unexcused_gaps(gaps, &log.expired_epochs);
             if gaps.is_empty() {
                 return Ok(());
             }
@@ -189,8 +202,8 @@ impl Simulation {
     }
 }
 
-/// Checks that each receipt has the assets and the cause of its send. If the log `is_whole`, that exists.
-fn check_pairs(entries: &[Entry], is_whole: bool) -> Result<(), Violation> {
+/// Checks that each receipt has the assets and the cause of its send. That exists, or is in `missing`.
+fn check_pairs(entries: &[Entry], missing: &Coverage) -> Result<(), Violation> {
     let sends =
         BTreeMap::from_iter(entries.iter().filter_map(|entry| match entry.record.movement {
             Movement::Send { transfer, .. } => Some((transfer, &entry.record)),
@@ -200,7 +213,10 @@ fn check_pairs(entries: &[Entry], is_whole: bool) -> Result<(), Violation> {
         let Movement::Receive { source: Some((transfer, sender)), .. } = record.movement else {
             continue;
         };
-        let is_same = sends.get(&transfer).map_or(!is_whole, |send| {
+        let is_missing = missing.list_spans().any(|span| {
+            span.shard == transfer.shard && (span.first..=span.last).contains(&transfer.epoch)
+        });
+        let is_same = sends.get(&transfer).map_or(is_missing, |send| {
             (send.object, send.cause, send.handler) == (sender, record.cause, record.handler)
                 && (&send.amounts, &send.items) == (&record.amounts, &record.items)
         });

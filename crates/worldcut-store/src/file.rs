@@ -82,6 +82,8 @@ pub(super) struct File {
     pub is_draining: AtomicBool,
     /// The file is damaged and no longer part of the archive. Only the transfer log reads it.
     pub is_released: AtomicBool,
+    /// The transfer log holds the file, and may have to read even its garbage.
+    pub has_unsaved_transfers: AtomicBool,
     pub block_bytes: AtomicU64,
     pub live_bytes: AtomicU64,
     /// The part of `length` that takes no space any more.
@@ -412,6 +414,7 @@ impl FileTable {
             verified_length: File::INTACT.into(),
             is_draining: AtomicBool::default(),
             is_released: AtomicBool::default(),
+            has_unsaved_transfers: AtomicBool::default(),
             block_bytes: AtomicU64::default(),
             live_bytes: AtomicU64::default(),
             hole_bytes: AtomicU64::default(),

@@ -57,6 +57,7 @@ pub(super) fn plan_holes(files: &FileTable, index: &Index) -> Option<impl FnOnce
     let mut candidates = files.list_files().filter(|file| {
         file.is_oversized()
             && file.is_closed_and_intact()
+            && !file.has_unsaved_transfers.load(Relaxed)
             && file.get_garbage_bytes() > file.lock_holes().examined_bytes
     });
     let (file, live_offsets) = candidates.find_map(|file| {

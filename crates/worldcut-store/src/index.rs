@@ -394,6 +394,12 @@ impl Index {
         self.graphs.values().flat_map(Graph::list_layers).flat_map(|layer| &layer.blocks)
     }
 
+    /// Like [`Self::list_blocks`], with those of the partial layers.
+    pub(super) fn list_all_blocks(&self) -> impl Iterator<Item = &Arc<StoredBlock>> {
+        let partial = self.graphs.values().flat_map(|graph| graph.partial_layers.values());
+        self.list_blocks().chain(partial.flat_map(|layer| layer.blocks.values()))
+    }
+
     /// Returns whether the index locates the block of `entry` at `offset` of `file`.
     pub(super) fn has_block_at(&self, file: &Arc<File>, offset: u64, entry: &Entry) -> bool {
         self.find_block(entry).is_some_and(|it| Arc::ptr_eq(&it.file, file) && it.offset == offset)

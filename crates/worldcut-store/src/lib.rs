@@ -155,7 +155,7 @@ impl Store {
         let mut random = Pcg64Mcg::seed_from_u64(config.incarnation);
         let StartupScan { files, index, damage, .. } = scan;
         let view = ClusterView::open(config.id, disk, scan.watermark)?;
-        let transfers = TransferLog::new(&config, &files, &view);
+        let transfers = TransferLog::new(&config, &files, &index, &view);
         let mut store = Self {
             archive: Archive { files, index, damage, deletions: Deletions::default() },
             auditor: Auditor::default(),
@@ -233,7 +233,6 @@ impl Store {
         let waiters = writer.finish_frame(now, commit, archive);
         match (&waiters, log_file) {
             (Some(waiters), Some(file)) => {
-                writer.transfers.hold_file(now, &file);
                 self.pacer.record_log_frame(now, writer.health.log_duration, file, effects);
                 writer.report_sync(waiters, &archive.index, view, effects);
             }
@@ -298,7 +297,8 @@ impl Store {
         let (records, displaced_blocks) =
             archive.damage.finish_verification(now, scan, &mut archive.index);
         writer.confirm_blocks(records, displaced_blocks);
-        let blocks = archive.index.list_blocks().filter(|block| Arc::ptr_eq(&block.file, &file));
+        let blocks =
+            archive.index.list_all_blocks().filter(|block| Arc::ptr_eq(&block.file, &file));
         writer.transfers.add_stored_blocks(blocks);
         if file.is_draining.load(Relaxed) && file.has_live_blocks() {
             // The blocks behind a damaged frame count again only once they have been moved.
@@ -356,7 +356,6 @@ impl Store {
         self.update_disk_error(now);
         self.view.catalog.poll(effects);
         self.prepare_spare_log(now, effects);
-        self.writer.transfers.keep_released_logs(now, (&self.archive, &self.view), effects);
         self.maintenance.remove_unused_files(now, &mut self.archive.files, &self.view, effects);
     }
 

@@ -210,6 +210,14 @@ impl Space {
         self.transfer_bytes.load(Relaxed) > self.get_transfer_quota().max_bytes
     }
 
+    /// Returns whether the transfer log may hold archive files of `byte_count` bytes. They count toward the
+    /// archive, so above the log's minimum share they must not come close to making space low.
+    pub(super) fn admits_held_files(&self, byte_count: u64) -> bool {
+        let available_bytes = self.get_available_bytes().unwrap_or(UNLIMITED);
+        let capacity = compute_capacity_bytes(available_bytes, self.archive_bytes.load(Relaxed));
+        byte_count <= compute_min_transfer_bytes(capacity) || self.has_surplus(byte_count)
+    }
+
     pub(super) fn is_low(&self) -> bool {
         is_low_on_space(
             self.get_available_bytes().unwrap_or(UNLIMITED),

@@ -178,8 +178,9 @@ impl Pacer {
 
 fn has_excess_logs(files: &FileTable, segment_bytes: u64) -> bool {
     let logs = files.list_files().filter(|file| file.kind == FileKind::Log);
-    // Compaction cannot free a released log.
-    let logs = logs.filter(|file| !file.is_released.load(Relaxed));
+    // Compaction cannot free a log that only the transfer log needs.
+    let logs =
+        logs.filter(|file| file.has_live_blocks() || !file.has_unsaved_transfers.load(Relaxed));
     let log_bytes: u64 = logs.map(|file| file.length.load(Relaxed)).sum();
     let other_bytes = files.get_archive_bytes().saturating_sub(log_bytes);
     log_bytes.saturating_sub(other_bytes) > segment_bytes.saturating_mul(EXTRA_SEGMENT_COUNT)

@@ -218,7 +218,10 @@ impl Writer {
         let appender = if is_log { &mut self.log } else { &mut self.bulk };
         match commit.result {
             Ok(blocks) => {
-                self.transfers.add_stored_blocks(blocks.iter().filter(|_| !is_log));
+                match is_log {
+                    true => self.transfers.hold_log_blocks(&blocks),
+                    false => self.transfers.add_stored_blocks(blocks.iter()),
+                }
                 appender.handle_success(now, blocks, &mut archive.index);
             }
             Err(error) => {

@@ -8,7 +8,7 @@ use std::process::{Child, Command};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::support::{TestCluster, copy_directory, expect_success, wait_until};
+use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
 
 struct Follower(Child);
 
@@ -71,6 +71,25 @@ fn a_running_follower_continues_after_every_disk_goes_back() {
     cluster.run_command("up --detach");
     mint_gold(&cluster, &character, 3);
     wait_until(|| list_kept_mints(directory.path()) == [1, 3]);
+}
+
+#[test]
+fn a_running_follower_continues_at_new_addresses() {
+    let (cluster, directory) = (TestCluster::new(), tempfile::tempdir().unwrap());
+    let mut init = cluster.build_command("init --hosts 127.0.0.1,127.0.0.1,127.0.0.1");
+    expect_success(init.args(["--workload", WORKLOAD]).output().unwrap());
+    cluster.run_command("up --detach");
+    let [character, _] = cluster.find_characters();
+    let _follower = Follower(build_follower(&cluster, directory.path(), "").spawn().unwrap());
+    mint_gold(&cluster, &character, 1);
+    wait_until(|| list_kept_mints(directory.path()) == [1]);
+
+    cluster.run_command("down");
+    let command = "machine readdress --hosts 127.0.0.2,127.0.0.3,127.0.0.4";
+    wait_until(|| cluster.build_command(command).output().unwrap().status.success());
+    cluster.run_command("up --detach");
+    mint_gold(&cluster, &character, 2);
+    wait_until(|| list_kept_mints(directory.path()) == [1, 2]);
 }
 
 #[test]

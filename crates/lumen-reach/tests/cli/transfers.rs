@@ -151,6 +151,13 @@ fn a_follower_misses_no_record_after_a_crash_and_reports_a_restore() {
     let lines = parse_lines(&expect_success(command.stdout(Stdio::piped()).output().unwrap()));
     assert!(lines.iter().all(|line| line["type"] == "cursor") && !lines.is_empty());
     assert_eq!(fs::read(&cursor).unwrap(), saved);
+    let mut future: Value = serde_json::from_slice(&saved).unwrap();
+    for epoch in future["epochs"].as_object_mut().unwrap().values_mut() {
+        *epoch = json!(1_u64 << 50);
+    }
+    fs::write(&cursor, future.to_string()).unwrap();
+    let arguments = format!("transfers follow --once --cursor {}", cursor.display());
+    cluster.expect_error(&arguments, "would skip the records");
     fs::write(&cursor, r#"{"world":"1","epochs":{},"revocations":[]}"#).unwrap();
     cluster.expect_error(
         &format!("transfers follow --cursor {}", cursor.display()),

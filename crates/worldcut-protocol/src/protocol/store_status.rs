@@ -1,6 +1,7 @@
 //! What a store reports to the leader, and the leader's answers that concern only stores.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +66,8 @@ pub struct TransferLogStatus {
     /// By group index, the last epoch of which the log has the records of some shard, even if the store
     /// has left the group.
     pub last_epochs: BTreeMap<u32, Epoch>,
+    /// From the first to the last epoch of the store's groups for which repair has found no source.
+    pub unavailable_epochs: Option<RangeInclusive<Epoch>>,
     /// The log is not open yet or has deltas to extract, so `last_epochs` may be too low.
     pub is_extracting: bool,
     /// The last save has failed, so the store fetches no records.

@@ -20,12 +20,32 @@ pub struct TransferRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
-    /// The entries that have `key`, and whose time is `min_unix_time_ms` or later.
-    Key { key: Key, min_unix_time_ms: u64, start: LogPosition },
+    /// The entries that match `filter`.
+    Key { filter: KeyFilter, start: LogPosition },
     /// All entries of these epochs.
     Epochs(Coverage),
     /// The store's newest complete snapshot, and its placement unless that has this version.
     Head { placement_version: u64 },
+}
+
+/// Selects the entries that have `key`, and whose time or epoch is at least the given one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyFilter {
+    pub key: Key,
+    pub min_unix_time_ms: u64,
+    /// From this epoch on, an entry's time does not matter.
+    pub first_required_epoch: Epoch,
+}
+
+impl KeyFilter {
+    /// Selects all entries that have `key`.
+    pub fn new(key: Key) -> Self {
+        Self { key, min_unix_time_ms: 0, first_required_epoch: Epoch::MAX }
+    }
+
+    pub fn is_in_period(self, unix_time_ms: u64, epoch: Epoch) -> bool {
+        unix_time_ms >= self.min_unix_time_ms || epoch >= self.first_required_epoch
+    }
 }
 
 /// An offset in one of a store's log files.
@@ -62,4 +82,10 @@ pub struct Excerpt {
     pub next: Option<LogPosition>,
     /// The store has removed records up to this epoch, and does not repair gaps up to it.
     pub expired_epoch: Epoch,
+    /// The part of that which is due to age, and therefore applies to every store.
+    pub aged_epoch: Epoch,
+    /// The store has yet to extract the records from this epoch on, so a gap there proves nothing.
+    pub pending_epoch: Option<Epoch>,
+    /// The store may have these epochs in files that it cannot read now.
+    pub unreadable: Coverage,
 }

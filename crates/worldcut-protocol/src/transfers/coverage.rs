@@ -1,11 +1,12 @@
 //! Sets of epochs, for each history and shard.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, ShardId};
-use crate::lineage::{HistoryId, Lineage};
+use crate::lineage::{Cause, HistoryId, Lineage};
 
 /// The epochs `first..=last` of one shard. Those that a rollback has abandoned have no records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -146,6 +147,24 @@ pub fn list_complete_spans(
     ranges.filter(|(_, epochs)| !epochs.is_empty())
 }
 
+/// Like [`list_complete_spans`], but a branch that a fork has abandoned extends to the next history, since
+/// nothing records its end. A reader of these spans therefore reports the rest of it as a gap.
+pub fn list_possible_spans(
+    lineage: &Lineage,
+    complete: Epoch,
+) -> impl Iterator<Item = (HistoryId, RangeInclusive<Epoch>)> {
+    let histories = lineage.list_histories();
+    let abandoned = histories.iter().enumerate().filter_map(|(index, history)| {
+        let later = &histories[index + 1..];
+        let fork = later.iter().find(|it| it.cause == Cause::Fork)?;
+        let is_abandoned = history.end.is_none() && fork.base.history != history.id;
+        is_abandoned.then(|| (history.id, history.first_epoch..=later[0].first_epoch - 1))
+    });
+    let mut spans = BTreeMap::from_iter(list_complete_spans(lineage, complete));
+    spans.extend(abandoned);
+    histories.iter().filter_map(move |history| spans.remove_entry(&history.id))
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
@@ -154,11 +173,24 @@ mod tests {
     use rand_pcg::Pcg64Mcg;
 
     use super::*;
+    use crate::lineage::History;
 
     fn list_points(coverage: &Coverage) -> BTreeSet<(HistoryId, ShardId, Epoch)> {
         let expand =
             |it: Span| (it.first..=it.last).map(move |epoch| (it.history, it.shard, epoch));
         coverage.list_spans().flat_map(expand).collect()
+    }
+
+    #[test]
+    fn the_branch_that_a_fork_has_abandoned_may_have_records_up_to_the_next_history() {
+        let mut lineage = Lineage::new(HistoryId(1));
+        for (id, cause, base_epoch) in [(2, Cause::ColdStart, 5), (3, Cause::Fork, 207)] {
+            let (base, first_epoch) = (lineage.locate(base_epoch), 100 * id);
+            let id = HistoryId(id);
+            lineage.add_history(History { id, cause, base, first_epoch, ..*lineage.get_current() });
+        }
+        let spans = Vec::from_iter(list_possible_spans(&lineage, 303).map(|(_, epochs)| epochs));
+        assert_eq!(spans, [1..=199, 200..=207, 300..=303]);
     }
 
     #[test]

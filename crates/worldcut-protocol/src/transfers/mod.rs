@@ -12,7 +12,7 @@ mod record_keys;
 mod trace;
 
 pub use self::copies::Copies;
-pub use self::coverage::{Coverage, Span, list_complete_spans};
+pub use self::coverage::{Coverage, Span, list_complete_spans, list_possible_spans};
 pub use self::reader::Reader;
 pub use self::record::{Batch, Entry, Key, Movement, Record, RecordId, SectionHeader};
 pub use self::record_keys::RecordKeys;

@@ -3,18 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::{Batch, Coverage, Key};
+use super::{Batch, Coverage};
 use crate::ids::{Epoch, NodeId, Role, ShardId};
 use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::transfers::{
-    Excerpt, LogPosition, Query, TransferReply, TransferReplyBody, TransferRequest,
+    Excerpt, KeyFilter, LogPosition, Query, TransferReply, TransferReplyBody, TransferRequest,
 };
 
 /// The time after which a request is repeated, and its shards are also requested elsewhere.
 const RETRY_PERIOD: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 struct Source {
     /// The shards of which the store holds a replica.
     shards: BTreeSet<ShardId>,
@@ -23,7 +24,14 @@ struct Source {
     /// Where a query by key continues, or `None` once it has finished.
     position: Option<LogPosition>,
     request: Option<PendingRequest>,
+    /// It was given up, so it may have what is missing.
     is_silent: bool,
+    /// The lowest [`Excerpt::pending_epoch`] in its replies since it last finished the query.
+    pending_epoch: Option<Epoch>,
+    /// The start of the first request for which it had yet to extract missing epochs.
+    pending_start_time: Option<Time>,
+    /// The last [`Excerpt::unreadable`].
+    unreadable: Coverage,
 }
 
 struct PendingRequest {
@@ -36,14 +44,16 @@ struct PendingRequest {
 pub struct Reader {
     id: u64,
     sequence: u64,
-    /// The key and the earliest Unix time in milliseconds, for a query by key.
-    filter: Option<(Key, u64)>,
+    filter: Option<KeyFilter>,
     min_epoch: Epoch,
     missing: Coverage,
     sources: BTreeMap<NodeId, Source>,
     timeout: Duration,
+    /// How long a source is asked again while it has yet to extract missing epochs.
+    pending_timeout: Duration,
     max_request_count: usize,
     expired_epoch: Epoch,
+    aged_epoch: Epoch,
 }
 
 impl Reader {
@@ -52,9 +62,7 @@ impl Reader {
     pub fn new(id: u64, epochs: Coverage, placement: &Placement, timeout: Duration) -> Self {
         let stores = placement.topology.nodes.keys().filter(|node| node.role == Role::Store);
         let mut sources = BTreeMap::from_iter(stores.map(|store| {
-            let (shards, lacking, request) = Default::default();
-            let position = Some(LogPosition::default());
-            (*store, Source { shards, lacking, position, request, is_silent: false })
+            (*store, Source { position: Some(LogPosition::default()), ..Source::default() })
         }));
         for shard in placement.topology.map.list_shards() {
             for store in placement.get_group(shard).list_holders() {
@@ -69,15 +77,23 @@ impl Reader {
             missing: epochs,
             sources,
             timeout,
+            pending_timeout: timeout,
             max_request_count: usize::MAX,
             expired_epoch: 0,
+            aged_epoch: 0,
         }
     }
 
-    /// Reads only the entries that have `key`, from `min_unix_time_ms` on. All stores are asked at
+    /// Reads only the entries that match `filter`. All stores are asked at
     /// once, so an entry can arrive several times, and can be of an epoch that was not requested.
-    pub fn with_key(self, key: Key, min_unix_time_ms: u64) -> Self {
-        Self { filter: Some((key, min_unix_time_ms)), ..self }
+    pub fn with_key(self, filter: KeyFilter) -> Self {
+        Self { filter: Some(filter), ..self }
+    }
+
+    /// Waits for `pending_timeout`, and not for the reader's timeout, while a store answers that it has yet
+    /// to extract missing epochs.
+    pub fn with_pending_timeout(self, pending_timeout: Duration) -> Self {
+        Self { pending_timeout, ..self }
     }
 
     /// Reads on behalf of `store`: from one source at a time, and only from holders of the shards and
@@ -98,6 +114,27 @@ impl Reader {
     /// Returns the highest epoch that has expired at any store that has answered.
     pub fn get_expired_epoch(&self) -> Epoch {
         self.expired_epoch
+    }
+
+    /// Returns whether every missing epoch has exceeded the maximum age.
+    pub fn is_missing_too_old(&self) -> bool {
+        self.missing.find_last_epoch() <= self.aged_epoch
+    }
+
+    /// Lists the stores that may still supply missing epochs: those that were given up, and those that cannot
+    /// read a file. Any store counts, since one keeps its records when it leaves a group.
+    pub fn list_possible_sources(&self) -> impl Iterator<Item = NodeId> {
+        let missing = self.missing.clip(self.aged_epoch + 1..=Epoch::MAX);
+        let sources = self.sources.iter().filter(move |(_, source)| {
+            !missing.is_empty() && source.is_silent
+                || !missing.intersect(&source.unreadable).is_empty()
+        });
+        sources.map(|(store, _)| *store)
+    }
+
+    /// Lists the silent holders that were given up while they had yet to extract missing epochs.
+    pub fn list_pending_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.list_silent_holders().filter(|store| self.sources[store].pending_start_time.is_some())
     }
 
     /// Lists the stores that were given up, and hold a replica of a shard with missing epochs.
@@ -160,9 +197,7 @@ impl Reader {
             let query = match (self.filter, source.position) {
                 _ if request_count >= self.max_request_count => break,
                 (Some(_), None) => continue,
-                (Some((key, min_unix_time_ms)), Some(start)) => {
-                    Query::Key { key, min_unix_time_ms, start }
-                }
+                (Some(filter), Some(start)) => Query::Key { filter, start },
                 (None, _) => {
                     let spans = unrequested.list_spans();
                     let spans =
@@ -187,24 +222,37 @@ impl Reader {
     /// Returns the entries of `reply`. Without a key, no epoch is returned twice.
     pub fn handle_reply(&mut self, store: NodeId, reply: TransferReply) -> Option<Batch> {
         let source = self.sources.get_mut(&store).filter(|_| reply.reader_id == self.id)?;
-        let TransferReplyBody::Entries(Excerpt { batch, next, expired_epoch }) = reply.body else {
-            return None;
-        };
-        let pending = source.request.take_if(|it| it.request.sequence == reply.sequence)?;
+        let TransferReplyBody::Entries(excerpt) = reply.body else { return None };
+        let Excerpt { batch, next, expired_epoch, aged_epoch, pending_epoch, unreadable } = excerpt;
+        let PendingRequest { request, start_time, .. } =
+            source.request.take_if(|it| it.request.sequence == reply.sequence)?;
         self.expired_epoch = self.expired_epoch.max(expired_epoch);
-        source.position = next;
-        let batch = match pending.request.query {
-            Query::Epochs(epochs) => {
-                let batch = batch.restrict(&self.missing).ok();
-                if next.is_none() || batch.is_none() {
-                    source.lacking = Coverage::from_union([&source.lacking, &epochs]);
-                }
-                batch?
-            }
-            _ => batch,
+        self.aged_epoch = self.aged_epoch.max(aged_epoch);
+        (source.position, source.unreadable) = (next, unreadable);
+        source.pending_epoch = source.pending_epoch.into_iter().chain(pending_epoch).min();
+        let (requested, batch) = match request.query {
+            Query::Epochs(epochs) => (Some(epochs), batch.restrict(&self.missing).ok()),
+            _ => (None, Some(batch)),
         };
-        self.missing = self.missing.subtract(&batch.coverage);
-        Some(batch)
+        if let Some(batch) = &batch {
+            self.missing = self.missing.subtract(&batch.coverage);
+        }
+        if next.is_some() && batch.is_some() {
+            return batch;
+        }
+        let requested = requested.map_or(self.missing.clone(), |it| it.intersect(&self.missing));
+        let pending =
+            requested.clip(source.pending_epoch.take().unwrap_or(Epoch::MAX)..=Epoch::MAX);
+        source.lacking = Coverage::from_union([&source.lacking, &requested.subtract(&pending)]);
+        if pending.is_empty() {
+            source.pending_start_time = None;
+        } else {
+            // The store delays each such reply, so the next request can follow at once.
+            let pending_start_time = *source.pending_start_time.get_or_insert(start_time);
+            source.is_silent |= start_time >= pending_start_time + self.pending_timeout;
+            source.position = Some(LogPosition::default());
+        }
+        batch
     }
 
     /// Gives up `store`, whose process is not running.

@@ -1,14 +1,17 @@
 //! The epochs whose transfer records the faults may have destroyed on every store.
 //!
-//! The losses of one store excuse nothing. After another store's, a lost disk excuses only the epochs that
-//! no remaining member has reported as copied, so a gap also shows a false report.
+//! Each shard is judged by the stores that have held it. The losses of one excuse nothing. After another's, a
+//! lost disk excuses only the epochs that no remaining member of the shard's group has reported as copied, so
+//! a gap also shows a false report.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::store_status::StoreStatus;
-use worldcut_protocol::transfers::Coverage;
+use worldcut_protocol::transfers::{Coverage, Span};
 
 use super::catalog::Catalog;
 
@@ -23,11 +26,15 @@ pub(crate) struct TransferLosses {
     /// The stores whose damage may be permanent. Read errors and misreads alone lose no record.
     lossy_stores: BTreeSet<NodeId>,
     affected_stores: BTreeSet<NodeId>,
-    excused_epochs: Vec<RangeInclusive<Epoch>>,
+    /// The stores that have ever held each shard, up to the placement of `placement_id`.
+    holders: BTreeMap<ShardId, BTreeSet<NodeId>>,
+    placement_id: (HistoryId, u64),
+    excused_epochs: Vec<(ShardId, RangeInclusive<Epoch>)>,
 }
 
 impl TransferLosses {
     pub fn record_status(&mut self, store: NodeId, status: &StoreStatus, catalog: &Catalog) {
+        catalog.get_placement().inspect(|placement| self.record_holders(placement));
         let damage = (status.corrupt_block_count, status.read_error.is_some());
         let (old_count, had_error) = self.damage.insert(store, damage).unwrap_or_default();
         if damage.0 > old_count || damage.1 && !had_error {
@@ -39,6 +46,15 @@ impl TransferLosses {
         let states = status.replicas.iter().filter(|it| it.1.transfers.answered_sources.is_none());
         self.copied_epochs
             .insert(store, states.map(|(group, it)| (*group, it.transfers.epoch)).collect());
+    }
+
+    fn record_holders(&mut self, placement: &Placement) {
+        if std::mem::replace(&mut self.placement_id, placement.get_id()) != placement.get_id() {
+            for shard in placement.topology.map.list_shards() {
+                let holders = placement.get_group(shard).list_holders();
+                self.holders.entry(shard).or_default().extend(holders);
+            }
+        }
     }
 
     /// Records a fault that alters a file of `node`, or that takes the space in which it keeps a damaged one.
@@ -54,19 +70,48 @@ impl TransferLosses {
         let Some(placement) = catalog.get_placement().filter(|_| node.role == Role::Store) else {
             return;
         };
+        self.record_holders(placement);
         self.copied_epochs.remove(&node);
         self.affected_stores.insert(node);
         let find_copied_epoch = |group: u32| {
             self.copied_epochs.values().filter_map(|it| it.get(&group).copied()).max().unwrap_or(0)
         };
-        let copied_epoch = placement.shards.iter().map(|it| find_copied_epoch(it.group)).min();
-        if self.affected_stores.len() > 1 {
-            self.excused_epochs.push(copied_epoch.unwrap_or(0) + 1..=catalog.get_newest_cut());
+        for (shard, holders) in self.holders.iter().filter(|(_, holders)| holders.contains(&node)) {
+            if holders.intersection(&self.affected_stores).count() > 1 {
+                let copied_epoch = find_copied_epoch(placement.shards[shard.to_index()].group);
+                self.excused_epochs.push((*shard, copied_epoch + 1..=catalog.get_newest_cut()));
+            }
         }
     }
 
-    pub fn list_unexcused_gaps(&self, gaps: Coverage) -> Coverage {
-        let excused = Vec::from_iter(self.excused_epochs.iter().map(|it| gaps.clip(it.clone())));
-        gaps.subtract(&Coverage::from_union(&excused))
+    /// Returns the epoch up to which expiry explains a gap of `shard`. `expired_epochs` are the stores' own.
+    /// A second holder must have expired that epoch too, or have had a loss.
+    fn find_expired_epoch(
+        &self,
+        shard: ShardId,
+        expired_epochs: &BTreeMap<NodeId, Epoch>,
+    ) -> Epoch {
+        let holders = self.holders.get(&shard).into_iter().flatten();
+        let get_epoch = |store: &NodeId| expired_epochs.get(store).copied().unwrap_or(0);
+        let has_second_loss = |store: &&NodeId| {
+            holders.clone().filter(|other| other != store).any(|other| {
+                self.affected_stores.contains(other) || get_epoch(other) >= get_epoch(store)
+            })
+        };
+        holders.clone().filter(has_second_loss).map(get_epoch).max().unwrap_or(0)
+    }
+
+    pub fn list_unexcused_gaps(
+        &self,
+        gaps: Coverage,
+        expired_epochs: &BTreeMap<NodeId, Epoch>,
+    ) -> Coverage {
+        let excused = gaps.list_spans().flat_map(|gap| {
+            let losses = self.excused_epochs.iter().filter(move |(shard, _)| *shard == gap.shard);
+            let expiry = 0..=self.find_expired_epoch(gap.shard, expired_epochs);
+            let ranges = losses.map(|(_, epochs)| epochs.clone()).chain([expiry]);
+            ranges.map(move |epochs| Span { first: *epochs.start(), last: *epochs.end(), ..gap })
+        });
+        gaps.subtract(&excused.collect())
     }
 }

@@ -137,8 +137,8 @@ fn the_records_outlive_the_disks_of_drained_machines() -> Result {
     check_whole_log(&mut simulation).map(drop)
 }
 
-#[test]
-fn stores_that_have_missed_two_rollbacks_extract_their_last_complete_epochs() -> Result {
+/// Returns a cluster whose first group's stores have returned after `rollback_count` rollbacks.
+fn miss_rollbacks(rollback_count: usize) -> Result<Simulation> {
     let plan = Plan { machine_count: 6, ..Plan::without_faults(1) };
     let mut simulation = start_loaded_cluster(plan)?;
     let stores = list_first_members(&simulation);
@@ -151,11 +151,30 @@ fn stores_that_have_missed_two_rollbacks_extract_their_last_complete_epochs() ->
     simulation.discard_messages();
     simulation.power_off_until_replaced(&stores);
     simulation.run_for(milliseconds(300))?;
-    for server in &SERVERS[..2] {
+    for index in 0..rollback_count {
         wait_for_completion(&mut simulation)?;
-        force_rollback(&mut simulation, *server)?;
+        // A server that has crashed may get no shard again.
+        let owner = simulation.get_placement().shards[0].server;
+        force_rollback(&mut simulation, SERVERS[..2].get(index).copied().unwrap_or(owner))?;
     }
     wait_for_completion(&mut simulation)?;
     simulation.power_on(&stores, Duration::ZERO);
-    check_whole_log(&mut simulation).map(drop)
+    Ok(simulation)
+}
+
+#[test]
+fn stores_that_have_missed_two_rollbacks_extract_their_last_complete_epochs() -> Result {
+    check_whole_log(&mut miss_rollbacks(2)?).map(drop)
+}
+
+#[test]
+fn the_end_of_a_generation_stays_in_the_placement_until_its_records_are_copied() -> Result {
+    let mut simulation = miss_rollbacks(36)?;
+    check_whole_log(&mut simulation)?;
+    assert!((33..36).contains(&simulation.get_placement().generation_ends.len()));
+    simulation.run_for(3 * SETTLING_TIME)?;
+    let owner = simulation.get_placement().shards[0].server;
+    force_rollback(&mut simulation, owner)?;
+    assert_eq!(simulation.get_placement().generation_ends.len(), 32);
+    Ok(())
 }

@@ -70,6 +70,19 @@ fn a_store_expires_only_its_oldest_records_for_deltas_and_then_fetches_them_agai
 }
 
 #[test]
+fn a_reader_waits_for_a_stopped_store_although_the_others_have_expired_the_records() -> Result {
+    let mut simulation = start_cluster_with_segments()?;
+    simulation.power_off(&STORES[2..]);
+    set_free_bytes(&mut simulation, &STORES[..2], SHARED_RESERVE_BYTES);
+    simulation.run_for(milliseconds(500))?;
+    set_free_bytes(&mut simulation, &STORES[..2], AMPLE_CAPACITY_BYTES);
+    let log = simulation.read_transfers(None, None)?;
+    assert!((1..=log.expired_epoch).contains(&log.missing.find_last_epoch()), "{:?}", log.missing);
+    assert_eq!(log.possible_sources, STORES[2..]);
+    Ok(())
+}
+
+#[test]
 fn a_crash_of_full_stores_leaves_no_gap_that_is_not_reported_as_expired() -> Result {
     for (free_bytes, delay_ms) in [0, SHARED_RESERVE_BYTES]
         .into_iter()

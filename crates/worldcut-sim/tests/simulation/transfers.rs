@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use worldcut_protocol::ids::{Epoch, NodeId};
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::protocol::admin::{AdminRequest, RecoveryChoice};
 use worldcut_protocol::transfers::{Cause, Key, Movement};
 use worldcut_sim::{Fault, Plan, Simulation, StopMode, TransferLog};
 
@@ -189,6 +189,50 @@ fn a_restore_keeps_the_abandoned_records() -> Result {
 }
 
 #[test]
+fn stores_that_restart_after_a_fork_keep_the_records_of_the_abandoned_branch() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let (images, chosen_history) = (simulation.copy_disks(), simulation.get_history());
+    take_snapshot(&mut simulation)?;
+    simulation.run_for(milliseconds(1_000))?;
+    simulation.start_from_stale_disks(&images, &STORES[..1])?;
+    take_snapshot(&mut simulation)?;
+    simulation.connect_player(0, GATEWAYS[1])?;
+    let payment = submit_payment(&mut simulation, 0, 1);
+    wait_for_result(&mut simulation, payment)?;
+    take_snapshot(&mut simulation)?;
+    let abandoned_history = simulation.get_history();
+    simulation.power_on(&STORES[..1], Duration::ZERO);
+    simulation.run_for(milliseconds(1_500))?;
+    assert_eq!(simulation.finish_recovery(RecoveryChoice::from_history(chosen_history))?, Ok(()));
+    simulation.inject_fault(Fault::Stop(STORES.into(), StopMode::Crash), milliseconds(10));
+    simulation.finish()?;
+    let payer = Key::Object(simulation.get_plan().get_player(0));
+    let log = simulation.read_transfers(Some(payer), None)?;
+    assert!(log.list_entries().iter().any(|entry| entry.history == abandoned_history));
+    Ok(())
+}
+
+#[test]
+fn a_reader_asks_again_until_a_store_has_extracted_the_newest_epoch() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(1))?;
+    simulation.hold_messages(|_, to, message| {
+        STORES.contains(&to) && matches!(message, Message::Directive(_))
+    });
+    assert!(has_progress(&mut simulation, milliseconds(100))?);
+    let (start_time, key) =
+        (simulation.get_time(), Key::Object(simulation.get_plan().get_player(0)));
+    // The stores never learn that the last epochs are complete, so none may count as lacking them.
+    let log = simulation.read_transfers(Some(key), None)?;
+    assert!(
+        !log.missing.is_empty() && log.possible_sources == STORES,
+        "{:?}",
+        log.possible_sources
+    );
+    assert!(simulation.get_time() > start_time + Duration::from_secs(3));
+    Ok(())
+}
+
+#[test]
 fn a_cluster_from_a_backup_reports_the_earlier_records_as_missing() -> Result {
     let mut simulation = start_loaded_cluster(Plan::without_faults(1))?;
     simulation.finish()?;
@@ -332,6 +376,42 @@ fn unsaved_records_outlive_a_long_misread_on_every_store() -> Result {
         check_log_after_misreads(&mut misread_unsaved_records(&STORES, offset, duration)?)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_reader_waits_for_the_stores_that_misread_the_missing_records() -> Result {
+    let mut simulation = misread_unsaved_records(&STORES, 0, Duration::from_secs(20))?;
+    simulation.run_for(SETTLING_TIME)?;
+    let log = simulation.read_transfers(None, None)?;
+    assert!(
+        !log.missing.is_empty() && log.possible_sources == STORES,
+        "{:?}",
+        log.possible_sources
+    );
+    check_log_after_misreads(&mut simulation)
+}
+
+#[test]
+fn stores_that_have_left_their_group_keep_a_misread_log() -> Result {
+    let mut simulation = start_loaded_cluster(Plan { machine_count: 6, ..build_merging_plan() })?;
+    simulation.run_for(milliseconds(1_000))?;
+    let stores = simulation.get_placement().get_group(ShardId(0)).stores.clone();
+    for &node in &stores {
+        let names = simulation.list_file_names(node).into_iter();
+        let suffix = names.filter(|name| name.ends_with(".log")).min().expect("it has a log");
+        let fault = Fault::MisreadDisk { node, suffix, offset: 0 };
+        simulation.inject_fault(fault, Duration::from_secs(30));
+    }
+    simulation.power_off_until_replaced(&stores);
+    simulation.run_for(Duration::from_secs(3))?;
+    let log = simulation.read_transfers(None, None)?;
+    assert!(
+        !log.missing.is_empty() && log.possible_sources == stores,
+        "{:?}",
+        log.possible_sources
+    );
+    simulation.power_on(&stores, Duration::ZERO);
+    check_log_after_misreads(&mut simulation)
 }
 
 #[test]

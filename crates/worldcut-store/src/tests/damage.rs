@@ -100,16 +100,15 @@ fn repair_joins_replicas_that_each_have_another_corrupt_layer() {
 }
 
 #[test]
-fn a_permanent_gap_of_the_transfer_log_keeps_a_repaired_log_for_an_hour_without_an_error() {
+fn a_permanent_gap_of_the_transfer_log_keeps_no_repaired_log_whose_sections_are_saved() {
     let mut cluster = build_cluster_without_merges();
     cluster.has_transfer_sections = false;
     cluster.complete_snapshots(1);
     let name = corrupt_layer(&cluster, 0, 5);
-    cluster.run_for(3_500 * SECOND);
+    cluster.run_for(20 * SECOND);
     let status = cluster.get_status(0);
-    assert!(has_file(&cluster, 0, &name) && has_file(&cluster, 0, &format!("{name}.released")));
+    assert!(status.transfer_log.unavailable_epochs.is_some());
     assert!(status.read_error.is_none() && !status.replicas[&0].has_unverified_data);
-    cluster.run_for(200 * SECOND);
     assert!(!cluster.list_file_names(0).iter().any(|other| other.starts_with(&name)));
 }
 

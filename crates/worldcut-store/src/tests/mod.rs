@@ -19,6 +19,7 @@ mod retention;
 mod selections;
 mod space;
 mod stored_files;
+mod transfer_log;
 
 use std::time::Duration;
 

@@ -13,8 +13,9 @@ use worldcut_protocol::transfers::{Batch, RecordId, RecordKeys, SectionHeader, S
 use super::files::TARGET_FRAME_BYTES;
 
 /// What one block has of its delta's transfer section.
+#[derive(Clone)]
 pub(super) struct Piece {
-    history: HistoryId,
+    pub history: HistoryId,
     pub layer: LayerId,
     index: u32,
     is_last: bool,
@@ -45,13 +46,15 @@ struct Section {
 }
 
 impl Section {
+    /// Returns whether the sorted `pieces` of one delta are all of them.
+    fn has_all_pieces(pieces: &[Piece]) -> bool {
+        pieces.last().is_some_and(|last| last.is_last && last.index as usize == pieces.len() - 1)
+    }
+
     /// Joins the sorted `pieces` of one delta, unless some are missing.
     fn join(pieces: &mut [Piece]) -> Option<Self> {
-        let (first, rest) = pieces.split_first_mut()?;
-        let last = rest.last().unwrap_or(first);
-        if !last.is_last || last.index as usize != rest.len() {
-            return None;
-        }
+        let has_all_pieces = Self::has_all_pieces(pieces);
+        let (first, rest) = pieces.split_first_mut().filter(|_| has_all_pieces)?;
         let mut bytes = std::mem::take(&mut first.bytes);
         rest.iter().for_each(|piece| bytes.extend_from_slice(&piece.bytes));
         let mut records = &bytes[..];
@@ -76,13 +79,13 @@ impl Section {
     }
 }
 
-/// Returns the entries of the complete epochs in `pieces`, and leaves only the pieces that may still
-/// complete. The others are of abandoned epochs, or else a repair supplies their entries.
+/// Returns the entries of the complete epochs in `pieces`, and the pieces of closed epochs whose delta lacks
+/// others. It leaves only the pieces that may still complete. The rest are of abandoned epochs.
 pub(super) fn extract_entries(
     pieces: &mut Vec<Piece>,
     (placement, complete): (&Placement, Epoch),
     completions: &mut Completions,
-) -> Vec<Batch> {
+) -> (Vec<Batch>, Vec<Piece>) {
     let current = placement.lineage.get_current().id;
     let last_closed = complete.max(placement.first_epoch - 1);
     // By shard and then by epoch, so that a frame has few spans.
@@ -91,9 +94,11 @@ pub(super) fn extract_entries(
     // A server repeats the delta of an open epoch for as long as the store reports a gap before it.
     pieces.dedup_by_key(|piece| get_order(piece));
     let mut closed = Vec::from_iter(pieces.extract_if(.., |piece| piece.layer.to <= last_closed));
-    let layers = closed
-        .chunk_by_mut(|left, right| (left.history, left.layer) == (right.history, right.layer));
-    let sections = Vec::from_iter(layers.filter_map(Section::join));
+    let is_same_layer =
+        |left: &Piece, right: &Piece| (left.history, left.layer) == (right.history, right.layer);
+    let sections = Vec::from_iter(closed.chunk_by_mut(is_same_layer).filter_map(Section::join));
+    let partial = closed.chunk_by(is_same_layer).filter(|it| !Section::has_all_pieces(it));
+    let partial = Vec::from_iter(partial.flatten().cloned());
     completions.insert((current, placement.generation), complete);
     for &(generation, SnapshotRef { history, epoch }) in &placement.generation_ends {
         let complete = completions.entry((history, generation)).or_default();
@@ -129,7 +134,7 @@ pub(super) fn extract_entries(
         }
     }
     batches.push(Batch { coverage: spans.into(), entries: entries.into() });
-    batches
+    (batches, partial)
 }
 
 /// Adds the ends of earlier generations to `completions`. A base was complete, the parent of a complete

@@ -27,13 +27,11 @@ const MIN_SEGMENT_BYTES: u64 = 64 << 10;
 const BACKFILL_EPOCH_COUNT: Epoch = 1024;
 /// A frame is the unit of a read by epochs. Only one delta's records can make it larger than this.
 pub(super) const TARGET_FRAME_BYTES: usize = 1 << 20;
-/// While writes fail, unsaved entries beyond this size are dropped, and later repaired from peers.
-const MAX_UNSAVED_BYTES: usize = 64 << 20;
 pub(super) const DAY_MS: u64 = 24 * 3600 * 1000;
 /// A refill extends the log by at least this many epochs at a time.
 const MIN_REFILL_EPOCH_COUNT: Epoch = 1024;
 
-/// An invalid page counts as torn after this many saves, which take about an hour.
+/// An invalid page counts as torn after this many saves, which take about an hour, unless it may hide a gap.
 pub(super) const MAX_PAGE_READ_COUNT: u32 = 800;
 
 /// The page at which the scan of a segment has stopped. It is usually torn, but a disk may have returned
@@ -55,6 +53,10 @@ pub(super) struct Contents {
     pub coverage: Coverage,
     /// A gap up to this epoch is due to age or to a lack of space.
     pub expired_epoch: Epoch,
+    /// Records up to this epoch have exceeded the maximum age.
+    pub aged_epoch: Epoch,
+    /// If a segment cannot be read to its end, the last epoch that precedes that part in the log.
+    pub epoch_before_unread_part: Option<Epoch>,
     /// The store neither adds nor repairs entries up to this epoch. A refill lowers it.
     pub floor_epoch: Epoch,
     /// The `max_bytes` at which entries have expired, until a refill has more or they are too old anyway.
@@ -79,6 +81,12 @@ pub(super) struct Limits {
     pub can_append: bool,
 }
 
+/// Returns the [`Limits::max_age_ms`] that keeps each record for `day_count` days, even after a step of a
+/// clock has added a day to its age.
+pub(super) fn compute_max_age_ms(day_count: u64) -> u64 {
+    day_count.saturating_add(1).saturating_mul(DAY_MS)
+}
+
 pub(super) struct LogFiles {
     disk: Arc<dyn Disk>,
     pub contents: Contents,
@@ -97,6 +105,10 @@ pub(super) struct LogFiles {
     age_marker: Marker,
     /// The last epoch that may have been lost for lack of space.
     space_marker: Marker,
+    /// The log lacks epochs that an invalid page may hide, so none counts as torn.
+    pub may_hide_gap: bool,
+    /// No archive file has an unsaved section up to this epoch. It bounds what an unreadable one may have.
+    pub saved_marker: Marker,
 }
 
 impl LogFiles {
@@ -107,12 +119,18 @@ impl LogFiles {
         let unopened = BTreeMap::from_iter(numbers.map(|number| {
             (number, [format_entries_name(number), format_index_name(number)].map(get_length))
         }));
-        let [age_marker, space_marker] = ["transfers-expired-", "transfers-evicted-"]
-            .map(|prefix| Marker::parse(prefix, lengths.keys()));
+        let [age_marker, space_marker, saved_marker] =
+            ["transfers-expired-", "transfers-evicted-", "transfers-saved-"]
+                .map(|prefix| Marker::parse(prefix, lengths.keys()));
         let expired_epoch = age_marker.epoch.max(space_marker.epoch);
         let mut files = Self {
             disk,
-            contents: Contents { expired_epoch, floor_epoch: expired_epoch, ..Contents::default() },
+            contents: Contents {
+                expired_epoch,
+                aged_epoch: age_marker.epoch,
+                floor_epoch: expired_epoch,
+                ..Contents::default()
+            },
             last_number: unopened.keys().copied().max().unwrap_or(0),
             unopened,
             invalid_pages: BTreeMap::new(),
@@ -121,6 +139,8 @@ impl LogFiles {
             backfill_end_epoch: 0,
             age_marker,
             space_marker,
+            may_hide_gap: false,
+            saved_marker,
         };
         files.open_segments();
         files.update_coverage();
@@ -129,11 +149,11 @@ impl LogFiles {
 
     /// Queues each segment whose invalid page can now be read, to be opened again.
     fn retry_invalid_pages(&mut self) {
-        let Self { disk, contents, unopened, invalid_pages, .. } = self;
+        let Self { disk, contents, unopened, invalid_pages, may_hide_gap, .. } = self;
         invalid_pages.retain(|&number, InvalidPage { lengths, offset, read_count }| {
             let file = PagedFile { name: format_entries_name(number), length: lengths[0] };
             disk.release_cache(&file.name);
-            *read_count += 1;
+            *read_count += u32::from(!*may_hide_gap);
             if file.verify_pages(&**disk, *offset..*offset).is_ok() {
                 contents.segments.retain(|segment| segment.number != number);
                 unopened.insert(number, *lengths);
@@ -178,6 +198,11 @@ impl LogFiles {
         let saved = intact.map(|segment| &segment.coverage);
         *coverage = Coverage::from_union(saved.chain(unsaved.iter().map(|batch| &batch.coverage)));
         self.backfill_end_epoch = coverage.find_last_epoch().saturating_sub(BACKFILL_EPOCH_COUNT);
+        let unread_number = self.unopened.keys().chain(self.invalid_pages.keys()).min();
+        self.contents.epoch_before_unread_part = unread_number.map(|number| {
+            let earlier = segments.iter().filter(|segment| segment.number <= *number);
+            earlier.map(|segment| segment.coverage.find_last_epoch()).max().unwrap_or(0)
+        });
     }
 
     pub(super) fn get_disk_bytes(&self) -> u64 {
@@ -212,10 +237,6 @@ impl LogFiles {
             true => self.append_unsaved(limits).and(expiry).and(self.write_indexes()),
             false => Err(io::ErrorKind::StorageFull.into()),
         };
-        let unsaved = &mut self.contents.unsaved;
-        if unsaved.iter().map(|batch| batch.entries.len()).sum::<usize>() > MAX_UNSAVED_BYTES {
-            unsaved.clear();
-        }
         self.update_coverage();
         result.and(self.remove_superseded_segments())
     }
@@ -383,6 +404,7 @@ impl LogFiles {
 
     fn save_markers(&mut self) {
         self.contents.expired_epoch = self.age_marker.epoch.max(self.space_marker.epoch);
+        self.contents.aged_epoch = self.age_marker.epoch;
         self.age_marker.save(&*self.disk);
         self.space_marker.save(&*self.disk);
     }

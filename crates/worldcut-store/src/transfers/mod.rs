@@ -1,17 +1,17 @@
 //! The store's share of the [transfer log](worldcut_protocol::transfers).
 //!
 //! The write path copies each delta's transfer section. A background job extracts the entries of
-//! complete epochs, and saves them every few seconds. Until then the log holds the archive's log
-//! files, so that a restart can extract them again even if their deltas have been merged. Nothing in
-//! the archive waits for this module: if it falls behind, it drops its input and repairs the gap later.
+//! complete epochs, and saves them every few seconds. Until then the log holds the archive's
+//! files, so that it can extract them again even if their deltas have been merged. Nothing in the archive
+//! waits for this module: if it falls behind, it stops copying, and later reads the sections from those files.
 
 mod extraction;
 mod files;
+mod held_files;
 mod marker;
 mod page;
 mod progress;
 mod query;
-mod released_logs;
 mod repair;
 mod scrub;
 mod segment;
@@ -20,8 +20,8 @@ mod tests;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -34,25 +34,26 @@ use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::node::{Effects, JobClass, NodeConfig, Time};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
 use worldcut_protocol::protocol::store_status::{TransferLogStatus, TransferReplicaState};
 use worldcut_protocol::protocol::transfers::{
-    Query, TransferReply, TransferReplyBody, TransferRequest,
+    Excerpt, Query, TransferReply, TransferReplyBody, TransferRequest,
 };
 use worldcut_protocol::transfers::{Coverage, list_complete_spans};
 
 use self::extraction::{Completions, Piece};
 use self::files::Contents;
+use self::held_files::{HeldFileScan, HeldFiles};
 use self::progress::Progress;
-use self::released_logs::ReleasedLogs;
 use self::repair::GapRepair;
 use self::scrub::LogScrubber;
 pub(super) use self::scrub::SegmentScrub;
-use self::worker::{Task, Worker};
+use self::worker::{Task, TaskResult, Worker};
 use super::archive::Archive;
 use super::cluster_view::ClusterView;
-use super::file::{File, FileTable, StoredBlock};
+use super::file::{FileTable, StoredBlock};
+use super::index::Index;
 use super::requirements::Requirements;
-use super::scan::FileScan;
 use super::space::Space;
 use super::{Event, StoreEvent};
 
@@ -63,17 +64,13 @@ const COPY_CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// The longest time between two saves, unless [`SAVE_BYTES`] accumulate sooner.
 const SAVE_PERIOD: Duration = Duration::from_secs(5);
 const SAVE_BYTES: usize = 8 << 20;
-/// While a job hangs or nothing completes, sections beyond this size are dropped.
-const MAX_PENDING_BYTES: usize = 128 << 20;
+/// While a job hangs or saves fail, sections beyond this size are *deferred*: they stay only in their files.
+const MAX_PENDING_BYTES: usize = if cfg!(test) { 16 << 10 } else { 128 << 20 };
 const MAX_STORED_BLOCK_COUNT: usize = 4 << 20;
-/// If saves fail for this long, the archive may remove the files that they would have released.
-const MAX_HOLD_DURATION: Duration = Duration::from_secs(60);
-/// How long a nearly full store waits for a save before it removes such a file.
-const URGENT_HOLD_DURATION: Duration = Duration::from_millis(500);
 /// For this long the log may exceed its share of the disk, and yields only what the archive needs.
 const MAX_EXCESS_DURATION: Duration = Duration::from_secs(600);
-/// How long a query waits for the extraction of its [`TransferRequest::min_epoch`]. One by key then gets
-/// what there is. One by epochs is dropped, since its reader would take the answer as proof of a gap.
+/// How long a query waits for the extraction of its [`TransferRequest::min_epoch`]. It then gets what
+/// there is, with a `pending_epoch`.
 const MAX_QUERY_DELAY: Duration = Duration::from_secs(1);
 const MAX_QUEUED_QUERY_COUNT: usize = 64;
 /// The number of generations whose last complete snapshot is remembered.
@@ -83,12 +80,13 @@ const MAX_COMPLETION_COUNT: usize = 16;
 pub(super) enum TransferEvent {
     Extracted(Box<Extraction>),
     Read(NodeId, Box<TransferReply>),
-    ReleasedLogScanned(Box<FileScan>),
+    HeldFileScanned(Box<HeldFileScan>),
 }
 
 pub(super) struct Extraction {
     worker: Worker,
-    contents: Option<Contents>,
+    result: TaskResult,
+    placement: Arc<Placement>,
     complete: Epoch,
     /// The deltas up to this epoch were complete or abandoned.
     closed_epoch: Epoch,
@@ -108,14 +106,22 @@ pub(super) struct TransferLog {
     stored_blocks: Vec<Arc<StoredBlock>>,
     /// The lowest epoch of any piece, here or in the idle worker.
     first_pending_epoch: Epoch,
-    /// The running job has taken pieces or stored blocks.
-    is_job_extracting: bool,
+    /// The same for the pieces and stored blocks of the running job.
+    first_job_epoch: Epoch,
+    /// The highest epoch of any section that was not copied.
+    last_deferred_epoch: Epoch,
     /// The size of the pieces and the repaired entries since the last save began.
     pending_bytes: usize,
     completions: Completions,
-    /// The archive's log files with sections that are not saved, each with the time of its release.
-    held_files: Vec<(Arc<File>, Time)>,
-    released_logs: ReleasedLogs,
+    held_files: HeldFiles,
+    /// The last epoch of the held files that were evicted since the last job started, or 0.
+    evicted_epoch: Epoch,
+    /// The shards that the archive had at the start.
+    initial_shards: BTreeSet<ShardId>,
+    /// No file that existed at the start has a later epoch.
+    last_initial_epoch: Epoch,
+    /// What the log lacks, and the unread part of a segment may have.
+    hidden_epochs: Coverage,
     extraction_time: Time,
     save_time: Time,
     random: Pcg64Mcg,
@@ -137,9 +143,19 @@ pub(super) struct TransferLog {
     progress: Progress,
 }
 
+/// Returns whether `block` is of a server's delta. A merged layer has pages, and no section.
+fn has_section(block: &StoredBlock) -> bool {
+    block.entry.key.id.from != 0 && block.entry.pages.is_none()
+}
+
 impl TransferLog {
     /// It reads nothing, so the size of the log does not delay the store's start.
-    pub(super) fn new(config: &NodeConfig, files: &FileTable, view: &ClusterView) -> Self {
+    pub(super) fn new(
+        config: &NodeConfig,
+        files: &FileTable,
+        index: &Index,
+        view: &ClusterView,
+    ) -> Self {
         let (disk, settings) = (files.disk.clone(), config.settings.retention.clone());
         let history = view.catalog.get_history();
         let completion =
@@ -152,11 +168,15 @@ impl TransferLog {
             pieces: Vec::new(),
             stored_blocks: Vec::new(),
             first_pending_epoch: Epoch::MAX,
-            is_job_extracting: false,
+            first_job_epoch: Epoch::MAX,
+            last_deferred_epoch: 0,
             pending_bytes: 0,
             completions: completion.into_iter().collect(),
-            held_files: Vec::new(),
-            released_logs: ReleasedLogs::default(),
+            held_files: HeldFiles::new(files),
+            evicted_epoch: 0,
+            initial_shards: index.graphs.keys().copied().collect(),
+            last_initial_epoch: 0,
+            hidden_epochs: Coverage::default(),
             extraction_time: Time::ZERO,
             save_time: Time::ZERO,
             random: Pcg64Mcg::seed_from_u64(!config.incarnation),
@@ -177,25 +197,39 @@ impl TransferLog {
 
     /// Copies the sections of the verified `blocks` that a server of `history` has written.
     pub(super) fn add_blocks(&mut self, history: HistoryId, blocks: &[Block]) {
-        if self.pending_bytes < MAX_PENDING_BYTES {
-            for piece in blocks.iter().filter_map(|block| Piece::from_block(history, block)) {
-                self.pending_bytes += size_of::<Piece>() + piece.bytes.len();
-                self.first_pending_epoch = self.first_pending_epoch.min(piece.layer.to);
-                self.pieces.push(piece);
-            }
+        if self.pending_bytes >= MAX_PENDING_BYTES {
+            let epochs = blocks.iter().filter(|it| it.layer.from != 0).map(|it| it.layer.to);
+            self.last_deferred_epoch = epochs.fold(self.last_deferred_epoch, Epoch::max);
+            return;
+        }
+        for piece in blocks.iter().filter_map(|block| Piece::from_block(history, block)) {
+            self.pending_bytes += size_of::<Piece>() + piece.bytes.len();
+            self.first_pending_epoch = self.first_pending_epoch.min(piece.layer.to);
+            self.pieces.push(piece);
         }
     }
 
-    /// Queues the deltas among `blocks` to be read. A merged layer has pages, and no section.
+    /// Holds the log file of `blocks`, which have passed [`Self::add_blocks`] and are now synced.
+    pub(super) fn hold_log_blocks(&mut self, blocks: &[Arc<StoredBlock>]) {
+        for block in blocks.iter().filter(|block| has_section(block)) {
+            let epoch = block.entry.key.id.to;
+            self.held_files.add_section(&block.file, epoch, epoch > self.last_deferred_epoch);
+        }
+    }
+
+    /// Queues the deltas among `blocks` to be read, and holds their files.
     pub(super) fn add_stored_blocks<'a>(
         &mut self,
         blocks: impl Iterator<Item = &'a Arc<StoredBlock>>,
     ) {
-        let deltas = blocks.filter(|it| it.entry.key.id.from != 0 && it.entry.pages.is_none());
-        let capacity = MAX_STORED_BLOCK_COUNT - self.stored_blocks.len();
-        for block in deltas.take(capacity) {
-            self.first_pending_epoch = self.first_pending_epoch.min(block.entry.key.id.to);
-            self.stored_blocks.push(block.clone());
+        for block in blocks.filter(|block| has_section(block)) {
+            let (epoch, is_queued) =
+                (block.entry.key.id.to, self.stored_blocks.len() < MAX_STORED_BLOCK_COUNT);
+            self.held_files.add_section(&block.file, epoch, is_queued);
+            if is_queued {
+                self.first_pending_epoch = self.first_pending_epoch.min(epoch);
+                self.stored_blocks.push(block.clone());
+            }
         }
     }
 
@@ -216,9 +250,9 @@ impl TransferLog {
             lacks_space: self.contents.exhausted_bytes.is_some_and(|it| it < self.max_bytes),
             damaged_segment_count: self.contents.list_damaged_epochs().count() as u32,
             last_epochs,
+            unavailable_epochs: self.progress.unavailable_epochs.clone(),
             is_extracting: self.extracted_epoch.is_none()
-                || self.first_pending_epoch != Epoch::MAX
-                || self.is_job_extracting,
+                || self.find_first_unextracted_epoch() != Epoch::MAX,
             has_failed: self.has_failed,
             repaired_bytes: self.repair.fetched_bytes,
         }
@@ -256,38 +290,6 @@ impl TransferLog {
 
     pub(super) fn finish_scrub(&mut self, now: Time, scrub: SegmentScrub, budget: &mut Budget) {
         self.scrubber.finish_step(now, scrub, budget);
-    }
-
-    /// Keeps the log file that has just been extended, until the sections in it are saved.
-    pub(super) fn hold_file(&mut self, now: Time, file: &Arc<File>) {
-        let has_unsaved = self.first_pending_epoch != Epoch::MAX
-            || self.worker.is_none()
-            || !self.contents.unsaved.is_empty();
-        if has_unsaved && !self.held_files.iter().rev().any(|(held, _)| Arc::ptr_eq(held, file)) {
-            self.held_files.push((file.clone(), now + MAX_HOLD_DURATION));
-        }
-    }
-
-    /// Keeps and scans the [`ReleasedLogs`]. It must directly precede the removal of unused files.
-    pub(super) fn keep_released_logs(
-        &mut self,
-        now: Time,
-        (archive, view): (&Archive, &ClusterView),
-        effects: &mut Effects<StoreEvent>,
-    ) {
-        self.released_logs.update_files(
-            now,
-            view.watermark.complete,
-            &archive.files,
-            &self.progress,
-        );
-        if let Some(scan_file) = self.released_logs.start_scan(now, &self.progress) {
-            effects.spawn(JobClass::Background, move || {
-                StoreEvent(Event::Transfers(TransferEvent::ReleasedLogScanned(Box::new(
-                    scan_file(),
-                ))))
-            });
-        }
     }
 
     pub(super) fn handle_request(
@@ -331,38 +333,81 @@ impl TransferLog {
         (archive, view): (&Archive, &ClusterView),
         effects: &mut Effects<StoreEvent>,
     ) {
-        let Extraction { worker, contents, complete, closed_epoch, settled_epoch } = match event {
-            TransferEvent::Extracted(extraction) => *extraction,
-            TransferEvent::Read(client, reply) => {
-                self.running_query = None;
-                return effects.send(client, Message::TransferReply(reply));
-            }
-            TransferEvent::ReleasedLogScanned(scan) => {
-                // Queries wait for the extraction of the blocks.
-                (self.released_logs.is_scanning, self.extraction_time) = (false, now);
-                return self.add_stored_blocks(scan.list_garbage(&archive.index).iter());
-            }
-        };
+        let Extraction { worker, result, placement, complete, closed_epoch, settled_epoch } =
+            match event {
+                TransferEvent::Extracted(extraction) => *extraction,
+                TransferEvent::Read(client, reply) => {
+                    self.running_query = None;
+                    return effects.send(client, Message::TransferReply(reply));
+                }
+                TransferEvent::HeldFileScanned(result) => {
+                    self.held_files.finish_scan(&result);
+                    let (scan, index) = (&result.scan, &archive.index);
+                    let garbage = scan.list_garbage(index);
+                    let indexed =
+                        index.list_all_blocks().filter(|it| Arc::ptr_eq(&it.file, &scan.file));
+                    // Queries wait for the extraction of the blocks, and their entries can be large.
+                    self.save_time = now;
+                    return self.add_stored_blocks(garbage.iter().chain(indexed));
+                }
+            };
         let open_epoch = worker.find_first_open_epoch().unwrap_or(Epoch::MAX);
         self.first_pending_epoch = self.first_pending_epoch.min(open_epoch);
-        (self.has_failed, self.is_job_extracting) = (self.worker.insert(worker).has_failed, false);
-        let Some(contents) = contents else { return };
-        (self.contents, self.extracted_epoch) = (Arc::new(contents), Some(complete));
-        if self.contents.unsaved.is_empty() {
-            let saved_epoch = closed_epoch.min(self.first_pending_epoch - 1);
-            self.held_files.retain(|(file, _)| file.max_epoch.load(Relaxed) > saved_epoch);
-            let end_times = self.held_files.iter_mut().map(|(_, end_time)| end_time);
-            for end_time in end_times.filter(|time| **time > now + URGENT_HOLD_DURATION) {
-                *end_time = now + MAX_HOLD_DURATION;
-            }
+        let worker = self.worker.insert(worker);
+        (self.has_failed, self.first_job_epoch) = (worker.has_failed, Epoch::MAX);
+        if self.extracted_epoch.is_none() && result.contents.is_some() {
+            self.last_initial_epoch = closed_epoch + MAX_OPEN_SNAPSHOTS;
+            // A later marker is from a history that a recovery has given up.
+            let saved_epoch = Some(worker.initial_saved_epoch).filter(|it| *it <= closed_epoch);
+            let first_epoch = saved_epoch.unwrap_or(0) + 1;
+            self.held_files.set_startup_epochs(first_epoch..=self.last_initial_epoch);
         }
+        for block in result.deferred_blocks {
+            self.held_files.add_section(&block.file, block.entry.key.id.to, false);
+        }
+        for block in result.unreadable_blocks {
+            let epoch = block.entry.key.id.to;
+            self.held_files.add_unreadable_part(&block.file, epoch..=epoch);
+        }
+        let Some(contents) = result.contents else { return };
+        (self.contents, self.extracted_epoch) = (Arc::new(contents), Some(complete));
+        self.update_held_files(&placement, complete, closed_epoch);
         self.repair.skip_expired(self.contents.floor_epoch);
         let unsaved = Coverage::from_union(self.contents.unsaved.iter().map(|it| &it.coverage));
-        // While saves fail, the archive's files are not held for long either.
+        // While saves fail, the archive's files may be evicted.
         self.unsaved_repairs =
             if self.has_failed { unsaved } else { unsaved.intersect(&self.unsaved_repairs) };
         if let Some(requirements) = view.get_current_requirements() {
             self.repair_gaps(now, settled_epoch, archive, requirements);
+        }
+    }
+
+    /// Finds what the unreadable files may have, and releases the files that the segments cover.
+    fn update_held_files(&mut self, placement: &Placement, complete: Epoch, closed_epoch: Epoch) {
+        let Self { contents, progress, initial_shards, .. } = self;
+        progress.record_coverage(&contents.coverage, placement, complete);
+        // A file can have shards of a group that the store has left since.
+        let find_missing = |epochs: RangeInclusive<Epoch>| {
+            let covered = progress.last_epochs.iter().filter(|it| it.1 + 1 >= *epochs.start());
+            let shards =
+                covered.map(|it| it.0).chain(&*initial_shards).chain(progress.shards.keys());
+            let ranges = list_complete_spans(&placement.lineage, complete);
+            let expected = Coverage::from_ranges(ranges, shards.copied()).clip(epochs);
+            expected.clip(contents.floor_epoch + 1..=complete).subtract(&contents.coverage)
+        };
+        self.held_files.update_missing(find_missing);
+        self.hidden_epochs =
+            contents.epoch_before_unread_part.map_or_else(Coverage::default, |epoch| {
+                // The histories before an upgrade or a `backup restore` have never had records.
+                let first_covered = contents.coverage.list_spans().map(|span| span.first).min();
+                let history = placement.lineage.locate(first_covered.unwrap_or(complete)).history;
+                let first_epoch =
+                    placement.lineage.find_history(history).map_or(0, |it| it.first_epoch);
+                find_missing(epoch.max(first_epoch)..=self.last_initial_epoch)
+            });
+        if let Some(worker) = self.worker.as_ref().filter(|_| self.contents.unsaved.is_empty()) {
+            let saved_epoch = closed_epoch.min(self.first_pending_epoch - 1);
+            self.held_files.release_saved_files(saved_epoch, &worker.partial_epochs);
         }
     }
 
@@ -374,7 +419,7 @@ impl TransferLog {
         archive: &Archive,
         requirements: &Requirements,
     ) {
-        let Self { progress, contents, repair, .. } = self;
+        let Self { progress, contents, repair, held_files, .. } = self;
         let placement = &requirements.placement;
         let assigned_epoch = progress.find_assigned_epoch();
         let complete = self.extracted_epoch.unwrap_or(0).max(assigned_epoch);
@@ -385,17 +430,17 @@ impl TransferLog {
         let unsaved = Coverage::from_union([&gaps.subtract(&unavailable), &self.unsaved_repairs]);
         progress.record_gaps(now, complete, &unsaved, &unavailable);
         progress.answered_sources.clone_from(&repair.answered_sources);
-        progress.record_coverage(&contents.coverage, placement, complete);
         if self.has_failed {
             return;
         }
         let gaps = gaps.clip(0..=settled_epoch.max(assigned_epoch));
         let has_snapshot = |shard| requirements.find_head(archive.index.get_graph(shard)).is_some();
         self.is_repaired = gaps.subtract(&unavailable).is_empty();
+        let gaps = gaps.clip(0..=held_files.find_first_deferred_epoch() - 1);
         let gaps = gaps.list_spans().filter(|span| has_snapshot(span.shard));
-        // A damaged segment can also have shards that the store no longer holds.
+        // A damaged segment or archive file can also have shards that the store no longer holds.
         let damaged = contents.list_damaged_epochs();
-        let gaps = Vec::from_iter(damaged.chain([gaps.collect()]));
+        let gaps = Vec::from_iter(damaged.chain([held_files.list_missing(true), gaps.collect()]));
         repair.start_attempt(now, Coverage::from_union(&gaps), placement);
         if progress.is_copying() {
             self.extraction_time = self.extraction_time.min(now + COPY_CHECK_PERIOD);
@@ -410,17 +455,9 @@ impl TransferLog {
         let space = &files.space;
         self.excess_start_time =
             self.excess_start_time.or(Some(now)).filter(|_| space.exceeds_transfer_target());
-        self.held_files.retain(|(_, end_time)| now < *end_time);
-        for (file, end_time) in &mut self.held_files {
-            // The other reference is that of the file table.
-            if Arc::strong_count(file) == 2 && (space.is_low() || space.is_nearly_full()) {
-                self.save_time = now;
-                if space.is_nearly_full() {
-                    *end_time = (*end_time).min(now + URGENT_HOLD_DURATION);
-                }
-            }
-        }
-        if space.exceeds_transfer_quota() {
+        let (needs_save, evicted_epoch) = self.held_files.yield_space(now, space);
+        self.evicted_epoch = self.evicted_epoch.max(evicted_epoch);
+        if needs_save || evicted_epoch > 0 || space.exceeds_transfer_quota() {
             self.save_time = now;
         }
     }
@@ -438,15 +475,23 @@ impl TransferLog {
             if self.progress.follow_assignment(requirements) {
                 self.extraction_time = now;
             }
-            let is_awaited = self.queries.iter().any(|(_, _, request)| {
-                request.min_epoch <= requirements.complete && !self.has_extracted(request.min_epoch)
-            });
-            let must_save = now >= self.save_time || self.pending_bytes >= SAVE_BYTES;
+            let is_awaited =
+                self.queries.iter().any(|(_, _, TransferRequest { min_epoch, .. })| {
+                    let has_input = self.extracted_epoch < Some(*min_epoch)
+                        || self.first_pending_epoch <= *min_epoch;
+                    *min_epoch <= requirements.complete && has_input
+                });
+            let is_full = self.worker.as_ref().is_some_and(Worker::is_full);
+            if is_full {
+                self.pending_bytes = MAX_PENDING_BYTES;
+            }
+            let must_save = now >= self.save_time || self.pending_bytes >= SAVE_BYTES && !is_full;
             let is_due = now >= self.extraction_time || !self.repair.batches.is_empty();
             if must_save || is_due || is_awaited && self.extracted_epoch.is_some() {
                 self.start_extraction(now, must_save, archive, requirements, effects);
             }
         }
+        self.start_scan(now, effects);
         self.start_query(now, effects);
         self.repair.poll(now, &mut effects.sends)
     }
@@ -460,8 +505,27 @@ impl TransferLog {
         }
     }
 
-    fn has_extracted(&self, epoch: Epoch) -> bool {
-        self.extracted_epoch >= Some(epoch) && self.first_pending_epoch > epoch
+    /// Returns the lowest epoch of a section that the store has and `contents` may lack, or [`Epoch::MAX`].
+    fn find_first_unextracted_epoch(&self) -> Epoch {
+        let deferred_epoch = self.held_files.find_first_deferred_epoch();
+        self.first_pending_epoch.min(self.first_job_epoch).min(deferred_epoch)
+    }
+
+    /// Returns the epoch from which on `contents` may lack records that a later job adds.
+    fn find_pending_epoch(&self) -> Epoch {
+        self.extracted_epoch.map_or(0, |epoch| epoch + 1).min(self.find_first_unextracted_epoch())
+    }
+
+    /// A scan waits until the blocks of the last one are extracted, which bounds their memory.
+    fn start_scan(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        let can_extract = self.extracted_epoch.is_some()
+            && self.stored_blocks.is_empty()
+            && self.worker.as_ref().is_some_and(|worker| !worker.is_full());
+        if let Some(scan_file) = self.held_files.start_scan(now, can_extract) {
+            effects.spawn(JobClass::Background, move || {
+                StoreEvent(Event::Transfers(TransferEvent::HeldFileScanned(Box::new(scan_file()))))
+            });
+        }
     }
 
     fn start_extraction(
@@ -474,10 +538,9 @@ impl TransferLog {
     ) {
         let Some(mut worker) = self.worker.take() else { return };
         if self.extracted_epoch.is_none() {
-            self.add_stored_blocks(archive.index.list_blocks());
+            self.add_stored_blocks(archive.index.list_all_blocks());
         }
         let stored_blocks = std::mem::take(&mut self.stored_blocks);
-        stored_blocks.iter().for_each(|block| self.hold_file(now, &block.file));
         let Requirements { ref placement, complete, recent, .. } = *requirements;
         let repaired_batches = std::mem::take(&mut self.repair.batches);
         self.pending_bytes +=
@@ -487,7 +550,8 @@ impl TransferLog {
         if must_save {
             // Replicas that sync at one instant would all delay the same snapshot.
             let period = SAVE_PERIOD.mul_f64(self.random.random_range(0.75..=1.0));
-            (self.save_time, self.pending_bytes) = (now + period, 0);
+            self.save_time = now + period;
+            self.pending_bytes = if worker.is_full() { MAX_PENDING_BYTES } else { 0 };
         }
         let task = Task {
             placement: placement.clone(),
@@ -499,44 +563,57 @@ impl TransferLog {
             must_save,
             must_shrink: self.excess_start_time.is_some_and(|it| now >= it + MAX_EXCESS_DURATION),
             can_refill: std::mem::take(&mut self.is_repaired),
+            unread_epochs: self.held_files.list_unread_epochs(),
+            evicted_epoch: std::mem::take(&mut self.evicted_epoch),
+            saved_epoch: self.held_files.find_saved_epoch(),
+            may_hide_gap: !self.hidden_epochs.is_empty(),
         };
-        self.is_job_extracting =
-            std::mem::replace(&mut self.first_pending_epoch, Epoch::MAX) != Epoch::MAX;
+        self.first_job_epoch = std::mem::replace(&mut self.first_pending_epoch, Epoch::MAX);
         self.extraction_time = now + EXTRACTION_PERIOD;
         let (closed_epoch, settled_epoch) = (complete.max(placement.first_epoch - 1), recent);
         effects.spawn(JobClass::Background, move || {
-            let contents = worker.run_task(task);
-            let extraction =
-                Box::new(Extraction { worker, contents, complete, closed_epoch, settled_epoch });
+            let placement = task.placement.clone();
+            let result = worker.run_task(task);
+            let extraction = Box::new(Extraction {
+                worker,
+                result,
+                placement,
+                complete,
+                closed_epoch,
+                settled_epoch,
+            });
             StoreEvent(Event::Transfers(TransferEvent::Extracted(extraction)))
         });
     }
 
     /// Queries run one at a time, so that they leave the other background threads to the archive.
     fn start_query(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
-        if self.running_query.is_some() || self.extracted_epoch.is_none() {
+        // A store that follows no leader does not open its log, and stays silent.
+        let is_closed = self.extracted_epoch.is_none() && self.worker.is_some();
+        if self.running_query.is_some() || self.queries.is_empty() || is_closed {
             return;
         }
+        let pending_epoch = self.find_pending_epoch();
         let index = self.queries.iter().position(|(arrival_time, _, request)| {
-            self.has_extracted(request.min_epoch) || now >= *arrival_time + MAX_QUERY_DELAY
+            request.min_epoch < pending_epoch || now >= *arrival_time + MAX_QUERY_DELAY
         });
         let Some((_, client, request)) = index.and_then(|index| self.queries.remove(index)) else {
             return;
         };
         let TransferRequest { reader_id, sequence, min_epoch, query } = request;
-        if matches!(query, Query::Epochs(_)) && !self.has_extracted(min_epoch) {
-            return;
-        }
+        let pending_epoch = Some(pending_epoch).filter(|epoch| *epoch <= min_epoch);
+        let unreadable =
+            Coverage::from_union([&self.held_files.list_missing(false), &self.hidden_epochs]);
         self.running_query = Some((client, reader_id, sequence));
         let (disk, contents) = (self.disk.clone(), self.contents.clone());
         effects.spawn(JobClass::Background, move || {
-            let body = TransferReplyBody::Entries(match query {
-                Query::Key { key, min_unix_time_ms, start } => {
-                    contents.search_key(&*disk, (key, min_unix_time_ms), start)
-                }
+            let excerpt = match query {
+                Query::Key { filter, start } => contents.search_key(&*disk, filter, start),
                 Query::Epochs(epochs) => contents.read_epochs(&*disk, &epochs),
                 Query::Head { .. } => unreachable!("it is answered at once"),
-            });
+            };
+            let unreadable = Coverage::from_union([&unreadable, &excerpt.unreadable]);
+            let body = TransferReplyBody::Entries(Excerpt { pending_epoch, unreadable, ..excerpt });
             let reply = Box::new(TransferReply { reader_id, sequence, body });
             StoreEvent(Event::Transfers(TransferEvent::Read(client, reply)))
         });

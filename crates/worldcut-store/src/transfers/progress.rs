@@ -1,6 +1,7 @@
 //! Tracks how much of each shard's transfer log is on the store's disk, for its status.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
@@ -35,6 +36,8 @@ pub(super) struct Progress {
     pub last_epochs: BTreeMap<ShardId, Epoch>,
     /// The stores that have answered that they lack the unavailable records of `shards`.
     pub answered_sources: BTreeSet<NodeId>,
+    /// From the first to the last epoch of those records.
+    pub unavailable_epochs: Option<RangeInclusive<Epoch>>,
     /// It trails the newest complete snapshot by [`MAX_LAG`].
     overdue_epoch: Epoch,
     /// The next `overdue_epoch`, and when it takes effect.
@@ -65,14 +68,6 @@ impl Progress {
         self.shards.values().any(|shard| shard.is_copying)
     }
 
-    /// Returns whether no shard has a gap up to `last_epoch`, or any that repair cannot fill.
-    pub(super) fn has_all_records(&self, last_epoch: Epoch) -> bool {
-        let is_whole = |shard: &ShardProgress| {
-            shard.epoch >= last_epoch && !shard.is_copying && !shard.has_unavailable_records
-        };
-        self.placement_version != 0 && self.shards.values().all(is_whole)
-    }
-
     /// Returns the newest complete snapshot at the last assignment of a shard, or 0.
     pub(super) fn find_assigned_epoch(&self) -> Epoch {
         self.shards.values().map(|shard| shard.assigned_epoch).max().unwrap_or(0)
@@ -99,6 +94,8 @@ impl Progress {
         for span in gaps.list_spans() {
             self.shards.entry(span.shard).and_modify(|it| it.epoch = it.epoch.min(span.first - 1));
         }
+        let first_epoch = unavailable.list_spans().map(|span| span.first).min();
+        self.unavailable_epochs = first_epoch.map(|first| first..=unavailable.find_last_epoch());
         for span in unavailable.list_spans() {
             self.shards.entry(span.shard).and_modify(|it| it.has_unavailable_records = true);
         }

@@ -4,8 +4,8 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use worldcut_protocol::disk::Disk;
-use worldcut_protocol::protocol::transfers::{Excerpt, LogPosition};
-use worldcut_protocol::transfers::{Batch, Coverage, Entry, Key};
+use worldcut_protocol::protocol::transfers::{Excerpt, KeyFilter, LogPosition};
+use worldcut_protocol::transfers::{Batch, Coverage, Entry};
 
 use super::files::{Contents, TARGET_FRAME_BYTES};
 use super::page::{PageKind, build_invalid_data_error};
@@ -28,12 +28,14 @@ pub(super) fn read_segment<T>(segment: &Segment, read: impl Fn() -> io::Result<T
     result.ok()
 }
 
-/// Returns the encoded `entries` that have `key`, from `min_unix_time_ms` on.
-fn filter_entries(entries: &[u8], key: Key, min_unix_time_ms: u64) -> io::Result<Vec<u8>> {
+/// Returns the encoded `entries` that match `filter`.
+fn filter_entries(entries: &[u8], filter: KeyFilter) -> io::Result<Vec<u8>> {
     let mut matches = Vec::new();
     for entry in Entry::decode_all(entries) {
-        let (Entry { record, .. }, bytes) = entry.map_err(build_invalid_data_error)?;
-        if record.unix_time_ms >= min_unix_time_ms && record.list_keys().any(|it| it == key) {
+        let (Entry { id, record, .. }, bytes) = entry.map_err(build_invalid_data_error)?;
+        if filter.is_in_period(record.unix_time_ms, id.epoch)
+            && record.list_keys().any(|it| it == filter.key)
+        {
             matches.extend_from_slice(bytes);
         }
     }
@@ -48,7 +50,11 @@ impl Contents {
         next: Option<LogPosition>,
     ) -> Excerpt {
         let batch = Batch { coverage, entries: entries.into() };
-        Excerpt { batch, next, expired_epoch: self.expired_epoch }
+        let Self { expired_epoch, aged_epoch, .. } = *self;
+        // The reads for this excerpt may have found damage, which `self.coverage` still includes.
+        let damaged = self.segments.iter().filter(|segment| segment.is_damaged.load(Relaxed));
+        let unreadable = Coverage::from_union(damaged.map(|segment| &segment.coverage));
+        Excerpt { batch, next, expired_epoch, aged_epoch, pending_epoch: None, unreadable }
     }
 
     /// A segment counts as covered in the reply that reaches its end. After a failed read the search
@@ -56,7 +62,7 @@ impl Contents {
     pub(super) fn search_key(
         &self,
         disk: &dyn Disk,
-        (key, min_unix_time_ms): (Key, u64),
+        filter: KeyFilter,
         start: LogPosition,
     ) -> Excerpt {
         let (mut covered, mut entries, mut page_count) = (Vec::new(), Vec::new(), 0);
@@ -64,8 +70,10 @@ impl Contents {
             self.segments.iter().filter(|it| it.number >= start.segment_number)
         {
             let offsets = match &segment.times {
-                Some(times) if *times.end() >= min_unix_time_ms => {
-                    read_segment(segment, || segment.find_pages(disk, key))
+                Some(times)
+                    if filter.is_in_period(*times.end(), segment.coverage.find_last_epoch()) =>
+                {
+                    read_segment(segment, || segment.find_pages(disk, filter.key))
                 }
                 _ => Some(Vec::new()),
             };
@@ -85,7 +93,7 @@ impl Contents {
                 let matches = read_segment(segment, || {
                     let page =
                         segment.file.read_page(disk, position.offset.into(), PageKind::Entries)?;
-                    filter_entries(&page.0, key, min_unix_time_ms)
+                    filter_entries(&page.0, filter)
                 });
                 let Some(mut matches) = matches else { continue 'segments };
                 entries.append(&mut matches);
@@ -93,7 +101,7 @@ impl Contents {
             covered.push(&segment.coverage);
         }
         for batch in &self.unsaved {
-            if let Ok(mut matches) = filter_entries(&batch.entries, key, min_unix_time_ms) {
+            if let Ok(mut matches) = filter_entries(&batch.entries, filter) {
                 entries.append(&mut matches);
                 covered.push(&batch.coverage);
             }

@@ -10,12 +10,12 @@ use worldcut_protocol::disk::{Disk, MemoryDisk};
 use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId, ShardId};
 use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::protocol::session::Principal;
-use worldcut_protocol::protocol::transfers::LogPosition;
+use worldcut_protocol::protocol::transfers::{KeyFilter, LogPosition};
 use worldcut_protocol::transfers::{
     Batch, Carrier, Cause, Coverage, Entry, Key, Movement, Record, RecordId, Span,
 };
 
-use super::files::{DAY_MS, Limits, LogFiles, MAX_PAGE_READ_COUNT};
+use super::files::{DAY_MS, Limits, LogFiles, MAX_PAGE_READ_COUNT, compute_max_age_ms};
 use super::scrub::SegmentScrub;
 use super::segment::Segment;
 
@@ -69,7 +69,8 @@ fn search_key(
 ) -> (Batch, usize) {
     let (mut next, mut batches) = (Some(LogPosition::default()), Vec::new());
     while let Some(start) = next {
-        let excerpt = files.contents.search_key(disk, (key, min_unix_time_ms), start);
+        let filter = KeyFilter { min_unix_time_ms, ..KeyFilter::new(key) };
+        let excerpt = files.contents.search_key(disk, filter, start);
         next = excerpt.next;
         batches.push(excerpt.batch);
     }
@@ -120,6 +121,31 @@ fn a_torn_segment_is_indexed_or_removed_after_its_last_read() {
     assert_eq!(files.contents.coverage, build_coverage(1, 6));
     let (last_name, _) = disk.list_files().unwrap().into_iter().max().unwrap();
     assert_eq!(last_name, "transfers-0000000002.index");
+}
+
+#[test]
+fn a_misread_segment_that_may_hide_a_gap_never_counts_as_torn() {
+    let disk = write_two_segments();
+    disk.set_misread_bytes("2.entries", 0..u64::MAX);
+    let mut files = LogFiles::open(disk.clone()).unwrap();
+    assert_eq!(files.contents.epoch_before_unread_part, Some(3));
+    files.may_hide_gap = true;
+    (0..2 * MAX_PAGE_READ_COUNT).for_each(|_| files.save(UNLIMITED).unwrap());
+    disk.set_misread_bytes("", 0..0);
+    files.save(UNLIMITED).unwrap();
+    assert_eq!(files.contents.coverage, build_coverage(1, 6));
+    assert_eq!(files.contents.epoch_before_unread_part, None);
+}
+
+#[test]
+fn a_search_finds_the_entries_of_required_epochs_whatever_their_time() {
+    let disk = write_two_segments();
+    let files = LogFiles::open(disk.clone()).unwrap();
+    let key = Key::Object(ObjectId(1 << 14));
+    let filter = KeyFilter { key, min_unix_time_ms: u64::MAX, first_required_epoch: 3 };
+    let actual = files.contents.search_key(&*disk, filter, LogPosition::default()).batch;
+    let (expected, _) = search_key(&files, &disk, key, 3 * EPOCH_MS);
+    assert!(!actual.entries.is_empty() && actual == expected);
 }
 
 #[test]
@@ -225,6 +251,18 @@ fn a_step_of_a_clock_expires_at_most_one_day_of_records() {
     let mut files = LogFiles::open(disk).unwrap();
     files.save(limits).unwrap();
     assert_eq!(files.contents.expired_epoch, day_epoch_count);
+}
+
+#[test]
+fn a_step_of_a_clock_expires_no_record_before_its_retention_period() {
+    let (disk, day_epoch_count) = (Arc::new(MemoryDisk::new(1)), DAY_MS / EPOCH_MS);
+    let limits = Limits { max_age_ms: compute_max_age_ms(1), ..UNLIMITED };
+    for epoch in [1, 60, 400 * day_epoch_count, 400 * day_epoch_count + 60] {
+        let mut files = LogFiles::open(disk.clone()).unwrap();
+        files.add_batch(&build_batch(epoch, 10, 30));
+        (0..2).for_each(|_| files.save(limits).unwrap());
+        assert_eq!(files.contents.expired_epoch, 0, "epoch {epoch}");
+    }
 }
 
 #[test]

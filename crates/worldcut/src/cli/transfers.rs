@@ -1,29 +1,30 @@
 //! `transfers list`, `transfers follow` and `item trace`.
 
+mod delivery;
+
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use tokio::io::Interest;
-use tokio::net::unix::pipe;
 use worldcut_protocol::ids::{Currency, ItemId, ObjectId};
 use worldcut_protocol::transfers::Key;
 
+use self::delivery::{check_delivery_is_known, wait_until_delivered};
 use super::Options;
 use super::output::{format_table, ignore_closed_pipe, print_json, print_line};
 use crate::admin::{
     AdminClient, FeedCursor, FeedLine, TransferFeed, TransferQuery, TransferRecord, parse_since,
 };
+use crate::cluster::Cluster;
 use crate::runtime::write_durably;
 
 /// Without new lines, the cursor is saved this often.
 const IDLE_SAVE_PERIOD: Duration = Duration::from_secs(10);
-const PIPE_POLL_PERIOD: Duration = Duration::from_millis(5);
 /// How far from a file's end the start of a torn line is searched.
 const MAX_TORN_LINE_BYTES: u64 = 1 << 20;
 
@@ -80,7 +81,7 @@ pub(super) async fn run_transfers_command(
             print_records(admin, options, Key::Object(object), period).await
         }
         TransfersCommand::Follow(arguments) => {
-            ignore_closed_pipe(follow_log(admin, arguments).await)
+            ignore_closed_pipe(follow_log(admin, options, arguments).await)
         }
     }
 }
@@ -159,16 +160,27 @@ fn read_cursor(path: &Path) -> Result<FeedCursor> {
 }
 
 /// The cursor is saved after the lines that it covers, so a crash repeats lines and loses none.
-async fn follow_log(admin: &AdminClient, arguments: FollowArguments) -> Result<()> {
+async fn follow_log(
+    admin: &AdminClient,
+    options: &Options,
+    arguments: FollowArguments,
+) -> Result<()> {
     let path = std::path::absolute(&arguments.cursor)?;
     let mut feed = TransferFeed::open(admin, read_cursor(&path)?).await?;
     let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     if !arguments.print_cursor {
+        check_delivery_is_known(&output)?;
         write_durably(&path, &serde_json::to_string(&feed.cursor)?)?;
     }
     remove_torn_line(&output);
     let mut save_time = Instant::now();
     loop {
+        if feed.is_cluster_silent() {
+            tracing::warn!(
+                "no store answers; reading the addresses in the cluster directory again"
+            );
+            feed.set_admin(Cluster::open(&options.directory)?.connect_admin().await?);
+        }
         let (is_finished, mut lines) = match feed.read_lines().await? {
             Some(lines) => (false, lines),
             None if arguments.once => (true, Vec::new()),
@@ -198,25 +210,6 @@ async fn follow_log(admin: &AdminClient, arguments: FollowArguments) -> Result<(
         }
         save_time = Instant::now();
     }
-}
-
-/// Waits until what was written to `output` is durable in its file, or has been read from its pipe.
-async fn wait_until_delivered(output: &File) -> Result<()> {
-    let file_type = output.metadata()?.file_type();
-    if file_type.is_file() {
-        return output.sync_data().context("cannot sync standard output");
-    }
-    if file_type.is_fifo() {
-        // It only reports the reader's exit, so the descriptor may stay blocking.
-        let pipe = pipe::Sender::from_file_unchecked(output.try_clone()?)?;
-        let mut is_closed = false;
-        while rustix::io::ioctl_fionread(output)? > 0 {
-            ensure!(!is_closed, io::Error::from(ErrorKind::BrokenPipe));
-            is_closed =
-                tokio::time::timeout(PIPE_POLL_PERIOD, pipe.ready(Interest::ERROR)).await.is_ok();
-        }
-    }
-    Ok(())
 }
 
 /// Removes the unfinished line with which a killed run may have ended the file `output`. The cursor

@@ -16,7 +16,9 @@ use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::ClusterState;
 use worldcut_protocol::protocol::transfers::{Query, TransferReplyBody, TransferRequest};
-use worldcut_protocol::transfers::{Coverage, Entry, Reader, list_complete_spans};
+use worldcut_protocol::transfers::{
+    Coverage, Entry, Reader, list_complete_spans, list_possible_spans,
+};
 
 use super::record::is_revoked;
 use super::{STORE_TIMEOUT, TransferGap, TransferRecord, run_reader};
@@ -25,6 +27,10 @@ use crate::admin::connection::Incoming;
 
 /// The time between two requests for the newest snapshot.
 const POLL_PERIOD: Duration = Duration::from_millis(250);
+/// If no store has answered for this long, the addresses may be outdated.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a cursor may be ahead of the leader's newest snapshot, as it is briefly after an election.
+const CURSOR_LEAD_TIMEOUT: Duration = Duration::from_secs(3);
 const HEAD_TIMEOUT: Duration = Duration::from_millis(500);
 /// A window grows while its entries are below the first size, and is read again as a shorter one if
 /// they exceed the second.
@@ -74,6 +80,8 @@ pub(crate) struct TransferFeed {
     poll_count: usize,
     /// The leader has said that the world runs, since the last read of a window.
     is_world_running: bool,
+    /// The last time at which a store has answered, or [`Self::set_admin`] was called.
+    answer_time: Instant,
 }
 
 impl TransferFeed {
@@ -90,7 +98,7 @@ impl TransferFeed {
         }
         cursor.world = placement.world;
         let (admin, window_epoch_count, poll_count) = (admin.clone(), 1024, 0);
-        Ok(Self {
+        let mut feed = Self {
             admin,
             placement,
             complete,
@@ -98,31 +106,57 @@ impl TransferFeed {
             window_epoch_count,
             poll_count,
             is_world_running: false,
-        })
+            answer_time: Instant::now(),
+        };
+        let deadline = Instant::now() + CURSOR_LEAD_TIMEOUT;
+        while let Some(epoch) = feed.find_future_epoch() {
+            ensure!(
+                Instant::now() < deadline,
+                "the cursor is at epoch {epoch}, but the newest snapshot of its history is {}; \
+                 continuing would skip the records between them",
+                feed.complete
+            );
+            sleep(POLL_PERIOD).await;
+            feed.refresh_from_leader().await;
+        }
+        Ok(feed)
     }
 
-    /// Returns the next lines, or `None` if the cursor has reached the newest known snapshot. It waits
-    /// while a store that may have missing records is down, or may be running on the wrong disk.
+    /// Returns the cursor's epoch in the current history, if that has not completed.
+    fn find_future_epoch(&self) -> Option<Epoch> {
+        let epoch = self.cursor.epochs.get(&self.placement.lineage.get_current().id);
+        epoch.copied().filter(|epoch| *epoch > self.complete)
+    }
+
+    /// Returns whether no store has answered for [`SILENCE_TIMEOUT`].
+    pub(crate) fn is_cluster_silent(&self) -> bool {
+        self.answer_time.elapsed() >= SILENCE_TIMEOUT
+    }
+
+    /// Continues on the connections of `admin`, which may have other addresses and credentials.
+    pub(crate) fn set_admin(&mut self, admin: AdminClient) {
+        (self.admin, self.answer_time) = (admin, Instant::now());
+    }
+
+    /// Returns the next lines, or `None` if the cursor has reached the newest known snapshot. It returns no
+    /// line, and keeps the cursor, while any store may still supply missing records.
     pub(crate) async fn read_lines(&mut self) -> Result<Option<Vec<FeedLine>>> {
-        loop {
-            if let Some(line) = self.update_revocations() {
-                return Ok(Some(vec![line]));
-            }
-            let ranges = list_complete_spans(&self.placement.lineage, self.complete);
-            let mut unread = ranges.map(|(history, epochs)| {
-                let next_epoch = self.cursor.epochs.get(&history).map_or(0, |epoch| epoch + 1);
-                (history, next_epoch.max(*epochs.start()), *epochs.end())
-            });
-            let Some((history, first, end)) = unread.find(|(_, first, end)| first <= end) else {
-                return Ok(None);
-            };
-            drop(unread);
-            let last = end.min(first + self.window_epoch_count - 1);
-            if let Some(lines) = self.read_window(history, first, last).await? {
-                self.cursor.epochs.insert(history, last);
-                return Ok(Some(lines));
-            }
+        if let Some(line) = self.update_revocations() {
+            return Ok(Some(vec![line]));
         }
+        let ranges = list_possible_spans(&self.placement.lineage, self.complete);
+        let mut unread = ranges.map(|(history, epochs)| {
+            let next_epoch = self.cursor.epochs.get(&history).map_or(0, |it| it.saturating_add(1));
+            (history, next_epoch.max(*epochs.start()), *epochs.end())
+        });
+        let Some((history, first, end)) = unread.find(|(_, first, end)| first <= end) else {
+            return Ok(None);
+        };
+        drop(unread);
+        let last = end.min(first + self.window_epoch_count - 1);
+        let lines = self.read_window(history, first, last).await?;
+        self.cursor.epochs.extend(lines.is_some().then_some((history, last)));
+        Ok(Some(lines.unwrap_or_default()))
     }
 
     /// Returns `None` if the caller must try again.
@@ -140,7 +174,7 @@ impl TransferFeed {
         let (mut batches, mut byte_count) = (Vec::new(), 0);
         let is_oversized = |byte_count| byte_count > MAX_WINDOW_BYTES && first < last;
         run_reader(&self.admin.connection, &mut mailbox, &mut reader, |batch| {
-            byte_count += batch.entries.len();
+            (byte_count, self.answer_time) = (byte_count + batch.entries.len(), Instant::now());
             batches.push(batch);
             Ok(!is_oversized(byte_count))
         })
@@ -150,12 +184,11 @@ impl TransferFeed {
             self.window_epoch_count = epoch_count.div_ceil(WINDOW_FACTOR);
             return Ok(None);
         }
-        let silent_stores = Vec::from_iter(reader.list_silent_holders());
-        let has_expired = reader.get_missing().find_last_epoch() <= reader.get_expired_epoch();
-        // A full disk expires one store's records early, so that alone does not prove them gone.
-        if silent_stores.len() > usize::from(has_expired) {
+        // Each store expires records for space by itself, so only the answers of all prove a gap.
+        let sources = Vec::from_iter(reader.list_possible_sources());
+        if !sources.is_empty() {
             tracing::warn!(
-                "waiting for {silent_stores:?}, which may have records after epoch {first}"
+                "waiting for {sources:?}, which may have records after epoch {first}, and are down, behind or cannot read a file"
             );
             sleep(4 * POLL_PERIOD).await;
             self.wait_for_snapshot().await;
@@ -163,7 +196,7 @@ impl TransferFeed {
         }
         // Stores with old or empty disks answer too, while the world waits for the current disks. So only
         // a read that began while the world ran proves a gap.
-        if !has_expired && !was_world_running {
+        if !reader.is_missing_too_old() && !was_world_running {
             let status = self.admin.get_status().await;
             self.is_world_running = status.is_ok_and(|it| it.state == ClusterState::Running);
             if !self.is_world_running {
@@ -227,6 +260,7 @@ impl TransferFeed {
                 _ => return,
             }
         };
+        self.answer_time = Instant::now();
         let TransferReplyBody::Head { placement, complete, .. } = body else { return };
         let get_order = |placement: &Placement| (placement.generation, placement.version);
         match placement {

@@ -1,6 +1,7 @@
 //! Reads the transfer log from the stores.
 
 mod feed;
+mod order;
 mod record;
 mod search;
 

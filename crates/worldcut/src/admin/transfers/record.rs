@@ -174,7 +174,11 @@ impl TransferGap {
 impl fmt::Display for TransferGap {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { first_epoch, last_epoch, shards, expired, .. } = self;
-        let state = if *expired { "have expired" } else { "are on no store that answers" };
+        let state = if *expired {
+            "have expired"
+        } else {
+            "are on no store that answers and can read them"
+        };
         let count = shards.len();
         write!(
             formatter,

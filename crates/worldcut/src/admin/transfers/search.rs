@@ -1,16 +1,19 @@
 //! Finds the records of one object or item, and what they leave unexplained of an object's holdings.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use serde::Serialize;
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{Currency, Epoch, ObjectId};
+use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::protocol::admin::SnapshotInfo;
-use worldcut_protocol::transfers::{Coverage, Entry, Key, Movement, Reader, list_complete_spans};
+use worldcut_protocol::protocol::transfers::KeyFilter;
+use worldcut_protocol::transfers::{Coverage, Entry, Key, Reader, list_possible_spans};
 
+use super::order::sort_causally;
 use super::record::{RecordKind, format_record_time, is_revoked};
 use super::{STORE_TIMEOUT, TransferGap, TransferRecord, run_reader};
 use crate::admin::{AdminClient, ObjectRecord, SnapshotReader};
@@ -19,6 +22,8 @@ use crate::admin::{AdminClient, ObjectRecord, SnapshotReader};
 const MAX_CLOCK_SKEW_MS: u64 = 60_000;
 /// A period without a retained snapshot is compared with one that precedes it by up to this time.
 const MAX_BASELINE_LEAD_MS: u64 = 3_600_000;
+/// How long a search waits for a store that has yet to extract the records of a complete snapshot.
+const PENDING_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct TransferQuery {
     pub key: Key,
@@ -78,11 +83,18 @@ impl AdminClient {
                 && min_time_ms <= newest.get_snapshot().unix_time_ms
         });
         let start_time_ms = earlier_baseline.map_or(min_time_ms, |info| info.unix_time_ms);
+        // A snapshot has the time of its completion, which can be long after the next epoch's records.
+        let first_baseline = candidates.iter().find(|info| info.unix_time_ms >= start_time_ms);
+        let filter = KeyFilter {
+            key: query.key,
+            min_unix_time_ms: min_time_ms.saturating_sub(MAX_CLOCK_SKEW_MS),
+            first_required_epoch: first_baseline.map_or(Epoch::MAX, |info| info.id + 1),
+        };
         let ((entries, gaps), object) =
-            tokio::try_join!(newest.read_entries(&query, start_time_ms, &snapshots), find_object)?;
+            tokio::try_join!(newest.read_entries(&query, filter, &snapshots), find_object)?;
         let entries = entries.iter().map(|bytes| codec::decode(bytes));
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
-        let records = sort_causally(&entries)
+        let records = sort_causally(&entries, query.key)
             .into_iter()
             .map(|entry| TransferRecord::from_entry(entry, lineage));
         let object = object.map(|object| ObjectRecord { payload: None, ..object });
@@ -97,7 +109,10 @@ impl AdminClient {
             }),
         };
 
-        let last_gap = report.gaps.iter().map(|gap| gap.last_epoch).max().unwrap_or(0);
+        let gaps = report.gaps.iter().filter(|gap| {
+            !is_revoked(lineage, SnapshotRef { history: gap.history, epoch: gap.first_epoch })
+        });
+        let last_gap = gaps.map(|gap| gap.last_epoch).max().unwrap_or(0);
         let baseline = candidates
             .iter()
             .find(|info| info.id >= last_gap && info.unix_time_ms >= start_time_ms);
@@ -120,24 +135,25 @@ impl AdminClient {
 }
 
 impl SnapshotReader {
-    /// Returns the distinct encoded entries of `query` from `start_time_ms` up to this snapshot, and their gaps.
+    /// Returns the distinct encoded entries that match `filter` up to this snapshot, and their gaps.
     async fn read_entries(
         &self,
         query: &TransferQuery,
-        start_time_ms: u64,
+        filter: KeyFilter,
         snapshots: &[SnapshotInfo],
     ) -> Result<(Vec<Bytes>, Vec<TransferGap>)> {
         let (placement, snapshot) = (&self.placement, self.get_snapshot().id);
-        let min_unix_time_ms = start_time_ms.saturating_sub(MAX_CLOCK_SKEW_MS);
-        let earlier = snapshots.iter().rfind(|info| info.unix_time_ms < min_unix_time_ms);
-        let first_epoch = earlier.map_or(0, |info| info.id + 1).min(snapshot);
-        let ranges = list_complete_spans(&placement.lineage, snapshot);
+        let earlier = snapshots.iter().rfind(|info| info.unix_time_ms < filter.min_unix_time_ms);
+        let first_epoch = earlier.map_or(0, |info| info.id + 1);
+        let first_epoch = first_epoch.min(filter.first_required_epoch).min(snapshot);
+        let ranges = list_possible_spans(&placement.lineage, snapshot);
         let shards = Vec::from_iter(placement.topology.map.list_shards());
         let epochs = Coverage::from_ranges(ranges, shards.into_iter()).clip(first_epoch..=snapshot);
 
         let mut mailbox = self.admin.connection.open_mailbox();
         let mut reader = Reader::new(mailbox.id, epochs, placement, STORE_TIMEOUT)
-            .with_key(query.key, min_unix_time_ms);
+            .with_key(filter)
+            .with_pending_timeout(PENDING_TIMEOUT);
         let (mut entries, max_count) = (BTreeMap::new(), query.max_record_count);
         let mut match_count = 0;
         run_reader(&self.admin.connection, &mut mailbox, &mut reader, |batch| {
@@ -154,6 +170,9 @@ impl SnapshotReader {
             Ok(true)
         })
         .await?;
+        if let Some(store) = reader.list_pending_holders().next() {
+            bail!("{store} is still extracting the records up to snapshot {snapshot}; try again");
+        }
         Ok((entries.into_values().collect(), TransferGap::list_all(&reader)))
     }
 }
@@ -184,59 +203,5 @@ impl TransferReport {
             net.note = Some(format!("net amount since snapshot {}", baseline.id));
             self.records.push(net);
         }
-    }
-}
-
-/// Takes `entries` in the order of their ids. Within an epoch, it merges the shards by time, but keeps
-/// each receipt after its send, whatever the servers' clocks say.
-fn sort_causally<'a, 'b>(entries: &'a [Entry<'b>]) -> Vec<&'a Entry<'b>> {
-    let get_sent_id = |entry: &Entry| match entry.record.movement {
-        Movement::Send { transfer, .. } => Some(transfer),
-        _ => None,
-    };
-    let mut sorted = Vec::with_capacity(entries.len());
-    for epoch in entries.chunk_by(|left, right| left.id.epoch == right.id.epoch) {
-        let shards = epoch.chunk_by(|left, right| left.id.shard == right.id.shard);
-        let mut queues = Vec::from_iter(shards.map(VecDeque::from_iter));
-        let mut unsent = BTreeSet::from_iter(epoch.iter().filter_map(get_sent_id));
-        while let Some(queue) = queues.iter_mut().filter(|it| !it.is_empty()).min_by_key(|queue| {
-            let source = queue[0]
-                .record
-                .movement
-                .get_transfer_id()
-                .filter(|_| get_sent_id(queue[0]).is_none());
-            (source.is_some_and(|id| unsent.contains(&id)), queue[0].record.unix_time_ms)
-        }) {
-            let entry = queue.pop_front().expect("the queue is not empty");
-            get_sent_id(entry).inspect(|id| _ = unsent.remove(id));
-            sorted.push(entry);
-        }
-    }
-    sorted
-}
-
-#[cfg(test)]
-mod tests {
-    use worldcut_protocol::ids::ShardId;
-    use worldcut_protocol::transfers::{Carrier, Cause, Record, RecordId};
-
-    use super::*;
-
-    #[test]
-    fn a_receipt_follows_its_send_although_its_clock_is_behind() {
-        let [receipt_id, transfer] =
-            [0, 1].map(|it| RecordId { epoch: 5, shard: ShardId(it), index: 0 });
-        let (object, carrier) = (ObjectId(1), Carrier::Credit);
-        let entries = [
-            (receipt_id, 10, Movement::Receive { source: Some((transfer, object)), carrier }),
-            (transfer, 20, Movement::Send { transfer, receiver: None, carrier }),
-        ];
-        let entries = entries.map(|(id, unix_time_ms, movement)| {
-            let (handler, cause, note, amounts, items) = <(_, Cause, _, _, _)>::default();
-            let record =
-                Record { object, movement, unix_time_ms, handler, cause, note, amounts, items };
-            Entry { history: Default::default(), id, record }
-        });
-        assert_eq!(sort_causally(&entries), [&entries[1], &entries[0]]);
     }
 }

@@ -1,0 +1,12 @@
+# `transfers list` reported a false gap and a false `unrecorded` amount
+
+**Found by** an independent model tester.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After an outage of the stores of 80 s, a recorded payment was called `unrecorded`. | The records since the compared snapshot were fetched by its time, which is that of its completion. | The query also selects every record after that snapshot by epoch. |
+| Right after a snapshot with 3.6 million payments, its epoch was reported as a gap. | A store answered after 1 s with what it had extracted. | The reply says from which epoch on it is pending. The reader asks again, and the command fails after 60 s. |
+
+**Tests.** `a_search_finds_the_entries_of_required_epochs_whatever_their_time`, `a_store_whose_extraction_hangs_saves_snapshots_keeps_its_logs_and_answers_pending`, `a_reader_asks_again_until_a_store_has_extracted_the_newest_epoch`.
+
+**Cost.** The command takes as long as the extraction.
