@@ -267,6 +267,15 @@ fn build_placement(
         last_placements.extend(list_absent_branches(health, branch));
         last_placements.extend(catalog.forked_branch.as_deref());
     }
+    if cause == Cause::Fork {
+        // The lineage has no end of any branch, and a store needs one to extract its transfer records.
+        for Branch { placement, generation, snapshot, .. } in &branches.branches {
+            let end = (*generation, placement.lineage.locate(*snapshot));
+            next.generation_ends.extend(placement.generation_ends.iter().copied().chain([end]));
+        }
+        next.generation_ends.sort_by_key(|(generation, end)| (end.epoch, end.history, *generation));
+        next.generation_ends.dedup();
+    }
     // An abandoned branch ran the same build, so its quarantines hold for the chosen one too.
     next.quarantined.extend(last_placements.iter().flat_map(|it| &it.quarantined));
     // A placement of generation 0 only lists the nodes to query.

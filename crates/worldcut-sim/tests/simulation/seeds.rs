@@ -66,9 +66,8 @@ fn known_issue_a_cold_start_ends_although_two_torn_logs_lack_their_sync_markers(
     run_plan(Plan::from_seed(922_153)).unwrap();
 }
 
-/// Two of three disks return to an image and fork. The log then lacks the branch that the operator abandons.
+/// Two of three disks return to an image and fork. A restore later continues the abandoned branch.
 #[test]
-#[should_panic(expected = "the log lacks")]
-fn known_issue_the_transfer_log_keeps_the_abandoned_branch_of_a_fork() {
-    run_plan(Plan::from_seed(73_000_397)).unwrap();
+fn the_transfer_log_keeps_the_abandoned_branch_of_a_fork() -> Result {
+    run_plan(Plan::from_seed(73_000_397)).map(drop)
 }
