@@ -5,10 +5,11 @@ import queue
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import Any
 
 import pytest
+from websockets.exceptions import ConnectionClosed
 from websockets.sync.server import ServerConnection
 
 from harness import DRIVER_COMMANDS, TIMEOUT_S, Driver, start_mock_gateway, wait_until
@@ -39,21 +40,22 @@ class Scenario:
     """A driver that is configured with two gateways, and has sent two actions to `source`."""
 
     def __init__(self, language: str, cleanup: ExitStack) -> None:
-        self.connections: queue.Queue[ServerConnection] = queue.Queue()
+        # Each has its `hello`. A client abandons the slower of two handshakes without one.
+        self.connections: queue.Queue[tuple[ServerConnection, Any]] = queue.Queue()
         has_ended = threading.Event()
 
         def hold_connection(socket: ServerConnection) -> None:
-            self.connections.put(socket)
-            has_ended.wait()
+            with suppress(ConnectionClosed):
+                self.connections.put((socket, json.loads(socket.recv())))
+                has_ended.wait()
 
         *urls, self.unlisted_url = [start_mock_gateway(hold_connection, cleanup) for _ in range(3)]
         cleanup.callback(has_ended.set)
         self.driver = Driver(language, {"gateways": urls, "token": "t", "resubmit_lost": False})
         cleanup.callback(self.driver.kill_process)
-        self.source = self.connections.get(timeout=TIMEOUT_S)
+        self.source, self._hello = self.connections.get(timeout=TIMEOUT_S)
         self.source_url = f"ws://127.0.0.1:{self.source.local_address[1]}"
         [self.target_url] = set(urls) - {self.source_url}
-        self._hello = receive_frame(self.source)
         assert self._hello["affinity"] is True
         send_sync(self.source, next_seq=1)
         assert [self.submit_action(self.source), self.submit_action(self.source)] == [1, 2]
@@ -65,8 +67,8 @@ class Scenario:
 
     def start_move(self) -> ServerConnection:
         send_frame(self.source, "affinity", url=self.target_url, location=LOCATION)
-        target = self.connections.get(timeout=TIMEOUT_S)
-        assert receive_frame(target) == self._hello | {"resume": "r", "location": LOCATION}
+        target, hello = self.connections.get(timeout=TIMEOUT_S)
+        assert hello == self._hello | {"resume": "r", "location": LOCATION}
         return target
 
     def assert_hints_ignored(self, socket: ServerConnection, urls: list[str]) -> None:

@@ -139,14 +139,16 @@ namespace Worldcut
 
         private async Task<ClientException> RunAsync()
         {
-            var (random, gateways) = (new Random(Guid.NewGuid().GetHashCode()), options.Gateways);
+            var random = new Random(Guid.NewGuid().GetHashCode());
+            var selector = new GatewaySelector(options.Gateways, timeouts, random);
             try
             {
-                for (var index = random.Next(gateways.Count); ; index = (index + 1) % gateways.Count)
+                while (true)
                 {
                     try
                     {
-                        await RunConnectionAsync(gateways[index]);
+                        socket = await selector.RaceHandshakesAsync(stopping.Token);
+                        await RunConnectionAsync();
                     }
                     catch (Exception error) when (IsTransient(error)) { }
                     // The jitter spreads out the clients of a gateway that failed.
@@ -168,14 +170,12 @@ namespace Worldcut
                 or OperationCanceledException or ObjectDisposedException,
         };
 
-        private async Task RunConnectionAsync(Uri gateway)
+        private async Task RunConnectionAsync()
         {
             using var ending = CancellationTokenSource.CreateLinkedTokenSource(stopping.Token);
             var writer = Task.CompletedTask;
-            socket = new GatewaySocket();
             try
             {
-                await OpenSocketAsync(gateway, ending.Token);
                 writer = WriteFramesAsync(ending.Token);
                 while (true) await WaitForLivenessAsync(ending);
             }
@@ -187,21 +187,6 @@ namespace Worldcut
                 socket.Dispose();
                 pendingMove?.Target.Dispose();
                 pendingMove = null;
-            }
-        }
-
-        private async Task OpenSocketAsync(Uri gateway, CancellationToken token)
-        {
-            var timeout = TimeSpan.FromMilliseconds(timeouts.GetHandshakeTimeout());
-            try
-            {
-                await socket.ConnectAsync(gateway, timeout, token);
-                timeouts.RecordHandshake();
-            }
-            catch (OperationCanceledException)
-            {
-                timeouts.RecordHandshakeTimeout();
-                throw;
             }
         }
 

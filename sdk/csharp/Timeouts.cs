@@ -13,6 +13,7 @@ namespace Worldcut
         private const double MaxReconnectDelayMs = 1_000;
         private const int MaxSilenceFactor = 32;
         private const int MaxHandshakeFactor = 4;
+        private const int HandshakesPerSilenceTimeout = 8;
         /// <summary>A frame of this size can take the whole silence timeout on a slow link.</summary>
         private const int LargeFrameBytes = 64 << 10;
         /// <summary>A gateway's own ping waits behind a view in parts, whose pongs cause a ping this often.</summary>
@@ -42,6 +43,9 @@ namespace Worldcut
         }
 
         public double GetHandshakeTimeout() => silenceTimeoutMs * handshakeFactor;
+
+        /// <summary>Returns how long a handshake is pending before one with the next gateway starts too.</summary>
+        public double GetHandshakeInterval() => silenceTimeoutMs / HandshakesPerSilenceTimeout;
 
         public void RecordHandshake() => handshakeFactor = 1;
 

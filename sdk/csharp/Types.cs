@@ -6,7 +6,7 @@ namespace Worldcut
 {
     public sealed class ClientOptions
     {
-        /// <summary>ws:// or wss:// URLs, tried in turn from a random one.</summary>
+        /// <summary>ws:// or wss:// URLs, tried in a random order.</summary>
         public IReadOnlyList<Uri> Gateways { get; set; } = Array.Empty<Uri>();
         /// <summary>Read at each reconnect. Replace it before it expires.</summary>
         public string Token { get; set; } = "";

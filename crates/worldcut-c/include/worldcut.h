@@ -43,7 +43,7 @@ typedef struct WorldcutClient WorldcutClient;
 
 // Where and how a client connects. A field that is 0 has its default.
 typedef struct WorldcutOptions {
-  // `ws://` or `wss://` URLs, tried in turn from a random one.
+  // `ws://` or `wss://` URLs, tried in a random order.
   const char *const *gateways;
   size_t gateway_count;
   const char *token;

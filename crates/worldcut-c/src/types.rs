@@ -5,7 +5,7 @@ use std::ffi::c_char;
 /// Where and how a client connects. A field that is 0 has its default.
 #[repr(C)]
 pub struct Options {
-    /// `ws://` or `wss://` URLs, tried in turn from a random one.
+    /// `ws://` or `wss://` URLs, tried in a random order.
     pub gateways: *const *const c_char,
     pub gateway_count: usize,
     pub token: *const c_char,

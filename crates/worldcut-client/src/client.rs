@@ -21,7 +21,7 @@ const MAX_UNFINISHED_ACTIONS: usize = 16_384;
 /// Where and how a [`Client`] connects.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
-    /// `ws://` or `wss://` URLs. The client starts at a random one and tries them in turn. It moves
+    /// `ws://` or `wss://` URLs. The client tries them in a random order. It moves
     /// to the one on its actor's machine, if that is among them.
     pub gateways: Vec<String>,
     /// The signed token that names the actor and its rights.
@@ -43,7 +43,7 @@ impl ClientOptions {
             gateways,
             token,
             resubmit_lost: false,
-            silence_timeout: Duration::from_secs(2),
+            silence_timeout: crate::selection::DEFAULT_SILENCE_TIMEOUT,
             connect_timeout: Duration::from_secs(30),
             tls_config: None,
         }

@@ -37,6 +37,8 @@ mod events;
 mod handle;
 mod outcomes;
 pub mod protocol;
+#[cfg(feature = "async")]
+pub mod selection;
 mod session;
 pub mod subscription;
 #[cfg(feature = "async")]

@@ -9,6 +9,7 @@ const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const MAX_SILENCE_FACTOR: u32 = 32;
 const MAX_HANDSHAKE_FACTOR: u32 = 4;
+const HANDSHAKES_PER_SILENCE_TIMEOUT: u32 = 8;
 /// A frame of this size can take the whole silence timeout on a slow link.
 const LARGE_FRAME_BYTES: usize = 64 << 10;
 /// A gateway's own ping waits behind a view in parts, whose `pong`s therefore cause a ping this often.
@@ -28,7 +29,8 @@ pub(crate) enum FrameKind {
     Other,
 }
 
-pub(crate) struct Timeouts {
+/// The timeouts of one client, which adapt to its link.
+pub struct Timeouts {
     silence_timeout: Duration,
     reconnect_delay: Duration,
     /// Doubles after each handshake that times out, until one succeeds.
@@ -43,7 +45,8 @@ pub(crate) struct Timeouts {
 }
 
 impl Timeouts {
-    pub(crate) fn new(silence_timeout: Duration) -> Self {
+    /// See [`crate::ClientOptions::silence_timeout`].
+    pub fn new(silence_timeout: Duration) -> Self {
         Self {
             silence_timeout,
             reconnect_delay: FIRST_RECONNECT_DELAY,
@@ -64,6 +67,11 @@ impl Timeouts {
 
     pub(crate) fn get_handshake_timeout(&self) -> Duration {
         self.silence_timeout * self.handshake_factor
+    }
+
+    /// Returns how long a handshake is pending before one with the next gateway starts too.
+    pub(crate) fn get_handshake_interval(&self) -> Duration {
+        self.silence_timeout / HANDSHAKES_PER_SILENCE_TIMEOUT
     }
 
     pub(crate) fn record_handshake(&mut self) {
@@ -136,6 +144,7 @@ mod tests {
         match step["call"].as_str().unwrap() {
             "take_reconnect_delay" => json!(timeouts.take_reconnect_delay().as_millis()),
             "get_handshake_timeout" => json!(timeouts.get_handshake_timeout().as_millis()),
+            "get_handshake_interval" => json!(timeouts.get_handshake_interval().as_millis()),
             "record_handshake" => json!(timeouts.record_handshake()),
             "record_handshake_timeout" => json!(timeouts.record_handshake_timeout()),
             "get_ping_delay" => json!(timeouts.get_ping_delay().as_millis()),

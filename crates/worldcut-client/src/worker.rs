@@ -18,6 +18,7 @@ use crate::events::EventSender;
 use crate::handle::{Notices, Progress};
 use crate::outcomes::Notice;
 use crate::protocol::{AffinityHint, ClientFrame, GatewayFrame};
+use crate::selection::GatewayOrder;
 use crate::subscription::InboxSender;
 use crate::tcp::{WebSocket, connect_websocket};
 use crate::timeouts::{FrameKind, Timeouts};
@@ -143,34 +144,31 @@ impl Worker {
     }
 
     async fn reconnect_until_stopped(&mut self) -> ClientError {
-        let mut index = rand::random_range(0..self.options.gateways.len());
+        let mut order = GatewayOrder::new(self.options.gateways.len(), &mut rand::rng());
         while !self.commands.is_closed() {
-            let url = self.options.gateways[index].clone();
-            let cause = match self.run_connection(&url).await {
+            let options = &self.options;
+            let open_gateway = |index: usize| open_socket(options, options.gateways[index].clone());
+            let (index, handshake) = order.race_handshakes(&mut self.timeouts, open_gateway).await;
+            order.advance_past(index);
+            let cause = match self.run_connection(handshake).await {
                 Err(Interruption::Stop(error)) => return error,
                 Err(Interruption::Retry(cause)) => cause,
             };
             self.status.send_modify(|status| {
                 if let Status::Connecting { last_failure } = status {
-                    *last_failure = format!("{url}: {cause}");
+                    *last_failure = format!("{}: {cause}", self.options.gateways[index]);
                 }
             });
             // The jitter spreads out the clients of a gateway that failed.
             sleep(self.timeouts.take_reconnect_delay().mul_f64(rand::random_range(0.5..1.0))).await;
-            index = (index + 1) % self.options.gateways.len();
         }
         ClientError::Stopped
     }
 
-    async fn run_connection(&mut self, url: &str) -> Result<Infallible, Interruption> {
-        let handshake = self.open_socket(url.to_owned()).await;
-        match &handshake {
-            Ok(_) => self.timeouts.record_handshake(),
-            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
-                self.timeouts.record_handshake_timeout()
-            }
-            Err(_) => {}
-        }
+    async fn run_connection(
+        &mut self,
+        handshake: io::Result<WebSocket>,
+    ) -> Result<Infallible, Interruption> {
         let mut socket = handshake?;
         self.check_client()?;
         let mut move_handshake = pin!(Fuse::terminated());
@@ -237,15 +235,6 @@ impl Worker {
         }
     }
 
-    fn open_socket(&self, url: String) -> impl Future<Output = io::Result<WebSocket>> + use<> {
-        let handshake_timeout = self.timeouts.get_handshake_timeout();
-        let connector = self.options.tls_config.clone().map(Connector::Rustls);
-        async move {
-            timeout(handshake_timeout, connect_websocket(&url, READ_BUFFER_BYTES, connector))
-                .await?
-        }
-    }
-
     /// Returns the handshake with the gateway of `hint`, unless the hint is ignored.
     fn follow_hint(
         &mut self,
@@ -253,7 +242,9 @@ impl Worker {
     ) -> Option<impl Future<Output = (io::Result<WebSocket>, AffinityHint)> + use<>> {
         let url = self.options.gateways.iter().find(|url| hint.matches_url(url));
         let url = url.filter(|_| self.timeouts.start_move(self.start_time.elapsed()))?.clone();
-        Some(self.open_socket(url).map(|socket| (socket, hint)))
+        let socket = open_socket(&self.options, url);
+        let socket = timeout(self.timeouts.get_handshake_timeout(), socket);
+        Some(async move { (async { socket.await? }.await, hint) })
     }
 
     /// Replaces `socket` with `target`, unless the gateway of `target` refuses the move.
@@ -403,6 +394,14 @@ impl Worker {
     fn set_progress(&self, id: ActionId, progress: Progress) {
         self.actions[&id].0.send_replace(progress);
     }
+}
+
+fn open_socket(
+    options: &ClientOptions,
+    url: String,
+) -> impl Future<Output = io::Result<WebSocket>> + use<> {
+    let connector = options.tls_config.clone().map(Connector::Rustls);
+    async move { connect_websocket(&url, READ_BUFFER_BYTES, connector).await }
 }
 
 /// The last fifth of `duration` is a separate timer, so that a process which resumes from a

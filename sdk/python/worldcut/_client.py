@@ -1,7 +1,6 @@
 """Drives a session over one WebSocket at a time."""
 
 import asyncio
-import itertools
 import logging
 import random
 import time
@@ -63,11 +62,16 @@ def _abort_socket(socket: ClientConnection) -> None:
         socket.transport.abort()
 
 
+def _discard_handshake(task: asyncio.Task[ClientConnection]) -> None:
+    if not task.cancelled() and task.exception() is None:
+        _abort_socket(task.result())
+
+
 class Client:
     """A session of one actor, used with `async with`. It reconnects until closed or refused.
 
     Args:
-        gateways: `ws://` or `wss://` URLs, tried in turn from a random one.
+        gateways: `ws://` or `wss://` URLs, tried in a random order.
         token: The actor's token. Replace the attribute `token` before it expires.
         resubmit_lost: Whether a lost action is sent again instead of finishing as LOST.
         silence_timeout_s: A gateway that is silent for this long, despite a ping, is abandoned.
@@ -94,6 +98,7 @@ class Client:
         for url in gateways:
             parse_uri(url)
         self.token = token
+        # A random, cyclic order, because a list usually has the gateways of one zone together.
         self._gateways = random.sample(gateways, len(gateways))
         self._silence_timeout_s = silence_timeout_s
         self._connect_timeout_s = connect_timeout_s
@@ -203,16 +208,45 @@ class Client:
             task.result()
 
     async def _reconnect_forever(self) -> None:
-        for url in itertools.cycle(self._gateways):
+        while True:
             try:
-                await self._run_connection(url)
+                await self._run_connection(await self._race_handshakes())
             except (ClientError, OSError, WebSocketException) as error:
                 if isinstance(error, ClientError) and error.code in FATAL_CODES:
                     self._error = error
                     return
-                logger.info("the connection to %s ended: %r", url, error)
+                logger.info("the connection to %s ended: %r", self._gateways[-1], error)
             # The jitter spreads out the clients of a gateway that failed.
             await asyncio.sleep(self._timeouts.take_reconnect_delay() * random.uniform(0.5, 1))
+
+    async def _race_handshakes(self) -> ClientConnection:
+        """Starts a handshake with a further gateway after each interval in which none succeeded.
+
+        Returns the first open socket, or raises the last error once no handshake is pending.
+        The gateway of either becomes the last one.
+        """
+        urls, loop = self._gateways, asyncio.get_running_loop()
+        pending: dict[asyncio.Task[ClientConnection], int] = {}
+        next_index, next_time_s = 0, loop.time()
+        try:
+            while True:
+                if next_index < len(urls) and loop.time() >= next_time_s:
+                    pending[asyncio.create_task(self._open_socket(urls[next_index]))] = next_index
+                    next_index += 1
+                    next_time_s = loop.time() + self._timeouts.get_handshake_interval()
+                timeout_s = next_time_s - loop.time() if next_index < len(urls) else None
+                done, _ = await asyncio.wait(
+                    pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    index = pending.pop(task)
+                    if task.exception() is None or not pending:
+                        self._gateways = urls[index + 1 :] + urls[: index + 1]
+                        return task.result()
+        finally:
+            for task in pending:
+                task.cancel()
+                task.add_done_callback(_discard_handshake)
 
     async def _open_socket(self, url: str) -> ClientConnection:
         timeout_s = self._timeouts.get_handshake_timeout()
@@ -224,9 +258,9 @@ class Client:
         self._timeouts.record_handshake()
         return socket
 
-    async def _run_connection(self, url: str) -> None:
+    async def _run_connection(self, first_socket: ClientConnection) -> None:
         # The first is in use, and a second is the target of a move.
-        sockets = [await self._open_socket(url)]
+        sockets = [first_socket]
         try:
             await sockets[0].send(self._session.start_connection(self.token))
             while True:

@@ -7,6 +7,7 @@ FIRST_RECONNECT_DELAY_S = 0.02
 MAX_RECONNECT_DELAY_S = 1.0
 MAX_SILENCE_FACTOR = 32
 MAX_HANDSHAKE_FACTOR = 4
+HANDSHAKES_PER_SILENCE_TIMEOUT = 8
 # A frame of this size can take the whole silence timeout on a slow link.
 LARGE_FRAME_BYTES = 64 << 10
 # A gateway's own ping waits behind a view in parts, whose `pong`s cause a ping this often.
@@ -40,6 +41,10 @@ class Timeouts:
 
     def get_handshake_timeout(self) -> float:
         return self._silence_timeout_s * self._handshake_factor
+
+    def get_handshake_interval(self) -> float:
+        """Returns how long a handshake is pending before one with the next gateway starts too."""
+        return self._silence_timeout_s / HANDSHAKES_PER_SILENCE_TIMEOUT
 
     def record_handshake(self) -> None:
         self._handshake_factor = 1

@@ -1,6 +1,7 @@
 /** The worldcut client SDK for browsers and Node.js. */
 
 import { type ActionResult, type OutcomeEvent, OutcomeLog } from "./outcomes.js";
+import { GatewaySelector } from "./selection.js";
 import { type ActionHandle, Session, type Sync } from "./session.js";
 import { createSocket, discardSocket, loadSocketClass } from "./socket.js";
 import {
@@ -24,7 +25,7 @@ const LIVENESS_TYPES = ["sync", "durable", "pong"];
 const MOVE_REFUSAL_CODES = ["unauthorized", "declined"];
 
 export interface ClientOptions {
-  /** `ws://` or `wss://` URLs. The client starts at a random one and tries them in turn. */
+  /** `ws://` or `wss://` URLs. The client tries them in a random order. */
   gateways: readonly string[];
   token: string;
   /** Whether a lost action is sent again instead of finishing as `lost`. Default: false. */
@@ -78,6 +79,7 @@ export class Client {
 
   readonly #options: ClientOptions;
   readonly #outcomes: OutcomeLog;
+  readonly #selector: GatewaySelector;
   readonly #session: Session;
   readonly #subscriptions = new Subscriptions(runCallback, () => this.#sendFrames());
   readonly #timeouts: Timeouts;
@@ -88,7 +90,6 @@ export class Client {
   #socket: WebSocket | undefined;
   /** The socket of a move that has no answer yet. */
   #moveTarget: WebSocket | undefined;
-  #gatewayIndex: number;
   /** The next reconnect, ping or silence timeout. */
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -122,7 +123,7 @@ export class Client {
       this.#subscriptions,
     );
     this.#timeouts = new Timeouts(options.silenceTimeoutMs ?? 2_000);
-    this.#gatewayIndex = Math.floor(Math.random() * options.gateways.length);
+    this.#selector = new GatewaySelector(options.gateways, this.#timeouts);
   }
 
   /**
@@ -164,19 +165,13 @@ export class Client {
   }
 
   #openSocket(): void {
-    const { gateways } = this.#options;
-    const socket = createSocket(gateways[this.#gatewayIndex++ % gateways.length]!);
-    this.#socket = socket;
-    this.#setTimer(this.#timeouts.getHandshakeTimeout(), () => {
-      this.#timeouts.recordHandshakeTimeout();
-      this.#reconnect();
-    });
-    socket.onopen = () => {
-      this.#timeouts.recordHandshake();
+    this.#selector.raceHandshakes((socket) => {
+      if (socket === undefined) return this.#reconnect();
+      this.#socket = socket;
+      this.#readFrames(socket);
       socket.send(this.#session.buildHello(this.token));
       this.#restartSilenceTimer(socket);
-    };
-    this.#readFrames(socket);
+    });
   }
 
   #readFrames(socket: WebSocket): void {
@@ -313,6 +308,7 @@ export class Client {
   }
 
   #closeSocket(): void {
+    this.#selector.cancelHandshakes();
     discardSocket(this.#socket);
     discardSocket(this.#moveTarget);
     this.#socket = this.#moveTarget = undefined;

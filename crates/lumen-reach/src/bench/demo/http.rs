@@ -33,6 +33,7 @@ const PAGE_FILES: &[(&str, &str, &str)] = &[
     ("/steps.js", "text/javascript", include_str!("page/steps.js")),
     ("/sdk/client.js", "text/javascript", include_str!("page/sdk/client.js")),
     ("/sdk/outcomes.js", "text/javascript", include_str!("page/sdk/outcomes.js")),
+    ("/sdk/selection.js", "text/javascript", include_str!("page/sdk/selection.js")),
     ("/sdk/session.js", "text/javascript", include_str!("page/sdk/session.js")),
     ("/sdk/socket.js", "text/javascript", include_str!("page/sdk/socket.js")),
     ("/sdk/subscriptions.js", "text/javascript", include_str!("page/sdk/subscriptions.js")),

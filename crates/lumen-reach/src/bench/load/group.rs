@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use worldcut_client::protocol::{ClientFrame, GatewayFrame};
+use worldcut_client::selection::GatewayOrder;
 use worldcut_protocol::ids::{NodeId, ObjectId, Role};
 
 use self::moves::Move;
@@ -36,6 +37,7 @@ const MAX_EVENT_PROBES: u32 = 1_000;
 
 struct PlayerSlot {
     player: Player,
+    gateway_order: GatewayOrder,
     link: Option<Link>,
     pending_move: Option<Box<Move>>,
     /// Without a link: the earliest time of the next connection.
@@ -74,19 +76,23 @@ impl PlayerGroup {
         recorder: Recorder,
     ) -> Self {
         let now = Instant::now();
-        let create_slot =
-            |player| PlayerSlot { player, link: None, pending_move: None, connect_at: now };
+        let mut generator =
+            Pcg64Mcg::from_rng(&mut layout.create_generator(ObjectId(share.index.into())));
+        let indices = players.iter().map(|player| player.character.id).zip(0..).collect();
+        let create_slot = |player| {
+            let gateway_order = gateways.create_order(&mut generator);
+            PlayerSlot { player, gateway_order, link: None, pending_move: None, connect_at: now }
+        };
+        let slots = players.into_iter().map(create_slot).collect();
         Self {
             recorder,
             share,
             chooser: Chooser::new(&layout, load),
             gateways,
-            indices: players.iter().map(|player| player.character.id).zip(0..).collect(),
-            slots: players.into_iter().map(create_slot).collect(),
+            indices,
+            slots,
             timers: BTreeMap::new(),
-            generator: Pcg64Mcg::from_rng(
-                &mut layout.create_generator(ObjectId(share.index.into())),
-            ),
+            generator,
             layout,
             maintained_at: now,
             frames: Vec::new(),
@@ -259,7 +265,7 @@ impl PlayerGroup {
             return Ok(());
         }
         let is_view = matches!(frame, GatewayFrame::View(_));
-        self.recorder.gateway = Some(self.gateways.get_node(link));
+        self.recorder.gateway = self.gateways.get_node(link);
         let mut follow_ups = Vec::new();
         player.handle_frame(frame, &mut self.recorder, &mut follow_ups).with_context(describe)?;
         for follow_up in follow_ups {
@@ -301,8 +307,8 @@ impl PlayerGroup {
     }
 
     fn connect(&mut self, index: usize) {
-        let mut link = self.gateways.open_link(index, &mut self.generator);
         let slot = &mut self.slots[index];
+        let mut link = self.gateways.open_link(index, slot.gateway_order.clone());
         link.send_frame(&slot.player.start_connection());
         (slot.link, slot.pending_move) = (Some(link), None);
     }
@@ -320,7 +326,7 @@ impl PlayerGroup {
         let mut gateway_actions = self.gateways.assess_gateways(links, now);
         let (online_count, mut synced_count) = (self.get_online_count(), 0);
         for index in 0..self.slots.len() {
-            let PlayerSlot { player, link, pending_move, connect_at } = &mut self.slots[index];
+            let PlayerSlot { player, link, pending_move, connect_at, .. } = &mut self.slots[index];
             synced_count += u32::from(player.is_synced());
             let is_idle = player.get_unfinished_count() == 0;
             match link {
@@ -330,12 +336,12 @@ impl PlayerGroup {
                 }
                 None if *connect_at <= now => self.connect(index),
                 None => {}
-                Some(link) => match &mut gateway_actions[link.gateway_index] {
-                    GatewayAction::Leave => self.connect(index),
+                Some(link) => match link.gateway_index.map(|it| &mut gateway_actions[it]) {
+                    Some(GatewayAction::Leave) => self.connect(index),
                     _ if !player.is_synced() && now - link.opened_at > SYNC_TIMEOUT => {
                         self.handle_failure(index, now);
                     }
-                    gateway_action @ GatewayAction::Ping if player.is_synced() => {
+                    Some(gateway_action @ GatewayAction::Ping) if player.is_synced() => {
                         link.send_frame(&ClientFrame::Ping.encode());
                         *gateway_action = GatewayAction::Stay;
                     }
@@ -356,9 +362,11 @@ impl PlayerGroup {
             let PlayerSlot { player, link: Some(link), .. } = &self.slots[index] else { continue };
             let node = match has_gateway {
                 true => self.gateways.get_node(link),
-                false => NodeId::new(Role::Server, player.character.server),
+                false => Some(NodeId::new(Role::Server, player.character.server)),
             };
-            if nodes.contains(&node) && self.generator.random_bool(fraction) {
+            if node.is_some_and(|node| nodes.contains(&node))
+                && self.generator.random_bool(fraction)
+            {
                 self.disconnect(index, Duration::from_secs_f64(over_s));
             }
         }

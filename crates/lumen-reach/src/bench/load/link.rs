@@ -1,21 +1,24 @@
 //! WebSocket connections, and the choice of a gateway that answers.
 
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rand::seq::IteratorRandom;
-use rand::{Rng, RngExt};
+use futures_util::TryFutureExt;
+use rand::Rng;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinHandle;
+use tokio::time::timeout;
 use tokio_tungstenite::Connector;
 use worldcut::websocket::{Registry, Stream};
 use worldcut_client::protocol::{AffinityHint, GatewayFrame};
+use worldcut_client::selection::{DEFAULT_SILENCE_TIMEOUT, GatewayOrder, Timeouts};
 use worldcut_protocol::ids::NodeId;
 
 use super::socket::{Socket, append_text, connect_stream};
 
-/// For each gateway, so that a mass login does not overflow its listen queue.
+/// For each gateway on average, so that a mass login does not overflow its listen queue.
 const MAX_HANDSHAKES: usize = 64;
 const PING_AFTER: Duration = Duration::from_millis(200);
 /// A gateway that sends views or results counts as silent this much later than one that sends nothing.
@@ -43,13 +46,15 @@ pub struct Delivery {
 pub struct Handshake {
     pub player_index: usize,
     pub link_id: u64,
+    pub gateway_index: usize,
     pub stream: Option<Stream>,
 }
 
 /// One connection. Dropping it closes the socket.
 pub struct Link {
     pub id: u64,
-    pub gateway_index: usize,
+    /// `None` until the handshakes have ended.
+    pub gateway_index: Option<usize>,
     pub opened_at: Instant,
     pub socket: Socket,
     task: JoinHandle<()>,
@@ -71,8 +76,6 @@ impl Drop for Link {
 
 struct Gateway {
     node: NodeId,
-    url: String,
-    handshakes: Arc<Semaphore>,
     /// Its last sign of contact with the leader, or the last time that it had no connection.
     liveness_time: Instant,
     /// The same for any frame.
@@ -98,6 +101,9 @@ pub enum GatewayAction {
 /// silent one takes a ping for each gateway and not one for each player.
 pub struct Gateways {
     gateways: Vec<Gateway>,
+    /// In the order of `gateways`.
+    urls: Arc<[String]>,
+    handshakes: Arc<Semaphore>,
     connector: Option<Connector>,
     /// Each handshake's task holds a clone.
     inbox: mpsc::Sender<Handshake>,
@@ -114,19 +120,13 @@ impl Gateways {
         registry: Registry,
     ) -> Self {
         let now = Instant::now();
-        let create_gateway = |(node, url)| {
-            let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-            Gateway {
-                node,
-                url,
-                handshakes,
-                liveness_time: now,
-                last_frame_time: now,
-                avoided_until: now,
-            }
-        };
+        let (nodes, urls): (Vec<_>, Vec<_>) = urls.unzip();
+        let create_gateway =
+            |node| Gateway { node, liveness_time: now, last_frame_time: now, avoided_until: now };
         Self {
-            gateways: urls.map(create_gateway).collect(),
+            gateways: nodes.into_iter().map(create_gateway).collect(),
+            handshakes: Arc::new(Semaphore::new(MAX_HANDSHAKES * urls.len())),
+            urls: urls.into(),
             connector,
             inbox,
             registry,
@@ -138,42 +138,59 @@ impl Gateways {
         self.inbox.strong_count() > 1
     }
 
-    /// Connects to a random gateway that has not failed recently, or else to any.
-    pub fn open_link(&mut self, player_index: usize, generator: &mut impl Rng) -> Link {
-        let (now, indices) = (Instant::now(), 0..self.gateways.len());
-        let usable = indices.clone().filter(|index| self.gateways[*index].avoided_until <= now);
-        let usable = usable.choose(generator);
-        let gateway_index = usable.unwrap_or_else(|| generator.random_range(indices));
-        self.connect_gateway(player_index, gateway_index)
+    pub fn create_order(&self, generator: &mut impl Rng) -> GatewayOrder {
+        GatewayOrder::new(self.gateways.len(), generator)
+    }
+
+    /// Chooses the gateway with the SDK's own code, and without what other players have learned.
+    pub fn open_link(&mut self, player_index: usize, order: GatewayOrder) -> Link {
+        let (urls, connector) = (self.urls.clone(), self.connector.clone());
+        self.start_link(player_index, async move {
+            let open_socket = |index: usize| {
+                connect_stream(&urls[index], connector.clone()).map_err(io::Error::other)
+            };
+            let mut timeouts = Timeouts::new(DEFAULT_SILENCE_TIMEOUT);
+            let (index, stream) = order.race_handshakes(&mut timeouts, open_socket).await;
+            (index, stream.ok())
+        })
     }
 
     /// Connects to the gateway of `hint`, unless it is unknown or has failed recently.
     pub fn open_hinted_link(&mut self, player_index: usize, hint: &AffinityHint) -> Option<Link> {
-        let index = self.gateways.iter().position(|gateway| hint.matches_url(&gateway.url))?;
+        let index = self.urls.iter().position(|url| hint.matches_url(url))?;
+        let (url, connector) = (self.urls[index].clone(), self.connector.clone());
+        let handshake = async move {
+            let stream = timeout(DEFAULT_SILENCE_TIMEOUT, connect_stream(&url, connector)).await;
+            (index, stream.ok().and_then(Result::ok))
+        };
         let is_usable = self.gateways[index].avoided_until <= Instant::now();
-        is_usable.then(|| self.connect_gateway(player_index, index))
+        is_usable.then(|| self.start_link(player_index, handshake))
     }
 
-    fn connect_gateway(&mut self, player_index: usize, gateway_index: usize) -> Link {
-        let Gateway { url, handshakes, .. } = &self.gateways[gateway_index];
-        let (url, handshakes, inbox) = (url.clone(), handshakes.clone(), self.inbox.clone());
+    /// `handshake` returns a gateway's index, and its stream. Every failure is handled by reconnecting.
+    fn start_link(
+        &mut self,
+        player_index: usize,
+        handshake: impl Future<Output = (usize, Option<Stream>)> + Send + 'static,
+    ) -> Link {
         self.link_count += 1;
-        let (link_id, connector) = (self.link_count, self.connector.clone());
+        let (link_id, handshakes, inbox) =
+            (self.link_count, self.handshakes.clone(), self.inbox.clone());
         let task = tokio::spawn(async move {
             let _permit = handshakes.acquire().await;
-            // Every failure is handled by reconnecting.
-            let stream = connect_stream(&url, connector).await.ok();
-            _ = inbox.send(Handshake { player_index, link_id, stream }).await;
+            let (gateway_index, stream) = handshake.await;
+            _ = inbox.send(Handshake { player_index, link_id, gateway_index, stream }).await;
         });
-        Link { id: link_id, gateway_index, opened_at: Instant::now(), socket: Socket::new(), task }
+        let (opened_at, socket) = (Instant::now(), Socket::new());
+        Link { id: link_id, gateway_index: None, opened_at, socket, task }
     }
 
-    pub fn get_node(&self, link: &Link) -> NodeId {
-        self.gateways[link.gateway_index].node
+    pub fn get_node(&self, link: &Link) -> Option<NodeId> {
+        Some(self.gateways[link.gateway_index?].node)
     }
 
     pub fn record_frame(&mut self, link: &Link, frame: &GatewayFrame, now: Instant) {
-        let gateway = &mut self.gateways[link.gateway_index];
+        let Some(gateway) = link.gateway_index.map(|it| &mut self.gateways[it]) else { return };
         gateway.last_frame_time = now;
         if frame.proves_liveness() {
             gateway.liveness_time = now;
@@ -181,8 +198,8 @@ impl Gateways {
     }
 
     pub fn record_close(&mut self, link: &Link, now: Instant) {
-        let avoided_until = &mut self.gateways[link.gateway_index].avoided_until;
-        *avoided_until = (now + AVOID_AFTER_CLOSE).max(*avoided_until);
+        let Some(gateway) = link.gateway_index.map(|it| &mut self.gateways[it]) else { return };
+        gateway.avoided_until = (now + AVOID_AFTER_CLOSE).max(gateway.avoided_until);
     }
 
     /// Returns what to do about each gateway, given every open link. When all gateways are silent,
@@ -194,7 +211,7 @@ impl Gateways {
         now: Instant,
     ) -> Vec<GatewayAction> {
         let mut is_used = vec![false; self.gateways.len()];
-        links.for_each(|link| is_used[link.gateway_index] = true);
+        links.filter_map(|link| link.gateway_index).for_each(|index| is_used[index] = true);
         let gateways = self.gateways.iter().zip(&is_used);
         // An unanswered ping may lead to a move, which needs recent proofs from the other gateways.
         let has_unanswered_ping = gateways

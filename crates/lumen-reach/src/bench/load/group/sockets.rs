@@ -24,9 +24,14 @@ impl PlayerGroup {
     }
 
     pub fn finish_handshake(&mut self, handshake: Handshake, now: Instant) -> Result<()> {
-        let Handshake { player_index, link_id, stream } = handshake;
-        let mut links = self.slots[player_index].list_links();
+        let Handshake { player_index, link_id, gateway_index, stream } = handshake;
+        let slot = &mut self.slots[player_index];
+        if slot.link.as_ref().is_some_and(|link| link.id == link_id) {
+            slot.gateway_order.advance_past(gateway_index);
+        }
+        let mut links = slot.list_links();
         let Some(link) = links.find(|link| link.id == link_id) else { return Ok(()) };
+        link.gateway_index = Some(gateway_index);
         let event = match stream {
             Some(mut stream) => {
                 self.gateways.registry.add_stream(player_index as u64, &mut stream)?;

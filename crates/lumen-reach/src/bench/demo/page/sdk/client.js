@@ -1,5 +1,6 @@
 /** The worldcut client SDK for browsers and Node.js. */
 import { OutcomeLog } from "./outcomes.js";
+import { GatewaySelector } from "./selection.js";
 import { Session } from "./session.js";
 import { createSocket, discardSocket, loadSocketClass } from "./socket.js";
 import { Subscriptions, } from "./subscriptions.js";
@@ -32,6 +33,7 @@ export class Client {
     closed;
     #options;
     #outcomes;
+    #selector;
     #session;
     #subscriptions = new Subscriptions(runCallback, () => this.#sendFrames());
     #timeouts;
@@ -42,7 +44,6 @@ export class Client {
     #socket;
     /** The socket of a move that has no answer yet. */
     #moveTarget;
-    #gatewayIndex;
     /** The next reconnect, ping or silence timeout. */
     #timer;
     /** Starts a new session, and resolves once a gateway has accepted it. */
@@ -72,7 +73,7 @@ export class Client {
         this.#outcomes = new OutcomeLog(onOutcome && ((event) => runCallback(() => onOutcome(event))));
         this.#session = new Session(resubmitLost, options.gateways.length > 1, this.#outcomes, this.#subscriptions);
         this.#timeouts = new Timeouts(options.silenceTimeoutMs ?? 2_000);
-        this.#gatewayIndex = Math.floor(Math.random() * options.gateways.length);
+        this.#selector = new GatewaySelector(options.gateways, this.#timeouts);
     }
     /**
      * Queues an action. Actions start in the order of submission.
@@ -111,19 +112,14 @@ export class Client {
         this.#stop("closed", "the client was closed");
     }
     #openSocket() {
-        const { gateways } = this.#options;
-        const socket = createSocket(gateways[this.#gatewayIndex++ % gateways.length]);
-        this.#socket = socket;
-        this.#setTimer(this.#timeouts.getHandshakeTimeout(), () => {
-            this.#timeouts.recordHandshakeTimeout();
-            this.#reconnect();
-        });
-        socket.onopen = () => {
-            this.#timeouts.recordHandshake();
+        this.#selector.raceHandshakes((socket) => {
+            if (socket === undefined)
+                return this.#reconnect();
+            this.#socket = socket;
+            this.#readFrames(socket);
             socket.send(this.#session.buildHello(this.token));
             this.#restartSilenceTimer(socket);
-        };
-        this.#readFrames(socket);
+        });
     }
     #readFrames(socket) {
         socket.onerror = socket.onclose = () => this.#reconnect();
@@ -257,6 +253,7 @@ export class Client {
         this.#resolveClosed(this.#error);
     }
     #closeSocket() {
+        this.#selector.cancelHandshakes();
         discardSocket(this.#socket);
         discardSocket(this.#moveTarget);
         this.#socket = this.#moveTarget = undefined;

@@ -7,6 +7,7 @@ const MAX_RECONNECT_DELAY_MS = 1_000;
 const MAX_SILENCE_FACTOR = 32;
 /** After many failures, Chromium delays each handshake by up to 5 s. */
 const MAX_HANDSHAKE_FACTOR = 4;
+const HANDSHAKES_PER_SILENCE_TIMEOUT = 8;
 /** A frame of this size can take the whole silence timeout on a slow link. */
 const LARGE_FRAME_BYTES = 64 << 10;
 /** A gateway's own ping waits behind a view in parts, whose `pong`s cause a ping this often. */
@@ -38,6 +39,10 @@ export class Timeouts {
     }
     getHandshakeTimeout() {
         return this.silenceTimeoutMs * this.#handshakeFactor;
+    }
+    /** Returns how long a handshake is pending before one with the next gateway starts too. */
+    getHandshakeInterval() {
+        return this.silenceTimeoutMs / HANDSHAKES_PER_SILENCE_TIMEOUT;
     }
     recordHandshake() {
         this.#handshakeFactor = 1;
