@@ -52,3 +52,15 @@ tests:
         exp_samples:
           - { labels: '{alertname="WorldcutSlowToDurable"}', value: 1 }
           - { labels: '{alertname="WorldcutTickRateLow"}', value: 1 }
+  - interval: 1m
+    input_series:
+      # Three patches are followed by three rollbacks.
+      - { series: 'worldcut_generation{job="worldcut"}', values: 1+1x6 }
+      - { series: 'worldcut_recent_rollbacks{job="worldcut"}', values: 0 0 0 0 1 2 3 }
+    alert_rule_test:
+      - { alertname: WorldcutRepeatedRollbacks, eval_time: 5m, exp_alerts: [] }
+      - alertname: WorldcutRepeatedRollbacks
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: worldcut, severity: page }
+            exp_annotations: { summary: "3 rollbacks in 10 minutes. The dashboard lists their causes." }

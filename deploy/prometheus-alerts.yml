@@ -34,9 +34,7 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The world changes, but no snapshot has completed for {{ $value | humanizeDuration }}." }
       - alert: WorldcutRepeatedRollbacks
-        expr: >-
-          max by (job) (max_over_time(worldcut_generation[10m]))
-          - min by (job) (min_over_time(worldcut_generation[10m])) >= 3
+        expr: max by (job) (worldcut_recent_rollbacks) >= 3
         labels: { severity: page }
         annotations: { summary: "{{ $value }} rollbacks in 10 minutes. The dashboard lists their causes." }
       - alert: WorldcutDiskFailing

@@ -30,6 +30,7 @@ pub mod placement;
 pub mod protocol;
 pub mod quarantine;
 pub mod replicas;
+pub mod rollbacks;
 pub mod router;
 pub mod rows;
 pub mod settings;

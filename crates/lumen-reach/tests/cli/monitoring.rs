@@ -4,7 +4,8 @@ use worldcut::cluster::Cluster;
 use worldcut::runtime::Faults;
 
 use crate::http::{find_endpoint, send_request};
-use crate::support::{TestCluster, WORKLOAD, wait_until};
+use crate::patches::{install_release, run_release};
+use crate::support::{TestCluster, WORKLOAD, expect_success, wait_until};
 
 fn read_metrics(cluster: &TestCluster) -> String {
     let leader = cluster.list_nodes().into_iter().find(|node| node["leader"] == true);
@@ -31,6 +32,38 @@ fn a_gateway_is_not_ready_without_servers_and_dead_nodes_have_no_values() {
     });
     cluster.run_command("up --detach --no-restart");
     wait_until(|| get_readiness() == 200);
+}
+
+/// Waits until the metric and the dashboard both have `expected_count` rollbacks in `generation`.
+fn wait_for_rollback_count(cluster: &TestCluster, generation: u32, expected_count: usize) {
+    let has_value = |metrics: &str, name, value| metrics.contains(&format!("{name} {value}.0\n"));
+    let mut metrics = String::new();
+    wait_until(|| {
+        metrics = read_metrics(cluster);
+        has_value(&metrics, "worldcut_generation", generation as usize)
+    });
+    assert!(has_value(&metrics, "worldcut_recent_rollbacks", expected_count), "{metrics}");
+    let (url, token) = find_endpoint(cluster);
+    wait_until(|| {
+        let (_, overview) = send_request("GET", &format!("{url}/api/overview"), &token, "");
+        let overview: serde_json::Value = serde_json::from_str(&overview).unwrap();
+        overview["status"]["generation"] == generation
+            && overview["rollbacks"].as_array().unwrap().len() == expected_count
+    });
+}
+
+#[test]
+fn only_a_generation_that_may_undo_an_action_counts_as_a_rollback() {
+    // No stall of a busy host causes a further rollback.
+    let cluster = TestCluster::start("--set failure.timeout_ms=60000");
+    let snapshot = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command(&format!("snapshot restore {snapshot}"));
+    wait_for_rollback_count(&cluster, 2, 1);
+    let release = install_release(&cluster);
+    for command in ["patch prepare", "patch activate"] {
+        expect_success(run_release(&release, &cluster, command));
+    }
+    wait_for_rollback_count(&cluster, 3, 1);
 }
 
 #[test]

@@ -14,7 +14,7 @@ const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli");
 
 /// Returns a copy of the binary with other stored types. A child process writes it, since a fork of
 /// another test's thread would keep a file of this process busy.
-fn install_release(cluster: &TestCluster) -> PathBuf {
+pub fn install_release(cluster: &TestCluster) -> PathBuf {
     let path = cluster.get_directory().with_file_name("release");
     let script = r#"cp "$0" "$1" && printf 'RELEASE:\1\0\0\0\0\0\0\0' >>"$1""#;
     let mut command = Command::new("sh");
@@ -23,7 +23,7 @@ fn install_release(cluster: &TestCluster) -> PathBuf {
     path
 }
 
-fn run_release(release: &Path, cluster: &TestCluster, arguments: &str) -> std::process::Output {
+pub fn run_release(release: &Path, cluster: &TestCluster, arguments: &str) -> std::process::Output {
     Command::new(release).args(cluster.build_command(arguments).get_args()).output().unwrap()
 }
 

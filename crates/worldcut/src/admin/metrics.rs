@@ -4,6 +4,7 @@
 //! and a thousand servers need no listener or scrape target of their own.
 
 use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
@@ -19,14 +20,17 @@ use crate::cluster::{HandlerSummary, format_machine};
 use crate::runtime::expiry::list_expiries;
 
 const TICK_GAP_BOUNDS_MS: [u32; 8] = [52, 55, 60, 75, 100, 200, 500, 1000];
+const RECENT_ROLLBACK_AGE: Duration = Duration::from_mins(10);
 
 /// A metric's name, type and help text, and a function that returns its value if it has one.
 struct Metric<T>(&'static str, MetricType, &'static str, fn(&T) -> Option<f64>);
 
 #[rustfmt::skip]
 const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
-    Metric("generation", Gauge, "The current generation; each rollback increments it",
+    Metric("generation", Gauge, "The current generation; each rollback, patch and cold start increments it",
         |status| Some(status.placement.as_ref()?.generation.into())),
+    Metric("recent_rollbacks", Gauge, "The generations of the last 10 minutes that may have undone an action",
+        |status| Some(count_recent_rollbacks(status) as f64)),
     Metric("warnings", Gauge, "The conditions in `status` that need an operator",
         |status| Some(status.warnings.len() as f64)),
     Metric("gateways_up", Gauge, "The gateways that report to the leader",
@@ -144,6 +148,12 @@ const TRACE_METRICS: &[Metric<Lateness>] = &[
 /// Returns how many gateways are up.
 pub(super) fn count_gateways(status: &ClusterStatus) -> usize {
     status.nodes.iter().filter(|(id, node)| id.role == Role::Gateway && node.is_up).count()
+}
+
+fn count_recent_rollbacks(status: &ClusterStatus) -> usize {
+    let times = status.list_lossy_rollbacks().map(|it| Duration::from_millis(it.unix_time_ms));
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+    times.filter(|time| now.abs_diff(*time) < RECENT_ROLLBACK_AGE).count()
 }
 
 /// Returns the metrics that `manager` exports. `status` is `None` if no leader answers.

@@ -29,7 +29,7 @@ pub(super) struct Overview {
     completed_snapshot_count: u64,
     /// Oldest first. Each has passed the audit, or it would not have completed.
     recent_snapshots: Vec<SnapshotReport>,
-    /// Oldest first.
+    /// Oldest first. A patch, and a start after `down`, undo no action and are not among them.
     rollbacks: Vec<Rollback>,
     zones: Vec<Zone>,
     servers: Vec<ServerCounters>,
@@ -111,12 +111,13 @@ impl Overview {
             }
         }
         let snapshots = view.iter().flat_map(|view| &view.recent_snapshots);
-        let rollbacks = view.iter().flat_map(|view| &view.rollbacks).map(|rollback| Rollback {
-            generation: rollback.generation,
-            base: rollback.base,
-            unix_time_ms: rollback.unix_time_ms,
-            cause: rollback.cause.clone(),
-        });
+        let rollbacks =
+            view.iter().flat_map(|view| view.list_lossy_rollbacks()).map(|rollback| Rollback {
+                generation: rollback.generation,
+                base: rollback.base,
+                unix_time_ms: rollback.unix_time_ms,
+                cause: rollback.cause.clone(),
+            });
         Self {
             status,
             has_leader: view.is_some(),

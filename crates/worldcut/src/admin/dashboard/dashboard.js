@@ -22,7 +22,7 @@ let view = null;
 let failure = ["connecting", "warning"];
 let shownProblems = "";
 let killResultTimer;
-/** When the generation last changed. A rollback usually ends between two polls. */
+/** When the newest rollback first appeared. A rollback usually ends between two polls. */
 let rollbackTime = -Infinity;
 
 function renderHeader() {
@@ -62,7 +62,7 @@ function showOverview(overview) {
   failure = overview.has_leader ? null : ["no leader", "bad", overview.status.reason];
   if (failure) return;
   const time = performance.now();
-  if (view && view.status.generation !== overview.status.generation) rollbackTime = time;
+  if (view && overview.rollbacks.at(-1)?.generation > (view.rollbacks.at(-1)?.generation ?? 0)) rollbackTime = time;
   view = { ...addRates(overview, view), time, lastIdleTime: overview.is_idle ? time : view?.lastIdleTime };
   // The map needs its size, so this shows the page first.
   renderHeader();
