@@ -81,6 +81,80 @@ test("an object's page has its holdings and transfers, and links to a counterpar
   await waitForText("#state", /running/);
 });
 
+/** Opens the page of object 0 in a new tab, whose first requests get `responses`, each a status and a body. */
+async function openMockedObject(responses) {
+  const page = await openPage(browsers[0], "about:blank");
+  await page.emulateTimezone("Asia/Tokyo");
+  await page.evaluateOnNewDocument((responses) => {
+    window.fetch = async () => {
+      const [status, body] = responses.shift();
+      return Response.json(body, { status });
+    };
+  }, responses);
+  await page.goto(`${url}/object?id=0`);
+  return page;
+}
+
+const MOCK_RECORD = { unix_time_ms: Date.UTC(2027, 0, 2, 3, 4, 5), epoch: 1, kind: "mint", reason: null, gold: 1, currencies: {}, items: [] };
+const MOCK_REPORT = { snapshot: 1, object: null, records: [MOCK_RECORD], gaps: [], comparison_note: "" };
+
+test("an object's page lists escrow apart from the holdings", async () => {
+  const escrow = { 4: { gold: 30, items: ["6"] }, 5: { gold: 0, items: [], currencies: { 7: 2 } } };
+  const object = { kind: "character", shard: 0, server: "server-0", gold: 100, items: ["5", "6"], currencies: { 7: 9 }, escrow };
+  const page = await openMockedObject([[200, { ...MOCK_REPORT, object }]]);
+  const [holdings] = await waitForMatch(page, "#holdings", /Gold[^]*/);
+  assert.match(holdings, /^Gold\s+70\s+Currency 7\s+7\s+Items\s+5\s+Escrow 4\s+30 gold, item 6\s+Escrow 5\s+2 of currency 7$/);
+  await page.close();
+});
+
+test("an object's page has its times in UTC", async () => {
+  const page = await openMockedObject([[200, MOCK_REPORT]]);
+  const [time] = await waitForMatch(page, "#transfers td", /.*2027.*/);
+  assert.match(time, /^2 Jan 2027, 03:04:05 UTC$/);
+  await page.close();
+});
+
+test("an object's page retries after an outage, and reaches its oldest record", async () => {
+  const records = Array.from({ length: 1001 }, (_, index) => ({ ...MOCK_RECORD, epoch: index + 1 }));
+  const page = await openMockedObject([[503, { error: "no leader" }], [200, { ...MOCK_REPORT, records }]]);
+  await waitForMatch(page, "#count", "the newest 1,000 of 1,001");
+  await page.$eval("#older", (button) => button.click());
+  await waitForMatch(page, "#transfers tr:last-child td:nth-child(2)", /^1$/);
+  await page.close();
+});
+
+test("after Back, an object's page shows that a restore has revoked a transfer", async () => {
+  const { id } = await runWorldcut("snapshot", "create");
+  await runWorldcut("repair", "mint", "0", "--amount", "444", "--currency", "8");
+  const token = await readFile(join(directory, "credentials/admin-token"), "utf8");
+  // Puppeteer loses track of a Firefox tab that returns from the back/forward cache.
+  const page = await openPage(browsers[0], `${url}/object?id=0#token=${token}`);
+  await waitForMatch(page, "#transfers tr", /444 of currency 8/);
+  await page.goto(url);
+  await runWorldcut("snapshot", "restore", `${id}`);
+  await page.evaluate(() => void setTimeout(() => history.back()));
+  let text;
+  // A read fails while the document is being replaced.
+  const readTransfers = () => page.$eval("#transfers", (list) => list.checkVisibility() && list.innerText).catch(() => "");
+  for (let attempt = 0; !(text = await readTransfers()); attempt++) {
+    assert.ok(attempt < 600, "the page shows no transfers");
+    await sleep(100);
+  }
+  assert.match(text, /444 of currency 8.*revoked/);
+  await page.close();
+});
+
+test("a refresh keeps the selection in a table", async () => {
+  const [page] = pages;
+  await page.$eval("#retained td:nth-child(2)", (cell) => getSelection().selectAllChildren(cell));
+  const readSelection = () => page.evaluate(() => getSelection().toString());
+  const selection = await readSelection();
+  const [summary] = await waitForMatch(page, "#summary", /snapshot \d+ /);
+  await waitForMatch(page, "#summary", `· (?!${summary})snapshot`);
+  assert.ok(selection);
+  assert.equal(await readSelection(), selection);
+});
+
 test("a server that is paused now and then heads the machines that snapshots wait for", async () => {
   const { pid, machine } = (await runWorldcut("status")).nodes.find((node) => node.name === "server-2");
   let isFinished = false;
@@ -162,7 +236,7 @@ test("a double click kills one server, and every rollback is listed with its dat
 
   const { id } = await runWorldcut("snapshot", "create");
   for (let count = 0; count < 7; count++) await runWorldcut("snapshot", "restore", `${id}`);
-  await waitForText("#rollbacks tbody", /(\d+ \w+ \d{4}, .*\n?){8}/);
+  await waitForText("#rollbacks tbody", /(\d+ \w+ \d{4}, .*\n?){9}/);
 });
 
 test("a world without changes is idle and saved", async () => {

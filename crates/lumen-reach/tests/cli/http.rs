@@ -63,6 +63,7 @@ fn snapshots_are_created_and_deleted_and_readiness_follows_the_quorum() {
     cluster.run_command("snapshot create");
     assert!(!cluster.run_command("snapshot list").contains("from-http"));
     assert_eq!(call("POST", "/api/snapshots/999999/restore", "").0, 409);
+    assert_eq!(call("GET", "/api/objects/99999", "").0, 404);
     assert!(call("GET", "/metrics", "").1.contains("worldcut_manager_has_leader 1"));
 
     cluster.kill_nodes(|node| node["role"] == "manager" && node["name"] != "manager-0");

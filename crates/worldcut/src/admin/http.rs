@@ -22,6 +22,7 @@ use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus, Conflict};
 use worldcut_protocol::transfers::Key;
 
 use super::client::Rejection;
+use super::lookup::ForeignId;
 use super::overview::Overview;
 use super::transfers::TransferReport;
 use super::{AdminClient, SnapshotReport, TransferQuery, metrics, parse_since};
@@ -102,9 +103,12 @@ impl ApiError {
 
 impl From<anyhow::Error> for ApiError {
     fn from(error: anyhow::Error) -> Self {
-        let status = match error.is::<Rejection>() || error.is::<Conflict>() {
-            true => StatusCode::CONFLICT,
-            false => StatusCode::SERVICE_UNAVAILABLE,
+        let status = if error.is::<Rejection>() || error.is::<Conflict>() {
+            StatusCode::CONFLICT
+        } else if error.is::<ForeignId>() {
+            StatusCode::NOT_FOUND
+        } else {
+            StatusCode::SERVICE_UNAVAILABLE
         };
         Self::new(status, format!("{error:#}"))
     }
@@ -142,7 +146,13 @@ pub(crate) fn build_router(cluster: Cluster, admin: AdminClient, manager: NodeId
             [(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, policy)];
         router = router.route(path, get((headers, contents)));
     }
-    router.layer(middleware::map_response(convert_error_body)).with_state(service)
+    let router = router.layer(middleware::map_response(convert_error_body));
+    router.layer(middleware::map_response(forbid_caching)).with_state(service)
+}
+
+/// Without this header, a browser answers from its cache after Back, however old the entry is.
+async fn forbid_caching(response: Response) -> impl IntoResponse {
+    ([(header::CACHE_CONTROL, "no-store")], response)
 }
 
 /// Gives the router's and the extractors' own refusals, which are plain text, the body of any other.

@@ -6,11 +6,16 @@ use worldcut_protocol::ids::{ObjectId, ShardId};
 
 use super::{ObjectRecord, SnapshotReader};
 
+/// An id whose home shard does not exist.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is not an id of this world")]
+pub(super) struct ForeignId(ObjectId);
+
 impl SnapshotReader {
     /// Returns the object with its payload, or `None` if it does not exist in this snapshot.
     pub async fn find_object(&self, id: ObjectId) -> Result<Option<ObjectRecord>> {
         let home = id.get_home();
-        ensure!(home.to_index() < self.placement.shards.len(), "{id} is not an id of this world");
+        ensure!(home.to_index() < self.placement.shards.len(), ForeignId(id));
         let location = match self.search_shard(home, id).await? {
             (None, Some(location)) => location,
             (found, _) => return Ok(found),

@@ -3,10 +3,12 @@
 import { createElement, formatCount, formatDateTime, getElement } from "./format.js";
 import { sendRequest } from "./session.js";
 
-const MAX_ROW_COUNT = 1000;
+const PAGE_ROW_COUNT = 1000;
+const RETRY_DELAY_MS = 2000;
 
 const parameters = new URLSearchParams(location.search);
 const [id, since] = [parameters.get("id") ?? "", parameters.get("since") ?? "24h"];
+let retryTimer;
 
 const createLink = (object) => createElement("a", { href: `?${new URLSearchParams({ id: object, since })}` }, object);
 const formatSigned = (amount) => (amount > 0 ? "+" : "") + amount.toLocaleString("en");
@@ -17,9 +19,9 @@ function parseReport(text) {
   return JSON.parse(text, (_, value, context) => (isInexact(value) && context ? BigInt(context.source) : value));
 }
 
-function formatAssets({ gold, currencies, items }) {
-  const amounts = Object.entries(currencies).map(([currency, amount]) => `${formatSigned(amount)} of currency ${currency}`);
-  return [gold ? [`${formatSigned(gold)} gold`] : [], amounts, items.map((item) => `item ${item}`)].flat().join(", ");
+function formatAssets({ gold, currencies = {}, items }, formatAmount = formatSigned) {
+  const amounts = Object.entries(currencies).map(([currency, amount]) => `${formatAmount(amount)} of currency ${currency}`);
+  return [gold ? [`${formatAmount(gold)} gold`] : [], amounts, items.map((item) => `item ${item}`)].flat().join(", ");
 }
 
 function formatCause(cause) {
@@ -38,11 +40,17 @@ function createRow(record) {
   return createElement("tr", { className: record.revoked ? "revoked" : "" }, ...cells.map((cell) => createElement("td", {}, ...cell)));
 }
 
+/** The assets of `object` include its escrow, which it cannot spend. */
 function listHoldings(object) {
-  const currencies = Object.entries(object.currencies ?? {}).map(([currency, amount]) => [`Currency ${currency}`, amount.toLocaleString("en")]);
+  const pockets = Object.entries(object.escrow ?? {});
+  const formatAvailable = (getAmount) =>
+    pockets.reduce((amount, [, pocket]) => amount - BigInt(getAmount(pocket) ?? 0), BigInt(getAmount(object))).toLocaleString("en");
+  const currencies = Object.keys(object.currencies ?? {}).map((currency) => [`Currency ${currency}`, formatAvailable((it) => it.currencies?.[currency])]);
+  const escrowItems = new Set(pockets.flatMap(([, pocket]) => pocket.items));
   return [
-    ["Kind", object.kind], ["Location", `shard ${object.shard} on ${object.server}`], ["Gold", object.gold.toLocaleString("en")],
-    ...currencies, ["Items", object.items.join(", ") || "none"],
+    ["Kind", object.kind], ["Location", `shard ${object.shard} on ${object.server}`], ["Gold", formatAvailable((it) => it.gold)],
+    ...currencies, ["Items", object.items.filter((item) => !escrowItems.has(item)).join(", ") || "none"],
+    ...pockets.map(([key, pocket]) => [`Escrow ${key}`, formatAssets(pocket, (amount) => amount.toLocaleString("en"))]),
   ];
 }
 
@@ -50,13 +58,22 @@ function showProblems(problems) {
   getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", {}, problem)));
 }
 
+/** Appends the next `PAGE_ROW_COUNT` of `records`, newest first. */
+function showOlderRecords(records, note) {
+  const list = getElement("transfers");
+  list.append(...records.slice(0, records.length - list.childElementCount).slice(-PAGE_ROW_COUNT).reverse().map(createRow));
+  const hasOlder = records.length > list.childElementCount;
+  const limit = hasOlder ? `the newest ${formatCount(list.childElementCount)} of ` : "";
+  getElement("count").textContent = `${limit}${formatCount(records.length)} since ${since}. ${note}`;
+  Object.assign(getElement("older"), { hidden: !hasOlder, onclick: () => showOlderRecords(records, note) });
+}
+
 function showReport({ snapshot, object, records, gaps, comparison_note }) {
   getElement("title").textContent = `Object ${id} ${object ? "in" : "is not in"} snapshot ${snapshot}`;
   const terms = (object ? listHoldings(object) : []).flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]);
   getElement("holdings").replaceChildren(...terms);
-  const limit = records.length > MAX_ROW_COUNT ? `the newest ${formatCount(MAX_ROW_COUNT)} of ` : "";
-  getElement("count").textContent = `${limit}${formatCount(records.length)} since ${since}. ${comparison_note}`;
-  getElement("transfers").replaceChildren(...records.slice(-MAX_ROW_COUNT).reverse().map(createRow));
+  getElement("transfers").replaceChildren();
+  showOlderRecords(records, comparison_note);
   showProblems(gaps.map((gap) =>
     `The records of epochs ${gap.first_epoch} to ${gap.last_epoch} ${gap.expired ? "have expired" : "are unavailable"}, for ${gap.shards.length} shards.`));
   document.querySelector("main").hidden = false;
@@ -64,12 +81,20 @@ function showReport({ snapshot, object, records, gaps, comparison_note }) {
 
 async function refreshPage() {
   let needsLogin = false;
+  clearTimeout(retryTimer);
   try {
     const response = await sendRequest(`api/objects/${encodeURIComponent(id)}?${new URLSearchParams({ since })}`);
     showReport(parseReport(await response.text()));
   } catch (error) {
     needsLogin = error.status === 401;
-    showProblems(needsLogin && !sessionStorage.token ? [] : [error.message]);
+    if (needsLogin) {
+      showProblems(sessionStorage.token ? ["The admin token is not valid."] : []);
+    } else if (error.status < 500) {
+      showProblems([error.message]);
+    } else {
+      showProblems([`The cluster does not answer (${error.message}). Trying again.`]);
+      retryTimer = setTimeout(refreshPage, RETRY_DELAY_MS);
+    }
   }
   getElement("login").hidden = !needsLogin;
 }
@@ -77,4 +102,7 @@ async function refreshPage() {
 const fields = getElement("search").elements;
 [fields.id.value, fields.since.value] = [id, since];
 getElement("login").addEventListener("submit", refreshPage);
-if (id) await refreshPage();
+if (id) {
+  showProblems([`Loading object ${id}.`]);
+  await refreshPage();
+}

@@ -27,5 +27,8 @@ getElement("login").addEventListener("submit", (event) => {
   sessionStorage.token = event.target.token.value.trim();
   event.target.reset();
 });
+// The back/forward cache keeps a page with the values that it had when the user left it.
+addEventListener("pagehide", () => (document.querySelector("main").hidden = true));
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 addEventListener("hashchange", readLinkToken);
 readLinkToken();

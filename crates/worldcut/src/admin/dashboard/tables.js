@@ -32,8 +32,20 @@ class Table {
     columns.forEach(([, key], index) => this.headers[index].setAttribute("aria-sort", key === sortKey ? order : "none"));
     const formatRow = (row) => columns.map(([, key, format = String]) => (row[key] === null ? "–" : format(row[key])));
     const lines = rows.length > 0 ? this.#rows.map(formatRow) : [["none"]];
-    this.body.replaceChildren(...lines.map((cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)))));
+    updateChildren(this.body, "tr", lines, (row, cells) => updateChildren(row, "td", cells, updateText));
   }
+}
+
+/** Gives `parent` one child for each of `values`, and reuses those that it has. */
+function updateChildren(parent, tag, values, updateChild) {
+  const children = [...parent.children];
+  for (const child of children.slice(values.length)) child.remove();
+  values.forEach((value, index) => updateChild(children[index] ?? parent.appendChild(createElement(tag)), value));
+}
+
+/** Replacing an unchanged text would clear the user's selection. */
+function updateText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
 }
 
 const servers = new Table("servers", "busy_fraction", [
