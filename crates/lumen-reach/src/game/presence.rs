@@ -59,6 +59,11 @@ pub fn register(game: &mut Game) {
     });
 }
 
+/// Returns whether the character has ever used `enter`, which the benchmark's bots never do.
+pub fn has_entered(context: &Context) -> worldcut::Result<bool> {
+    Ok(context.find::<Presence>(())?.is_some())
+}
+
 fn enter_world(context: &mut Context, Enter { x, y }: Enter) -> Outcome<Enter> {
     match context.find(())? {
         Some(Presence::Present) => return context.reply(()),

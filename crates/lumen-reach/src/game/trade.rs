@@ -17,6 +17,7 @@ use super::actions::{
     TradeOffer,
 };
 use super::error::{RuleError, check_target};
+use super::presence::has_entered;
 use super::{CHARACTER, TICKS_PER_SECOND, add_character_action};
 
 const MAX_OPEN_OFFER_COUNT: u32 = 1024;
@@ -78,9 +79,31 @@ struct TradeRemind {
     offer: UniqueId,
 }
 
+/// How an offer has ended. Only a character that [`has_entered`] keeps these rows.
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(tag = 83, key = UniqueId)]
+struct OfferEnd {
+    is_accepted: bool,
+}
+
+/// Asks what has become of one of the actor's offers.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 84, reply = OfferStatus)]
+struct TradeStatus {
+    offer: UniqueId,
+}
+
+#[derive(Serialize, Deserialize, Stored)]
+#[worldcut(tag = 85)]
+struct OfferStatus {
+    is_open: bool,
+    is_accepted: bool,
+}
+
 pub fn register(game: &mut Game) {
     game.add_component::<Offer>();
     game.add_component::<OpenOfferCount>();
+    game.add_component::<OfferEnd>();
 
     add_character_action(game, "trade_offer", start_offer);
     game.add_handler(CHARACTER, |context, CheckTrader| context.reply(()));
@@ -106,6 +129,18 @@ pub fn register(game: &mut Game) {
         notify_recipient(context, offer, read_offer(context, offer)?.terms)?;
         context.reply(())
     });
+    add_character_action(game, "trade_status", report_status);
+}
+
+fn report_status(
+    context: &mut Context,
+    TradeStatus { offer }: TradeStatus,
+) -> Outcome<TradeStatus> {
+    if let Some(OfferEnd { is_accepted }) = context.find(offer)? {
+        return context.reply(OfferStatus { is_open: false, is_accepted });
+    }
+    read_offer(context, offer)?;
+    context.reply(OfferStatus { is_open: true, is_accepted: false })
 }
 
 /// Returns what the character's open offers hold.
@@ -182,7 +217,7 @@ fn pay_price(context: &mut Context, accept: TradeAccept, price: Result<Goods>) -
 
 /// The deciding step of a trade.
 fn settle_offer(context: &mut Context, Settle(id): Settle) -> Outcome<Settle> {
-    let Offer { terms, escrow, .. } = close_offer(context, id)?;
+    let Offer { terms, escrow, .. } = close_offer(context, id, OfferEnd { is_accepted: true })?;
     check_recipient(context, id, terms.to)?;
     context.move_assets(Attached, Main, &terms.take.to_assets())?;
     context.move_assets(escrow, Attached, &[Asset::All])?;
@@ -190,7 +225,7 @@ fn settle_offer(context: &mut Context, Settle(id): Settle) -> Outcome<Settle> {
 }
 
 fn refund_offer(context: &mut Context, id: UniqueId) -> Outcome<TradeCancel> {
-    let Offer { terms, escrow, .. } = close_offer(context, id)?;
+    let Offer { terms, escrow, .. } = close_offer(context, id, OfferEnd { is_accepted: false })?;
     context.move_assets(escrow, Main, &[Asset::All])?;
     context.reply(terms.give)
 }
@@ -199,9 +234,12 @@ fn read_offer(context: &Context, id: UniqueId) -> Result<Offer> {
     Ok(context.find(id)?.ok_or(RuleError::OfferNotFound(id))?)
 }
 
-fn close_offer(context: &mut Context, id: UniqueId) -> Result<Offer> {
+fn close_offer(context: &mut Context, id: UniqueId, end: OfferEnd) -> Result<Offer> {
     let offer = read_offer(context, id)?;
     context.remove::<Offer>(id)?;
+    if has_entered(context)? {
+        context.set(id, end);
+    }
     context.cancel_timer(offer.expiry);
     let OpenOfferCount(count) = context.get(())?;
     context.set((), OpenOfferCount(count - 1));

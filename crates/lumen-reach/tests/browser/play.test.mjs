@@ -23,6 +23,8 @@ const [BROWSER_NAME, ...FEATURES] = process.argv.slice(2);
 const VIEWPORT = { width: 1280, height: 760, hasTouch: FEATURES.includes("touch") };
 /** The scale of the scene in `VIEWPORT`. */
 const PIXELS_PER_UNIT = 10;
+/** Longer than any browser takes two presses for a double click. */
+const PRESS_INTERVAL_MS = 700;
 
 let directory, tlsFiles, demo, demoExit, browser, url, pageUrl, page;
 
@@ -87,9 +89,15 @@ afterEach(async (context) => {
   }
 });
 
-/** Opens the page, and stores its `client` and `scene` in globals for the tests to read. */
-async function openTab(context) {
-  const page = await openPage(context, pageUrl);
+const openTab = async (context) => exposeInstances(await openPage(context, pageUrl));
+
+async function reloadTab(page) {
+  await page.reload();
+  await exposeInstances(page);
+}
+
+/** Stores the page's `client` and `scene` in globals for the tests to read. */
+async function exposeInstances(page) {
   await page.evaluate(async () => {
     const importModule = (path) => import(new URL(path, location.href));
     const exposeInstance = (name, { prototype }, method) => {
@@ -109,7 +117,7 @@ async function openNewPlayer() {
   const page = await openTab(await browser.createBrowserContext());
   await waitForAction(page, "Enter the world", "provisional");
   await waitForMatch(page, "#location", "zone 3, on server-0");
-  await page.waitForSelector("#pay:enabled");
+  await page.waitForFunction(() => gameScene.characters.size > 1);
   return page;
 }
 
@@ -157,23 +165,34 @@ async function moveCharacter(owner, position) {
   await waitForPosition(await readActor(owner), position);
 }
 
-/** Takes a short step while the selected bot is out of sight, which selects the nearest one. */
-async function waitForTarget() {
-  for (let attempt = 0; await page.$("#pay:disabled"); attempt++) {
-    assert.ok(attempt < 600, "no character is in sight");
-    await submitAction(page, { kind: "move", x: 0, y: 0.2 * (-1) ** attempt, is_relative: true });
-    await sleep(100);
-  }
+/** Selects the character `id` on `owner`'s page, by default the nearest one, wherever it has walked. */
+async function selectCharacter(owner, id) {
+  const pressCharacter = (id) => {
+    const character = id ? gameScene.characters.get(id) : [...gameScene.characters.values()][1];
+    if (!character) return false;
+    gameScene.findCharacterAt = () => character;
+    document.getElementById("scene").click();
+    return delete gameScene.findCharacterAt;
+  };
+  await owner.waitForFunction(pressCharacter, {}, id);
 }
+
+/** Selects the nearest bot if the selected one is out of sight. */
+async function waitForTarget() {
+  while (await page.$("#pay:disabled")) await selectCharacter(page);
+}
+
+const countRows = (owner, pattern) =>
+  owner.$$eval("#log li", (rows, pattern) => rows.filter((row) => row.innerText.match(pattern)).length, pattern);
 
 async function runAction(button, amount) {
   await page.$eval("#amount", (input, amount) => void (input.value = amount), amount);
-  const countRows = () => page.$eval("#log", (list) => list.childElementCount);
-  const rowCount = await countRows();
+  const rowCount = await countRows(page, ".");
   do {
+    await sleep(PRESS_INTERVAL_MS);
     await waitForTarget();
     await pressElement(page, button);
-  } while ((await page.$("#pay:disabled")) && (await countRows()) === rowCount);
+  } while ((await page.$("#pay:disabled")) && (await countRows(page, ".")) === rowCount);
 }
 
 test("a payment, a theft and a trade with a bot go from provisional to saved", async () => {
@@ -248,6 +267,7 @@ test("an error message that contains markup is shown as text", async () => {
     const originalFetch = fetch;
     window.fetch = async (path, options) => (path.endsWith("/kill") ? new Response(body, { status: 503 }) : originalFetch(path, options));
   }, body);
+  await sleep(PRESS_INTERVAL_MS);
   await pressElement(page, "#kill");
   await waitForMatch(page, "#notice", body);
 });
@@ -307,7 +327,7 @@ test("another player sees a chat line once, and a bid until it is withdrawn", as
   await page.$eval("#amount", (input) => void (input.value = 77));
   await pressElement(page, "#bid");
   await waitForMatch(other, "#quotes", `^${actor}: 77 gold$`);
-  await pressElement(page, "#quotes button");
+  await pressElement(page, "#own-bids button");
   await other.waitForSelector("#quotes li", { hidden: true });
   await other.close();
 });
@@ -351,31 +371,34 @@ test("a click selects the nearest character, and a closed tab's character leaves
   await context.close();
 });
 
+const formatSelector = (offer) => `#offers button[value="${offer}"]`;
+
+/** Returns the id of the offer for `price`, once `buyer` has its button. */
+async function findOffer(buyer, price) {
+  const findValue = (text) => [...document.querySelectorAll("#offers button")].find((it) => it.innerText.includes(text))?.value;
+  return (await buyer.waitForFunction(findValue, {}, `for ${price} gold`)).jsonValue();
+}
+
 test("each open offer has a button, and only an accepted one is shown as saved", async () => {
   const buyer = await openTab(page.browserContext());
   const buyerId = await readActor(buyer);
   await moveCharacter(page, { x: 120.3, y: 120.3 });
   await moveCharacter(buyer, { x: 120.3, y: 120.3 });
-  await waitForMatch(page, "#target", `^Character ${buyerId}$`);
-  const findOffer = async (price) => {
-    const findValue = (text) => [...document.querySelectorAll("#offers button")].find((it) => it.innerText.includes(text))?.value;
-    return (await buyer.waitForFunction(findValue, {}, `for ${price} gold`)).jsonValue();
-  };
-  const formatSelector = (offer) => `#offers button[value="${offer}"]`;
+  await selectCharacter(page, buyerId);
   for (const price of [11, 12]) {
     await runAction("#trade", price);
     await waitForAction(page, `an item for ${price} gold`, "open");
   }
   await createSnapshot();
   await buyer.reload();
-  await pressElement(buyer, formatSelector(await findOffer(11)));
+  await pressElement(buyer, formatSelector(await findOffer(buyer, 11)));
   await waitForMatch(page, "#log li", /for 11 gold\s*accepted/);
   await createSnapshot();
   await waitForAction(page, "an item for 11 gold", "saved");
   await waitForAction(page, "an item for 12 gold", "open");
 
   // A cancellation runs the same handler as the expiry after 30 s.
-  const offer = await findOffer(12);
+  const offer = await findOffer(buyer, 12);
   await submitAction(page, { kind: "trade_cancel", offer });
   await buyer.waitForSelector(formatSelector(offer), { hidden: true });
   await waitForMatch(page, "#log li", "the item is back");
@@ -387,7 +410,7 @@ test("each open offer has a button, and only an accepted one is shown as saved",
 test("a restore revokes the saved actions after its snapshot, and no earlier one", async () => {
   const buyer = await openTab(page.browserContext());
   for (const owner of [page, buyer]) await moveCharacter(owner, { x: 110.3, y: 110.3 });
-  await waitForMatch(page, "#target", `^Character ${await readActor(buyer)}$`);
+  await selectCharacter(page, await readActor(buyer));
   const lootItem = async () => {
     await submitAction(page, { kind: "loot" });
     await waitForGold((await submitAction(page, { kind: "inspect" })).gold);
@@ -418,7 +441,7 @@ test("a restore revokes the saved actions after its snapshot, and no earlier one
 async function openBuyer(position) {
   const buyer = await openTab(page.browserContext());
   for (const owner of [buyer, page]) await submitAction(owner, { kind: "move", ...position });
-  await waitForMatch(page, "#target", `^Character ${await readActor(buyer)}$`);
+  await selectCharacter(page, await readActor(buyer));
   return buyer;
 }
 
@@ -427,8 +450,7 @@ async function makeOffer(buyer, price) {
   await waitForMatch(page, "#items", `^${(await submitAction(page, { kind: "inspect" })).items.length}$`);
   await runAction("#trade", price);
   await waitForAction(page, `an item for ${price} gold`, "open");
-  await waitForMatch(buyer, "#offers button:last-child", `for ${price} gold`);
-  return buyer.$eval("#offers button:last-child", (button) => button.value);
+  return findOffer(buyer, price);
 }
 
 test("a double click accepts one offer, and a reload keeps the player's own", async () => {
@@ -442,7 +464,7 @@ test("a double click accepts one offer, and a reload keeps the player's own", as
   assert.equal(await buyer.$$eval("#log li", (rows) => rows.filter((row) => row.innerText.includes("Take")).length), 1);
   await submitAction(page, { kind: "trade_cancel", offer: offers[1] });
 
-  await waitForMatch(buyer, "#target", `^Character ${await readActor(page)}$`);
+  await selectCharacter(buyer, await readActor(page));
   await waitForMatch(buyer, "#items", /^[1-9]/);
   await pressElement(buyer, "#trade");
   await waitForAction(buyer, "an item for 25 gold", "open");
@@ -465,8 +487,134 @@ test("an expired offer is not shown as accepted after a restore is undone", asyn
   await runWorldcut("snapshot", "restore", `${whileOpen.id}`);
   await waitForAction(page, "for 51 gold", "open");
   await runWorldcut("snapshot", "restore", `${afterSale.id}`);
-  await waitForMatch(page, "#log li", /for 51 gold\s*it has ended/);
+  await waitForMatch(page, "#log li", /for 51 gold\s*not accepted/);
   await buyer.close();
+});
+
+/** Waits until `owner` shows the next view in which its character is `distance` units further south. */
+async function walkSouth(owner, distance) {
+  const { y } = await submitAction(owner, { kind: "move", x: 0, y: distance, is_relative: true });
+  await owner.waitForFunction((y) => Math.abs(gameScene.getPlayer().actual.y - y) < 0.01, {}, y);
+}
+
+for (const [name, disturbPage] of [["a walk", (payer) => walkSouth(payer, 0.2)], ["a reload", reloadTab]]) {
+  test(`no stranger replaces the selected character after ${name}`, async () => {
+    const [payer, payee] = [await openNewPlayer(), await openNewPlayer()];
+    const payeeId = await readActor(payee);
+    for (const owner of [page, payer, payee]) await submitAction(owner, { kind: "move", x: 70.3, y: 20.3 });
+    await selectCharacter(payer, payeeId);
+    await submitAction(payee, { kind: "move", x: 170.3, y: 20.3 });
+    await waitForMatch(payer, "#target", `^${payeeId} has left$`);
+    await disturbPage(payer);
+    await pressElement(payer, "#pay");
+    assert.equal(await countRows(payer, "Pay"), 0);
+    await submitAction(payee, { kind: "move", x: 80.3, y: 20.3 });
+    await waitForMatch(payer, "#target", `^Character ${payeeId}$`);
+    await Promise.all([payer, payee].map((tab) => tab.browserContext().close()));
+  });
+}
+
+test("nobody is paid without a selection", async () => {
+  const payer = await openNewPlayer();
+  await pressElement(payer, "#pay");
+  const paymentCount = await countRows(payer, "Pay");
+  await payer.browserContext().close();
+  assert.equal(paymentCount, 0);
+});
+
+test("a double click pays once", async () => {
+  const buyer = await openBuyer({ x: 40.3, y: 40.3 });
+  await page.$eval("#amount", (input) => void (input.value = 3));
+  await (await page.$("#pay")).click({ count: 2 });
+  assert.equal(await countRows(page, "Pay 3 gold"), 1);
+  await buyer.close();
+});
+
+const skip = BROWSER_NAME === "firefox" && "Enter presses no button in a Firefox window without the focus";
+test("a held Enter key pays once", { skip }, async () => {
+  const buyer = await openBuyer({ x: 40.3, y: 40.3 });
+  await page.$eval("#amount", (input) => void (input.value = 4));
+  await page.focus("#pay");
+  for (let count = 0; count < 3; count++) {
+    await sleep(PRESS_INTERVAL_MS);
+    await page.keyboard.down("Enter");
+  }
+  await page.keyboard.up("Enter");
+  assert.equal(await countRows(page, "Pay 4 gold"), 1);
+  await buyer.close();
+});
+
+test("no offer moves into the position of one that has ended", async () => {
+  const buyer = await openBuyer({ x: 90.3, y: 40.3 });
+  const offers = [];
+  for (const price of [61, 62]) {
+    await submitAction(page, { kind: "loot" });
+    offers.push(await makeOffer(buyer, price));
+  }
+  const readPosition = () => buyer.$eval(formatSelector(offers[1]), (button) => button.getBoundingClientRect().top);
+  const position = await readPosition();
+  await submitAction(page, { kind: "trade_cancel", offer: offers[0] });
+  await buyer.waitForSelector(formatSelector(offers[0]), { hidden: true });
+  assert.equal(await readPosition(), position);
+  await submitAction(page, { kind: "trade_cancel", offer: offers[1] });
+  await buyer.close();
+});
+
+test("an offer whose item has returned and gone again is not shown as accepted", async () => {
+  const buyer = await openBuyer({ x: 140.3, y: 40.3 });
+  await submitAction(page, { kind: "loot" });
+  const offer = await makeOffer(buyer, 71);
+  const { offers: [{ give }] } = await submitAction(buyer, { kind: "trade_list", from: await readActor(page) });
+  // The page cannot check the offer between these two actions.
+  const actions = [{ kind: "trade_cancel", offer }, { kind: "consume", item: give.items[0] }];
+  assert.ok(await page.evaluate(async (actions) => (await actions.map((it) => gameClient.submit(it)).at(-1).result).ok, actions));
+  const [, detail] = await waitForMatch(page, "#log li", /for 71 gold\s*((not )?accepted)/);
+  assert.equal(detail, "not accepted");
+  await buyer.close();
+});
+
+test("an offer from before a reload is shown as revoked once a restore has undone it", async () => {
+  const buyer = await openBuyer({ x: 140.3, y: 80.3 });
+  await submitAction(page, { kind: "loot" });
+  const { id } = await createSnapshot();
+  await makeOffer(buyer, 81);
+  await createSnapshot();
+  await reloadTab(page);
+  await waitForAction(page, "for 81 gold", "open");
+  await runWorldcut("snapshot", "restore", `${id}`);
+  await waitForAction(page, "for 81 gold", "revoked");
+  await buyer.close();
+});
+
+test("a refused offer leaves its item for the next one", async () => {
+  const [seller, buyer] = [await openNewPlayer(), await openNewPlayer()];
+  for (const item of (await submitAction(seller, { kind: "inspect" })).items) await submitAction(seller, { kind: "consume", item });
+  await waitForMatch(seller, "#items", /^0$/);
+  await submitAction(seller, { kind: "loot" });
+  await waitForMatch(seller, "#items", /^1$/);
+  await selectCharacter(seller, await readActor(buyer));
+  for (const [price, pattern] of [["1e30", /1e\+30 gold\s*(?!waiting)\S/], ["91", /for 91 gold\s*waiting for the other/]]) {
+    await seller.$eval("#amount", (input, price) => void (input.value = price), price);
+    await sleep(PRESS_INTERVAL_MS);
+    await pressElement(seller, "#trade");
+    await waitForMatch(seller, "#log li", pattern);
+  }
+  await Promise.all([seller, buyer].map((tab) => tab.browserContext().close()));
+});
+
+test("an arrow key walks while the amount has the focus", async () => {
+  await page.$eval("#amount", (input) => void (input.value = 25));
+  await page.focus("#amount");
+  await page.keyboard.press("ArrowUp");
+  assert.equal(await page.$eval("#amount", (input) => input.value), "25");
+  await waitForSteps();
+});
+
+test("a bid below the highest three can be withdrawn", async () => {
+  for (const price of [1, 2, 3, 4]) await submitAction(page, { kind: "set_quote", price, quantity: 1 });
+  await waitForMatch(page, "#quotes", "4 gold");
+  await pressElement(page, '#own-bids button[value="1"]');
+  await page.waitForSelector('#own-bids button[value="1"]', { hidden: true });
 });
 
 test("the page marks its values while no gateway answers, and replaces an expired token", async () => {
@@ -526,6 +674,7 @@ test("a player enters a dungeon, attacks a monster, and returns to where it was"
     await pressElement(page, "#attack");
     await sleep(100);
   }
+  await sleep(PRESS_INTERVAL_MS);
   await pressElement(page, "#dungeon");
   await waitForMatch(page, "#location", /is in zone/);
   await waitForPosition(await readActor(page), position);
@@ -538,6 +687,8 @@ test("the instructions stay in a narrow window", async () => {
   for (const width of [900, 360]) {
     await page.setViewport({ ...VIEWPORT, width });
     assert.ok(await (await page.$("#help")).isVisible());
+    const [scene, plaza] = await Promise.all(["#scene", "#plaza"].map(async (it) => (await page.$(it)).boundingBox()));
+    assert.ok(plaza.y >= scene.y + scene.height, "the plaza covers the scene");
   }
 });
 

@@ -24,6 +24,7 @@ const PAGE_FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/play.css", "text/css", include_str!("page/play.css")),
     ("/play.js", "text/javascript", include_str!("page/play.js")),
+    ("/buttons.js", "text/javascript", include_str!("page/buttons.js")),
     ("/history.js", "text/javascript", include_str!("page/history.js")),
     ("/login.js", "text/javascript", include_str!("page/login.js")),
     ("/offers.js", "text/javascript", include_str!("page/offers.js")),
@@ -125,6 +126,7 @@ async fn log_in(
 /// Returns the map, with the server that runs each shard and cell. A whole zone is one cell.
 async fn get_world(State(service): ServiceState) -> ApiResult<Json<Value>> {
     let status = service.admin.get_status().await.map_err(convert_error)?;
+    let last_rollback = status.list_lossy_rollbacks().next_back().map_or(0, |it| it.generation);
     let placement = status.placement.context("the world is starting").map_err(convert_error)?;
     let map = placement.topology.map;
     let zones = map.list_shards().map(|shard| {
@@ -142,6 +144,7 @@ async fn get_world(State(service): ServiceState) -> ApiResult<Json<Value>> {
         "size": map.get_size(),
         "zone_size": ZONE_SIZE,
         "zones": Vec::from_iter(zones),
+        "rollback_generation": last_rollback,
         "snapshot": status.newest_complete_snapshot,
     })))
 }

@@ -150,6 +150,30 @@ fn an_offer_stays_in_escrow_until_it_expires_if_nobody_can_accept_it() {
 }
 
 #[test]
+fn the_status_of_an_offer_does_not_depend_on_where_its_item_is() {
+    let mut fixture = Fixture::new(0);
+    let [seller, buyer, _] = fixture.get_players();
+    fixture.world.run_action(seller, json!({"kind": "enter", "x": 1, "y": 1})).unwrap();
+    let (expired, item) = make_offer(&mut fixture, [seller, buyer], 1);
+    fixture.world.run_ticks(OFFER_LIFETIME_S * TICKS_PER_SECOND);
+    let (accepted, _) = make_offer(&mut fixture, [seller, buyer], 1);
+    let accept = json!({"kind": "trade_accept", "from": seller, "offer": accepted});
+    fixture.world.run_action(buyer, accept).unwrap();
+    fixture.world.run_action(buyer, json!({"kind": "give", "to": seller, "item": item})).unwrap();
+    let (open, _) = make_offer(&mut fixture, [seller, buyer], 1);
+
+    let mut get_status =
+        |offer| fixture.world.run_action(seller, json!({"kind": "trade_status", "offer": offer}));
+    for (offer, is_open, is_accepted) in
+        [(expired, false, false), (accepted, false, true), (open, true, false)]
+    {
+        let expected = json!({"is_open": is_open, "is_accepted": is_accepted});
+        assert_eq!(get_status(offer).unwrap(), expected);
+    }
+    assert_eq!(get_status(json!("1")).unwrap_err().code, "offer_not_found");
+}
+
+#[test]
 fn a_trade_moves_both_sides_or_neither_under_races_migrations_and_rollbacks() {
     let mut trade_count = 0;
     for seed in 0..300 {

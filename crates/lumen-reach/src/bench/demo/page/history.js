@@ -14,7 +14,7 @@ export function createElement(tag, properties) {
 }
 
 /** Passes the outcome events of `handle` to `handler`, as long as `element` is on the page. */
-export function addOutcomeHandler(element, handle, handler) {
+function addOutcomeHandler(element, handle, handler) {
   outcomeHandlers.set(element, new Map(outcomeHandlers.get(element)).set(handle.id, handler));
 }
 

@@ -6,7 +6,7 @@ const STORAGE_KEY = `${location.pathname}actors`;
 const RELOAD_TIMEOUT_MS = 1_000;
 
 export async function callApi(method, path) {
-  const response = await fetch(`api/${path}`, { method });
+  const response = await fetch(`api/${path}`, { method, cache: "no-store" });
   if (!response.ok) throw new Error((await response.text()) || response.statusText);
   return response;
 }

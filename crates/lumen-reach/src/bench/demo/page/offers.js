@@ -3,15 +3,13 @@
  * announces an offer's end, so the buttons follow what the offering characters answer.
  */
 
+import { bindPress, removeButton, updateButtons } from "./buttons.js";
 import { createElement, recordAction } from "./history.js";
 
 const STORAGE_KEY = "senders";
 const MAX_SENDER_COUNT = 32;
-/** A button can move under the pointer between the two presses of a double click. */
-const MIN_ACCEPT_INTERVAL_MS = 500;
 
-let lastAcceptMs = -Infinity;
-
+const list = document.getElementById("offers");
 const listSenders = () => JSON.parse(sessionStorage.getItem(STORAGE_KEY)) ?? [];
 
 /** Remembers a character that made an offer, since it may leave the view. */
@@ -25,27 +23,21 @@ export async function refreshOffers(client, visibleIds) {
     (await client.submit({ kind: "trade_list", from }).result)?.value?.offers ?? [];
   const senders = [...new Set([...listSenders(), ...visibleIds])];
   const offers = (await Promise.all(senders.map(listOffers))).flat();
-  const newOffers = new Map(offers.map((offer) => [offer.offer, offer]));
-  const list = document.getElementById("offers");
-  for (const button of [...list.children]) {
-    if (!newOffers.delete(button.value)) button.remove();
-  }
-  list.append(...[...newOffers.values()].map((offer) => createButton(client, offer)));
+  updateButtons(list, offers.map((offer) => [offer.offer, offer]), (offer) => createButton(client, offer));
 }
 
 function createButton(client, { from, offer, give, take }) {
   const formatGoods = ({ gold, items }) =>
     [items.length && `${items.length} item`, gold && `${gold} gold`].filter(Boolean).join(" + ");
   const terms = `${formatGoods(give)} from ${from} for ${formatGoods(take)}`;
-  const button = createElement("button", { textContent: `Accept ${terms}`, value: offer });
-  button.onclick = ({ timeStamp }) => {
-    if (timeStamp - lastAcceptMs < MIN_ACCEPT_INTERVAL_MS) return;
-    lastAcceptMs = timeStamp;
+  const button = createElement("button", { textContent: `Accept ${terms}` });
+  const acceptOffer = () => {
     button.disabled = true;
     const handle = client.submit({ kind: "trade_accept", from, offer });
     // If the offer is still open, the next refresh adds a new button.
-    handle.result.then(() => button.remove());
+    handle.result.then(() => removeButton(button));
     recordAction(handle, `Take ${terms}`);
   };
+  bindPress(button, acceptOffer, list);
   return button;
 }

@@ -1,88 +1,88 @@
 /**
- * Follows each of the player's offers to its end. `trade_remind` tells whether one is still open, and
- * repeats the event that a bot may have missed. The item's location then tells how it has ended.
+ * Follows each of the player's offers to its end, which only `trade_status` tells. `trade_remind`
+ * repeats the event that a bot may have missed.
  */
 
-import { addOutcomeHandler, addRow, trackAction } from "./history.js";
+import { addRow, trackAction } from "./history.js";
 
-/** The offers whose end is not saved. */
+/** The offers that have an id. Those with `isFinished` have a saved end, or were undone. */
 const offers = new Set();
 let storageKey;
+let restoreCount = 0;
 
 function storeOffers() {
-  const terms = [...offers].map(({ id, item, summary }) => ({ id, item, summary }));
+  const terms = [...offers].filter((offer) => !offer.isFinished).map(({ id, summary }) => ({ id, summary }));
   sessionStorage.setItem(storageKey, JSON.stringify(terms));
 }
 
-/** Resumes the offers from before a reload. Only those that are still open get a row. */
-export function loadOffers(actor) {
-  storageKey = `${location.pathname}offers-${actor}`;
-  for (const offer of JSON.parse(sessionStorage.getItem(storageKey)) ?? []) offers.add(offer);
+function createOffer(summary) {
+  const [row, show] = addRow(summary);
+  return { summary, row, show };
 }
 
-export async function recordOffer(handle, summary, item) {
-  const [row, show] = addRow(summary);
-  const offer = { item, summary, row, show, wasOpen: true };
-  trackAction(handle, row, (state, detail) => {
-    if (state === "saved") return;
-    offer.isVoid = state !== "sent" && state !== "provisional";
-    show(state, detail);
+/** Resumes the offers from before a reload. */
+export function loadOffers(actor) {
+  storageKey = `${location.pathname}offers-${actor}`;
+  for (const { id, summary } of JSON.parse(sessionStorage.getItem(storageKey)) ?? []) {
+    const offer = { ...createOffer(summary), id };
+    offer.show("sent", "waiting for a result");
+    offers.add(offer);
+  }
+}
+
+export async function recordOffer(handle, summary) {
+  const offer = createOffer(summary);
+  trackAction(handle, offer.row, (state, detail) => {
+    if (state === "lost" || state === "revoked") offer.undoing = [state, detail];
+    if (state !== "saved") offer.show(state, detail);
   });
   offer.id = (await handle.result)?.value?.offer;
   if (offer.id) offers.add(offer);
   storeOffers();
 }
 
-/** In a restored world, an offer's item may have moved on since the offer ended. */
-export function invalidateOpenOffers() {
-  for (const offer of offers) offer.wasOpen = false;
+/** A restore can undo an offer or its end, and can bring back either. */
+export function recheckOffers() {
+  restoreCount++;
+  for (const offer of offers) {
+    if (offer.isFinished && !offer.undoing) offer.show("provisional", "the world may have been restored");
+    offer.isFinished = false;
+  }
+  storeOffers();
 }
 
-/** Submits an `inspect` behind a check of each offer, and returns its handle. */
-export function inspectWithOffers(client) {
-  const reminders = [...offers].map((offer) => [offer, client.submit({ kind: "trade_remind", offer: offer.id })]);
-  const inspection = client.submit({ kind: "inspect" });
-  for (const [offer, reminder] of reminders) updateOffer(offer, reminder, inspection);
-  return inspection;
-}
-
-async function updateOffer(offer, reminder, inspection) {
-  const [check, inventory] = await Promise.all([reminder.result, inspection.result]);
-  if (offer.isVoid) return offers.delete(offer);
-  // The end may have been saved while this check was under way.
-  if (offer.isEndPending || !offers.has(offer) || !inventory?.ok) return;
-  if (check?.ok) {
-    if (!offer.row) [offer.row, offer.show] = addRow(offer.summary);
-    offer.wasOpen = true;
-    offer.show("open", "waiting for the other character");
-  } else if (check?.error.code === "offer_not_found") {
-    if (offer.row) recordEnd(offer, inventory.value, inspection);
-    else offers.delete(offer);
+/** Starts a check of each unfinished offer. */
+export function checkOffers(client) {
+  for (const offer of offers) {
+    if (!offer.isFinished && !offer.isEndPending) updateOffer(client, offer);
+    else if (!offer.row.isConnected) offers.delete(offer);
   }
 }
 
-function describeEnd({ wasOpen, item }, { items, escrow }) {
-  if (!wasOpen) return ["unknown", "it has ended in the restored world"];
-  const isReturned = items.includes(item) || escrow.items.includes(item);
-  return isReturned ? ["expired", "not accepted; the item is back"] : ["saved", "accepted"];
-}
+async function updateOffer(client, offer) {
+  const initialRestoreCount = restoreCount;
+  const isCurrent = () => restoreCount === initialRestoreCount && !offer.isFinished;
+  client.submit({ kind: "trade_remind", offer: offer.id });
+  const check = client.submit({ kind: "trade_status", offer: offer.id });
+  const { value: status, error } = (await check.result) ?? {};
+  if (!isCurrent()) return;
+  if (error?.code === "offer_not_found") return finishOffer(offer, offer.undoing ?? ["revoked", "the offer was undone"]);
+  if (!status) return;
+  if (status.is_open) return offer.show("open", "waiting for the other character");
 
-/** The end is saved while the `inspection` that showed it is durable. */
-async function recordEnd(offer, inventory, inspection) {
-  const [state, detail] = describeEnd(offer, inventory);
+  // The end is saved once the check that has shown it is durable.
+  const [state, detail] = status.is_accepted ? ["saved", "accepted"] : ["expired", "not accepted; the item is back"];
   offer.show("provisional", detail);
   offer.isEndPending = true;
-  const { status } = await inspection.outcome;
+  const outcome = await check.outcome;
   offer.isEndPending = false;
-  if (status !== "durable" || offer.isVoid) return;
-  offers.delete(offer);
-  storeOffers();
+  if (outcome.status !== "durable" || !isCurrent()) return;
+  offer.undoing = undefined;
+  finishOffer(offer, [state, detail]);
+}
+
+function finishOffer(offer, [state, detail]) {
+  offer.isFinished = true;
   offer.show(state, detail);
-  addOutcomeHandler(offer.row, inspection, ({ outcome }) => {
-    if (outcome.status === "durable" || offer.isVoid) return;
-    offer.show("provisional", "the world was restored");
-    offer.wasOpen = false;
-    offers.add(offer);
-    storeOffers();
-  });
+  storeOffers();
 }

@@ -1,9 +1,10 @@
 /** Logs in, and turns input into the reference game's actions and inputs. */
 
+import { bindPress } from "./buttons.js";
 import { invalidateEndedSessions, recordAction, recordOutcome, recordSessionEnd } from "./history.js";
 import { callApi, logIn } from "./login.js";
 import { addSender, refreshOffers } from "./offers.js";
-import { inspectWithOffers, invalidateOpenOffers, loadOffers, recordOffer } from "./own-offers.js";
+import { checkOffers, loadOffers, recheckOffers, recordOffer } from "./own-offers.js";
 import { joinPlaza } from "./plaza.js";
 import { Scene } from "./scene.js";
 import { Client } from "./sdk/client.js";
@@ -32,11 +33,15 @@ const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs)
 const pressedKeys = new Set();
 /** The key presses that have not caused a step yet. A tap can end between two steps. */
 const tappedKeys = [];
-let client, steps, scene, generation, noticeTimer, stalenessTimer, playerLocation, selectedId, targetId, viewPosition;
+let client, steps, scene, generation, noticeTimer, stalenessTimer, playerLocation, selectedId, targetId;
+/** The page has reported every rollback up to this generation. */
+let reportedGeneration;
 /** What remains of the walk to the last click. */
 let remainingOffset = { x: 0, y: 0 };
 /** The ids of the player's items, in ascending order. */
 let items = [];
+/** The items of offers that `items` may not account for yet. */
+const offeredItems = new Set();
 let isDemoStopped = false;
 /** `client` has started its session, and has not stopped. */
 let hasSession = false;
@@ -68,7 +73,10 @@ async function pollWorld() {
     await refreshWorld();
     // A split or a merge also moves a character that stands still.
     locatedPosition = undefined;
+    const { rollback_generation } = scene.world;
     if (isDemoStopped) showNotice("Reconnected. The world resumed from its last snapshot.");
+    else if (rollback_generation > reportedGeneration) showNotice("The world rolled back to its last snapshot.");
+    reportedGeneration = Math.max(reportedGeneration, rollback_generation);
     isDemoStopped = false;
   } catch (error) {
     // `fetch` reports a network failure as a TypeError.
@@ -85,13 +93,16 @@ function subscribeToAssets() {
   subscribe("balances", (rows) => setText("gold", (rows.get(GOLD_KEY) ?? 0).toLocaleString()));
   subscribe("items", (rows) => {
     items = [...rows.keys()].sort((a, b) => Number(BigInt(a) - BigInt(b)));
+    for (const item of offeredItems) if (!rows.has(item)) offeredItems.delete(item);
     setText("items", items.length);
+    setText("trade", items.length > 0 ? "Trade an item" : "Loot an item");
   });
 }
 
 /** A subscription is silent while nothing changes, so this also tests whether the world answers. */
 async function refreshOwnOffers() {
-  const inspection = inspectWithOffers(client);
+  checkOffers(client);
+  const inspection = client.submit({ kind: "inspect" });
   stalenessTimer ??= setTimeout(() => (getElement("staleness").hidden = false), STALENESS_DELAY_MS);
   const result = await inspection.result;
   if (!result?.ok) return;
@@ -129,12 +140,12 @@ function handleSync(sync) {
   const mayHaveMissedRestore = !hasSession && generation !== undefined && sync.generation !== generation;
   if (sync.history_lost || mayHaveMissedRestore || sync.restored !== undefined) {
     invalidateEndedSessions();
-    invalidateOpenOffers();
+    recheckOffers();
     // `restored` is the last snapshot that both worlds share, which need not be the restored one.
     if (sync.restored !== undefined) showNotice(`The world was restored. Your actions after snapshot ${sync.restored} are undone.`);
-  } else if (sync.generation > generation && !isDemoStopped) {
-    showNotice("The world rolled back to its last snapshot.");
   }
+  if (generation === undefined || sync.restored !== undefined) reportedGeneration = sync.generation;
+  offeredItems.clear();
   generation = sync.generation;
   setText("generation", generation);
   locatedPosition = undefined;
@@ -149,20 +160,31 @@ function handleUpdate(update) {
   if (!objects) return;
   scene.setView(objects);
   refreshZone(objects[0]).then(showLocation);
-
-  // Without a selection the target is the nearest character. A selection ends only when the player
-  // walks on, so that a press never goes to whoever remains after the selected character has left.
-  const position = `${objects[0].x},${objects[0].y}`;
-  const isSelectedVisible = scene.characters.has(selectedId);
-  if (!isSelectedVisible && position !== viewPosition) selectedId = undefined;
-  viewPosition = position;
-  targetId = selectedId === undefined ? objects[1]?.id : isSelectedVisible ? selectedId : undefined;
-  const isMonster = scene.characters.get(targetId)?.isMonster;
-  const name = `${isMonster ? "Monster" : "Character"} ${targetId}`;
-  setText("target", targetId ? name : selectedId ? `${selectedId} has left` : "Nobody in sight");
-  getElement("actions").disabled = !targetId || isMonster;
-  Object.assign(getElement("attack"), { hidden: !scene.space, disabled: !isMonster });
+  updateTarget();
   Object.assign(getElement("dungeon"), { textContent: scene.space ? "Leave the dungeon" : "Enter a dungeon", disabled: false });
+}
+
+const getSelectionKey = () => `${location.pathname}selection-${scene.playerId}`;
+
+/** A selection lasts until the player's next one, also across a reload. */
+function selectTarget(id) {
+  selectedId = id;
+  // A monster's selection ends with the monster.
+  if (id === undefined || scene.characters.get(id).isMonster) sessionStorage.removeItem(getSelectionKey());
+  else sessionStorage.setItem(getSelectionKey(), id);
+  updateTarget();
+}
+
+/** Only a character that the player has selected is a target. Without a selection, the nearest monster is. */
+function updateTarget() {
+  const selected = scene.characters.get(selectedId);
+  if (!selected && sessionStorage.getItem(getSelectionKey()) === null) selectedId = undefined;
+  const target = selectedId === undefined ? [...scene.characters.values()].find((it) => it.isMonster) : selected;
+  targetId = target?.id;
+  const name = `${target?.isMonster ? "Monster" : "Character"} ${targetId}`;
+  setText("target", target ? name : selectedId ? `${selectedId} has left` : "Nobody is selected");
+  getElement("actions").disabled = !target || target.isMonster || !hasSession;
+  Object.assign(getElement("attack"), { hidden: !scene.space, disabled: !target?.isMonster || !hasSession });
 }
 
 function takeStep() {
@@ -181,54 +203,47 @@ function takeStep() {
   steps.addStep(x, y);
 }
 
-/** `build(amount)` returns the action and its summary. */
-function bindAction(id, build) {
-  getElement(id).onclick = () => {
-    if (!getElement("amount").reportValidity()) return;
-    selectedId = targetId;
-    const [action, summary] = build(getElement("amount").valueAsNumber);
-    const handle = client.submit(action);
-    if (action.kind !== "trade_offer") return recordAction(handle, summary);
-    recordOffer(handle, summary, action.give.items[0]);
-  };
+/** Passes the amount to `handler`, if it is valid. */
+function bindAction(id, handler) {
+  const input = getElement("amount");
+  bindPress(getElement(id), () => input.reportValidity() && handler(input.valueAsNumber));
+}
+
+async function offerItem(gold) {
+  if (items.length === 0) return recordAction(client.submit({ kind: "loot" }), "Loot an item to trade");
+  const item = items.findLast((item) => !offeredItems.has(item));
+  if (item === undefined) return showNotice("Each of your items is in an offer.");
+  offeredItems.add(item);
+  const handle = client.submit({ kind: "trade_offer", to: targetId, give: { items: [item] }, take: { gold } });
+  recordOffer(handle, `Offer ${targetId} an item for ${gold} gold`);
+  if (!(await handle.result)?.ok) offeredItems.delete(item);
 }
 
 function bindControls() {
-  bindAction("pay", (amount) => [
-    { kind: "pay", to: targetId, amount },
-    `Pay ${amount} gold to ${targetId}`,
-  ]);
-  bindAction("steal", (amount) => [
-    { kind: "steal", from: targetId, max_amount: amount },
-    `Steal up to ${amount} gold from ${targetId}`,
-  ]);
-  bindAction("trade", (gold) => {
-    if (items.length === 0) return [{ kind: "loot" }, "Loot an item to trade"];
-    return [
-      { kind: "trade_offer", to: targetId, give: { items: [items.pop()] }, take: { gold } },
-      `Offer ${targetId} an item for ${gold} gold`,
-    ];
-  });
-  getElement("dungeon").onclick = () => {
+  bindAction("pay", (amount) =>
+    recordAction(client.submit({ kind: "pay", to: targetId, amount }), `Pay ${amount} gold to ${targetId}`));
+  bindAction("steal", (amount) =>
+    recordAction(client.submit({ kind: "steal", from: targetId, max_amount: amount }), `Steal up to ${amount} gold from ${targetId}`));
+  bindAction("trade", offerItem);
+  bindPress(getElement("dungeon"), () => {
     const [kind, summary] = scene.space ? ["leave_dungeon", "Leave the dungeon"] : ["enter_dungeon", "Enter a dungeon"];
-    [selectedId, remainingOffset] = [undefined, { x: 0, y: 0 }];
+    selectTarget(undefined);
+    remainingOffset = { x: 0, y: 0 };
     recordAction(client.submit({ kind }), summary);
-  };
-  getElement("attack").onclick = () => {
-    selectedId = undefined;
-    recordAction(client.submit({ kind: "attack", monster: targetId }), `Attack ${targetId}`);
-  };
-  getElement("kill").onclick = ({ target }) =>
-    callApi("POST", `servers/${target.value}/kill`).catch((error) => showNotice(error.message));
+  });
+  // A monster takes several attacks, so each press of a quick series counts.
+  getElement("attack").onclick = () => recordAction(client.submit({ kind: "attack", monster: targetId }), `Attack ${targetId}`);
+  bindPress(getElement("kill"), () =>
+    callApi("POST", `servers/${getElement("kill").value}/kill`).catch((error) => showNotice(error.message)));
   getElement("scene").onclick = (event) => {
     if (!scene.getPlayer()) return;
     const position = scene.getEventPosition(event);
     const character = scene.findCharacterAt(position);
     if (!character) remainingOffset = scene.measureOffset(scene.predictPosition(scene.getPlayer()), position);
-    else if (character.id !== scene.playerId) selectedId = targetId = character.id;
+    else if (character.id !== scene.playerId) selectTarget(character.id);
   };
   onkeydown = (event) => {
-    if (!(event.key in DIRECTIONS) || event.target instanceof HTMLInputElement) return;
+    if (!(event.key in DIRECTIONS) || event.target === getElement("chat-text")) return;
     event.preventDefault();
     pressedKeys.add(event.key);
     if (!event.repeat && tappedKeys.length < MAX_QUEUED_TAP_COUNT) tappedKeys.push(event.key);
@@ -250,8 +265,13 @@ async function connectClient(actor) {
     try {
       await refreshWorld();
       const { token, gateways } = await (await callApi("POST", `login/${actor}`)).json();
-      getElement("notice").hidden = true;
-      return await Client.connect({ gateways, token, onOutcome: recordOutcome, onSync: handleSync, onUpdate: handleUpdate });
+      const timer = setTimeout(() => showNotice("Waiting for the world: no gateway answers", true), STALENESS_DELAY_MS);
+      const onSync = (sync) => {
+        clearTimeout(timer);
+        if (!hasSession) getElement("notice").hidden = true;
+        handleSync(sync);
+      };
+      return await Client.connect({ gateways, token, onOutcome: recordOutcome, onSync, onUpdate: handleUpdate }).finally(() => clearTimeout(timer));
     } catch (error) {
       showNotice(`Waiting for the world: ${error.message}`, true);
     }
@@ -286,6 +306,7 @@ async function play() {
   const { actor } = await logIn();
   scene = new Scene(getElement("scene"), getElement("minimap"), undefined, actor);
   loadOffers(actor);
+  selectedId = sessionStorage.getItem(getSelectionKey()) ?? undefined;
   client = await connectClient(actor);
   if (!playerLocation) setText("location", "Waiting for views, which need load.view_updates_per_s above 0");
   bindControls();
