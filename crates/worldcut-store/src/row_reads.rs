@@ -92,7 +92,7 @@ impl View {
 pub(super) struct ViewCache(BTreeMap<ShardId, (Time, Arc<View>)>);
 
 impl ViewCache {
-    /// Returns a view that answers `query` for snapshot `to`, or `None` if `graph` has no path to it.
+    /// Returns a view that answers `query` for snapshot `to`, or `None` if `graph` has no equivalent one.
     pub(super) fn open_view(
         &mut self,
         now: Time,
@@ -110,7 +110,8 @@ impl ViewCache {
         {
             return Some(view.clone());
         }
-        let view = View::new(graph, to, vec![ALL_OBJECTS], query.filter.clone())?;
+        let snapshot = find_snapshot(graph, (to, lineage), query)?;
+        let view = View::new(graph, snapshot, vec![ALL_OBJECTS], query.filter.clone())?;
         self.0.insert(shard, (now + VIEW_LIFETIME, view.clone()));
         Some(view)
     }
@@ -123,6 +124,20 @@ impl ViewCache {
     pub(super) fn expire_views(&mut self, now: Time) {
         self.0.retain(|_, (expiry_time, _)| now < *expiry_time);
     }
+}
+
+/// Returns the newest snapshot in `graph` that has the same rows for `query` as snapshot `to`.
+fn find_snapshot(
+    graph: &Graph,
+    (to, lineage): (SnapshotRef, &Lineage),
+    query: &RowQuery,
+) -> Option<SnapshotRef> {
+    if graph.is_reachable(to.epoch) {
+        return Some(to);
+    }
+    let epochs = graph.list_reachable(to.epoch).take_while(|epoch| *epoch >= query.min_epoch);
+    let epochs = epochs.filter(|epoch| query.ancestor_epochs.iter().any(|it| it.contains(epoch)));
+    epochs.map(|epoch| lineage.locate(epoch)).find(|snapshot| lineage.is_ancestor(*snapshot, to))
 }
 
 /// Returns `objects` as disjoint ranges in ascending order.

@@ -228,7 +228,7 @@ impl Streams {
                 let source = plan_path(graph, request, Some(hot_tags))?;
                 let (objects, filter) =
                     (ObjectSet::Listed(Vec::new()), RowFilter::Cold(hot_tags.clone()));
-                let query = RowQuery { objects, filter, min_epoch: to.epoch };
+                let query = RowQuery::new(objects, filter, to.epoch);
                 // The server's first miss follows as soon as it runs the shard.
                 if matches!(source, Source::Path { omits_cold_rows: true, .. })
                     && matches!(class, ReadClass::Awaited | ReadClass::Failover)

@@ -6,10 +6,9 @@
 //! `journal/decisions/lazy-loading.md` has the design.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use worldcut_protocol::archive::{Fetch, ObjectSet, RowFilter, RowQuery, Selection};
+use worldcut_protocol::archive::{Fetch, ObjectSet, RowQuery, Selection};
 use worldcut_protocol::defect::Defect;
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, ShardId};
 use worldcut_protocol::node::{JobClass, Time};
@@ -84,6 +83,8 @@ pub(super) struct ColdLoader {
     has_unread_requests: bool,
     /// The store that last sent rows. A silent one would otherwise delay every miss.
     preferred_store: Option<NodeId>,
+    /// Caches [`rank_stores`], whose cost grows with the cluster, for a placement version.
+    ranked_stores: Option<(u64, Vec<NodeId>)>,
     pub copy_search: CopySearch,
 }
 
@@ -130,6 +131,25 @@ impl ColdLoader {
             .iter()
             .zip(READ_KINDS)
             .any(|(slot, kind)| kind == ReadKind::Stream && slot.read.is_some())
+    }
+
+    /// Returns the order in which the next read of `slots[index]` asks the stores.
+    fn rank_stores(
+        &mut self,
+        server: NodeId,
+        shard: ShardId,
+        index: usize,
+        placement: &Placement,
+    ) -> Vec<NodeId> {
+        let error_count = self.slots[index].error_count;
+        if error_count > 0 {
+            return rank_stores(server, shard, error_count, placement);
+        }
+        self.ranked_stores.take_if(|(version, _)| *version != placement.version);
+        let rank = || (placement.version, rank_stores(server, shard, 0, placement));
+        let mut stores = self.ranked_stores.get_or_insert_with(rank).1.clone();
+        stores.sort_by_key(|store| Some(*store) != self.preferred_store);
+        stores
     }
 
     fn list_reads(&mut self) -> impl Iterator<Item = &mut ColdRead> {
@@ -432,9 +452,10 @@ impl Server {
         &mut self,
         now: Time,
         shard: ShardId,
-        loader: &ColdLoader,
+        loader: &mut ColdLoader,
         (index, kind): (usize, ReadKind),
     ) -> Option<ColdRead> {
+        let hot_tags = self.game.get_hot_tags();
         let (table, snapshot) = self.find_partial_table(shard)?;
         let objects = match kind {
             ReadKind::Stream => {
@@ -449,30 +470,27 @@ impl Server {
                 Some(loader.choose_objects(priority)).filter(|it| !it.is_empty())?,
             ),
         };
-        let epochs = table.residency.get_min_epoch(&objects)..=snapshot;
-        let store_choice = (loader.slots[index].error_count, loader.preferred_store);
-        Some(self.create_read(now, shard, objects, epochs, store_choice))
+        let query = table.residency.build_query(objects, hot_tags);
+        let stores = loader.rank_stores(self.config.id, shard, index, self.placement.as_ref()?);
+        Some(self.create_read(now, shard, query, snapshot, stores))
     }
 
-    /// Returns a read of the cold rows of `objects`, which are equal in all complete snapshots of `epochs`.
+    /// Returns a read of the cold rows of `query` in `snapshot`, which prefers `stores` in their order.
     pub(super) fn create_read(
         &mut self,
         now: Time,
         shard: ShardId,
-        objects: ObjectSet,
-        epochs: RangeInclusive<Epoch>,
-        (error_count, preferred_store): (usize, Option<NodeId>),
+        mut query: RowQuery,
+        mut snapshot: Epoch,
+        stores: Vec<NodeId>,
     ) -> ColdRead {
         let placement = self.placement.clone().expect("a server with a shard has a placement");
-        let (mut min_epoch, mut snapshot) = epochs.clone().into_inner();
+        let (objects, epochs) = (query.objects.clone(), query.min_epoch..=snapshot);
         if self.config.defects.contains(Defect::ReadBelowMinEpoch) {
             snapshot = placement.pinned.first().map_or(snapshot, |oldest| snapshot.min(*oldest));
-            min_epoch = snapshot;
+            query.min_epoch = snapshot;
         }
-        let mut stores = rank_stores(self.config.id, shard, error_count, &placement);
-        stores.sort_by_key(|store| error_count == 0 && Some(*store) != preferred_store);
-        let (id, filter) = (self.generate_id(), RowFilter::Cold(self.game.get_hot_tags()));
-        let query = RowQuery { objects: objects.clone(), filter, min_epoch };
+        let id = self.generate_id();
         let fetch = Fetch::new(id, shard, 0, placement.lineage.locate(snapshot), stores);
         ColdRead::new(id, fetch.with_selection(Selection::Rows(query)), epochs, objects, now)
     }

@@ -12,6 +12,7 @@ use worldcut_protocol::placement::ReplicaGroup;
 
 use super::cold_read::ColdRead;
 use super::decoding::LoadStep;
+use super::loading::rank_stores;
 use super::{Effects, Server};
 use crate::world::{ColdRows, RowImage};
 
@@ -72,9 +73,10 @@ impl Server {
         let residency = &self.shards.get(&shard)?.shard.residency;
         let objects = Arc::new(Vec::from_iter(residency.list_missing_sizes()));
         let all_objects = ObjectSet::From(objects.first()?.0);
-        let epochs = residency.get_min_epoch(&all_objects)..=self.executor.complete;
-        let store_choice = (self.run.rewrite.read_error_count, None);
-        let read = self.create_read(Time::ZERO, shard, all_objects, epochs, store_choice);
+        let query = residency.build_query(all_objects, self.game.get_hot_tags());
+        let error_count = self.run.rewrite.read_error_count;
+        let stores = rank_stores(self.config.id, shard, error_count, self.placement.as_ref()?);
+        let read = self.create_read(Time::ZERO, shard, query, self.executor.complete, stores);
         Some(EvictedRows { read, objects, taken_count: 0, failure_time: None })
     }
 }

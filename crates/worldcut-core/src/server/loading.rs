@@ -108,6 +108,7 @@ impl Image {
                 (self.shard, self.is_lazy) = (Shard::new(self.shard.id), block.is_hot_only);
                 self.unchecked_objects = None;
             }
+            self.shard.residency.history.record_block(&block);
             self.unchecked_cold_rows.add_block(&block, game);
             if let Some(objects) = &mut self.unchecked_objects {
                 objects.extend(block.list_changed_objects());
@@ -601,7 +602,7 @@ impl Server {
         loader.id = self.generate_id();
         let stores = rank_stores(self.config.id, shard, loader.failure_count, placement);
         // An index is cold, and is checked against its component, which may be hot.
-        let query = RowQuery { objects: objects.clone(), filter: RowFilter::All, min_epoch: goal };
+        let query = RowQuery::new(objects.clone(), RowFilter::All, goal);
         let fetch = Fetch::new(loader.id, shard, 0, placement.lineage.locate(goal), stores);
         let (fetch, queue) =
             (fetch.with_selection(Selection::Rows(query)), DecodeQueue::new(0, None));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use worldcut_protocol::archive::{
-    Block, BlockError, Change, ColdSize, HotTags, Operation, TailPart,
+    Block, BlockError, Change, ColdSize, HotTags, LayerId, Operation, TailPart,
 };
 use worldcut_protocol::codec::DecodeError;
 use worldcut_protocol::columns::Column;
@@ -14,6 +14,9 @@ use super::{RowImage, Value};
 
 /// A verified block whose values are already in the allocations that the table will keep.
 pub(crate) struct DecodedBlock {
+    pub layer: LayerId,
+    /// A store may have omitted the cold blocks of such a layer.
+    pub ends_paged_layer: bool,
     /// It is the first block of a base, which replaces all earlier rows.
     pub starts_base: bool,
     pub is_last: bool,
@@ -76,6 +79,8 @@ impl DecodedBlock {
         let starts_base = (block.layer.from, block.index) == (0, 0);
         let (is_last, is_hot_only) = (block.is_last, hot_tags.is_some());
         Ok(Self {
+            layer: block.layer,
+            ends_paged_layer: is_last && block.read_page_index()?.is_some(),
             starts_base,
             is_last,
             is_hot_only,

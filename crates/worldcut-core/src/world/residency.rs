@@ -2,20 +2,22 @@
 //!
 //! A *nonresident* object has all of its hot rows and none of its cold ones. Nothing may read or
 //! write those, so they are the same in every complete snapshot from the object's *minimum epoch* on:
-//! that of its shard's load, or of its eviction. They are installed and evicted without a journal entry,
+//! that of their last change, or a later one. They are installed and evicted without a journal entry,
 //! so a rollback changes no object's residency.
 
+mod history;
 mod resident_set;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
-use worldcut_protocol::archive::{BlockError, ColdSize, ObjectSet};
+use worldcut_protocol::archive::{BlockError, ColdSize, HotTags, ObjectSet, RowFilter, RowQuery};
 use worldcut_protocol::codec;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
 use worldcut_protocol::rows::{Body, Envelope, RowKey};
 
+use self::history::TableHistory;
 use self::resident_set::ResidentSet;
 use super::{Dispatcher, Shard, Value};
 use crate::api::{Error, Game, Result};
@@ -45,8 +47,9 @@ pub(crate) struct Residency {
     /// The snapshot whose hot rows the shard was loaded with.
     pub load_epoch: Epoch,
     nonresident_objects: BTreeMap<ObjectId, MissingRows>,
-    /// No minimum epoch of `nonresident_objects` is higher.
-    highest_min_epoch: Epoch,
+    /// The number of `nonresident_objects` with each minimum epoch.
+    min_epoch_counts: BTreeMap<Epoch, usize>,
+    pub history: TableHistory,
     /// Present if the server may evict.
     resident_set: Option<ResidentSet>,
     /// The objects that have become resident since the server last took them.
@@ -95,11 +98,17 @@ impl Residency {
         self.nonresident_objects.iter().map(|(id, missing)| (*id, missing.size))
     }
 
-    /// Returns the oldest snapshot that has the current cold rows of all nonresident `objects`.
-    pub(crate) fn get_min_epoch(&self, objects: &ObjectSet) -> Epoch {
-        let ObjectSet::Listed(ids) = objects else { return self.highest_min_epoch };
-        let epochs = ids.iter().filter_map(|id| Some(self.nonresident_objects.get(id)?.min_epoch));
-        epochs.max().unwrap_or(self.load_epoch)
+    /// Returns a query that accepts every snapshot with the current cold rows of all nonresident `objects`.
+    pub(crate) fn build_query(&self, objects: ObjectSet, hot_tags: HotTags) -> RowQuery {
+        let min_epoch = match &objects {
+            ObjectSet::From(_) => self.min_epoch_counts.keys().next_back().copied(),
+            ObjectSet::Listed(ids) => {
+                ids.iter().filter_map(|id| Some(self.nonresident_objects.get(id)?.min_epoch)).max()
+            }
+        };
+        let min_epoch = min_epoch.unwrap_or(self.load_epoch);
+        let ancestor_epochs = self.history.list_ancestors(min_epoch);
+        RowQuery { objects, filter: RowFilter::Cold(hot_tags), min_epoch, ancestor_epochs }
     }
 
     /// Returns whether `object` lacks cold rows that every complete snapshot from `epoch` on has.
@@ -115,7 +124,18 @@ impl Residency {
             !matches!(self.defects.0, Some(Defect::KeepMinEpoch | Defect::EvictUnsavedRows))
         });
         self.nonresident_objects.insert(object, MissingRows { min_epoch, size });
-        self.highest_min_epoch = self.highest_min_epoch.max(min_epoch);
+        *self.min_epoch_counts.entry(min_epoch).or_default() += 1;
+    }
+
+    /// Makes `object` resident. Returns its minimum epoch, unless it already was.
+    fn remove_nonresident(&mut self, object: ObjectId) -> Option<Epoch> {
+        let min_epoch = self.nonresident_objects.remove(&object)?.min_epoch;
+        let count = self.min_epoch_counts.get_mut(&min_epoch).expect("the object was counted");
+        *count -= 1;
+        if *count == 0 {
+            self.min_epoch_counts.remove(&min_epoch);
+        }
+        Some(min_epoch)
     }
 
     /// Holds only with a defect: handlers may have changed a resident object since its rows were read.
@@ -165,12 +185,18 @@ impl Shard {
     pub(crate) fn mark_nonresident(&mut self, epoch: Epoch, defects: Defects) {
         let objects = self.table.get_objects().iter().filter(|(_, object)| object.is_present());
         let ids = objects.map(|(id, _)| id).filter(|id| *id != ObjectId::from_zone(self.id));
+        let history = std::mem::take(&mut self.residency.history);
+        let mut min_epoch_counts = BTreeMap::new();
+        let nonresident_objects = BTreeMap::from_iter(ids.map(|id| {
+            let min_epoch = history.find_min_epoch(id).unwrap_or(epoch);
+            *min_epoch_counts.entry(min_epoch).or_default() += 1;
+            (id, MissingRows { min_epoch, size: None })
+        }));
         self.residency = Residency {
             load_epoch: epoch,
-            nonresident_objects: ids
-                .map(|id| (id, MissingRows { min_epoch: epoch, size: None }))
-                .collect(),
-            highest_min_epoch: epoch,
+            nonresident_objects,
+            min_epoch_counts,
+            history,
             defects,
             ..Residency::default()
         };
@@ -178,7 +204,7 @@ impl Shard {
 
     /// Records that `object` has its cold rows after all, and gets their changes from each later delta.
     pub(crate) fn mark_kept(&mut self, object: ObjectId) {
-        self.residency.nonresident_objects.remove(&object);
+        self.residency.remove_nonresident(object);
     }
 
     /// Like [`Self::mark_kept`], for a nonresident `object` whose cold rows are `rows`.
@@ -207,7 +233,7 @@ impl Shard {
         }
         let size = residency.nonresident_objects.get(&object).and_then(|it| it.size);
         ColdSize::check_rows(size, object, rows.iter().map(|(_, row)| row.len()))?;
-        if let Some(MissingRows { min_epoch, .. }) = residency.nonresident_objects.remove(&object)
+        if let Some(min_epoch) = residency.remove_nonresident(object)
             && let Some(set) = residency.resident_set.as_mut().filter(|_| !rows.is_empty())
         {
             set.record_installation(object, min_epoch, self.summary.tick);

@@ -4,6 +4,7 @@
 //! own [`HotTags`], so the tags with which a layer was written affect only the cost of a read.
 
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -101,6 +102,16 @@ pub struct RowQuery {
     /// The store may read any complete snapshot of the same history from `min_epoch` up to the
     /// requested one, so the matching rows must be equal in all of those.
     pub min_epoch: Epoch,
+    /// Epochs from which the requested snapshot is known to descend. A store that lacks it reads the
+    /// newest of these that it has, since its other epochs may have been abandoned.
+    pub ancestor_epochs: Vec<RangeInclusive<Epoch>>,
+}
+
+impl RowQuery {
+    /// Returns a query without [`Self::ancestor_epochs`].
+    pub fn new(objects: ObjectSet, filter: RowFilter, min_epoch: Epoch) -> Self {
+        Self { objects, filter, min_epoch, ancestor_epochs: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

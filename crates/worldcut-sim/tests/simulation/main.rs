@@ -11,6 +11,7 @@ mod disk_scores;
 mod evacuations;
 mod features;
 mod histories;
+mod lagging_replicas;
 mod lost_chains;
 mod managers;
 mod origins;

@@ -83,7 +83,7 @@ fn can_select(cluster: &mut Cluster, stores: &[usize], to: Epoch, selection: &Se
 }
 
 fn select_cold_rows(objects: ObjectSet, min_epoch: Epoch) -> Selection {
-    Selection::Rows(RowQuery { objects, filter: RowFilter::Cold(get_hot_tags()), min_epoch })
+    Selection::Rows(RowQuery::new(objects, RowFilter::Cold(get_hot_tags()), min_epoch))
 }
 
 fn draw_selection(cluster: &mut Cluster, to: Epoch) -> Selection {
@@ -101,7 +101,7 @@ fn draw_selection(cluster: &mut Cluster, to: Epoch) -> Selection {
         }
     };
     let filter = if random.random() { RowFilter::All } else { RowFilter::Cold(hot_tags) };
-    Selection::Rows(RowQuery { objects, filter, min_epoch: to })
+    Selection::Rows(RowQuery::new(objects, filter, to))
 }
 
 /// Returns a cluster in which each shard has several blocks of each class.

@@ -252,7 +252,7 @@ impl SnapshotReader {
         objects: &[ObjectId],
     ) -> Result<ShardImage> {
         let objects = ObjectSet::Listed(objects.to_vec());
-        let query = RowQuery { objects, filter: RowFilter::All, min_epoch: self.snapshot.id };
+        let query = RowQuery::new(objects, RowFilter::All, self.snapshot.id);
         self.read_path(shard, Selection::Rows(query).into()).await
     }
 

@@ -120,8 +120,6 @@ impl Shard {
         };
         if entry.is_used.take() {
             entry.credit_count = MAX_CREDIT_COUNT.min(entry.credit_count + 1);
-            // The eviction begins here. A store answers for an older epoch from its cached view.
-            entry.min_epoch = entry.min_epoch.max(saved_epoch);
             return 0;
         }
         entry.credit_count = entry.credit_count.saturating_sub(1);

@@ -1,0 +1,152 @@
+//! Two stores lose their disks while a shard has nonresident objects, and the third lacks the newest snapshots.
+//!
+//! With three clients, players 3 to 8 are offline. Player `k` starts in shard `k % 3`.
+
+use std::time::Duration;
+
+use worldcut_protocol::ids::{NodeId, ShardId};
+use worldcut_protocol::protocol::Message;
+use worldcut_sim::{Fault, FaultKind, Plan, Simulation};
+
+use crate::lost_chains::check_rewrite;
+use crate::support::*;
+
+/// An offline player of shard 1.
+const PAYEE: usize = 4;
+
+fn start_evicting_cluster() -> Result<Simulation> {
+    let plan = Plan { has_views: false, ..build_manual_plan() };
+    let mut simulation = start_cluster(plan.with_resident_limit(1))?;
+    pay_player(&mut simulation, PAYEE)?;
+    save_and_evict(&mut simulation)?;
+    Ok(simulation)
+}
+
+fn pay_player(simulation: &mut Simulation, payee: usize) -> Result {
+    let payment = submit_payment(simulation, 0, payee);
+    wait_for_result(simulation, payment)
+}
+
+fn save_and_evict(simulation: &mut Simulation) -> Result {
+    take_snapshot(simulation)?;
+    simulation.run_for(milliseconds(600))
+}
+
+/// Wipes the other stores of shard 1, and starts `lagging_store`, which is off.
+fn lose_current_disks(simulation: &mut Simulation, lagging_store: NodeId) -> Result {
+    let stores = simulation.get_placement().get_group(ShardId(1)).stores.clone();
+    for store in stores.into_iter().filter(|store| *store != lagging_store) {
+        simulation.inject_fault(Fault::WipeDisk(store), milliseconds(500));
+    }
+    simulation.power_on(&[lagging_store], milliseconds(500));
+    simulation.run_for(milliseconds(400))
+}
+
+fn assert_payee_is_not_supplied(mut simulation: Simulation) -> Result {
+    let newest = simulation.get_newest_snapshot().epoch;
+    let payment = submit_payment(&mut simulation, 0, PAYEE);
+    simulation.request_snapshot();
+    simulation.run_for(Duration::from_secs(20))?;
+    let reason = get_blocked_reason(&mut simulation)?;
+    assert!(reason.starts_with("no store can supply shards"), "{reason}");
+    assert!(!simulation.has_result(payment) && simulation.get_newest_snapshot().epoch == newest);
+    Ok(())
+}
+
+#[test]
+fn a_lagging_store_supplies_the_evicted_rows_that_have_not_changed_since_its_snapshot() -> Result {
+    let mut simulation = start_evicting_cluster()?;
+    simulation.power_off(&[STORES[2]]);
+    pay_player(&mut simulation, PAYEE + 3)?;
+    save_and_evict(&mut simulation)?;
+    force_rollback(&mut simulation, SERVERS[2])?;
+    save_and_evict(&mut simulation)?;
+    // The only evicted object with a change that the store lacks returns to memory.
+    pay_player(&mut simulation, PAYEE + 3)?;
+    lose_current_disks(&mut simulation, STORES[2])?;
+    simulation.request_snapshot();
+    check_rewrite(simulation, 20, 2)
+}
+
+#[test]
+fn a_store_that_has_lagged_since_before_a_crash_supplies_the_new_owner() -> Result {
+    let stream_delay = Some(Duration::from_secs(600));
+    let mut simulation =
+        start_cluster(Plan { stream_delay, has_views: false, ..build_manual_plan() })?;
+    save_and_evict(&mut simulation)?;
+    simulation.power_off(&[STORES[2]]);
+    pay_player(&mut simulation, 1)?;
+    take_snapshot(&mut simulation)?;
+    force_rollback(&mut simulation, SERVERS[1])?;
+    take_snapshot(&mut simulation)?;
+    pay_player(&mut simulation, 1)?;
+    lose_current_disks(&mut simulation, STORES[2])?;
+    simulation.request_snapshot();
+    check_rewrite(simulation, 20, 2)
+}
+
+#[test]
+fn a_lagging_store_supplies_no_object_whose_last_change_it_lacks() -> Result {
+    for is_reloaded in [false, true] {
+        let mut simulation = start_evicting_cluster()?;
+        simulation.power_off(&[STORES[2]]);
+        pay_player(&mut simulation, PAYEE)?;
+        save_and_evict(&mut simulation)?;
+        if is_reloaded {
+            force_rollback(&mut simulation, SERVERS[1])?;
+            save_and_evict(&mut simulation)?;
+        }
+        lose_current_disks(&mut simulation, STORES[2])?;
+        assert_payee_is_not_supplied(simulation)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lagging_store_supplies_no_row_of_an_abandoned_epoch() -> Result {
+    let mut simulation = start_evicting_cluster()?;
+    pay_player(&mut simulation, PAYEE)?;
+    simulation.hold_messages(|_, to, message| {
+        to != STORES[2] && matches!(message, Message::Write(_) | Message::Fetched(_))
+    });
+    cut_servers(&mut simulation, &SERVERS)?;
+    simulation.run_for(milliseconds(100))?;
+    simulation.power_off(&[STORES[2]]);
+    let base = simulation.get_newest_snapshot().epoch;
+    force_rollback(&mut simulation, SERVERS[1])?;
+    simulation.discard_messages();
+    assert_eq!(simulation.get_placement().base, base);
+    save_and_evict(&mut simulation)?;
+    lose_current_disks(&mut simulation, STORES[2])?;
+    simulation.request_snapshot();
+    check_rewrite(simulation, 20, 2)
+}
+
+/// Unlike the disasters, this neither waits for residency nor excludes a limit.
+#[test]
+fn two_lost_disks_of_a_group_lose_no_cold_row_after_any_seed() {
+    use FaultKind::{Crash, Drain, Pause};
+    for seed in 0..20 {
+        // A drain would wait for the delayed stream.
+        let stream_delay = Some(Duration::from_secs(600));
+        let mut plan = match seed % 2 {
+            0 => focus_faults(seed, &[Crash, Drain, Pause]).with_random_resident_limit(),
+            _ => Plan { stream_delay, ..focus_faults(seed, &[Crash, Pause]) },
+        };
+        plan.machine_count = plan.machine_count.clamp(3, 5);
+        let run_scenario = || {
+            let mut simulation = Simulation::new(plan);
+            simulation.run()?;
+            // A leader whose pause has only just ended has not heard the servers yet.
+            simulation.run_for(simulation.get_plan().get_failure_timeout())?;
+            let stores = &simulation.get_placement().get_group(ShardId(1)).stores;
+            let lagging_store = stores[seed as usize % stores.len()];
+            simulation.power_off(&[lagging_store]);
+            (0..2).try_for_each(|_| take_snapshot(&mut simulation).map(drop))?;
+            lose_current_disks(&mut simulation, lagging_store)?;
+            simulation.request_snapshot();
+            check_rewrite(simulation, 30, u32::MAX - 1)
+        };
+        run_scenario().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}

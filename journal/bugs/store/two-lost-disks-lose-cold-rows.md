@@ -1,0 +1,25 @@
+# Two lost disks lost cold rows that the third store had
+
+**Found by.** An independent model tester. It had been a known issue, and an exception in the guarantees.
+
+**How it showed.** One store was down for one action, and the other two lost their disks. The world blocked with `no store can supply shards`, although
+no evicted row had changed since its creation.
+
+**Cause.** A store read cold rows only from the requested snapshot. Three bounds were also higher than needed: a read-only use raised an object's minimum
+epoch, a lazy load gave every object the loaded snapshot, and a stream kept the highest epoch that any object had ever had.
+
+**Fix.** An object's minimum epoch is that of its last change. A lazy load takes it from the deltas that it skips, down to the end of the last merged layer.
+A store that lacks the requested snapshot reads its newest one from that epoch on. It cannot tell which of its epochs a rollback has abandoned, so each
+table records the epochs that it has passed through, and the query lists them.
+
+**Rejected.** `Requirements::find_newest` finds nothing once a rollback has followed the store's last epoch, and the rewrite itself can cause one. The
+placement's generation ends lack each generation's first epoch. Evicting only what all three stores have synced would have to stop while one is down,
+which is when it matters.
+
+**What remains.** A change that only the two lost disks had, to an object that no server has in memory: no copy exists. The bound is conservative in two
+cases. A lazy load does not see which objects a merged layer changed, so the third store must have that layer's end, which is at least `store.merge_delay_ms`
+older than the load. And a table remembers its last 64 rollbacks.
+
+**Tests.** `lagging_replicas.rs`. Its random test loses two disks of a group after any seed, with a limit or in the middle of a lazy load.
+
+**Cost.** One hash insertion for each skipped change during a lazy load, and a longer query. No stored format changes.
