@@ -27,6 +27,8 @@ use super::{Event, StoreEvent};
 /// A plan takes no further shard once its inputs have this size. Each output file then holds a
 /// narrow range of shards, so that a pass that writes new bases frees old files as it goes.
 const MAX_PLAN_BYTES: u64 = 8 << 20;
+/// A plan's inputs leave the free bytes divided by this unused, for the output's frames and page tables.
+const FREE_MARGIN_DIVISOR: u64 = 8;
 /// The most passes over the shards in the lifetime of one log file. A pass visits every layer.
 const PASSES_PER_SEGMENT: u32 = 20;
 /// The delay before a shard with an invalid change is merged again.
@@ -166,6 +168,7 @@ impl Compactor {
         free_bytes: u64,
     ) -> Plan {
         let max_bytes = max_bytes.clamp(1, MAX_PLAN_BYTES);
+        let free_bytes = free_bytes - free_bytes / FREE_MARGIN_DIVISOR;
         let mut plan = Plan::default();
         for (shard, graph) in index.graphs.range_mut(self.next_shard.take().unwrap_or_default()..) {
             if plan.input_bytes >= max_bytes {
@@ -177,11 +180,18 @@ impl Compactor {
             {
                 // The inputs of an earlier plan must not be mistaken for live blocks.
                 requirements.collect_garbage(now, graph);
+                let mut budget = self.fold_budget.clone();
                 let merges = match self.invalid_shards.contains_key(shard) {
                     true => Vec::new(),
-                    false => select_merges(graph, requirements, &mut self.fold_budget, free_bytes),
+                    false => select_merges(graph, requirements, &mut budget, free_bytes),
                 };
-                plan.add_shard(graph, requirements, merges);
+                let shard_plan = Plan::drain_shard(graph, requirements, merges, free_bytes);
+                if plan.input_bytes > 0 && plan.input_bytes + shard_plan.input_bytes > free_bytes {
+                    self.next_shard = Some(*shard);
+                    break;
+                }
+                plan.add_plan(shard_plan);
+                self.fold_budget = budget;
             }
         }
         plan

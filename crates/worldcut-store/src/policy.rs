@@ -46,6 +46,7 @@ const CONVERSION_BYTES_PER_PASS: u64 = 256 << 20;
 /// Shards that were created together reach `store.fold_percent` together, on every store. Without
 /// a limit, the whole world is then rewritten in one pass (`journal/decisions/archive.md`). The budget is
 /// spent in shard order, so the packs of a range of shards still become garbage together.
+#[derive(Clone)]
 pub(super) struct FoldBudget {
     fold_percent: u64,
     /// The merged deltas that were written since the last renewal.
@@ -85,7 +86,7 @@ impl FoldBudget {
 
     /// Returns whether the path `steps` becomes a new base now, because its own is outdated.
     fn admit_conversion(&mut self, steps: &[Step]) -> bool {
-        let input_bytes: u64 = steps.iter().map(|step| step.layer.byte_count).sum();
+        let input_bytes = sum_input_bytes(steps);
         let is_admitted =
             self.conversion_bytes > 0 && input_bytes <= self.free_bytes && has_outdated_base(steps);
         if is_admitted {
@@ -128,7 +129,7 @@ impl FoldBudget {
         };
         let factor = if is_head && self.remaining_bytes > 0 { 1 } else { OVERDUE_FOLD_FACTOR };
         let percent = self.fold_percent.saturating_mul(factor);
-        let input_bytes: u64 = steps.iter().map(|step| step.layer.byte_count).sum();
+        let input_bytes = sum_input_bytes(steps);
         let is_admitted = base.layer.byte_count.saturating_mul(percent)
             <= 100 * sum_merged_bytes(deltas)
             && base.layer.byte_count <= self.free_bytes;
@@ -238,24 +239,42 @@ impl Plan {
         Self { merges: Vec::new(), moves, input_bytes }
     }
 
-    /// Adds the work that empties the draining files of `graph`'s layers.
-    pub(super) fn add_shard(
-        &mut self,
+    /// Returns the work that empties the draining files of `graph`'s layers, as far as its inputs fit in
+    /// `free_bytes`. A plan that fills the disk loses all its output. So a larger merge, whose output may
+    /// still fit, is the only work of its plan.
+    pub(super) fn drain_shard(
         graph: &Graph,
         requirements: &Requirements,
-        merges: Vec<Vec<Step>>,
-    ) {
-        let mut is_merged = vec![false; graph.list_layers().len()];
+        mut merges: Vec<Vec<Step>>,
+        free_bytes: u64,
+    ) -> Self {
+        if merges.iter().map(|steps| sum_input_bytes(steps)).sum::<u64>() > free_bytes {
+            merges.sort_by_cached_key(|steps| sum_input_bytes(steps));
+        }
+        let (mut plan, mut is_merged) = (Self::default(), vec![false; graph.list_layers().len()]);
         for steps in merges {
-            steps.iter().for_each(|step| is_merged[step.index] = true);
-            self.input_bytes += steps.iter().map(|step| step.layer.byte_count).sum::<u64>();
-            self.merges.push(Merge::new(&steps, graph));
+            let input_bytes = plan.input_bytes + sum_input_bytes(&steps);
+            if input_bytes <= free_bytes || plan.merges.is_empty() {
+                steps.iter().for_each(|step| is_merged[step.index] = true);
+                plan.input_bytes = input_bytes;
+                plan.merges.push(Merge::new(&steps, graph));
+            }
         }
         let unmerged = graph.list_layers().zip(is_merged).filter(|(_, is_merged)| !is_merged);
-        for block in list_draining_blocks(unmerged.map(|(layer, _)| layer), requirements) {
-            self.input_bytes += u64::from(block.entry.length);
-            self.moves.push(block.clone());
+        let blocks = list_draining_blocks(unmerged.map(|(layer, _)| layer), requirements);
+        let moves = Vec::from_iter(blocks.cloned());
+        let moved_bytes: u64 = moves.iter().map(|block| u64::from(block.entry.length)).sum();
+        // A part of the moves could take the space that the next merge needs, and empty no file.
+        if plan.input_bytes + moved_bytes <= free_bytes {
+            (plan.moves, plan.input_bytes) = (moves, plan.input_bytes + moved_bytes);
         }
+        plan
+    }
+
+    pub(super) fn add_plan(&mut self, other: Self) {
+        self.merges.extend(other.merges);
+        self.moves.extend(other.moves);
+        self.input_bytes += other.input_bytes;
     }
 }
 
@@ -327,7 +346,9 @@ pub(super) fn select_merges<'a>(
         // That frees nothing while a pin keeps the old base, so it waits while space is low.
         let is_own_base = is_head && !requirements.is_low_on_space;
         let fold = if is_own_base { keep_settled(paths.build_path(end)) } else { segment.clone() };
-        if budget.admit_fold(&fold, is_head) || is_own_base && budget.admit_conversion(&fold) {
+        if sum_input_bytes(&fold) <= free_bytes
+            && (budget.admit_fold(&fold, is_head) || is_own_base && budget.admit_conversion(&fold))
+        {
             // A pin that is not settled yet has a merge up to the same epoch. The base displaces it.
             let get_end = |steps: &[Step]| steps.last().map(Step::get_to);
             merges.retain(|steps| get_end(steps) != get_end(&fold));
@@ -338,7 +359,7 @@ pub(super) fn select_merges<'a>(
                 true => find_merge_start(deltas, HEAD_TIER_RATIO),
                 false => find_pinned_merge_start(deltas),
             };
-            merges.push(deltas[start..].to_vec());
+            merges.push(find_fitting_run(&deltas[start..], free_bytes).to_vec());
         }
     }
     merges.retain(|steps| steps.len() > 1);
@@ -387,6 +408,10 @@ fn may_free_space(segment: &[Step]) -> bool {
 
 fn is_in_log(step: &Step) -> bool {
     step.layer.blocks[0].file.kind == FileKind::Log
+}
+
+fn sum_input_bytes(steps: &[Step]) -> u64 {
+    steps.iter().map(|step| step.layer.byte_count).sum()
 }
 
 /// Returns the bytes of the layers that have left the log. Raw deltas repeat hot rows many times,

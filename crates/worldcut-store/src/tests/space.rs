@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use worldcut_protocol::archive::LayerId;
 use worldcut_protocol::settings::StoreSettings;
 
-use super::cluster::{Cluster, get_store_id};
+use super::cluster::{Cluster, SHARDS, get_store_id};
 use super::{SECOND, build_cluster};
 use crate::space::SHARED_RESERVE_BYTES;
 
@@ -79,6 +80,35 @@ fn a_store_whose_log_has_filled_its_disk_recovers() {
         let mut cluster = build_cluster_with_small_disk(seed, 3, StoreSettings::default());
         fill_store(&mut cluster, usize::MAX);
         assert_store_recovers(&mut cluster, seed);
+    }
+}
+
+#[test]
+fn a_store_whose_disk_one_shard_has_filled_with_logs_recovers() {
+    for (seed, pin_period) in [(0, usize::MAX), (1, usize::MAX), (2, 100)] {
+        let mut cluster = Cluster::with_shard_count(seed, 1);
+        cluster.settings.fold_percent = 100_000;
+        cluster.start_store(0);
+        cluster.complete_snapshots(1);
+        cluster.max_row_bytes = 1_000;
+        cluster.complete_snapshots(30);
+        cluster.run_for(3 * SECOND);
+        let used_bytes = cluster.get_status(0).disk_bytes;
+        cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES + 20 * used_bytes);
+        // The writes outpace compaction.
+        let merge_delay_ms = std::mem::replace(&mut cluster.settings.merge_delay_ms, 600_000);
+        cluster.start_store(0);
+        fill_store(&mut cluster, pin_period);
+        cluster.settings.merge_delay_ms = merge_delay_ms;
+        cluster.start_store(0);
+        cluster.change_placement(|placement| placement.pinned.clear());
+        cluster.run_for(60 * SECOND);
+        let status = cluster.get_status(0);
+        assert!(status.disk_error.is_none(), "seed {seed}: {status:?}");
+        assert!(status.disk_bytes < 10 * used_bytes, "seed {seed}: {status:?}");
+        let layer = LayerId { shard: SHARDS[0], from: 0, to: cluster.complete };
+        let image = cluster.fetch_image(&[0], layer, |_, _| {});
+        assert!(image.as_ref() == cluster.snapshots[&layer.to].first(), "seed {seed}");
     }
 }
 
