@@ -61,10 +61,11 @@ impl From<DecodeError> for MergeError {
     }
 }
 
+#[derive(Clone)]
 enum Input {
     /// The blocks of one paged layer.
-    Paged(Vec<Arc<StoredBlock>>),
-    Collapsed(SortedRun),
+    Paged(Arc<[Arc<StoredBlock>]>),
+    Collapsed(Arc<SortedRun>),
 }
 
 /// The inputs of a merge, newest first.
@@ -155,8 +156,8 @@ impl MergeInputs {
         for layer in split_layers(blocks).rev() {
             if let Some(layer_tags) = get_paged_tags(layer) {
                 hot_tags.get_or_insert_with(|| layer_tags.clone());
-                inputs.extend(collapser.take().map(|it| Input::Collapsed(it.finish())));
-                inputs.push(Input::Paged(layer.to_vec()));
+                inputs.extend(collapser.take().map(|it| Input::Collapsed(it.finish().into())));
+                inputs.push(Input::Paged(layer.into()));
                 continue;
             }
             for stored in layer.iter().rev() {
@@ -169,9 +170,27 @@ impl MergeInputs {
                 result.map_err(MergeError::Invalid)?;
             }
         }
-        inputs.extend(collapser.map(|it| Input::Collapsed(it.finish())));
+        inputs.extend(collapser.map(|it| Input::Collapsed(it.finish().into())));
         let is_base = blocks.first().is_some_and(|block| block.entry.key.id.from == 0);
         Ok(Self { inputs, is_base, hot_tags })
+    }
+
+    /// Returns the inputs of a path from those of its consecutive `parts`, oldest first. It shares their runs.
+    pub(super) fn join_parts(parts: &[&Self]) -> Self {
+        Self {
+            inputs: parts.iter().rev().flat_map(|part| &part.inputs).cloned().collect(),
+            is_base: parts.first().is_some_and(|part| part.is_base),
+            hot_tags: parts.iter().rev().find_map(|part| part.hot_tags.clone()),
+        }
+    }
+
+    /// Returns the size of the changes to the objects in `range` that are held in memory.
+    pub(super) fn sum_collapsed_bytes(&self, range: &RangeInclusive<ObjectId>) -> u64 {
+        let sizes = self.inputs.iter().map(|input| match input {
+            Input::Paged(_) => 0,
+            Input::Collapsed(run) => run.slice_objects(range).len() as u64,
+        });
+        sizes.sum()
     }
 
     /// Lists the first object and the size of each collapsed object, and of each page of the blocks
@@ -211,7 +230,7 @@ impl MergeInputs {
                 }
             };
             let mut classes = [Cursor::default(), Cursor::default()];
-            for block in blocks {
+            for block in blocks.iter() {
                 let Some(index) = block.entry.pages.as_deref().filter(|it| is_read(it)) else {
                     continue;
                 };

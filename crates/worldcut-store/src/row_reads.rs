@@ -1,8 +1,10 @@
 //! Answers a [`RowQuery`]: the rows of some objects as of one snapshot, with all deltas applied.
 //!
 //! Paged layers are read by page. The deltas that are still in the log have no index, so a [`View`]
-//! collapses them once, and a server's further queries for cold rows reuse it.
+//! collapses them once, and a server's further queries for cold rows reuse it. The view of a later
+//! snapshot shares the [`Segment`]s of the last one, so it reads little more than the deltas between them.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -22,7 +24,52 @@ use super::prefetch::Prefetch;
 
 /// A cached view keeps its files from their removal, so it expires even if it is in use.
 const VIEW_LIFETIME: Duration = Duration::from_secs(20);
+/// Each heartbeat drops the oldest views while their collapsed rows exceed this size.
+const MAX_CACHE_BYTES: u64 = 256 << 20;
+/// A chunk of listed objects ends at this count, or with the object that takes it past this size.
 const LISTED_OBJECTS_PER_CHUNK: usize = 32;
+const LISTED_BYTES_PER_CHUNK: u64 = 2 << 20;
+/// A page that is not the last of its layer has at least this size after decompression.
+const MIN_PAGE_BYTES: u64 = 32 << 10;
+
+/// Consecutive layers of a view.
+struct Segment {
+    blocks: Vec<Arc<StoredBlock>>,
+    /// The stored size of the blocks that must be collapsed.
+    unpaged_bytes: u64,
+    inputs: OnceLock<MergeInputs>,
+    /// Held by the job that reads `inputs`.
+    read_lock: Mutex<()>,
+}
+
+fn sum_unpaged_bytes(blocks: &[Arc<StoredBlock>]) -> u64 {
+    let unpaged = blocks.iter().filter(|block| block.entry.pages.is_none());
+    unpaged.map(|block| u64::from(block.entry.length)).sum()
+}
+
+/// Divides `blocks` into the first of `old_segments` and a new one. Each is larger than the next, so there
+/// are few, and a delta is collapsed again only when its segment at least doubles.
+fn divide_path(blocks: &[Arc<StoredBlock>], old_segments: &[Arc<Segment>]) -> Vec<Arc<Segment>> {
+    let (mut segments, mut start) = (Vec::new(), 0);
+    for segment in old_segments {
+        let Some(same_blocks) = blocks[start..].get(..segment.blocks.len()) else { break };
+        if !same_blocks.iter().zip(&segment.blocks).all(|(left, right)| Arc::ptr_eq(left, right)) {
+            break;
+        }
+        start += same_blocks.len();
+        segments.push(segment.clone());
+    }
+    if start < blocks.len() {
+        let mut unpaged_bytes = sum_unpaged_bytes(&blocks[start..]);
+        while let Some(last) = segments.pop_if(|last| last.unpaged_bytes <= unpaged_bytes) {
+            (start, unpaged_bytes) =
+                (start - last.blocks.len(), unpaged_bytes + last.unpaged_bytes);
+        }
+        let (blocks, (inputs, read_lock)) = (blocks[start..].to_vec(), Default::default());
+        segments.push(Arc::new(Segment { blocks, unpaged_bytes, inputs, read_lock }));
+    }
+    segments
+}
 
 /// The rows of one shard as of `snapshot` that are in `ranges` and match `filter`.
 pub(super) struct View {
@@ -31,23 +78,24 @@ pub(super) struct View {
     filter: RowFilter,
     /// The blocks of a path from epoch 0.
     blocks: Vec<Arc<StoredBlock>>,
+    segments: Vec<Arc<Segment>>,
     inputs: OnceLock<MergeInputs>,
-    /// Held by the job that reads `inputs`.
-    read_lock: Mutex<()>,
 }
 
 impl View {
+    /// `old_segments` are those of a view with the same `ranges` and `filter`.
     fn new(
         graph: &Graph,
         snapshot: SnapshotRef,
         ranges: Vec<RangeInclusive<ObjectId>>,
         filter: RowFilter,
+        old_segments: &[Arc<Segment>],
     ) -> Option<Arc<Self>> {
         let path = graph.find_paths(&[0], |it| it.byte_count.into()).build_path(snapshot.epoch);
         let blocks = Vec::from_iter(path.iter().flat_map(|step| &step.layer.blocks).cloned());
-        let (inputs, read_lock) = Default::default();
+        let (segments, inputs) = (divide_path(&blocks, old_segments), OnceLock::new());
         (!blocks.is_empty())
-            .then(|| Arc::new(Self { snapshot, ranges, filter, blocks, inputs, read_lock }))
+            .then(|| Arc::new(Self { snapshot, ranges, filter, blocks, segments, inputs }))
     }
 
     /// Returns whether no job will wait in [`Self::load_inputs`].
@@ -57,15 +105,71 @@ impl View {
 
     /// Collapses the unpaged layers, unless that has been done. This blocks.
     pub(super) fn load_inputs(&self) -> Result<&MergeInputs, MergeError> {
-        let _guard = (!self.is_loaded()).then(|| self.read_lock.lock());
         if let Some(inputs) = self.inputs.get() {
             return Ok(inputs);
         }
-        let prefetch = Prefetch::read_ranges(self.blocks.iter());
-        let inputs = MergeInputs::read(&self.blocks, &prefetch, |object, tag| {
+        let parts = self.segments.iter().map(|segment| self.load_segment(segment));
+        let parts = parts.collect::<Result<Vec<_>, _>>()?;
+        Ok(self.inputs.get_or_init(|| MergeInputs::join_parts(&parts)))
+    }
+
+    fn load_segment<'a>(&self, segment: &'a Segment) -> Result<&'a MergeInputs, MergeError> {
+        let _guard = segment.read_lock.lock();
+        if let Some(inputs) = segment.inputs.get() {
+            return Ok(inputs);
+        }
+        let prefetch = Prefetch::read_ranges(segment.blocks.iter());
+        let inputs = MergeInputs::read(&segment.blocks, &prefetch, |object, tag| {
             self.filter.matches(object, tag) && overlaps(&self.ranges, object, object)
         })?;
-        Ok(self.inputs.get_or_init(|| inputs))
+        Ok(segment.inputs.get_or_init(|| inputs))
+    }
+
+    fn sum_collapsed_bytes(&self, range: &RangeInclusive<ObjectId>) -> u64 {
+        let parts = self.segments.iter().filter_map(|segment| segment.inputs.get());
+        parts.map(|inputs| inputs.sum_collapsed_bytes(range)).sum()
+    }
+
+    /// Divides `ranges`, of one object each, into those of each chunk. There is at least one.
+    fn divide_listed_objects(
+        &self,
+        ranges: Vec<RangeInclusive<ObjectId>>,
+    ) -> Vec<Vec<RangeInclusive<ObjectId>>> {
+        if ranges.len() <= 1 {
+            return vec![ranges];
+        }
+        let unread = self.segments.iter().filter(|segment| segment.inputs.get().is_none());
+        let unread_share = unread.map(|it| it.unpaged_bytes).sum::<u64>() / ranges.len() as u64;
+        let mut sizes =
+            Vec::from_iter(ranges.iter().map(|it| unread_share + self.sum_collapsed_bytes(it)));
+        let indexes = self.blocks.iter().filter_map(|block| block.entry.pages.as_deref());
+        for pages in indexes.filter(|index| self.is_read(index)).map(|index| &index.pages) {
+            let Some((first, last)) = pages.first().zip(pages.last()) else { continue };
+            if !overlaps(&ranges, first.first_object, last.last_object) {
+                continue;
+            }
+            // A page ends as soon as it is full, so only its last object can be large.
+            for page in pages {
+                if let Ok(index) = ranges.binary_search_by_key(&page.last_object, |it| *it.start())
+                {
+                    sizes[index] += MIN_PAGE_BYTES.max(page.length.into());
+                }
+            }
+        }
+        let (mut chunks, mut byte_count) = (Vec::<Vec<_>>::new(), 0);
+        for (range, size) in ranges.into_iter().zip(sizes) {
+            match chunks.last_mut().filter(|chunk| {
+                chunk.len() < LISTED_OBJECTS_PER_CHUNK && byte_count < LISTED_BYTES_PER_CHUNK
+            }) {
+                Some(chunk) => chunk.push(range),
+                None => {
+                    chunks.push(vec![range]);
+                    byte_count = 0;
+                }
+            }
+            byte_count += size;
+        }
+        chunks
     }
 
     /// Returns whether the block of `index` may have a row that matches the filter.
@@ -101,17 +205,19 @@ impl ViewCache {
         query: &RowQuery,
     ) -> Option<Arc<View>> {
         if query.filter == RowFilter::All {
-            return View::new(graph, to, list_ranges(&query.objects), RowFilter::All);
+            return View::new(graph, to, list_ranges(&query.objects), RowFilter::All, &[]);
         }
-        let cached = self.0.get(&shard).map(|(_, view)| view);
-        if let Some(view) = cached.filter(|view| view.filter == query.filter)
+        let cached =
+            self.0.get(&shard).map(|(_, view)| view).filter(|it| it.filter == query.filter);
+        if let Some(view) = cached
             && (query.min_epoch.min(to.epoch)..=to.epoch).contains(&view.snapshot.epoch)
             && lineage.is_ancestor(view.snapshot, to)
         {
             return Some(view.clone());
         }
         let snapshot = find_snapshot(graph, (to, lineage), query)?;
-        let view = View::new(graph, snapshot, vec![ALL_OBJECTS], query.filter.clone())?;
+        let segments = cached.map_or(&[][..], |view| &view.segments);
+        let view = View::new(graph, snapshot, vec![ALL_OBJECTS], query.filter.clone(), segments)?;
         self.0.insert(shard, (now + VIEW_LIFETIME, view.clone()));
         Some(view)
     }
@@ -123,6 +229,19 @@ impl ViewCache {
 
     pub(super) fn expire_views(&mut self, now: Time) {
         self.0.retain(|_, (expiry_time, _)| now < *expiry_time);
+        let mut views = Vec::from_iter(self.0.iter().map(|(shard, (expiry_time, view))| {
+            (Reverse(*expiry_time), *shard, view.sum_collapsed_bytes(&ALL_OBJECTS))
+        }));
+        views.sort_unstable();
+        let mut byte_count = 0;
+        for (_, shard, view_bytes) in views {
+            // The newest view stays, or each miss would collapse a large log again.
+            if byte_count > 0 && byte_count + view_bytes > MAX_CACHE_BYTES {
+                self.0.remove(&shard);
+            } else {
+                byte_count += view_bytes;
+            }
+        }
     }
 }
 
@@ -154,7 +273,8 @@ fn list_ranges(objects: &ObjectSet) -> Vec<RangeInclusive<ObjectId>> {
 }
 
 enum ChunkPlan {
-    Listed(Vec<RangeInclusive<ObjectId>>),
+    /// The objects of each chunk.
+    Listed(Vec<Vec<RangeInclusive<ObjectId>>>),
     /// The first object of the query, and the first of each chunk that has any.
     From(ObjectId, OnceLock<Vec<ObjectId>>),
 }
@@ -178,8 +298,8 @@ impl RowStream {
     ) -> Self {
         let (plan, chunk_count, chunk_bytes) = match *objects {
             ObjectSet::Listed(_) => {
-                let ranges = list_ranges(objects);
-                let chunk_count = ranges.len().div_ceil(LISTED_OBJECTS_PER_CHUNK).max(1) as u64;
+                let ranges = view.divide_listed_objects(list_ranges(objects));
+                let chunk_count = ranges.len() as u64;
                 let chunk_bytes = (view.estimate_bytes(ObjectId(0)) / chunk_count).min(1 << 20);
                 (ChunkPlan::Listed(ranges), chunk_count, chunk_bytes)
             }
@@ -216,9 +336,7 @@ impl RowStream {
         inputs: &MergeInputs,
     ) -> Vec<RangeInclusive<ObjectId>> {
         match &self.plan {
-            ChunkPlan::Listed(ranges) => {
-                ranges.chunks(LISTED_OBJECTS_PER_CHUNK).nth(index).unwrap_or_default().to_vec()
-            }
+            ChunkPlan::Listed(chunks) => chunks[index].clone(),
             ChunkPlan::From(first, starts) => {
                 let starts = starts.get_or_init(|| self.divide_objects(*first, inputs));
                 let last = starts.get(index + 1).map_or(u64::MAX, |next| next.0 - 1);

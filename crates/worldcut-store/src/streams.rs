@@ -24,8 +24,10 @@ use super::{Event, Store, StoreEvent};
 
 /// A chunk ends with the block that takes it past this size.
 const TARGET_CHUNK_BYTES: u64 = 512 << 10;
-/// As many again may be of [`ReadClass::Miss`].
+/// The most reads of all classes but the two of misses.
 const MAX_CONCURRENT_READS: usize = 8;
+/// The most reads of each class of misses. More threads would take a small host's cores from its ticks.
+const MAX_CONCURRENT_MISSES: usize = 4;
 const MAX_STREAM_COUNT: usize = 8192;
 const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -81,7 +83,16 @@ pub(super) enum ReadClass {
     Awaited,
     /// A rollback may soon wait for them. Until then they run beside ticks, at a lower priority.
     Failover,
+    /// Only timers, tick handlers and systems wait for the rows of a few objects. Their number grows with
+    /// the world, so they also run at a lower priority.
+    TickMiss,
     Paced(Work),
+}
+
+impl ReadClass {
+    fn is_miss(self) -> bool {
+        matches!(self, Self::Miss | Self::TickMiss)
+    }
 }
 
 struct Stream {
@@ -114,8 +125,8 @@ pub(super) struct Streams {
     last_stream_id: u64,
     views: ViewCache,
     queues: BTreeMap<ReadClass, VecDeque<ChunkId>>,
-    /// The start time of each running read.
-    reads: BTreeMap<ChunkId, Time>,
+    /// The start time and the class of each running read.
+    reads: BTreeMap<ChunkId, (Time, ReadClass)>,
     read_timeout: Duration,
     /// The size of the chunks of an [`ObjectSet::From`].
     row_chunk_bytes: u64,
@@ -193,13 +204,14 @@ impl Streams {
 
     /// Returns the start time of the oldest running read.
     pub(super) fn get_read_start_time(&self) -> Option<Time> {
-        self.reads.values().copied().min()
+        self.reads.values().map(|(time, _)| *time).min()
     }
 
     /// Returns whether the fetch `key` waits for a read that has exceeded `read_timeout`. While
     /// another fetch does, that is assumed of one that has not read a chunk yet.
     fn is_stalled(&self, now: Time, key: StreamKey, has_read: bool) -> bool {
-        let mut overdue = self.reads.iter().filter(|(_, time)| now > **time + self.read_timeout);
+        let mut overdue =
+            self.reads.iter().filter(|(_, (time, _))| now > *time + self.read_timeout);
         overdue.clone().count() >= MAX_CONCURRENT_READS
             || overdue.any(|(id, _)| id.key == key || !has_read)
     }
@@ -308,6 +320,19 @@ impl Streams {
         self.streams.get_mut(&id.key).filter(|stream| stream.id == id.stream_id)
     }
 
+    /// Returns whether another read of `class` may start. A miss that hangs takes no core, so only the
+    /// total counts it.
+    fn has_free_thread(&self, now: Time, class: ReadClass) -> bool {
+        let reads = self.reads.values();
+        if !class.is_miss() {
+            return reads.filter(|(_, it)| !it.is_miss()).count() < MAX_CONCURRENT_READS;
+        }
+        let misses = reads.filter(|(_, it)| *it == class);
+        misses.clone().count() < 2 * MAX_CONCURRENT_MISSES
+            && misses.filter(|(time, _)| now <= *time + self.read_timeout).count()
+                < MAX_CONCURRENT_MISSES
+    }
+
     /// Starts the reads that `budget` admits, and returns the time of the next call.
     pub(super) fn poll(
         &mut self,
@@ -317,10 +342,8 @@ impl Streams {
     ) -> Time {
         let (mut queues, mut deadline) = (std::mem::take(&mut self.queues), Time::MAX);
         for (class, queue) in &mut queues {
-            let max_read_count =
-                MAX_CONCURRENT_READS * if *class == ReadClass::Miss { 2 } else { 1 };
-            while self.reads.len() < max_read_count
-                && let Some(&id) = queue.front()
+            while let Some(&id) = queue.front()
+                && self.has_free_thread(now, *class)
             {
                 if let ReadClass::Paced(work) = *class {
                     let start_time = budget.request_step(now, work);
@@ -348,7 +371,7 @@ impl Streams {
         let (shard, read_class) = (stream.query.0, stream.class);
         let mut job_class = match read_class {
             ReadClass::Miss | ReadClass::Awaited => JobClass::Urgent,
-            ReadClass::Failover | ReadClass::Paced(_) => JobClass::Background,
+            ReadClass::Failover | ReadClass::TickMiss | ReadClass::Paced(_) => JobClass::Background,
         };
         let finish_read =
             move |result| StoreEvent(Event::ChunkRead(ChunkRead { id, shard, result }));
@@ -376,7 +399,7 @@ impl Streams {
         if let ReadClass::Paced(work) = read_class {
             budget.charge_bytes(work, byte_count);
         }
-        self.reads.insert(id, now);
+        self.reads.insert(id, (now, read_class));
     }
 
     /// Sends a chunk. After an error the stream ends, so the client's next request finds another

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use worldcut_protocol::archive::{ObjectSet, Selection};
+use worldcut_protocol::archive::{ObjectSet, RowFilter, Selection};
 use worldcut_protocol::bulk::{Budget, Work};
 use worldcut_protocol::capacity::CopyClass;
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
@@ -40,6 +40,9 @@ pub(super) fn classify_fetch(
         return match (&query.objects, client.role) {
             (ObjectSet::Listed(_), _) if request.is_urgent => ReadClass::Miss,
             (_, Role::Server) if request.is_urgent => ReadClass::Awaited,
+            (ObjectSet::Listed(_), Role::Server) if query.filter != RowFilter::All => {
+                ReadClass::TickMiss
+            }
             (_, Role::Server) => ReadClass::Paced(Work::ColdRead),
             _ => ReadClass::Paced(Work::ToolRead),
         };

@@ -2,7 +2,7 @@
 //!
 //! Each such shard has a *stream* of all its nonresident objects, within the stores' bulk budget.
 //! Urgent reads of single objects go ahead of it: those that work waits for, and those that it soon
-//! will. A server that has reached `server.max_resident_bytes` has no streams.
+//! will. Those of [`LoadPriority::Tick`] start at a low priority. A server that has reached `server.max_resident_bytes` has no streams.
 //! `journal/decisions/lazy-loading.md` has the design.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,11 @@ use crate::world::{LoadPriority, Shard};
 
 /// The most objects in one urgent read.
 const MAX_READ_OBJECT_COUNT: usize = 256;
+/// Such a read also ends with the evicted object that takes it past this size.
+const MAX_READ_BYTES: usize = 8 << 20;
+/// A read of [`LoadPriority::Tick`] competes with play once it has taken this long. A tick handler
+/// can catch up on ten times as much.
+const MAX_LOW_PRIORITY_TIME: Duration = Duration::from_secs(1);
 /// One poll installs about this many rows on the tick thread, which takes under a millisecond.
 const STEP_ROW_COUNT: usize = 2_048;
 /// A read that no store can serve is replaced after this time, by one of a newer snapshot.
@@ -38,7 +43,7 @@ const PATCH_STREAM_COUNT: usize = 2;
 const MAX_LATENCY_MS: u32 = 5_000;
 
 /// A shard has at most one read of each kind under way. Earlier kinds are installed first.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ReadKind {
     /// The requested objects of up to this priority.
     Urgent(LoadPriority),
@@ -81,6 +86,8 @@ pub(super) struct ColdLoader {
     requests: BTreeMap<ObjectId, Request>,
     /// `requests` may have objects that no read has named.
     has_unread_requests: bool,
+    /// The read of [`LoadPriority::Tick`] waits until the server may evict what earlier misses have installed.
+    is_throttled: bool,
     /// The store that last sent rows. A silent one would otherwise delay every miss.
     preferred_store: Option<NodeId>,
     /// Caches [`rank_stores`], whose cost grows with the cluster, for a placement version.
@@ -175,9 +182,12 @@ impl ColdLoader {
         }
     }
 
-    /// Lists the requested objects of up to `max_priority` that no read has named, in ascending order.
-    fn choose_objects(&self, max_priority: LoadPriority) -> Vec<ObjectId> {
-        let reads = Vec::from_iter(self.slots.iter().flat_map(|slot| &slot.read));
+    /// Lists the requested objects of up to `max_priority` that no read of such a priority has named, in
+    /// ascending order.
+    fn choose_objects(&self, max_priority: LoadPriority, shard: &Shard) -> Vec<ObjectId> {
+        let slots = self.slots.iter().zip(READ_KINDS);
+        let slots = slots.filter(|(_, kind)| *kind <= ReadKind::Urgent(max_priority));
+        let reads = Vec::from_iter(slots.flat_map(|(slot, _)| &slot.read));
         let requests = self.requests.iter().filter(|(id, request)| {
             request.priority <= max_priority && !reads.iter().any(|read| read.is_listed(**id))
         });
@@ -187,7 +197,15 @@ impl ColdLoader {
             ranks.select_nth_unstable(MAX_READ_OBJECT_COUNT);
             ranks.truncate(MAX_READ_OBJECT_COUNT);
         }
-        Vec::from_iter(BTreeSet::from_iter(ranks.into_iter().map(|(.., id)| id)))
+        ranks.sort_unstable();
+        let mut byte_count = 0;
+        let objects = ranks.into_iter().map(|(.., id)| id).take_while(|id| {
+            let has_room = byte_count < MAX_READ_BYTES;
+            byte_count +=
+                shard.residency.find_missing_size(*id).map_or(0, |it| it.get_byte_count());
+            has_room
+        });
+        Vec::from_iter(BTreeSet::from_iter(objects))
     }
 
     /// Lists the objects to ask of a retained copy: the requested ones first.
@@ -346,6 +364,7 @@ impl Server {
             (std::mem::take(&mut self.residency_meter), STEP_ROW_COUNT);
         // No handler waits for a stream, and the poll that ends the tick advances it in any case.
         let are_streams_deferred = self.may_run_handlers() && self.run.ticker.is_gap_too_long(now);
+        let (max_awaited_bytes, is_full) = (self.get_max_awaited_bytes(), self.run.evictor.is_full);
         for (index, kind) in READ_KINDS.into_iter().enumerate() {
             if kind == ReadKind::Stream && are_streams_deferred {
                 continue;
@@ -356,6 +375,14 @@ impl Server {
                     std::mem::replace(loader, ColdLoader::new(table, true)).cancel_reads(effects);
                 }
                 loader.take_misses(now, table, &mut meter);
+                if kind == ReadKind::Urgent(LoadPriority::Tick) {
+                    let is_throttled = !table.limit_awaited_bytes(max_awaited_bytes) && is_full;
+                    loader.has_unread_requests |= loader.is_throttled && !is_throttled;
+                    loader.is_throttled = is_throttled;
+                    if is_throttled {
+                        continue;
+                    }
+                }
                 let (slot, store_count) =
                     (&mut loader.slots[index], placement.get_group(shard).list_holders().count());
                 let had_read = slot.read.is_some();
@@ -437,8 +464,11 @@ impl Server {
             loader.slots[index].failure_time = None;
             return Time::MAX;
         };
-        let is_urgent =
-            kind != ReadKind::Stream || is_rewrite_waiting && self.run.rewrite.is_awaited;
+        let is_urgent = match kind {
+            ReadKind::Urgent(LoadPriority::Request) => true,
+            ReadKind::Urgent(LoadPriority::Tick) => now >= read.start_time + MAX_LOW_PRIORITY_TIME,
+            ReadKind::Stream => is_rewrite_waiting && self.run.rewrite.is_awaited,
+        };
         read.fetch.set_urgent(is_urgent);
         read.fetch.add_stores(placement.get_group(shard).list_holders());
         read.poll_fetch(
@@ -467,7 +497,7 @@ impl Server {
                 return None;
             }
             ReadKind::Urgent(priority) => ObjectSet::Listed(
-                Some(loader.choose_objects(priority)).filter(|it| !it.is_empty())?,
+                Some(loader.choose_objects(priority, table)).filter(|it| !it.is_empty())?,
             ),
         };
         let query = table.residency.build_query(objects, hot_tags);

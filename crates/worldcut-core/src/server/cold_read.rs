@@ -20,6 +20,7 @@ pub(super) struct ColdRead {
     pub min_epoch: Epoch,
     pub snapshot: Epoch,
     pub queue: DecodeQueue,
+    pub start_time: Time,
     /// When the read started, or last received rows.
     pub progress_time: Time,
     objects: ObjectSet,
@@ -48,6 +49,7 @@ impl ColdRead {
             min_epoch: *epochs.start(),
             snapshot: *epochs.end(),
             queue: DecodeQueue::new(0, None),
+            start_time: now,
             progress_time: now,
             objects,
             rows: ColdRows::default(),

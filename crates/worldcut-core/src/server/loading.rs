@@ -144,6 +144,22 @@ impl Image {
         }
     }
 
+    /// Drops the cold rows of the kept players who are no longer connected. A standby can follow its shards
+    /// for hours. The compatibility check must have seen their changes.
+    fn drop_departed_players(&mut self, game: &Game) {
+        if !self.is_lazy {
+            return;
+        }
+        let (shard, hot_tags) = (&mut self.shard, game.get_hot_tags());
+        Arc::make_mut(&mut self.kept_objects).retain(|player| {
+            let is_connected = shard.table.indexes.connections.contains_key(player);
+            if !is_connected {
+                shard.drop_kept_rows(*player, &hot_tags);
+            }
+            is_connected
+        });
+    }
+
     /// Lets the server evict the table's cold rows, once snapshot `min_epoch` is complete.
     fn allow_eviction(&mut self, min_epoch: Epoch, context: &LoadContext) {
         if context.may_evict {
@@ -394,8 +410,10 @@ impl Loader {
                         image.shard.mark_nonresident(goal, context.defects);
                         image.kept_objects.iter().for_each(|object| image.shard.mark_kept(*object));
                     }
+                    image.check_compatibility(&context)?;
+                    image.drop_departed_players(&context.game);
                     image.allow_eviction(goal, &context);
-                    image.check_compatibility(&context)
+                    Ok(())
                 });
             }
         }

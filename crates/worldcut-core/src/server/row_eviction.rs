@@ -27,6 +27,10 @@ const STREAM_PERCENT: usize = 75;
 const EXCESS_DELAY: Duration = Duration::from_secs(10);
 /// An excess of this size is worth returning to the operating system.
 const LARGE_EXCESS_BYTES: usize = 64 << 20;
+/// The objects that stay for the work that has missed them take at most the limit divided by this, or
+/// [`MIN_AWAITED_BYTES`]. A system may never return to them.
+const AWAITED_DIVISOR: usize = 8;
+const MIN_AWAITED_BYTES: usize = 16 << 20;
 /// How often evicted objects with a connection or a nearly due timer are requested.
 const PREFETCH_PERIOD: Duration = Duration::from_millis(500);
 
@@ -65,6 +69,12 @@ impl Server {
         (limit != 0 && self.may_load_lazily()).then_some(limit)
     }
 
+    /// Returns the bytes that each shard may keep for the work that has missed them.
+    pub(super) fn get_max_awaited_bytes(&self) -> usize {
+        let limit = self.config.settings.server.max_resident_bytes;
+        (limit / AWAITED_DIVISOR).max(MIN_AWAITED_BYTES) / self.shards.len().max(1)
+    }
+
     /// Returns the size of the rows of the shards that this server runs or has preloaded.
     fn sum_resident_bytes(&self) -> usize {
         let owned = self.shards.values().map(|owned| owned.shard.table.get_byte_count());
@@ -79,6 +89,8 @@ impl Server {
     pub(super) fn poll_eviction(&mut self, now: Time) -> Time {
         let Some(limit) = self.get_resident_limit() else { return Time::MAX };
         for index in 0..self.shards.len() {
+            // Each poll takes its own changes, so that neither a step nor a cut walks a long journal.
+            self.shards[index].shard.record_cold_changes(self.executor.epoch);
             self.start_cold_loading(self.shards[index].shard.id);
         }
         if now >= self.run.evictor.next_prefetch_time {
@@ -117,7 +129,6 @@ impl Server {
             match (self.find_saved_epoch(id), self.shards.get_mut(&id)) {
                 (Some(saved_epoch), Some(owned)) => {
                     let shard = &mut owned.shard;
-                    shard.record_cold_changes(self.executor.epoch);
                     while entry_count > 0 && byte_count > 0 && cost < STEP_COST {
                         let old_bytes = shard.table.get_byte_count();
                         (entry_count, cost) = (entry_count - 1, cost + 1);

@@ -263,3 +263,43 @@ fn an_evicted_object_accepts_only_rows_of_the_size_that_it_had() {
     shard.install_cold_rows(object, rows, 1).unwrap();
     assert!(shard.residency.is_resident(object));
 }
+
+#[test]
+fn each_journal_entry_is_visited_once_for_its_cold_change() {
+    let (mut world, object) = create_world();
+    let hot_tags = world.game.get_hot_tags();
+    world.take_snapshot();
+    let (shard, key) = (&mut world.shards[0], RowKey::new(tag::FIRST_COMPONENT + 1, 0));
+    shard.build_resident_set(1, hot_tags, Default::default());
+    let row = shard.table.get_row(object, key).cloned();
+    shard.table.write_row(object, key, row);
+    shard.record_cold_changes(5);
+    // A second visit would record this epoch.
+    shard.record_cold_changes(6);
+    assert_eq!([4, 5].map(|saved_epoch| shard.visit_resident_object(0, saved_epoch)), [0, 1]);
+}
+
+#[test]
+fn only_a_limited_size_of_missed_objects_is_protected_from_eviction() {
+    let (mut world, _) = create_world();
+    let set_log = |context: &mut Context| {
+        context.set((), Log(vec![7; 1_000]));
+        Ok(())
+    };
+    let objects = [(); 4].map(|()| world.create_object(SHARD, "mule", set_log));
+    let rows = objects.map(|object| unload_object(&mut world, object));
+    let shard = &mut world.shards[0];
+    shard.build_resident_set(1, world.game.get_hot_tags(), Default::default());
+    for (object, rows) in objects.into_iter().zip(rows) {
+        shard.install_cold_rows(object, rows, 1).unwrap();
+        shard.protect_awaited_object(object);
+    }
+    let max_bytes = 2 * shard.table.get_object(objects[0]).unwrap().get_byte_count();
+    assert!(!shard.limit_awaited_bytes(max_bytes));
+    shard.summary.tick += 10;
+    assert!(shard.limit_awaited_bytes(max_bytes));
+    for index in (0..shard.count_resident_entries()).rev() {
+        shard.visit_resident_object(index, 1);
+    }
+    assert_eq!(objects.map(|it| shard.residency.is_resident(it)), [false, false, true, true]);
+}

@@ -42,15 +42,26 @@ pub(crate) struct PatchEntry {
 struct Log<T> {
     entries: Vec<T>,
     first_number: u32,
+    /// The number of entries that [`Journal::take_new_keys`] has returned.
+    taken_count: usize,
 }
 
 impl<T> Default for Log<T> {
     fn default() -> Self {
-        Self { entries: Vec::new(), first_number: 0 }
+        Self { entries: Vec::new(), first_number: 0, taken_count: 0 }
     }
 }
 
 impl<T> Log<T> {
+    fn take_new_entries(&mut self) -> &[T] {
+        &self.entries[std::mem::replace(&mut self.taken_count, self.entries.len())..]
+    }
+
+    fn clear(&mut self) {
+        self.entries.clear();
+        self.taken_count = 0;
+    }
+
     #[inline]
     fn get_entry_mut(&mut self, number: u32) -> Option<&mut T> {
         self.entries.get_mut(number.wrapping_sub(self.first_number) as usize)
@@ -94,11 +105,17 @@ impl Journal {
         })
     }
 
+    /// Lists the rows outside the columns that have got an entry since the last call.
+    pub(super) fn take_new_keys(&mut self) -> impl Iterator<Item = (ObjectId, RowKey)> {
+        let rows = self.rows.take_new_entries().iter().map(|entry| (entry.object, entry.key));
+        rows.chain(self.patches.take_new_entries().iter().map(|entry| (entry.object, entry.key)))
+    }
+
     /// Removes every entry, and keeps the allocations.
     pub(crate) fn clear(&mut self) {
-        self.rows.entries.clear();
-        self.columns.iter_mut().for_each(|log| log.entries.clear());
-        self.patches.entries.clear();
+        self.rows.clear();
+        self.columns.iter_mut().for_each(Log::clear);
+        self.patches.clear();
         self.patch_bytes.clear();
         self.transfers.clear();
         self.byte_count = 0;

@@ -93,6 +93,11 @@ impl Residency {
         self.nonresident_objects.range(first..).map(|(id, _)| *id)
     }
 
+    /// Returns the size of the cold rows of `object`, if it has been evicted.
+    pub(crate) fn find_missing_size(&self, object: ObjectId) -> Option<ColdSize> {
+        self.nonresident_objects.get(&object)?.size
+    }
+
     /// Lists all nonresident objects in ascending order, each with the size of its cold rows if that is known.
     pub(crate) fn list_missing_sizes(&self) -> impl Iterator<Item = (ObjectId, Option<ColdSize>)> {
         self.nonresident_objects.iter().map(|(id, missing)| (*id, missing.size))
@@ -213,6 +218,13 @@ impl Shard {
         self.mark_kept(object);
     }
 
+    /// Reverses [`Self::keep_cold_rows`] in a table that is at its `load_epoch`.
+    pub(crate) fn drop_kept_rows(&mut self, object: ObjectId, hot_tags: &HotTags) {
+        let load_epoch = self.residency.load_epoch;
+        self.residency.history.record_change(object, load_epoch);
+        self.evict_object(object, load_epoch, hot_tags);
+    }
+
     /// Lists the nonresident objects that have a connection, in no particular order.
     pub(crate) fn list_nonresident_players(&self) -> impl Iterator<Item = ObjectId> {
         self.table.indexes.connections.keys().copied().filter(|id| !self.residency.is_resident(*id))
@@ -231,7 +243,7 @@ impl Shard {
         if !residency.needs_rows_from(object, source_epoch) && !residency.accepts_late_rows() {
             return Ok(());
         }
-        let size = residency.nonresident_objects.get(&object).and_then(|it| it.size);
+        let size = residency.find_missing_size(object);
         ColdSize::check_rows(size, object, rows.iter().map(|(_, row)| row.len()))?;
         if let Some(min_epoch) = residency.remove_nonresident(object)
             && let Some(set) = residency.resident_set.as_mut().filter(|_| !rows.is_empty())

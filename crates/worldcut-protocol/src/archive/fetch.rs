@@ -211,7 +211,7 @@ impl Fetch {
     }
 
     /// Sets whether play or a person waits for a [`Selection::Rows`]. The store then reads it before
-    /// all other fetches, and otherwise within its bulk budget.
+    /// all other fetches, and otherwise at a low priority.
     pub fn set_urgent(&mut self, is_urgent: bool) {
         self.is_urgent = is_urgent;
     }

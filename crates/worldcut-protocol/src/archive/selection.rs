@@ -63,6 +63,10 @@ impl ColdSize {
         Some(Self { row_count: NonZeroU32::new(row_count)?, byte_count: byte_count as u32 })
     }
 
+    pub fn get_byte_count(self) -> usize {
+        self.byte_count as usize
+    }
+
     /// Fails if the size of `object` is known to be `expected`, and `row_lengths` have another.
     pub fn check_rows(
         expected: Option<Self>,

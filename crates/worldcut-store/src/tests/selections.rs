@@ -1,15 +1,19 @@
 //! Fetches of only the hot rows, or of the rows of some objects.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::RngExt;
 use worldcut_protocol::archive::{
     Block, FetchEvent, HotTags, LayerId, ObjectSet, RowFilter, RowQuery, Selection, ShardImage,
 };
+use worldcut_protocol::bulk::Budget;
 use worldcut_protocol::disk::MemoryDisk;
 use worldcut_protocol::ids::{Epoch, MAX_SHARD_COUNT, ObjectId};
 use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::node::{Effects, JobClass, Time};
+use worldcut_protocol::protocol::storage::FetchRequest;
 use worldcut_protocol::rows::RowKey;
 
 use super::changes::{COLD_TAG, HOT_TAG, get_hot_tags};
@@ -17,6 +21,7 @@ use super::cluster::{Cluster, SHARDS};
 use super::{SECOND, build_cluster};
 use crate::merge::get_paged_tags;
 use crate::startup_scan::StartupScan;
+use crate::streams::{FetchContext, ReadClass, Streams};
 
 type Rows = BTreeMap<(ObjectId, RowKey), Vec<u8>>;
 
@@ -175,6 +180,87 @@ fn a_stream_of_cold_rows_has_chunks_of_bounded_size() {
     let selection = select_cold_rows(ObjectSet::From(ObjectId(0)), to);
     let blocks = fetch_blocks(&mut cluster, &[0, 1, 2], to, &selection).unwrap();
     assert!(blocks.len() > 2 && blocks.iter().all(|block| block.bytes.len() < 1 << 20));
+}
+
+#[test]
+fn a_read_of_large_listed_objects_has_chunks_of_bounded_size() {
+    let mut cluster = Cluster::new(1);
+    cluster.max_row_bytes = 600_000;
+    cluster.complete_snapshots(1);
+    let to = cluster.complete;
+    let selection = select_cold_rows(ObjectSet::Listed((0..60).map(get_object).collect()), to);
+    let blocks = fetch_blocks(&mut cluster, &[0, 1, 2], to, &selection).unwrap();
+    let sizes = Vec::from_iter(blocks.iter().map(Block::get_decoded_size));
+    assert!(sizes.len() > 1 && sizes.iter().all(|size| *size < 3 << 20), "{sizes:?}");
+    assert!(can_select(&mut cluster, &[0, 1, 2], to, &selection));
+}
+
+#[test]
+fn the_view_of_a_later_snapshot_reads_no_old_delta_again() {
+    let mut cluster = Cluster::new(1);
+    let settings = &mut cluster.settings;
+    (settings.merge_delay_ms, settings.scrub_period_ms) = (600_000, u64::MAX / 4_000_000);
+    cluster.start_store(0);
+    cluster.complete_snapshots(200);
+    cluster.run_for(SECOND);
+    let can_select_newest = |cluster: &mut Cluster| {
+        let to = cluster.complete;
+        can_select(cluster, &[0], to, &select_cold_rows(ObjectSet::From(ObjectId(0)), to))
+    };
+    assert!(can_select_newest(&mut cluster));
+    let index = StartupScan::read(cluster.disks[0].clone()).unwrap().index;
+    let block = &index.get_graph(SHARDS[0]).list_layers().nth(5).unwrap().blocks[0];
+    cluster.disks[0].set_misread_bytes(&block.file.name, block.offset..block.offset + 1);
+    for _ in 0..20 {
+        cluster.complete_snapshots(1);
+        assert!(can_select_newest(&mut cluster));
+    }
+    assert_eq!(cluster.get_status(0).corrupt_block_count, 0);
+}
+
+#[test]
+fn a_store_runs_few_misses_at_once_and_those_of_ticks_at_a_low_priority() {
+    for (is_urgent, expected_class) in [(true, JobClass::Urgent), (false, JobClass::Background)] {
+        let cluster = build_cluster(1, 5);
+        let to = cluster.complete;
+        let selection = select_cold_rows(ObjectSet::Listed(vec![get_object(1)]), to);
+        let index = StartupScan::read(cluster.disks[0].clone()).unwrap().index;
+        let lineage = &cluster.placement.lineage;
+        let context =
+            FetchContext { graph: index.get_graph(SHARDS[0]), is_graph_complete: true, lineage };
+        let (mut streams, mut budget) = (Streams::new(0, SECOND), Budget::new(&cluster.settings));
+        let mut start_reads = |fetch_ids: Range<u64>| {
+            let mut effects = Effects::default();
+            for fetch_id in fetch_ids {
+                let request = FetchRequest {
+                    fetch_id,
+                    sequence: 1,
+                    shard: SHARDS[0],
+                    origins: vec![0],
+                    to,
+                    history: lineage.locate(to).history,
+                    selection: selection.clone(),
+                    is_urgent,
+                    chunks: Some(vec![0]),
+                };
+                let class = if is_urgent { ReadClass::Miss } else { ReadClass::TickMiss };
+                streams.handle_request(
+                    Time::ZERO,
+                    cluster.writer,
+                    request,
+                    class,
+                    context,
+                    &mut effects,
+                );
+            }
+            streams.poll(Time::ZERO, &mut budget, &mut effects);
+            effects.jobs
+        };
+        // This loads the view. The read counts as running, since the store gets no result.
+        start_reads(0..1).into_iter().for_each(|job| drop((job.work)()));
+        let classes = Vec::from_iter(start_reads(1..30).iter().map(|job| job.class));
+        assert_eq!(classes, [expected_class; 3]);
+    }
 }
 
 #[test]

@@ -35,6 +35,11 @@ impl TableHistory {
         }
     }
 
+    /// Records that the load has applied changes to the cold rows of `object`, up to `epoch`.
+    pub(super) fn record_change(&mut self, object: ObjectId, epoch: Epoch) {
+        self.change_epochs.insert(object, epoch);
+    }
+
     /// Records that the table, which has run since snapshot `parent`, has cut `epoch`.
     pub(crate) fn record_cut(&mut self, parent: Epoch, epoch: Epoch) {
         (self.merged_epoch, self.change_epochs) = Default::default();

@@ -5,6 +5,7 @@
 //! any other. An object is evicted when it has none left.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
@@ -28,6 +29,9 @@ pub(super) struct ResidentSet {
     hot_tags: HotTags,
     /// Has every resident object with a cold row, and no nonresident one.
     entries: IndexMap<ObjectId, Entry, FixedState>,
+    /// The objects that misses have installed, oldest first, each with its tick and its size.
+    awaited_objects: VecDeque<(ObjectId, Tick, usize)>,
+    awaited_bytes: usize,
 }
 
 #[derive(Default)]
@@ -77,21 +81,21 @@ impl Shard {
         let objects = objects.filter(|object| list_cold_rows(*object, &hot_tags).next().is_some());
         let entries =
             objects.map(|(id, _)| (id, Entry { min_epoch, ..Entry::default() })).collect();
-        self.residency.resident_set = Some(ResidentSet { hot_tags, entries });
+        let (awaited_objects, awaited_bytes) = Default::default();
+        self.residency.resident_set =
+            Some(ResidentSet { hot_tags, entries, awaited_objects, awaited_bytes });
         self.residency.defects = defects;
     }
 
-    /// Records the changes to cold rows in the journal of the current `epoch`. It must precede each
+    /// Records the changes to cold rows that the journal of the current `epoch` has gained. It must precede each
     /// rotation of the journal, and each series of calls of [`Self::visit_resident_object`].
     pub(crate) fn record_cold_changes(&mut self, epoch: Epoch) {
         let (Some(set), Some(journal)) =
-            (&mut self.residency.resident_set, self.table.get_journal())
+            (&mut self.residency.resident_set, self.table.get_journal_mut())
         else {
             return;
         };
-        let rows = journal.get_row_entries().iter().map(|entry| (entry.object, entry.key));
-        let patches = journal.list_patches().map(|(entry, _)| (entry.object, entry.key));
-        for (object, key) in rows.chain(patches) {
+        for (object, key) in journal.take_new_keys() {
             if !set.hot_tags.is_hot(object, key.tag) {
                 let entry = set.entries.entry(object).or_default();
                 entry.min_epoch = entry.min_epoch.max(epoch);
@@ -100,9 +104,37 @@ impl Shard {
     }
 
     /// Keeps `object`, which a miss has just installed, for the work that has caused the miss.
-    pub(crate) fn protect_awaited_object(&self, object: ObjectId) {
-        let entry = self.residency.resident_set.as_ref().and_then(|set| set.entries.get(&object));
-        entry.inspect(|entry| entry.protection_end.set(self.summary.tick + AWAITED_TICK_COUNT));
+    pub(crate) fn protect_awaited_object(&mut self, object: ObjectId) {
+        let (Some(set), tick) = (&mut self.residency.resident_set, self.summary.tick) else {
+            return;
+        };
+        let Some(entry) = set.entries.get(&object) else { return };
+        entry.protection_end.set(tick + AWAITED_TICK_COUNT);
+        let byte_count = self.table.get_object(object).map_or(0, Object::get_byte_count);
+        set.awaited_objects.push_back((object, tick, byte_count));
+        set.awaited_bytes += byte_count;
+    }
+
+    /// Ends the protection of the oldest awaited objects until the others fit in `max_bytes`. Returns false
+    /// if they do not, because each one stays for [`INSTALLED_TICK_COUNT`] ticks.
+    pub(crate) fn limit_awaited_bytes(&mut self, max_bytes: usize) -> bool {
+        let (Some(set), tick) = (&mut self.residency.resident_set, self.summary.tick) else {
+            return true;
+        };
+        // A rollback can return the shard to a tick before the installation.
+        let is_old = |(_, it, _): &mut (_, Tick, _)| tick.abs_diff(*it) >= INSTALLED_TICK_COUNT;
+        while set.awaited_bytes > max_bytes && set.awaited_objects.len() > 1 {
+            let Some((object, start, byte_count)) = set.awaited_objects.pop_front_if(is_old) else {
+                return false;
+            };
+            set.awaited_bytes -= byte_count;
+            // A later miss of the same object keeps its own protection.
+            let protection_end = set.entries.get(&object).map(|entry| &entry.protection_end);
+            protection_end
+                .filter(|it| it.get() == start + AWAITED_TICK_COUNT)
+                .inspect(|it| it.set(0));
+        }
+        true
     }
 
     /// Returns the number of objects that [`Self::visit_resident_object`] can visit.
@@ -133,8 +165,19 @@ impl Shard {
         }
         let set = self.residency.resident_set.as_mut().expect("it has had the entry");
         set.entries.swap_remove_index(index);
+        let hot_tags = set.hot_tags.clone();
+        self.evict_object(id, min_epoch, &hot_tags)
+    }
+
+    /// Drops the cold rows of `id`, which are equal in all snapshots from `min_epoch` on. Returns their number.
+    pub(super) fn evict_object(
+        &mut self,
+        id: ObjectId,
+        min_epoch: Epoch,
+        hot_tags: &HotTags,
+    ) -> usize {
         let object = self.table.get_object(id);
-        let rows = object.into_iter().flat_map(|it| list_cold_rows((id, it), &set.hot_tags));
+        let rows = object.into_iter().flat_map(|it| list_cold_rows((id, it), hot_tags));
         let (keys, values): (Vec<_>, Vec<_>) = rows.unzip();
         let Some(size) = ColdSize::from_lengths(values.iter().map(|it| it.len())) else { return 0 };
         self.table.unload_rows(id, &keys);

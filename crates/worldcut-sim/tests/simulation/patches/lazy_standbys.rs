@@ -131,6 +131,28 @@ fn connected_players_need_no_read_after_an_activation() -> Result {
 }
 
 #[test]
+fn a_standby_drops_the_cold_rows_of_a_player_who_has_left() -> Result {
+    let count_after_activation = |is_online| {
+        let operator = Operator::start_cluster(build_lazy_plan(Duration::from_secs(600)))?;
+        assert_eq!(operator.prepare_patch(Build::Extended)?, Ok(()));
+        operator.0.use_simulation(|simulation| {
+            simulation.finish()?;
+            simulation.set_player_online(1, is_online);
+            simulation.run_for(Duration::from_secs(12))
+        })?;
+        operator.run_until_stage(Build::Extended, |stage| stage == PatchStage::Retiring)?;
+        operator.0.use_simulation(|simulation| {
+            let nonresident_count = count_nonresident(simulation)?;
+            simulation.set_player_online(1, true);
+            let action = submit_loot(simulation, 1);
+            wait_for_outcome(simulation, action).map(|_| nonresident_count)
+        })
+    };
+    assert_eq!(count_after_activation(false)?, count_after_activation(true)? + 1);
+    Ok(())
+}
+
+#[test]
 fn servers_that_evict_are_patched_under_load() -> Result {
     let operator = Operator::start_cluster(build_plan(0).with_resident_limit(1))?;
     for build in [Build::Extended, Build::Corrected] {

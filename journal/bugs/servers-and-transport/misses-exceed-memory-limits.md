@@ -1,0 +1,18 @@
+# Misses and standbys exceeded the memory limit
+
+**Found by.** An independent model tester.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| 40 simultaneous misses of 8 MiB took 0.9 GiB on the server, and 1.1 GiB on each store. | A read had 256 objects and a chunk 32, whatever their size. | A read ends at 8 MiB of evicted rows. A store ends a chunk at 2 MiB, by its page indexes and collapsed deltas, which also covers a lazy load. |
+| A system that ignored `not_resident` kept its server at four times the limit. | Each missed object was exempt from eviction for 200 ticks, unless it was used. | Those take at most an eighth of the limit, or 16 MiB. The oldest lose the exemption, and reads for ticks pause while the newest alone exceed it. |
+| A standby grew with each player who had logged in since `patch prepare`. | It never dropped a kept player. | Each load of further deltas drops those without a connection. |
+
+A store's cache of collapsed deltas had no limit either. It now has 256 MiB.
+
+**What remains.** A page index has no decoded sizes. After a lazy load, a chunk can have 32 objects that each consist of one large row which compresses very well.
+
+**Tests.** `a_read_of_large_listed_objects_has_chunks_of_bounded_size`, `only_a_limited_size_of_missed_objects_is_protected_from_eviction` and
+`a_standby_drops_the_cold_rows_of_a_player_who_has_left`. The cache's limit has none.
+
+**Cost.** Large objects take more round trips. A full server loads about 50 MB/s or more for timers and systems, divided evenly among its shards.
