@@ -16,6 +16,7 @@ use worldcut_protocol::transfers::Key;
 
 use self::delivery::{check_delivery_is_known, wait_until_delivered};
 use super::Options;
+use super::json_files::read_json_text;
 use super::output::{format_table, ignore_closed_pipe, print_json, print_line};
 use crate::admin::{
     AdminClient, FeedCursor, FeedLine, TransferFeed, TransferQuery, TransferRecord, parse_since,
@@ -53,7 +54,7 @@ pub(super) enum ItemCommand {
 
 #[derive(Args)]
 pub(super) struct Period {
-    /// Omit older records: an age such as 24h, or a time in UTC such as 2027-01-09T21:30:00Z
+    /// Omit older records: an age such as 24h, or a time such as 2027-01-09T21:30:00Z
     #[arg(long, value_name = "AGE|TIME", value_parser = parse_since)]
     since: Option<u64>,
 }
@@ -151,10 +152,10 @@ fn format_record(record: &TransferRecord) -> [String; 9] {
 }
 
 fn read_cursor(path: &Path) -> Result<FeedCursor> {
-    let read = || match std::fs::read(path) {
+    let read = || match read_json_text(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(FeedCursor::default()),
-        Ok(bytes) if bytes.is_empty() => Ok(FeedCursor::default()),
-        bytes => anyhow::Ok(serde_json::from_slice(&bytes?)?),
+        Ok(json) if json.is_empty() => Ok(FeedCursor::default()),
+        json => anyhow::Ok(serde_json::from_str(&json?)?),
     };
     read().with_context(|| format!("cannot read the cursor {}", path.display()))
 }

@@ -16,7 +16,7 @@ use worldcut_protocol::transfers::{Coverage, Entry, Key, Reader, list_possible_s
 use super::order::sort_causally;
 use super::record::{RecordKind, format_record_time, is_revoked};
 use super::{STORE_TIMEOUT, TransferGap, TransferRecord, run_reader};
-use crate::admin::{AdminClient, ObjectRecord, SnapshotReader};
+use crate::admin::{AdminClient, ObjectRecord, SnapshotReader, parse_time};
 
 /// Records have the time of their server, and snapshots that of the leader. This covers the difference.
 const MAX_CLOCK_SKEW_MS: u64 = 60_000;
@@ -34,7 +34,7 @@ pub(crate) struct TransferQuery {
 
 /// Returns the Unix time in milliseconds that an age or a time stands for.
 pub(crate) fn parse_since(text: &str) -> Result<u64> {
-    let time = match (humantime::parse_duration(text), humantime::parse_rfc3339_weak(text)) {
+    let time = match (humantime::parse_duration(text), parse_time(text)) {
         (Ok(age), _) => SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH),
         (_, Ok(time)) => time,
         _ => {
@@ -143,8 +143,7 @@ impl SnapshotReader {
         snapshots: &[SnapshotInfo],
     ) -> Result<(Vec<Bytes>, Vec<TransferGap>)> {
         let (placement, snapshot) = (&self.placement, self.get_snapshot().id);
-        let earlier = snapshots.iter().rfind(|info| info.unix_time_ms < filter.min_unix_time_ms);
-        let first_epoch = earlier.map_or(0, |info| info.id + 1);
+        let first_epoch = find_first_epoch(snapshots, filter.min_unix_time_ms);
         let first_epoch = first_epoch.min(filter.first_required_epoch).min(snapshot);
         let ranges = list_possible_spans(&placement.lineage, snapshot);
         let shards = Vec::from_iter(placement.topology.map.list_shards());
@@ -203,5 +202,32 @@ impl TransferReport {
             net.note = Some(format!("net amount since snapshot {}", baseline.id));
             self.records.push(net);
         }
+    }
+}
+
+/// Returns the epoch after the last of `snapshots` that is known to precede `unix_time_ms`.
+fn find_first_epoch(snapshots: &[SnapshotInfo], unix_time_ms: u64) -> Epoch {
+    // `manager recover` records time 0 for a snapshot that only the stores know.
+    let earlier = snapshots.iter().rfind(|info| (1..unix_time_ms).contains(&info.unix_time_ms));
+    earlier.map_or(0, |info| info.id + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_starts_at_its_times_offset() {
+        assert_eq!(parse_since("1970-01-01T09:00:01.5+09:00").unwrap(), 1_500);
+    }
+
+    #[test]
+    fn a_snapshot_without_a_time_hides_no_earlier_record() {
+        let snapshots = [(1, 10), (5, 30), (9, 0)].map(|(id, unix_time_ms)| SnapshotInfo {
+            id,
+            unix_time_ms,
+            ..SnapshotInfo::default()
+        });
+        assert_eq!(find_first_epoch(&snapshots, 20), 2);
     }
 }
