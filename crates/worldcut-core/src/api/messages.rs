@@ -16,7 +16,7 @@ use super::{
     ATTACHED_POCKET, Address, Asset, Context, Error, FIRST_WALL_CLOCK_DUE, MAIN_POCKET, Message,
     Pocket, Result, Sender, Stored, check_size,
 };
-use crate::world::Executor;
+use crate::world::{Executor, Value};
 
 /// The most bytes in a request or a reply, the data of attached items included.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -249,16 +249,36 @@ impl Context<'_> {
         continuation: Option<Typed>,
         send: impl FnOnce(&mut Self, u64) -> Result<()>,
     ) -> Result<Step<R>> {
+        self.record_effects_after_call();
         let staging = &self.executor.staging;
         let own = if staging.has_effects() { Progress::CallerChanged } else { Progress::Unchanged };
-        let call_id = own.max(staging.progress).mark_call_id(self.generate_internal_id());
+        let progress = own.max(staging.progress);
+        let is_unchanged = progress < Progress::CallerChanged;
+        let call_id = progress.mark_call_id(self.generate_internal_id());
         let call_id = inherit_effects(self.origin, call_id);
         send(self, call_id)?;
         let row = CallRow { origin: self.origin, sender: self.sender, continuation };
         self.write_row(RowKey::new(tag::CALL, call_id), &row);
-        self.executor.staging.call_id = call_id;
-        self.executor.staging.step_count += 1;
+        let staging = &mut self.executor.staging;
+        staging.call_id = call_id;
+        staging.step_count += 1;
+        staging.effect_count_at_call = is_unchanged.then(|| staging.count_effects());
         Ok(Step(PhantomData))
+    }
+
+    /// Accounts for the effects that have followed the handler's call. The request already has the
+    /// call's id, so only the key of its row changes.
+    #[inline]
+    pub(crate) fn record_effects_after_call(&mut self) {
+        let staging = &mut self.executor.staging;
+        if staging.effect_count_at_call.take().is_some_and(|it| it != staging.count_effects()) {
+            let key = RowKey::new(tag::CALL, staging.call_id);
+            staging.call_id = Progress::CallerChanged.mark_call_id(key.key);
+            let new_key = RowKey::new(tag::CALL, staging.call_id);
+            let row = Value::from(self.read_row(key).expect("the call has written it"));
+            self.remove_row(key);
+            self.executor.staging.rows.write_row(new_key, row);
+        }
     }
 
     /// Sends the reply to the call `call_id`, which `caller` has made in this shard.
@@ -403,6 +423,7 @@ impl Context<'_> {
 
     /// Ends a handler that returned a [`Step`]: sends its reply, unless a call will supply one.
     pub(crate) fn conclude_step(&mut self) -> Result<()> {
+        self.record_effects_after_call();
         let staging = &mut self.executor.staging;
         if staging.step_count != 1 {
             let message = format!("a handler made {} replies or calls, not 1", staging.step_count);

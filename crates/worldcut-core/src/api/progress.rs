@@ -37,7 +37,7 @@ pub(crate) enum Progress {
 
 impl Progress {
     /// Returns the id of a call that follows this progress.
-    pub(super) fn mark_call_id(self, internal_id: u64) -> u64 {
+    pub(crate) fn mark_call_id(self, internal_id: u64) -> u64 {
         match self {
             Self::FirstStep | Self::Unchanged => internal_id,
             Self::CallerChanged => internal_id | CALLER_CHANGED_BIT,
@@ -68,7 +68,7 @@ impl Progress {
         if self < Self::CalleeCommitted || !ENGINE_CODES.contains(&&*error.code) {
             return error;
         }
-        Error::new(Error::INCOMPLETE, format!("a callee has committed, and then: {error}"))
+        Error::new(Error::INCOMPLETE, format!("an earlier step has committed, and then: {error}"))
     }
 
     /// Like [`Self::qualify_error`], for the error reply of a step with effects. Those can be a

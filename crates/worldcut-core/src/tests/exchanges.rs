@@ -226,3 +226,41 @@ fn an_error_reply_after_a_payment_never_says_that_the_action_had_no_effect() {
         assert_eq!((&*error.code, world.get_balance(guild, GOLD)), (expected_code, fee));
     }
 }
+
+/// Calls the zone's object, which has no handler for it, with one gold attached.
+#[derive(Clone, Copy, Serialize, Deserialize, Message)]
+#[worldcut(tag = 5, crate = crate::api)]
+struct Loot {
+    /// The index in [`EFFECTS`] of what the handler does before its call, and of what it does after.
+    effects: [usize; 2],
+}
+
+const EFFECTS: [fn(&mut Context) -> Result<()>; 5] = [
+    |_| Ok(()),
+    |cx| cx.mint_currency(GOLD, 1, 0),
+    |cx| cx.move_assets(Pocket::Main, Pocket::Escrow(1), &[Asset::Amount(GOLD, 1)]),
+    |cx| cx.send(cx.get_id(), TakeOre, &[]),
+    |cx| cx.migrate_to(ShardId(cx.get_shard().0 + 1)),
+];
+
+#[test]
+fn a_refused_call_is_incomplete_exactly_if_its_handler_has_other_effects() {
+    fn loot(cx: &mut Context, loot: Loot) -> Outcome<Loot> {
+        EFFECTS[loot.effects[0]](cx)?;
+        let step = cx.call(ObjectId(0), loot, &[Asset::Amount(GOLD, 1)])?;
+        EFFECTS[loot.effects[1]](cx).map(|()| step)
+    }
+    for kind in ["loot", "limited_loot", "delegate"] {
+        let (mut world, player, _) = create_world();
+        world.game.add_action("loot", loot);
+        world.game.add_action("limited_loot", loot);
+        world.game.limit_action_rate("limited_loot", 99, std::time::Duration::from_secs(1));
+        world.game.add_action("delegate", |cx, it: Loot| cx.call(cx.get_id(), it, &[]));
+        world.game.add_handler("player", loot);
+        for effects in (0..EFFECTS.len()).flat_map(|index| [[index, 0], [0, index]]) {
+            let result = world.run_action(player, json!({"kind": kind, "effects": effects}));
+            let expected = if effects == [0, 0] { Error::UNSUPPORTED } else { Error::INCOMPLETE };
+            assert_eq!(result.unwrap_err().code, expected, "{kind} with {effects:?}");
+        }
+    }
+}

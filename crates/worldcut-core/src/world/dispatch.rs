@@ -10,7 +10,7 @@ use worldcut_protocol::rows::{Body, Envelope, RowKey, Typed, tag};
 use worldcut_protocol::transfers::Cause;
 
 use super::object::get_row_bytes;
-use super::{ContinuationRetry, Executor, Shard};
+use super::{ContinuationRetry, Executor, Object, Shard, Value};
 use crate::api::{
     ATTACHED_POCKET, CallRow, Context, Error, Game, MAIN_POCKET, MAX_OBJECT_BYTES, MAX_SENT_BYTES,
     Origin, Progress, Result, Sender, Zone, check_size,
@@ -94,6 +94,7 @@ impl Dispatcher<'_> {
         };
         self.execute_handler(invocation, |context| {
             let value = handler(context)?;
+            context.record_effects_after_call();
             context.return_attached()?;
             Ok(value)
         })
@@ -193,10 +194,10 @@ impl Dispatcher<'_> {
         reply: Result<Typed>,
         cause: Cause,
     ) -> Option<u32> {
-        let (progress, call_id) = Progress::from_reply(reply_id, reply.as_ref().err());
-        let key = RowKey::new(tag::CALL, call_id);
         let (id, object) = self.shard.table.get_slot(slot);
-        let row = object.get_row(key).expect("each call has exactly one reply").clone();
+        let (reply_id, row) = find_call(object, reply_id).expect("each call has exactly one reply");
+        let (progress, call_id) = Progress::from_reply(reply_id, reply.as_ref().err());
+        let (key, row) = (RowKey::new(tag::CALL, call_id), row.clone());
         let call: CallRow = codec::decode(&row).expect("only the engine writes call rows");
         self.shard.table.write_row(id, key, None);
         let (origin, refund) = call.origin.split_refund();
@@ -232,9 +233,11 @@ impl Dispatcher<'_> {
             }),
         };
         if let Err(error) = result {
-            // For its own caller, this object is a callee.
+            // For its own caller or its client, this object is a callee.
             let progress = match (progress, origin) {
-                (Progress::CallerChanged, Origin::Caller { .. }) => Progress::CalleeCommitted,
+                (Progress::CallerChanged, Origin::Caller { .. } | Origin::Action { .. }) => {
+                    Progress::CalleeCommitted
+                }
                 _ => progress,
             };
             self.execute_engine_step(invocation, |context| {
@@ -414,11 +417,20 @@ impl Dispatcher<'_> {
     }
 }
 
+/// Returns the row of the call that the reply `reply_id` answers, and that id with the effects that
+/// [`Context::record_effects_after_call`] has added.
+#[inline]
+fn find_call(object: &Object, reply_id: u64) -> Option<(u64, &Value)> {
+    [reply_id, Progress::CallerChanged.mark_call_id(reply_id)].into_iter().find_map(|id| {
+        let (_, call_id) = Progress::from_reply(id, None);
+        Some((id, object.get_row(RowKey::new(tag::CALL, call_id))?))
+    })
+}
+
 impl Shard {
     /// Returns the tag of the continuation that the reply `reply_id` would run on `object`.
     pub(crate) fn find_continuation_tag(&self, object: ObjectId, reply_id: u64) -> Option<u32> {
-        let (_, call_id) = Progress::from_reply(reply_id, None);
-        let row = self.table.get_row(object, RowKey::new(tag::CALL, call_id))?;
+        let (_, row) = find_call(self.table.get_object(object)?, reply_id)?;
         Some(codec::decode::<CallRow>(row).ok()?.continuation?.tag)
     }
 }

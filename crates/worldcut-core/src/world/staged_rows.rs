@@ -31,6 +31,8 @@ struct Patch {
 
 #[derive(Default)]
 pub(crate) struct StagedRows {
+    /// Increases with each write, removal and patch. It is never reset.
+    pub(super) change_count: u64,
     patch: Option<Patch>,
     patch_bytes: Vec<u8>,
     words: Columns<Option<Word>>,
@@ -60,6 +62,7 @@ impl StagedRows {
 
     #[inline]
     pub(crate) fn write_word(&mut self, column: Column, word: Word) {
+        self.change_count += 1;
         self.words[column as usize] = Some(word);
     }
 
@@ -112,6 +115,7 @@ impl StagedRows {
     #[inline(always)]
     pub(crate) fn write_row(&mut self, key: RowKey, value: Value) {
         debug_assert_eq!(Column::from_key(key), None, "use `write_word` for {key:?}");
+        self.change_count += 1;
         self.patch.take_if(|patch| patch.key == key);
         let (index, old) = self.writes.search_mut(key);
         self.pockets.update_row(key, old.as_ref().map(|(_, old)| old), Some(&value));
@@ -124,6 +128,7 @@ impl StagedRows {
     }
 
     pub(crate) fn remove_row(&mut self, object: &Object, key: RowKey) {
+        self.change_count += 1;
         self.patch.take_if(|patch| patch.key == key);
         if let (index, Some((_, old))) = self.writes.search_mut(key) {
             self.pockets.update_row(key, Some(old), None);
@@ -145,6 +150,7 @@ impl StagedRows {
         bytes: &[u8],
     ) -> Option<()> {
         self.read_row(object, key)?.get(offset..)?.get(..bytes.len())?;
+        self.change_count += 1;
         if let (_, Some((_, row))) = self.writes.search_mut(key) {
             row.make_mut()[offset..][..bytes.len()].copy_from_slice(bytes);
         } else if self.patch.is_none() {

@@ -57,6 +57,8 @@ pub(crate) struct Staging {
     pub step_count: u32,
     /// The id of the handler's call, if it has made one.
     pub call_id: u64,
+    /// [`Self::count_effects`] right after that call, if no effect has preceded it.
+    pub effect_count_at_call: Option<u64>,
     /// The tag and version of the value in `reply_bytes`, or the error of `reply_error`.
     pub reply: Option<Result<(u32, u16), Box<Error>>>,
     pub reply_bytes: Vec<u8>,
@@ -94,6 +96,7 @@ impl Staging {
         self.counters = counters;
         self.has_used_attached = false;
         self.step_count = 0;
+        self.effect_count_at_call = None;
         self.reply = None;
         self.migration_target = None;
         self.is_destroyed = false;
@@ -138,12 +141,25 @@ impl Staging {
             || self.is_destroyed
     }
 
+    /// Returns a number that increases with each effect that [`Self::has_effects`] detects.
+    #[inline]
+    pub(crate) fn count_effects(&self) -> u64 {
+        let end_count = usize::from(self.migration_target.is_some() || self.is_destroyed);
+        self.rows.change_count
+            + (self.message_ends.len() + self.count_rare_effects() + end_count) as u64
+    }
+
     /// Returns whether anything is staged for another object, the ledger or a client.
     #[inline]
     pub(crate) fn has_rare_effects(&self) -> bool {
+        self.count_rare_effects() > 0
+    }
+
+    #[inline]
+    fn count_rare_effects(&self) -> usize {
         let ledger_count = self.mints.len() + self.destructions.len();
         let client_count = self.events.len() + self.topic_messages.len();
-        ledger_count + self.new_objects.len() + self.outbox_rows.len() + client_count > 0
+        ledger_count + self.new_objects.len() + self.outbox_rows.len() + client_count
     }
 
     /// Returns whether a commit would move, mint, destroy or rewrite an asset.

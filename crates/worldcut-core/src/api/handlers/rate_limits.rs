@@ -27,19 +27,22 @@ impl Game {
         let key = RowKey::new(tag::ACTION_RATE, xxh3_64(name.as_bytes()));
         let burst_us = interval_us * u64::from(count - 1);
         let limited: ActionHandler = Box::new(move |context, fields| {
-            if !matches!(context.get_sender(), Sender::Service(_) | Sender::Operator) {
-                let now_us = context.get_tick() * TICK_PERIOD.as_micros() as u64;
-                let expiry_us = context.decode_row(key)?.unwrap_or(0).max(now_us);
-                if expiry_us > now_us + burst_us {
-                    let delay_ms = (expiry_us - now_us - burst_us).div_ceil(1_000);
-                    let message = format!(
-                        "{name} is limited to {count} in {period:?}; retry in {delay_ms} ms"
-                    );
-                    return Err(Error::new(Error::RATE_LIMITED, message));
-                }
-                context.write_row(key, &(expiry_us + interval_us));
+            if matches!(context.get_sender(), Sender::Service(_) | Sender::Operator) {
+                return handler(context, fields);
             }
-            handler(context, fields)
+            let now_us = context.get_tick() * TICK_PERIOD.as_micros() as u64;
+            let expiry_us = context.decode_row(key)?.unwrap_or(0).max(now_us);
+            if expiry_us > now_us + burst_us {
+                let delay_ms = (expiry_us - now_us - burst_us).div_ceil(1_000);
+                let message =
+                    format!("{name} is limited to {count} in {period:?}; retry in {delay_ms} ms");
+                return Err(Error::new(Error::RATE_LIMITED, message));
+            }
+            handler(context, fields)?;
+            // This row is no effect that a repeat of the action would double.
+            context.record_effects_after_call();
+            context.write_row(key, &(expiry_us + interval_us));
+            Ok(())
         });
         self.actions.insert(name, limited);
     }
