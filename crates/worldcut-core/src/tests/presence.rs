@@ -279,3 +279,18 @@ fn a_player_is_online_from_a_new_generation_until_its_disconnect_is_reported() {
     }
     assert_eq!(get_history(&mut world, players[0]), "+-");
 }
+
+#[test]
+fn a_later_timer_of_the_game_with_the_same_type_delays_no_report() {
+    let (mut world, [player, _]) = create_world();
+    let start_timers = |context: &mut Context| {
+        context.start_timer(600, ClientDisconnected);
+        let time = context.get_time() + std::time::Duration::from_secs(30);
+        Ok(context.start_timer_at(time, ClientConnected))
+    };
+    world.run_handler(player, start_timers).unwrap();
+    world.disconnect_client(player);
+    world.connect_client(player, Principal::Player);
+    world.run_ticks(1);
+    assert_eq!(get_history(&mut world, player), "+-+");
+}

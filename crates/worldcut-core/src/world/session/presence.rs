@@ -106,11 +106,21 @@ impl Context<'_> {
             // Timers run by tick and then by id, and neither keeps its order in a migration.
             let tags = [ClientConnected::TAG, ClientDisconnected::TAG];
             let next_id = { self.executor.staging.counters }.generate_internal_id(self.shard.id);
-            let earliest_ticks = self.list_rows(tag::TIMER).filter_map(|(id, row)| {
+            let timers = self.list_rows(tag::TIMER).filter_map(|(id, row)| {
                 let timer: TimerRow = codec::decode(row).ok()?;
-                tags.contains(&timer.message.tag).then(|| timer.due + u64::from(id > next_id))
+                tags.contains(&timer.message.tag).then_some((timer.due, id > next_id))
             });
-            let due = earliest_ticks.max().unwrap_or(0);
+            let mut timers = Vec::from_iter(timers);
+            timers.sort_unstable();
+            // The engine's own are due in consecutive ticks, so one after a gap is the game's.
+            let (mut last_due, mut due) = (self.get_tick(), 0);
+            for (timer_due, has_higher_id) in timers {
+                if timer_due > last_due + 1 {
+                    break;
+                }
+                last_due = last_due.max(timer_due);
+                due = due.max(timer_due + u64::from(has_higher_id));
+            }
             self.start_timer(due.saturating_sub(self.get_tick()), message);
         }
     }
