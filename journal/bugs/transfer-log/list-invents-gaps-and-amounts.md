@@ -10,3 +10,6 @@
 **Tests.** `a_search_finds_the_entries_of_required_epochs_whatever_their_time`, `a_store_whose_extraction_hangs_saves_snapshots_keeps_its_logs_and_answers_pending`, `a_reader_asks_again_until_a_store_has_extracted_the_newest_epoch`.
 
 **Cost.** The command takes as long as the extraction.
+
+**Limit.** On a host with three times as many runnable threads as cores, the large snapshot's command failed with "still extracting" in under 60 s. So a store had answered that it was pending, and
+then nothing for 10 s. It sends no sign of life while a query runs, so one whose first answer takes that long counts as down, and the gap is reported.
