@@ -380,6 +380,7 @@ impl<'a> Evaluator<'a> {
             AdminRequest::FinishRecovery(_) => Ok(Step::Reply(AdminReply::Done)),
             AdminRequest::StopMachine => Err("only a node's process can stop its machine".into()),
             AdminRequest::PrepareStop { .. }
+            | AdminRequest::CheckDeparture { .. }
             | AdminRequest::GetStatus
             | AdminRequest::GetTopology
             | AdminRequest::ListSnapshots => {

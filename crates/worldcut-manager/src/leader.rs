@@ -380,7 +380,8 @@ impl Leader {
             deadline = deadline.min(self.cut_if_due(now));
         }
         let rounds = self.observed.rounds.as_ref().filter(|_| is_authoritative);
-        self.tickets.serve_requests(&self.observed, rounds, raft_node, effects);
+        let ticket_rounds = rounds.filter(|_| !self.planned_stops.must_refuse_clients());
+        self.tickets.serve_requests(&self.observed, ticket_rounds, raft_node, effects);
         let context = self.observed.get_context(&raft_node.catalog).filter(|_| is_authoritative);
         let directive = build_directive(now, self.term, context, &self.recovery);
         if now >= self.next_state_time {

@@ -5,7 +5,8 @@
 //! machine once [`Departures`] finds no obstacle. The mark ends when the machine returns.
 //!
 //! If no server remains to take the shards, the world stops as with `down`: the leader suspends
-//! every gateway, completes a final snapshot, and releases all stopping machines at once.
+//! every gateway, completes a final snapshot, and releases all stopping machines at once. It issues
+//! no ticket from the suspension until other servers run, so a restarted gateway admits no client.
 //!
 //! [`AdminRequest::PrepareStop`]: worldcut_protocol::protocol::admin::AdminRequest::PrepareStop
 
@@ -31,6 +32,9 @@ use super::observations::LeaderContext;
 /// A machine that keeps running, but has not repeated its request for this long, is not stopping:
 /// its supervisor has been killed or replaced.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A supervisor asks until it learns of its release. So a request after a longer pause is of a later
+/// stop, since a machine needs more time than this to exit after a final snapshot.
+const MAX_REQUEST_GAP: Duration = Duration::from_millis(1500);
 /// How long a gateway serves no client after each request. It covers a change of leader, and the
 /// time from the exit of the managers to that of the servers.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(5);
@@ -43,6 +47,8 @@ pub(super) struct PlannedStops {
     request_times: BTreeMap<MachineIndex, Duration>,
     /// The machines that have sent a request since the last call of [`Self::plan_marks`].
     new_requests: BTreeSet<MachineIndex>,
+    /// The machines whose release may be that of an earlier stop, until their marks are replaced.
+    stale_releases: BTreeSet<MachineIndex>,
     /// Why each stopping machine was not released by the last call of [`Self::plan_releases`].
     obstacles: BTreeMap<MachineIndex, StopProgress>,
     shutdown: Option<Shutdown>,
@@ -81,12 +87,20 @@ impl PlannedStops {
         if !placement.is_some_and(|it| it.topology.machines.contains_key(&machine)) {
             return StopProgress::Released { final_snapshot: None };
         }
-        self.request_times.insert(machine, clock);
+        let previous_time = self.request_times.insert(machine, clock);
+        if previous_time.is_none_or(|time| clock > time + MAX_REQUEST_GAP)
+            && catalog.planned_stops.get(&machine).is_some_and(|stop| stop.is_released)
+        {
+            self.stale_releases.insert(machine);
+        }
         self.new_requests.insert(machine);
         match catalog.planned_stops.get(&machine) {
-            Some(&PlannedStop { is_released: true, final_snapshot, .. }) => {
+            Some(&PlannedStop { is_released: true, final_snapshot, .. })
+                if !self.stale_releases.contains(&machine) =>
+            {
                 StopProgress::Released { final_snapshot }
             }
+            _ if self.shutdown.is_some() => StopProgress::Saving,
             _ => self.obstacles.get(&machine).cloned().unwrap_or_else(|| StopProgress::Draining {
                 reason: "the leader has not recorded the stop".into(),
             }),
@@ -103,6 +117,12 @@ impl PlannedStops {
         }
     }
 
+    /// Returns whether the final snapshot would lack the actions of a client that connected now.
+    pub(super) fn must_refuse_clients(&self) -> bool {
+        self.final_snapshot.is_some()
+            || self.shutdown.as_ref().is_some_and(|shutdown| shutdown.stage != Stage::Notifying)
+    }
+
     /// Returns an epoch that must be cut whatever the interval, or 0.
     pub(super) fn get_awaited_epoch(&self) -> Epoch {
         self.shutdown.as_ref().map_or(0, |shutdown| shutdown.awaited_epoch)
@@ -116,6 +136,8 @@ impl PlannedStops {
         self.shutdown.take_if(|it| {
             it.generation != placement.generation || catalog.planned_stops.is_empty()
         });
+        self.stale_releases
+            .retain(|it| catalog.planned_stops.get(it).is_some_and(|it| it.is_released));
         if catalog.planned_stops.is_empty() && self.new_requests.is_empty() {
             return None;
         }
@@ -144,7 +166,9 @@ impl PlannedStops {
             }
         }
         for machine in std::mem::take(&mut self.new_requests) {
-            if !catalog.planned_stops.contains_key(&machine) {
+            if !catalog.planned_stops.contains_key(&machine)
+                || self.stale_releases.contains(&machine)
+            {
                 tracing::info!("machine-{machine} is stopping");
                 let stop =
                     PlannedStop { incarnations: list_incarnations(machine), ..Default::default() };
@@ -171,6 +195,7 @@ impl PlannedStops {
         }
         let (kind, departures) = (DepartureKind::Stop, Departures::new(context, get_votes()));
         let mut absent_machines = list_absent_machines(context.catalog, kind);
+        let stopping_machines = BTreeSet::from_iter(stops.keys().copied());
         let mut changes = Vec::new();
         for (&machine, stop) in stops.iter().filter(|(_, stop)| !stop.is_released) {
             // A new server may get shards while its machine announces the final snapshot.
@@ -185,7 +210,8 @@ impl PlannedStops {
                 obstacles.pop_first()
             };
             if let Some(obstacle) = final_snapshot.is_none().then(find_obstacle).flatten() {
-                self.obstacles.insert(machine, describe_obstacle(obstacle));
+                let departure = Departure { absent_machines: &stopping_machines, ..departure };
+                self.obstacles.insert(machine, describe_obstacle(obstacle, &departures, departure));
                 continue;
             }
             tracing::info!("machine-{machine} may stop");
@@ -291,10 +317,29 @@ fn is_server_joining(LeaderContext { catalog, placement, health, .. }: LeaderCon
     })
 }
 
-/// Returns what a stop at the timeout would cost, given the most urgent `obstacle`.
-fn describe_obstacle(obstacle: Obstacle) -> StopProgress {
-    match obstacle {
-        Obstacle::Shards { .. } => StopProgress::Draining { reason: obstacle.to_string() },
-        _ => StopProgress::Needed { reason: obstacle.to_string() },
+/// Returns what a stop at the timeout would cost, given the most urgent `obstacle`. The other
+/// stopping machines have a timeout too, so `departure` counts them as absent.
+fn describe_obstacle(
+    obstacle: Obstacle,
+    departures: &Departures,
+    departure: Departure,
+) -> StopProgress {
+    let is_last_copy = |it: &Obstacle| {
+        matches!(
+            it,
+            Obstacle::Snapshot { remaining_count: 0, .. }
+                | Obstacle::Transfers { remaining_count: 0, .. }
+        )
+    };
+    let last_copy = match obstacle {
+        Obstacle::Shards { .. } => return StopProgress::Draining { reason: obstacle.to_string() },
+        Obstacle::Snapshot { .. } | Obstacle::Transfers { .. } => {
+            departures.list_obstacles(departure, None).into_iter().find(is_last_copy)
+        }
+        _ => None,
+    };
+    match last_copy {
+        Some(last_copy) => StopProgress::LastCopy { reason: last_copy.to_string() },
+        None => StopProgress::Needed { reason: obstacle.to_string() },
     }
 }

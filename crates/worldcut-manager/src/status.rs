@@ -12,6 +12,7 @@ use worldcut_protocol::protocol::control::LoadFailure;
 use super::catalog::Catalog;
 use super::consensus::RaftNode;
 use super::generations::StartError;
+use super::groups::REPLICA_COUNT;
 use super::observations::{LeaderContext, Observations};
 use super::planned_stops;
 use super::recovery::Recovery;
@@ -344,9 +345,12 @@ fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
     let (mut degraded, mut unwritable) = (Vec::new(), Vec::new());
     let replicas = context.get_replicas();
     for (index, group) in (0..).zip(&placement.groups) {
+        let is_intact = |store: &&NodeId| !planner::is_replica_missing(context, index, **store);
         if !replicas.has_write_quorum(index) {
             unwritable.push(index);
-        } else if group.stores.iter().any(|it| planner::is_replica_missing(context, index, *it)) {
+        } else if group.stores.iter().filter(is_intact).count()
+            < group.stores.len().min(REPLICA_COUNT)
+        {
             degraded.push(index);
         }
     }

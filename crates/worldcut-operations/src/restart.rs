@@ -1,17 +1,21 @@
 //! `machine drain` and `machine restart`, neither of which causes a rollback.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{select, try_join_all};
+use worldcut_protocol::departure::{DepartureKind, Obstacle};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::names::join_names;
-use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState, ClusterStatus, LeaseAction};
+use worldcut_protocol::protocol::admin::{
+    AdminReply, AdminRequest, ClusterState, ClusterStatus, LeaseAction,
+};
 use worldcut_protocol::replicas::Requirement;
 use worldcut_protocol::topology::MachineIndex;
 
-use crate::environment::{list_machine_nodes, run_with_timeout};
+use crate::environment::{list_machine_nodes, reject_reply, run_with_timeout};
 use crate::supervisor::{Reply, Request, StartOptions};
 use crate::{Environment, format_machine};
 
@@ -48,9 +52,41 @@ pub trait LocalMachine {
     fn report_wait(&self, reason: &str);
 }
 
-/// Moves every shard off `machine`.
+/// Moves every shard and the vote off `machine`, and copies the data that only drained machines have.
 pub async fn drain_machine(environment: &impl Environment, machine: MachineIndex) -> Result<()> {
-    request_drains(environment, machine, |server| AdminRequest::DrainServer { server }).await
+    let nodes = list_machine_nodes(&environment.get_topology(), machine)?;
+    if nodes.iter().any(|node| node.role == Role::Server) {
+        return request_drains(environment, machine, |server| AdminRequest::DrainServer { server })
+            .await;
+    }
+    let gateway = nodes.into_iter().find(|node| node.role == Role::Gateway);
+    let server =
+        gateway.with_context(|| format!("{} has no server or gateway", format_machine(machine)))?;
+    environment.send_request(AdminRequest::DrainServer { server }).await.map(drop)
+}
+
+/// Reverses [`drain_machine`].
+pub async fn undrain_machine(environment: &impl Environment, machine: MachineIndex) -> Result<()> {
+    let status = environment.get_status().await?;
+    for server in list_machine_nodes(&environment.get_topology(), machine)? {
+        if server.role == Role::Server || status.nodes.get(&server).is_some_and(|it| it.is_drained)
+        {
+            environment.send_request(AdminRequest::UndrainServer { server }).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the leader's reasons why `machines` may not leave now.
+pub async fn list_obstacles(
+    environment: &impl Environment,
+    machines: BTreeSet<MachineIndex>,
+    kind: DepartureKind,
+) -> Result<BTreeSet<Obstacle>> {
+    match environment.send_request(AdminRequest::CheckDeparture { machines, kind }).await? {
+        AdminReply::Obstacles(obstacles) => Ok(obstacles),
+        reply => reject_reply(&reply),
+    }
 }
 
 async fn request_drains(
@@ -132,7 +168,7 @@ impl<E: Environment, M: LocalMachine> Restart<'_, E, M> {
         let Self { environment, machine, .. } = self;
         let name = format_machine(machine);
         let nodes = list_machine_nodes(&environment.get_topology(), machine)?;
-        self.wait_until_healthy(&[]).await.context("nothing was restarted")?;
+        self.wait_until_healthy(&[], false).await.context("nothing was restarted")?;
         let generation = environment.refresh_topology().await?.generation;
         self.local.check_configuration(&environment.get_status().await?, &nodes)?;
         let replace_all = async {
@@ -160,6 +196,8 @@ impl<E: Environment, M: LocalMachine> Restart<'_, E, M> {
         // A rollback gives shards to a drained server if no other is left.
         request_drains(environment, machine, |server| AdminRequest::DrainForRestart { server })
             .await?;
+        // Another machine may have failed during the drain.
+        self.wait_until_healthy(&[], true).await?;
         // The supervisor's clock is read before the renewal, so the lease outlasts `deadline`.
         let deadline = match self.local.send_request(Request::GetState).await? {
             Reply::State(state) => state.time + KILL_TIMEOUT,
@@ -174,10 +212,11 @@ impl<E: Environment, M: LocalMachine> Restart<'_, E, M> {
             // A status does not name a manager's process, so the old one's contact must expire.
             environment.sleep(self.local.get_failure_timeout()).await;
         }
-        self.wait_until_healthy(nodes).await
+        self.wait_until_healthy(nodes, false).await
     }
 
-    async fn wait_until_healthy(&mut self, replaced: &[NodeId]) -> Result<()> {
+    /// If it `precedes_kill`, it also waits until the leader can spare the machine.
+    async fn wait_until_healthy(&mut self, replaced: &[NodeId], precedes_kill: bool) -> Result<()> {
         let Self { environment, timeout, .. } = *self;
         let start_time = environment.get_time();
         loop {
@@ -190,9 +229,14 @@ impl<E: Environment, M: LocalMachine> Restart<'_, E, M> {
                 topology.get_machine(node) == Some(self.machine)
                     || !status.nodes.get(&node).is_some_and(|it| it.is_restarting)
             };
-            let Some(reason) = find_degradation(&status, is_needed).or(missing_process) else {
-                return Ok(());
-            };
+            let mut reason = find_degradation(&status, is_needed).or(missing_process);
+            if reason.is_none() && precedes_kill {
+                let obstacles =
+                    list_obstacles(environment, [self.machine].into(), DepartureKind::Restart)
+                        .await?;
+                reason = obstacles.first().map(Obstacle::to_string);
+            }
+            let Some(reason) = reason else { return Ok(()) };
             ensure!(environment.get_time() - start_time <= timeout, "after {timeout:?}, {reason}");
             self.local.report_wait(&reason);
             environment.sleep(POLL_PERIOD).await;

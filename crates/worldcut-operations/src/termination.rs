@@ -71,10 +71,14 @@ async fn drain_machine(
             environment.sleep(POLL_PERIOD).await;
         }
     });
-    let result = run_with_timeout(environment, timeout + SIGNAL_DELAY, &mut follow_progress).await;
+    let mut result =
+        run_with_timeout(environment, timeout + SIGNAL_DELAY, &mut follow_progress).await;
     let last_progress = progress.borrow().clone();
     match last_progress {
         _ if result.is_some() => {}
+        StopProgress::Saving => {
+            result = run_with_timeout(environment, LAST_SNAPSHOT_TIMEOUT, follow_progress).await;
+        }
         // At a long interval, this shortens the rollback from minutes to a moment.
         StopProgress::Draining { .. } => {
             run_with_timeout(environment, LAST_SNAPSHOT_TIMEOUT, create_snapshot(environment))
@@ -82,20 +86,20 @@ async fn drain_machine(
         }
         _ => {}
     }
-    let (name, cause) = match result {
+    let cause = match result {
         Some(Ok(final_snapshot)) => return Ok(final_snapshot),
-        Some(Err(error)) => (format_machine(machine), error),
-        None => (
-            format_machine(machine),
-            anyhow!("failure.drain_timeout_ms = {} has passed", timeout.as_millis()),
-        ),
+        Some(Err(error)) => error,
+        None => anyhow!("failure.drain_timeout_ms = {} has passed", timeout.as_millis()),
     };
+    let name = format_machine(machine);
     let problem = match progress.borrow().clone() {
         StopProgress::Released { final_snapshot } => return Ok(final_snapshot),
         StopProgress::Needed { reason } => {
             tracing::warn!("stopping {name}, although {reason}: {cause:#}");
             return Ok(None);
         }
+        StopProgress::LastCopy { reason } => format!("its disk must be kept, since {reason}"),
+        StopProgress::Saving => "the world may roll back, since it has no final snapshot".into(),
         StopProgress::Draining { reason } => format!("the world may roll back, since {reason}"),
     };
     Err(cause.context(format!("{name} was stopped, but {problem}")))

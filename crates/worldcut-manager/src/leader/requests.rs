@@ -1,14 +1,16 @@
 //! Answers a tool's reads, and queues its other requests.
 
+use worldcut_protocol::departure::Obstacle;
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::node::{Effects, Time};
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState};
 use worldcut_protocol::quarantine::HandlerReport;
 
 use super::Leader;
 use crate::catalog::Catalog;
 use crate::consensus::RaftNode;
+use crate::drains::departures::{Departure, Departures, Votes, list_absent_machines};
 use crate::retention::{self};
 use crate::{Event, reconstruction, status};
 
@@ -28,7 +30,9 @@ impl Leader {
         }
         while let Some((key, request)) = self.unconfirmed_requests.pop_confirmed(raft_node) {
             match request {
-                AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
+                AdminRequest::GetStatus
+                | AdminRequest::ListSnapshots
+                | AdminRequest::CheckDeparture { .. } => {
                     self.queries.add_query(key, request);
                 }
                 request => self.serve_admin_request(now, key, request, raft_node, effects),
@@ -86,6 +90,19 @@ impl Leader {
                     &raft_node.catalog,
                     observed.health.clock,
                 )))
+            }
+            AdminRequest::CheckDeparture { machines, kind } => {
+                let catalog = &raft_node.catalog;
+                let is_running =
+                    status::get_state(observed, recovery, catalog) == ClusterState::Running;
+                let obstacles =
+                    observed.get_context(catalog).filter(|_| is_running).map(|context| {
+                        let absent_machines = &list_absent_machines(catalog, kind);
+                        let departure = Departure { kind, machines: &machines, absent_machines };
+                        Departures::new(context, Votes::new(now, raft_node))
+                            .list_obstacles(departure, Some(&mut self.handoffs.links))
+                    });
+                Some(AdminReply::Obstacles(obstacles.unwrap_or([Obstacle::NotRunning].into())))
             }
             AdminRequest::ListSnapshots => {
                 Some(AdminReply::Snapshots(retention::list_snapshots(&raft_node.catalog)))

@@ -1,7 +1,9 @@
 //! The replicas on machines that an operator has drained.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 
+use worldcut_protocol::departure::{DepartureKind, Obstacle};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 
@@ -10,6 +12,93 @@ use super::{Cluster, SECOND, to_server, to_store};
 fn drain_machine(cluster: &mut Cluster, index: u32) {
     let reply = cluster.run_request(AdminRequest::DrainServer { server: to_server(index) });
     assert!(matches!(reply, AdminReply::Done), "{reply:?}");
+}
+
+fn list_destruction_obstacles(cluster: &mut Cluster, machine: u32) -> BTreeSet<Obstacle> {
+    let request = AdminRequest::CheckDeparture {
+        machines: [machine].into(),
+        kind: DepartureKind::Destruction,
+    };
+    for _ in 0..100 {
+        match cluster.run_request(request.clone()) {
+            AdminReply::Obstacles(it) if it.contains(&Obstacle::UnverifiedLinks) => {}
+            AdminReply::Obstacles(obstacles) => return obstacles,
+            reply => panic!("unexpected {reply:?}"),
+        }
+    }
+    panic!("the links of machine-{machine} were not verified");
+}
+
+#[test]
+fn the_destruction_of_a_stopped_store_is_unsafe_while_the_others_lack_records() {
+    let mut cluster = Cluster::launch(5, 4);
+    cluster.kill_node(to_store(4));
+    cluster.run_for(25 * SECOND);
+    for answered_count in [4, 5] {
+        for store in (0..4).map(to_store) {
+            cluster.edit_store_status(store, move |status| {
+                for state in status.replicas.values_mut() {
+                    state.transfers.answered_sources =
+                        Some((0..answered_count).map(to_store).collect());
+                }
+            });
+        }
+        cluster.run_for(SECOND);
+        let obstacles = list_destruction_obstacles(&mut cluster, 4);
+        assert!(
+            obstacles.iter().all(|it| matches!(it, Obstacle::Transfers { .. })),
+            "{obstacles:?}"
+        );
+        assert_eq!(obstacles.is_empty(), answered_count == 5);
+    }
+}
+
+#[test]
+fn the_destruction_of_a_store_is_unsafe_while_a_remaining_one_is_copying_the_log() {
+    for (copying_index, is_safe) in [(None, true), (Some(1), false), (Some(2), true)] {
+        let mut cluster = Cluster::launch(3, 2);
+        for index in 0..3 {
+            cluster.edit_store_status(to_store(index), move |status| {
+                status.transfer_log.last_epochs.insert(0, 9);
+                let state = status.replicas.entry(0).or_default();
+                state.transfers.is_copying = Some(index) == copying_index;
+            });
+        }
+        cluster.run_for(SECOND);
+        let expected = (!is_safe).then_some(Obstacle::Transfers { remaining_count: 1, group: 0 });
+        assert_eq!(list_destruction_obstacles(&mut cluster, 2), BTreeSet::from_iter(expected));
+    }
+}
+
+#[test]
+fn the_destruction_of_one_of_two_machines_is_unsafe() {
+    let mut cluster = Cluster::launch(2, 2);
+    drain_machine(&mut cluster, 1);
+    let obstacles = list_destruction_obstacles(&mut cluster, 1);
+    assert!(
+        obstacles.contains(&Obstacle::Snapshot { remaining_count: 1, id: None }),
+        "{obstacles:?}"
+    );
+}
+
+#[test]
+fn a_fourth_member_that_is_copying_causes_no_warning() {
+    let mut cluster = Cluster::launch(6, 6);
+    let stores = cluster.get_placement().groups[0].stores.clone();
+    for store in (0..6).map(to_store) {
+        let is_original = stores.contains(&store);
+        cluster.edit_store_status(store, move |status| {
+            status.transfer_log.last_epochs.extend(is_original.then_some((0, 1)));
+            if let Some(state) = status.replicas.get_mut(&0).filter(|_| !is_original) {
+                (state.newest_epoch, state.transfers.is_copying) = (None, true);
+            }
+        });
+    }
+    drain_machine(&mut cluster, stores[0].index);
+    cluster.ask_managers(99, &AdminRequest::DrainServer { server: to_server(stores[1].index) });
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_placement().groups[0].stores.len(), 4);
+    assert_eq!(cluster.get_status().warnings, [] as [String; 0]);
 }
 
 #[test]

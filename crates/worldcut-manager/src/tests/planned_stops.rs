@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, StopProgress};
 use worldcut_protocol::protocol::store_status::StoreStatus;
 use worldcut_protocol::topology::MachineIndex;
@@ -52,6 +52,8 @@ fn check_group_stop(cluster: &mut Cluster, edit: impl Fn(&mut StoreStatus, bool)
     }
     let answers = request_stops(cluster, &machines, 15 * SECOND);
     assert_eq!(count_released(&answers), 1, "{answers:?}");
+    let last_copies = answers.iter().filter(|it| matches!(it, StopProgress::LastCopy { .. }));
+    assert_eq!(last_copies.count(), 2, "{answers:?}");
     cluster.status_edits.clear();
     assert_eq!(count_released(&request_stops(cluster, &machines, 3 * SECOND)), 3);
 }
@@ -137,4 +139,44 @@ fn a_stop_waits_for_a_server_that_loads_cold_rows_of_its_store() {
     assert_eq!(count_released(&request_stops(&mut cluster, &[store.index], 10 * SECOND)), 0);
     cluster.status_edits.clear();
     assert_eq!(count_released(&request_stops(&mut cluster, &[store.index], SECOND)), 1);
+}
+
+/// Waits for a final snapshot. It first kills the gateways, since fake ones confirm no suspension.
+fn stop_world(cluster: &mut Cluster, machines: &[MachineIndex]) {
+    let gateways = Vec::from_iter(cluster.topology.list_nodes(Role::Gateway));
+    gateways.into_iter().for_each(|gateway| cluster.kill_node(gateway));
+    let answers = request_stops(cluster, machines, 8 * SECOND);
+    let is_final = |it| matches!(it, &StopProgress::Released { final_snapshot: Some(_) });
+    assert!(answers.iter().any(is_final), "{answers:?}");
+}
+
+#[test]
+fn a_machine_that_starts_and_stops_again_does_not_get_its_earlier_release() {
+    let mut cluster = Cluster::new(1, 4, 4).with_voter_count(3).create_world();
+    stop_world(&mut cluster, &[0, 1, 2, 3]);
+    cluster.kill_all();
+    let nodes = cluster.list_all().into_iter().filter(|node| node.index < 3);
+    nodes.for_each(|node| cluster.start_node(node));
+    cluster.expect_progress(30 * SECOND);
+    for _ in 0..20 {
+        let answers = request_stops(&mut cluster, &[3], Duration::ZERO);
+        let is_final = matches!(answers[0], StopProgress::Released { final_snapshot: Some(_) });
+        assert!(!is_final, "{answers:?}");
+    }
+    assert_eq!(count_released(&request_stops(&mut cluster, &[3], 3 * SECOND)), 1);
+}
+
+#[test]
+fn the_world_does_not_stop_while_a_returning_server_joins() {
+    let mut cluster = Cluster::launch(5, 2);
+    (0..5).for_each(|index| cluster.kill_node(NodeId::new(Role::Gateway, index)));
+    assert_eq!(count_released(&request_stops(&mut cluster, &[0], 8 * SECOND)), 1);
+    cluster.kill_node(to_server(0));
+    cluster.start_node(to_store(0));
+    cluster.run_for(SECOND / 2);
+    let answers = request_stops(&mut cluster, &[1], 2 * SECOND);
+    assert!(matches!(answers[0], StopProgress::Draining { .. }), "{answers:?}");
+    cluster.start_node(to_server(0));
+    let answers = request_stops(&mut cluster, &[1], 8 * SECOND);
+    assert_eq!(answers, [StopProgress::Released { final_snapshot: None }]);
 }

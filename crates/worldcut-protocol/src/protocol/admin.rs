@@ -1,6 +1,6 @@
 //! Operators' requests to the managers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ use super::store_status::StoreStatus;
 use super::telemetry::HandlerUsage;
 use super::trace::TraceSummary;
 use super::trust::CertificateInfo;
+use crate::departure::{DepartureKind, Obstacle};
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
 use crate::lineage::HistoryId;
 use crate::node::{ForeignPeer, Time};
@@ -116,6 +117,8 @@ pub enum AdminRequest {
     /// Admits servers with `program_hash` again if a patch has replaced it, because `machine restart`
     /// is about to install it. Answered by `Done`.
     AllowProgram { program_hash: u64 },
+    /// Asks whether `machines` may leave now. Answered at once by `Obstacles`.
+    CheckDeparture { machines: BTreeSet<MachineIndex>, kind: DepartureKind },
 }
 
 impl AdminRequest {
@@ -137,6 +140,7 @@ impl AdminRequest {
                 | Self::ListBans
                 | Self::RestartLease { .. }
                 | Self::PrepareStop { .. }
+                | Self::CheckDeparture { .. }
         )
     }
 }
@@ -146,10 +150,14 @@ impl AdminRequest {
 pub enum StopProgress {
     /// Its stop may cause a rollback.
     Draining { reason: String },
-    /// It has no shard, but a quorum needs its manager or its store.
+    /// It has no shard, but a quorum or a copy needs one of its nodes.
     Needed { reason: String },
     /// It may stop. With a `final_snapshot`, which has every accepted action, the whole world stops.
     Released { final_snapshot: Option<Epoch> },
+    /// It has no shard, but only stopping machines have a retained snapshot or a transfer record.
+    LastCopy { reason: String },
+    /// The whole world stops, and the final snapshot is not complete.
+    Saving,
 }
 
 /// The machines that have a restart lease are in one rack, and the world can spare all of them at once.
@@ -212,7 +220,7 @@ pub enum AdminReply {
     /// A gateway's answer to `SuspendClients`.
     Suspended(Suspension),
     StopProgress(StopProgress),
-    Bans(std::collections::BTreeSet<crate::ids::ObjectId>),
+    Bans(BTreeSet<crate::ids::ObjectId>),
     /// A node's answer to `Trust`: all that it has saved.
     Trust(Box<super::trust::Trust>),
     /// The `transport.mode` and `transport.relay_count` of a process, and whether it has ever
@@ -223,6 +231,7 @@ pub enum AdminReply {
         /// See [`crate::node::Node::get_complete_epoch`].
         complete: Epoch,
     },
+    Obstacles(BTreeSet<Obstacle>),
 }
 
 /// A failure after which a new request with the same purpose may succeed.

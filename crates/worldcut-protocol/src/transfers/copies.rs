@@ -50,11 +50,12 @@ impl<'a> Copies<'a> {
             && self.list_unasked_sources(member, group).next().is_none()
     }
 
-    /// Lists the running members of `group` that lack a copy.
+    /// Lists the running members of `group` that lack a copy, unless three others have one.
     pub fn list_copying_members(&self, group: u32) -> impl Iterator<Item = NodeId> {
         let members = self.replicas.placement.groups[group as usize].stores.iter().copied();
-        members.filter(move |member| {
-            self.replicas.get_state(*member, group).is_some() && !self.has_copy(*member, group, 0)
-        })
+        let running = members.filter(|member| self.replicas.get_state(*member, group).is_some());
+        let (whole, copying): (Vec<_>, Vec<_>) =
+            running.partition(|member| self.has_copy(*member, group, 0));
+        copying.into_iter().filter(move |_| whole.len() < 3)
     }
 }

@@ -7,12 +7,14 @@ use worldcut_client::Outcome;
 use worldcut_operations::termination::terminate_machine;
 use worldcut_operations::{Environment, membership, patch, restart, shutdown};
 use worldcut_protocol::ids::{Epoch, NodeId, Role};
-use worldcut_protocol::protocol::admin::AdminRequest;
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, StopProgress};
 use worldcut_protocol::topology::MachineIndex;
 use worldcut_sim::game::Build;
 use worldcut_sim::{Fault, Plan, StopMode, SupervisedCluster};
 
-use crate::support::{Result, has_progress, milliseconds, start_loaded_cluster, submit_loot};
+use crate::support::{
+    Result, has_progress, isolate_nodes, milliseconds, start_loaded_cluster, submit_loot,
+};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(25);
 const SEED_COUNT: u64 = 4;
@@ -178,7 +180,7 @@ fn sigterm_on_every_machine_loses_no_accepted_action() -> Result {
 fn sigterm_on_the_last_machine_just_within_the_timeout_loses_no_accepted_action() -> Result {
     check_world_stop(0, async |cluster| {
         let terminate_last = async {
-            cluster.connect_host(None).sleep(DRAIN_TIMEOUT - milliseconds(1_000)).await;
+            cluster.connect_host(None).sleep(DRAIN_TIMEOUT - milliseconds(50)).await;
             terminate_machines(cluster, &[3], Duration::ZERO).await
         };
         let terminate_others = terminate_machines(cluster, &[0, 1, 2], Duration::ZERO);
@@ -195,6 +197,25 @@ fn machines_without_servers_stop_at_once_after_the_final_snapshot() -> Result {
     let stop = terminate_machines(&cluster, &[1, 2, 3, 4], Duration::ZERO);
     assert_eq!(cluster.run_procedure(stop)?, [snapshots[0]; 4]);
     Ok(())
+}
+
+#[test]
+fn a_gateway_that_restarts_after_the_final_snapshot_accepts_no_action() -> Result {
+    check_world_stop(0, async |cluster| {
+        let restart_gateways = async {
+            let host = cluster.connect_host(None);
+            let request = AdminRequest::PrepareStop { machine: 0 };
+            while !matches!(
+                host.send_request(request.clone()).await,
+                Ok(AdminReply::StopProgress(StopProgress::Released { .. }))
+            ) {}
+            host.sleep(milliseconds(150)).await;
+            let gateways = (0..4).map(|index| NodeId::new(Role::Gateway, index)).collect();
+            let fault = Fault::Stop(gateways, StopMode::Crash);
+            cluster.use_simulation(|simulation| simulation.inject_fault(fault, milliseconds(10)));
+        };
+        join(terminate_machines(cluster, &[0, 1, 2, 3], Duration::ZERO), restart_gateways).await;
+    })
 }
 
 #[test]
@@ -224,6 +245,26 @@ fn concurrent_restarts_replace_every_process_without_a_rollback() -> Result {
         assert!(old_processes.iter().all(|(node, old)| processes[node] != *old));
         finish_without_rollback(&cluster)?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_restart_kills_no_node_after_another_machine_has_failed() -> Result {
+    let cluster = start_supervised_cluster(build_plan(0, 3))?;
+    let leader = cluster.use_simulation(|it| it.get_status())?.leader;
+    let [restarted, lost] = [1, 2].map(|offset| (leader.index + offset) % 3);
+    let old_processes = cluster.list_processes();
+    let host = cluster.connect_host(Some(restarted));
+    let destroy_machine = async {
+        let server = NodeId::new(Role::Server, restarted);
+        while !host.get_status().await.unwrap().nodes[&server].is_drained {}
+        let nodes = Vec::from_iter(old_processes.keys().copied().filter(|node| node.index == lost));
+        cluster.use_simulation(|it| it.inject_fault(isolate_nodes(&nodes), 4 * DRAIN_TIMEOUT));
+    };
+    let restart = restart::restart_machine(&host, host.clone(), restarted, milliseconds(10_000));
+    assert!(cluster.run_procedure(join(restart, destroy_machine))?.0.is_err());
+    assert_eq!(cluster.list_processes(), old_processes);
+    assert!(cluster.use_simulation(|it| has_progress(it, milliseconds(1_000)))?);
     Ok(())
 }
 

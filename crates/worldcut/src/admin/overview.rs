@@ -171,7 +171,7 @@ pub(super) fn list_replica_health(view: &ClusterStatus) -> Vec<ReplicaHealth> {
     let build_health = |index| {
         let group = &placement.groups[index as usize];
         ReplicaHealth {
-            store_count: group.stores.len().max(expected_count),
+            store_count: expected_count,
             intact_count: replicas.count_writable_replicas(index, Requirement::InSync),
             quorum: group.get_quorum(),
             lacks_transfers: copies.list_copying_members(index).next().is_some(),

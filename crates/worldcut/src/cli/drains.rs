@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
+use worldcut_operations::restart::list_obstacles;
+use worldcut_protocol::departure::{DepartureKind, Obstacle};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::admin::ClusterStatus;
 use worldcut_protocol::settings::HEARTBEAT_PERIOD;
@@ -15,7 +17,7 @@ use super::Options;
 use super::output::{print_result, start_progress};
 use crate::admin::AdminClient;
 use crate::cluster::destruction::{Risk, RiskKind, list_destruction_risks};
-use crate::cluster::{Cluster, format_machine};
+use crate::cluster::{Cluster, CommandEnvironment, format_machine};
 
 /// How long a check waits for the stores to report on a placement that has just changed.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -25,10 +27,11 @@ pub(super) async fn drain_server(
     admin: &AdminClient,
     server: NodeId,
 ) -> Result<()> {
+    ensure!(server.role == Role::Server, "{server} is not a server of this cluster");
     admin.with_progress(start_progress("moving shards and replicas")).drain_server(server).await?;
     let machines = list_drained_machines(&admin.get_status().await?);
     if cluster.get_topology().get_machine(server).is_some_and(|it| machines.contains(&it)) {
-        print_warnings(&machines, &list_risks(admin, &machines).await?);
+        print_warnings(&machines, &list_risks(cluster, admin, &machines).await?);
     }
     Ok(())
 }
@@ -43,7 +46,7 @@ pub(super) async fn drain_machine(
     cluster.get_operations().drain_machine(&admin.with_progress(progress), machine).await?;
     let mut machines = list_drained_machines(&admin.get_status().await?);
     machines.insert(machine);
-    let risks = list_risks(admin, &machines).await?;
+    let risks = list_risks(cluster, admin, &machines).await?;
     if let Some(Risk { cause, .. }) = risks.iter().find(|risk| risk.kind == RiskKind::Snapshots) {
         bail!(
             "the shards have moved, but without {}, {cause}; start or add a store on another \
@@ -66,7 +69,7 @@ pub(super) async fn check_destruction(
     for machine in &machines {
         cluster.list_nodes(Some(*machine))?;
     }
-    let (risks, names) = (list_risks(admin, &machines).await?, list_names(&machines));
+    let (risks, names) = (list_risks(cluster, admin, &machines).await?, list_names(&machines));
     let lines = Vec::from_iter(risks.iter().map(|it| format!("{}; {}", it.cause, it.action)));
     let report = json!({"machines": names, "safe": risks.is_empty(), "risks": risks});
     let names = names.join(", ");
@@ -77,30 +80,41 @@ pub(super) async fn check_destruction(
     Ok(())
 }
 
-async fn list_risks(admin: &AdminClient, machines: &BTreeSet<MachineIndex>) -> Result<Vec<Risk>> {
-    let deadline = Instant::now() + REPORT_TIMEOUT;
-    let snapshots = admin.list_snapshots().await?.into_iter();
-    let retained_ids = snapshots.filter(|it| it.is_retained).map(|it| it.id).collect();
+async fn list_risks(
+    cluster: &Cluster,
+    admin: &AdminClient,
+    machines: &BTreeSet<MachineIndex>,
+) -> Result<Vec<Risk>> {
+    let environment = CommandEnvironment::new(cluster, admin);
+    let failure_timeout = cluster.get_config().get_settings().failure.get_timeout();
+    let start_time = Instant::now();
     loop {
-        let status = admin.get_status().await?;
-        let risks = list_destruction_risks(&status, &retained_ids, machines);
-        let is_of_stores = |it: &Risk| {
-            matches!(it.kind, RiskKind::Snapshots | RiskKind::Replicas | RiskKind::Transfers)
+        let obstacles =
+            list_obstacles(&environment, machines.clone(), DepartureKind::Destruction).await?;
+        let get_timeout = |obstacle: &Obstacle| match obstacle {
+            Obstacle::UnverifiedLinks => 2 * REPORT_TIMEOUT + failure_timeout,
+            Obstacle::WriteQuorum { .. }
+            | Obstacle::Snapshot { .. }
+            | Obstacle::Transfers { .. }
+            | Obstacle::UnfinishedCopy { .. }
+            | Obstacle::ColdRows { .. } => REPORT_TIMEOUT,
+            _ => Duration::ZERO,
         };
-        if !risks.iter().any(is_of_stores) || Instant::now() >= deadline {
-            return Ok(risks);
+        if obstacles.iter().all(|obstacle| start_time.elapsed() >= get_timeout(obstacle)) {
+            return Ok(list_destruction_risks(&obstacles));
         }
-        sleep(4 * HEARTBEAT_PERIOD).await;
+        sleep(2 * HEARTBEAT_PERIOD).await;
     }
 }
 
-/// Lists the machines whose servers are all drained.
+/// Lists the machines that are drained with all their servers.
 fn list_drained_machines(status: &ClusterStatus) -> BTreeSet<MachineIndex> {
     let list_machines = |is_drained: bool| {
-        let servers = status.nodes.iter().filter(|(id, _)| id.role == Role::Server);
-        let servers = servers.filter(|(_, node)| node.is_drained == is_drained);
+        let nodes = status.nodes.iter().filter(|(id, node)| {
+            node.is_drained == is_drained && (is_drained || id.role == Role::Server)
+        });
         BTreeSet::from_iter(
-            servers.filter_map(|(id, _)| status.placement.as_ref()?.topology.get_machine(*id)),
+            nodes.filter_map(|(id, _)| status.placement.as_ref()?.topology.get_machine(*id)),
         )
     };
     &list_machines(true) - &list_machines(false)

@@ -282,9 +282,7 @@ async fn run_machine_command(
         }
         MachineCommand::Undrain { name } => {
             cluster.refresh_topology(admin).await?;
-            for server in cluster.list_servers(name)? {
-                admin.undrain_server(server).await?;
-            }
+            cluster.get_operations().undrain_machine(admin, name).await?;
             (name, "Undrained".to_owned())
         }
         MachineCommand::Remove { name } => {

@@ -58,6 +58,11 @@ impl Operations<'_> {
         restart::drain_machine(&CommandEnvironment::new(self.cluster, admin), machine).await
     }
 
+    /// Reverses [`Self::drain_machine`].
+    pub async fn undrain_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
+        restart::undrain_machine(&CommandEnvironment::new(self.cluster, admin), machine).await
+    }
+
     /// Drains `machine`, restarts its nodes with this executable, one role at a time, and undrains
     /// it. Around each step, it waits up to `timeout` for every node and replica to be in service.
     pub async fn restart_machine(

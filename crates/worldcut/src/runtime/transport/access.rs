@@ -94,6 +94,7 @@ pub(super) fn may_request(
         | AdminRequest::ListBans
         | AdminRequest::AllowProgram { .. }
         | AdminRequest::AwaitRestore { .. }
+        | AdminRequest::CheckDeparture { .. }
         | AdminRequest::PinSnapshot { .. }
         | AdminRequest::CreateSnapshot { is_full: false, is_retained: false, name: None } => true,
         AdminRequest::DrainServer { server }
