@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, ShardId};
 use worldcut_protocol::protocol::Message;
-use worldcut_sim::{Fault, FaultKind, Plan, Simulation};
+use worldcut_protocol::protocol::admin::AdminReply;
+use worldcut_sim::{Fault, FaultKind, Plan, Simulation, StopMode};
 
 use crate::lost_chains::check_rewrite;
 use crate::support::*;
@@ -122,6 +123,18 @@ fn a_lagging_store_supplies_no_row_of_an_abandoned_epoch() -> Result {
     check_rewrite(simulation, 20, 2)
 }
 
+/// Repeats the request, which a leader refuses while it has heard no server.
+fn complete_snapshot(simulation: &mut Simulation) -> Result {
+    for _ in 0..5 {
+        let request = simulation.request_snapshot();
+        if matches!(simulation.wait_for_reply(request)?, AdminReply::Snapshot(_)) {
+            return Ok(());
+        }
+        simulation.run_for(simulation.get_plan().get_failure_timeout())?;
+    }
+    take_snapshot(simulation).map(drop)
+}
+
 /// Unlike the disasters, this neither waits for residency nor excludes a limit.
 #[test]
 fn two_lost_disks_of_a_group_lose_no_cold_row_after_any_seed() {
@@ -137,15 +150,24 @@ fn two_lost_disks_of_a_group_lose_no_cold_row_after_any_seed() {
         let run_scenario = || {
             let mut simulation = Simulation::new(plan);
             simulation.run()?;
-            // A leader whose pause has only just ended has not heard the servers yet.
-            simulation.run_for(simulation.get_plan().get_failure_timeout())?;
             let stores = &simulation.get_placement().get_group(ShardId(1)).stores;
             let lagging_store = stores[seed as usize % stores.len()];
             simulation.power_off(&[lagging_store]);
-            (0..2).try_for_each(|_| take_snapshot(&mut simulation).map(drop))?;
+            (0..2).try_for_each(|_| complete_snapshot(&mut simulation))?;
             lose_current_disks(&mut simulation, lagging_store)?;
             simulation.request_snapshot();
-            check_rewrite(simulation, 30, u32::MAX - 1)
+            assert!(
+                has_progress(&mut simulation, Duration::from_secs(30))?,
+                "seed {seed} is blocked"
+            );
+            // The stores must be able to supply every shard again.
+            let placement = simulation.get_placement().clone();
+            let servers = placement.members.keys().copied().collect();
+            simulation.inject_fault(Fault::Stop(servers, StopMode::Crash), milliseconds(300));
+            simulation.run_until("a generation starts", |it| {
+                it.get_placement().generation > placement.generation
+            })?;
+            complete_snapshot(&mut simulation)
         };
         run_scenario().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
