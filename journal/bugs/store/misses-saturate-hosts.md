@@ -19,8 +19,13 @@ At that cost the full run's 300 misses for each second and host take 0.1 cores, 
 | A store that was one epoch behind refused a miss, so another built a view. | It [answers from its own snapshot](two-lost-disks-lose-cold-rows.md). |
 | Each read ranked the stores by a scan of all servers, on the tick thread. | The order is cached for each placement. |
 
+**Measured afterwards: no gain at this scale.** One run each in development builds, side by side at a load average near 100. Neither was valid: both had a
+tick gap, and the new one also missed three rates, one by 2.5%. The load took 14.8 s before and 14.3 s after. The stores' normal-priority threads had 568 and 759
+samples in that time, mostly in the kernel and in copies, and their background threads 574 and 659. The 5,502 misses took 60 ms, and 565 ms at p99; the 6,715 after the
+change took 180 ms and 2,318 ms. So the work is bounded and yields, but whether that ends the saturation is open. Sending the stream is the next suspect.
+
 **Not done.** Third replicas are still copied while shards are not resident, and a stream is still compressed for a server on the same machine.
 
 **Tests.** `a_store_runs_few_misses_at_once_and_those_of_ticks_at_a_low_priority` and `the_view_of_a_later_snapshot_reads_no_old_delta_again`.
 
-**Cost.** On a saturated host, timers, tick handlers and systems can wait a second longer for an object.
+**Cost.** On a saturated host, timers, tick handlers and systems waited three to four times as long for an object.
