@@ -94,7 +94,10 @@ impl LocalMachine for RestartingMachine<'_> {
         replaced: &[NodeId],
     ) -> Result<Option<String>> {
         self.cluster.supervisors.check_started_nodes()?;
-        if !self.cluster.get_startup().has_every_node_joined(status)? {
+        // A server whose build the leader refuses joins only once this restart has replaced it.
+        let mut expected = status.clone();
+        expected.nodes.retain(|id, node| !node.has_other_types || replaced.contains(id));
+        if !self.cluster.get_startup().has_every_node_joined(&expected)? {
             return Ok(Some("a restarted node has not joined".into()));
         }
         let get_build = |node| status.nodes.get(node).and_then(|status| status.build);
