@@ -16,6 +16,7 @@ the second does too, after whatever finite wait.
 | Compare the snapshot's time with the clock | A long downtime looks the same, and safety would depend on clocks. |
 | A mark of a clean `down` | An image can have that mark, and a power failure has none. |
 | Ask clients, gateways or the backup location | They have no disk, may be absent, or lag by a push. Each is one more witness that may be late. |
+| Wait for every store if a directory is a copy, by its inode | Not tried. It would cover copies of files, but no image of a volume, and a move to other hosts with one dead machine would need an operator. |
 
 What holds: the late store keeps its data, the fork is reported, and the branch that is given up keeps its last and its retained snapshots.
 

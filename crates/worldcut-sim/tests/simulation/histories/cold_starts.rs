@@ -306,6 +306,17 @@ fn a_cold_start_that_needs_all_stores_waits_for_the_only_current_one() -> Result
 }
 
 #[test]
+#[should_panic(expected = "the world has resumed from old disks")]
+fn known_issue_a_cold_start_from_old_disks_does_not_wait_for_the_current_store() {
+    let (mut simulation, images) = lose_last_completion(build_manual_plan()).unwrap();
+    simulation.replace_disks(&STORES[1..], Some(&images));
+    start_without(&mut simulation, &STORES[..1]);
+    // The simulator's own checks may notice the loss first.
+    let has_resumed = has_progress(&mut simulation, milliseconds(60_000)).unwrap_or(true);
+    assert!(!has_resumed, "the world has resumed from old disks");
+}
+
+#[test]
 fn only_an_operator_gives_up_a_store_that_the_cold_start_needs() -> Result {
     let mut waiting = start_cluster(build_strict_plan())?;
     waiting.power_off(&waiting.list_nodes());
