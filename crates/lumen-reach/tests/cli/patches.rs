@@ -242,3 +242,17 @@ fn up_restarts_refused_servers_of_a_running_world_despite_a_long_poll_period() {
     machine.run_command("up --detach --machine machine-2");
     assert_eq!(wait_for_common_build(&hosts.operator), expected);
 }
+
+#[test]
+fn machine_restart_updates_a_server_that_the_leader_refuses() {
+    let (cluster, release) = start_patched_cluster();
+    let expected = wait_for_common_build(&cluster);
+    let server = cluster.list_nodes().into_iter().find(|node| node["role"] == "server").unwrap();
+    let [name, machine] = ["name", "machine"].map(|key| server[key].as_str().unwrap());
+    cluster.run_command(&format!("node stop {name}"));
+    cluster.run_command(&format!("node start {name}"));
+    let refusal = format!("{name} cannot take shards");
+    wait_until(|| cluster.run_json("status")["warnings"].to_string().contains(&refusal));
+    expect_success(run_release(&release, &cluster, &format!("machine restart {machine}")));
+    assert_eq!(wait_for_common_build(&cluster), expected);
+}
