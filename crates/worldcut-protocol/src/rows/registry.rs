@@ -93,7 +93,7 @@ pub mod tag {
         RESOURCE = FIRST_EXTENDED + 21;
         /// Fixed keys, in a zone object, during the replacement of a resource.
         REPLACEMENT = FIRST_EXTENDED + 22;
-        /// A fixed key.
+        /// A fixed key, or the number of an earlier session.
         INPUT = FIRST_EXTENDED + 23;
         /// Key: the hash of an action's name. Value: the world time, in microseconds, at which the
         /// actor's earlier actions no longer count for its rate limit.

@@ -2,12 +2,15 @@
 //!
 //! The number of the last one is a row of the actor, so it migrates and is rolled back with the
 //! input's effects. A gateway or a client can therefore repeat its newest input at any time.
+//!
+//! [`RowKey::INPUT`] is that of the session with the last input. An earlier session can resume, so
+//! its row moves to the key that is its number, and stays while the actor has that session.
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use worldcut_protocol::codec;
 use worldcut_protocol::protocol::session::EventKind;
-use worldcut_protocol::rows::RowKey;
+use worldcut_protocol::rows::{RowKey, tag};
 
 use super::{Caller, ConnectionRow};
 use crate::api::{Context, Error};
@@ -23,8 +26,10 @@ struct InputRow {
 impl ConnectionRow {
     /// Returns the number of the last input that the connection's session has had applied to `actor`.
     pub(crate) fn find_input_number(&self, actor: &Object) -> Option<u64> {
-        let row: InputRow = codec::decode(actor.get_row(RowKey::INPUT)?).ok()?;
-        (row.session_number == self.session_number).then_some(row.number)
+        [RowKey::INPUT, RowKey::new(tag::INPUT, self.session_number)].into_iter().find_map(|key| {
+            let row: InputRow = codec::decode(actor.get_row(key)?).ok()?;
+            (row.session_number == self.session_number).then_some(row.number)
+        })
     }
 }
 
@@ -43,9 +48,23 @@ impl Context<'_> {
         let is_new = connection.find_input_number(self.object) < Some(number);
         if is_new {
             let session_number = connection.session_number;
+            self.move_input_row(session_number);
             self.write_row(RowKey::INPUT, &InputRow { session_number, number });
         }
         is_new
+    }
+
+    /// Frees [`RowKey::INPUT`] for `session_number`, and removes the rows of evicted sessions.
+    fn move_input_row(&mut self, session_number: u64) {
+        let last = self.read_row(RowKey::INPUT).and_then(|row| codec::decode::<InputRow>(row).ok());
+        let Some(last) = last.filter(|row| row.session_number != session_number) else { return };
+        self.write_row(RowKey::new(tag::INPUT, last.session_number), &last);
+        let numbers = self.list_rows_after(tag::INPUT, Some(RowKey::INPUT.key)).map(|(key, _)| key);
+        for number in Vec::from_iter(numbers) {
+            if self.read_row(RowKey::new(tag::SESSIONS, number)).is_none() {
+                self.remove_row(RowKey::new(tag::INPUT, number));
+            }
+        }
     }
 }
 
