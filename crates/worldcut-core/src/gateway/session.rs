@@ -208,8 +208,7 @@ impl Session {
         if cluster.is_leader_silent() {
             self.timer.reset_timeout_count();
         }
-        if self.timer.get_silent_duration() > cluster.get_failure_timeout() * 2 + UNREACHABLE_MARGIN
-        {
+        if self.timer.get_silent_duration() > compute_unreachable_timeout(cluster) {
             let message = "this gateway cannot reach the actor's server; use another one";
             return Err(GatewayError::new(ErrorCode::Overloaded, message));
         }
@@ -431,6 +430,11 @@ impl Session {
             }
         }
     }
+}
+
+/// See [`UNREACHABLE_MARGIN`].
+pub(super) fn compute_unreachable_timeout(cluster: &ClusterState) -> Duration {
+    cluster.get_failure_timeout() * 2 + UNREACHABLE_MARGIN
 }
 
 fn is_same_attachment(first: Resume, second: Resume) -> bool {

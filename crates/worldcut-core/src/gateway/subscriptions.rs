@@ -3,39 +3,45 @@
 //! The gateway keeps a replica of each feed. A subscriber that is new, or whose socket was full,
 //! catches up from that replica, so nothing is queued for it and its server does no further work.
 
+mod budgets;
+mod delivery;
 mod feed;
 mod replica;
+mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use worldcut_client::protocol::{ActionError, GatewayFrame};
 use worldcut_client::subscription::{ChangesFrame, Subscribe, SubscriptionId};
-use worldcut_protocol::ids::{Incarnation, ObjectId};
+use worldcut_protocol::ids::{Incarnation, NodeId, ObjectId, ShardId};
 use worldcut_protocol::node::Time;
-use worldcut_protocol::protocol::session::feed::MAX_NAME_BYTES;
-use worldcut_protocol::protocol::session::{EventKind, SessionEvent};
+use worldcut_protocol::protocol::session::feed::{FeedContent, FeedFrame, MAX_NAME_BYTES};
+use worldcut_protocol::protocol::session::{EventKind, SessionEvent, SessionRequest};
 
+use self::budgets::{Budgets, compute_charge};
+use self::delivery::Reservations;
 use self::feed::{Feed, FeedKey, Subscriber, SubscriberId};
-use self::replica::{Cursor, Difference};
-use super::session::{MAX_UNFLUSHED_RESULT_BYTES, Session};
-use super::{Gateway, SocketId};
+use self::replica::Cursor;
+use super::session::Session;
+use super::{Gateway, Identity, SocketId};
 use crate::api::Error;
 
 const MAX_SUBSCRIPTION_COUNT: usize = 64;
 /// A connection may subscribe once in this period, after a burst of [`BURST_COUNT`].
 const SUBSCRIBE_PERIOD: Duration = Duration::from_millis(50);
 const BURST_COUNT: u32 = 2 * MAX_SUBSCRIPTION_COUNT as u32;
-/// A socket with this many unflushed bytes gets no changes until it has taken them.
-const MAX_UNFLUSHED_BYTES: usize = 3 * MAX_UNFLUSHED_RESULT_BYTES;
 /// Above this size of all replicas, the largest feed ends.
 const MAX_REPLICA_BYTES: usize = 256 << 20;
+const ALL_KEYS: RangeInclusive<u64> = 0..=u64::MAX;
 
 type FeedId = u64;
 
 /// The feeds of the current generation.
+#[derive(Default)]
 pub(super) struct Feeds {
     last_id: FeedId,
     ids: IndexMap<FeedKey, FeedId, FixedState>,
@@ -44,17 +50,26 @@ pub(super) struct Feeds {
     deadlines: BTreeSet<(Time, FeedId)>,
     /// The sum of [`Feed::get_byte_count`].
     byte_count: usize,
+    /// The names that have turned out to be topics. A topic ignores the range, so it has one feed.
+    topic_names: BTreeSet<String>,
+    /// For the feeds that have ended or been suspended since the last poll.
+    closing_requests: Vec<SessionRequest>,
+    /// For each server, the time of the first request after its last event.
+    silent_since: BTreeMap<NodeId, Time>,
+    budgets: Budgets,
+    reservations: Reservations,
+    /// When budgets and reservations expire next.
+    next_expiry: Time,
 }
 
 impl Feeds {
     /// A server must not mistake a feed for one of an earlier `incarnation`.
     pub(super) fn new(incarnation: Incarnation) -> Self {
-        let (ids, by_id, deadlines) = Default::default();
-        Self { last_id: incarnation >> 1, ids, by_id, deadlines, byte_count: 0 }
+        Self { last_id: incarnation >> 1, ..Self::default() }
     }
 
     pub(super) fn clear(&mut self) {
-        *self = Self { last_id: self.last_id, ..Self::new(0) };
+        *self = Self { last_id: self.last_id, ..Self::default() };
     }
 
     pub(super) fn get_deadline(&self) -> Option<Time> {
@@ -75,6 +90,7 @@ impl Feeds {
             self.byte_count -= feed.get_byte_count();
             self.deadlines.remove(&(feed.deadline, id));
             self.ids.swap_remove(&feed.key);
+            self.closing_requests.extend(feed.suspend(id, Time::ZERO));
             self.by_id.swap_remove(&id);
         }
         Some(result)
@@ -82,6 +98,7 @@ impl Feeds {
 
     /// Ends all the `subscriptions` of a socket that has closed.
     pub(super) fn remove_socket(&mut self, socket: SocketId, subscriptions: &Subscriptions) {
+        self.reservations.release_socket(socket);
         for (&id, &feed_id) in &subscriptions.feed_ids {
             self.update_feed(feed_id, |feed| feed.subscribers.remove(&(socket, id)));
         }
@@ -94,6 +111,9 @@ pub(super) struct Subscriptions {
     feed_ids: BTreeMap<SubscriptionId, FeedId>,
     /// The time at which its past `subscribe` frames no longer count towards the rate limit.
     rate_expiry: Time,
+    /// The part of [`Session::unflushed_byte_count`] with which subscriptions catch up.
+    catch_up_byte_count: usize,
+    last_catch_up_id: Option<SubscriptionId>,
 }
 
 impl Subscriptions {
@@ -157,13 +177,43 @@ impl Gateway {
     fn join_feed(&mut self, now: Time, socket: SocketId, frame: &Subscribe) -> Result<(), Error> {
         let session = self.connections.get_mut(&socket).and_then(|it| it.session.as_mut());
         let session = session.expect("the connection is synced");
-        let actor = session.identity.actor;
-        let (key, cursor) = parse_subscription(frame, actor)?;
+        let identity @ Identity { actor, .. } = session.identity;
+        let (mut key, cursor) = parse_subscription(frame, actor)?;
         if !self.cluster.has_shard(key.object.get_home()) {
             return Err(describe_missing_object(key.object));
         }
         session.subscriptions.check_limits(now)?;
         let shard = if key.object == actor { session.shard } else { key.object.get_home() };
+        let Feeds { ids, by_id, topic_names, budgets, .. } = &mut self.feeds;
+        if topic_names.contains(&key.name) {
+            key.keys = ALL_KEYS;
+        }
+        // The other subscribers would pay for this keyframe, and wait for it.
+        let feed = ids.get(&key).map(|id| &by_id[id]);
+        if feed.is_some_and(|feed| feed.has_replica() && feed.has_other_stream(cursor)) {
+            if budgets.get_resume_time(identity) > now {
+                let message = format!("actor {actor} continues too many ended streams of topics");
+                return Err(Error::new(Error::OVERLOADED, message));
+            }
+            budgets.charge_actor(now, actor, SUBSCRIBE_PERIOD);
+        }
+        self.add_subscriber(
+            now,
+            (key, shard),
+            (socket, frame.id),
+            Subscriber::new(identity, cursor),
+        );
+        Ok(())
+    }
+
+    /// Opens the feed with `key` at `shard`, unless the gateway has it.
+    fn add_subscriber(
+        &mut self,
+        now: Time,
+        (key, shard): (FeedKey, ShardId),
+        id @ (socket, subscription_id): SubscriberId,
+        subscriber: Subscriber,
+    ) {
         let Feeds { last_id, ids, by_id, deadlines, .. } = &mut self.feeds;
         let feed_id = *ids.entry(key).or_insert_with_key(|key| {
             *last_id += 1;
@@ -171,11 +221,20 @@ impl Gateway {
             deadlines.insert((now, *last_id));
             *last_id
         });
-        session.subscriptions.feed_ids.insert(frame.id, feed_id);
-        let (id, subscriber) = ((socket, frame.id), Subscriber::new(actor, cursor));
+        let session = self.find_session(socket).expect("the connection is synced");
+        session.subscriptions.feed_ids.insert(subscription_id, feed_id);
         self.feeds.update_feed(feed_id, |feed| feed.add_subscriber(now, id, subscriber));
         self.send_changes(feed_id, Some(id), None);
-        Ok(())
+    }
+
+    /// Moves the subscribers of a topic's feed that has a range to the feed without one.
+    fn merge_topic_feed(&mut self, now: Time, id: FeedId, shard: ShardId) {
+        let key = FeedKey { keys: ALL_KEYS, ..self.feeds.by_id[&id].key.clone() };
+        self.feeds.topic_names.insert(key.name.clone());
+        let subscribers = self.feeds.update_feed(id, |feed| std::mem::take(&mut feed.subscribers));
+        for (id, Subscriber { identity, cursor, .. }) in subscribers.unwrap_or_default() {
+            self.add_subscriber(now, (key.clone(), shard), id, Subscriber::new(identity, cursor));
+        }
     }
 
     pub(super) fn remove_subscription(&mut self, (socket, id): SubscriberId) {
@@ -201,41 +260,71 @@ impl Gateway {
         has_ended: impl Fn(ObjectId) -> bool,
     ) {
         let subscribers = self.feeds.by_id.get(&id).into_iter().flat_map(|feed| &feed.subscribers);
-        let ended = subscribers.filter(|(_, it)| has_ended(it.actor)).map(|(id, _)| *id);
+        let ended = subscribers.filter(|(_, it)| has_ended(it.identity.actor)).map(|(id, _)| *id);
         for subscriber_id in Vec::from_iter(ended) {
             self.end_subscription(subscriber_id, error);
         }
     }
 
-    pub(super) fn handle_feed_event(&mut self, now: Time, id: FeedId, event: SessionEvent) {
-        let Some(FeedKey { object, .. }) = self.feeds.by_id.get(&id).map(|it| &it.key) else {
-            return;
-        };
-        let object = *object;
-        match event.kind {
-            EventKind::Feed(frame) => {
-                let update =
-                    self.feeds.update_feed(id, |it| it.apply_frame(now, event.shard, *frame));
-                match update.flatten() {
-                    None => {}
-                    Some(Err(error)) => self.end_subscriptions(id, &error, |_| true),
-                    Some(Ok((denied, difference))) => {
-                        if !denied.is_empty() {
-                            let message = format!("object {object} refuses this subscriber");
-                            let error = Error::new(Error::FORBIDDEN, message);
-                            self.end_subscriptions(id, &error, |it| {
-                                denied.binary_search(&it).is_ok()
-                            });
-                        }
-                        self.send_changes(id, None, difference.as_ref());
-                        self.limit_replica_bytes();
-                    }
-                }
+    /// Ends a feed whose object is gone. A subscriber that may lack some of a topic's last messages
+    /// first gets a frame that skips a number, which is a gap.
+    fn end_missing_feed(&mut self, id: FeedId, error: &Error, has_all_frames: bool) {
+        for (&(socket, id), subscriber) in &self.feeds.by_id[&id].subscribers {
+            if let Some(Cursor { stream, next_seq }) = subscriber.cursor
+                && !(has_all_frames && subscriber.is_current)
+            {
+                let (stream, seq) = (Some(stream.to_string()), Some(next_seq.saturating_add(1)));
+                let frame = ChangesFrame { id, stream, seq, ..ChangesFrame::default() };
+                self.outbox.send_frame(socket, GatewayFrame::Changes(Box::new(frame)));
             }
+        }
+        self.end_subscriptions(id, error, |_| true);
+    }
+
+    pub(super) fn handle_feed_event(&mut self, now: Time, id: FeedId, event: SessionEvent) {
+        let Some(key) = self.feeds.by_id.get(&id).map(|it| &it.key) else { return };
+        match event.kind {
+            EventKind::Feed(frame)
+                if matches!(frame.content, FeedContent::Messages { .. })
+                    && key.keys != ALL_KEYS =>
+            {
+                self.merge_topic_feed(now, id, event.shard);
+            }
+            EventKind::Feed(frame) => self.handle_feed_frame(now, id, event.shard, *frame),
             EventKind::Refused(_) => {
-                self.end_subscriptions(id, &describe_missing_object(object), |_| true);
+                self.end_missing_feed(id, &describe_missing_object(key.object), false);
             }
             _ => _ = self.feeds.update_feed(id, |feed| feed.redirect(now, event.shard)),
+        }
+    }
+
+    fn handle_feed_frame(&mut self, now: Time, id: FeedId, shard: ShardId, frame: FeedFrame) {
+        let Feeds { by_id, budgets, .. } = &mut self.feeds;
+        let (object, is_keyframe) = (by_id[&id].key.object, frame.is_keyframe);
+        let resume_time = compute_charge(&frame.content).map(|charge| {
+            let payer = budgets.find_payer(&by_id[&id]);
+            budgets.charge_actor(now, payer.actor, charge);
+            budgets.get_resume_time(budgets.find_payer(&by_id[&id]))
+        });
+        match self.feeds.update_feed(id, |it| it.apply_frame(now, shard, frame)).flatten() {
+            None => {}
+            Some(Err(error)) if error.code == Error::NOT_FOUND => {
+                self.end_missing_feed(id, &error, self.feeds.by_id[&id].is_live());
+            }
+            Some(Err(error)) => self.end_subscriptions(id, &error, |_| true),
+            Some(Ok((denied, difference))) => {
+                if !denied.is_empty() {
+                    let message = format!("object {object} refuses this subscriber");
+                    let error = Error::new(Error::FORBIDDEN, message);
+                    self.end_subscriptions(id, &error, |it| denied.binary_search(&it).is_ok());
+                }
+                self.send_changes(id, None, difference.as_ref());
+                // Suspending a feed at its keyframe would only repeat that.
+                if let Some(resume_time) = resume_time.filter(|time| *time > now && !is_keyframe) {
+                    self.feeds.suspend_feed(id, resume_time);
+                }
+                self.limit_replica_bytes();
+            }
         }
     }
 
@@ -245,49 +334,6 @@ impl Gateway {
         {
             let message = format!("the gateway has {MAX_REPLICA_BYTES} bytes of subscribed rows");
             self.end_subscriptions(id, &Error::new(Error::OVERLOADED, message), |_| true);
-        }
-    }
-
-    /// Brings the subscribers of a feed up to date, or only the one with `subscriber_id`.
-    /// `difference` is that of a frame which the replica has just applied.
-    fn send_changes(
-        &mut self,
-        id: FeedId,
-        subscriber_id: Option<SubscriberId>,
-        difference: Option<&Difference>,
-    ) {
-        let Some(feed) = self.feeds.by_id.get_mut(&id) else { return };
-        feed.visit_subscribers(subscriber_id, |(socket, id), subscriber, replica| {
-            let session = self.connections.get_mut(&socket).and_then(|it| it.session.as_mut());
-            let unflushed = &mut session.expect("it has a subscription").unflushed_byte_count;
-            if *unflushed >= MAX_UNFLUSHED_BYTES {
-                return false;
-            }
-            if let Some((frame, byte_count)) = replica.build_frame(id, subscriber, difference) {
-                self.outbox.send_frame(socket, GatewayFrame::Changes(Box::new(frame)));
-                let old_count = std::mem::replace(unflushed, *unflushed + byte_count);
-                if (old_count + 1..=*unflushed).contains(&MAX_UNFLUSHED_RESULT_BYTES) {
-                    self.outbox.flush_socket(socket);
-                }
-            }
-            true
-        });
-    }
-
-    /// Lets the subscriptions of a socket catch up that has taken its output.
-    pub(super) fn resume_subscriptions(&mut self, socket: SocketId) {
-        let feed_ids = self.find_session(socket).map(|it| it.subscriptions.feed_ids.clone());
-        for (id, feed_id) in feed_ids.unwrap_or_default() {
-            self.send_changes(feed_id, Some((socket, id)), None);
-        }
-    }
-
-    pub(super) fn send_feed_requests(&mut self, now: Time) {
-        while let Some(&(deadline, id)) = self.feeds.deadlines.first()
-            && deadline <= now
-        {
-            let request = self.feeds.update_feed(id, |feed| feed.build_request(now, id));
-            self.outbox.send_request(request.expect("a feed with a deadline exists"));
         }
     }
 }

@@ -258,6 +258,7 @@ fn describe_kind(kind: &RequestKind) -> String {
         RequestKind::Detach => "detach".into(),
         RequestKind::Keyframe => "keyframe".into(),
         RequestKind::Input { number, is_repeat, .. } => format!("input {number} {is_repeat}"),
+        RequestKind::Feed(feed) if feed.is_closing => format!("close feed {}", feed.attempt),
         RequestKind::Feed(feed) => format!("feed {} {}", feed.attempt, feed.needs_keyframe),
         RequestKind::Command { .. } => panic!("a gateway sends no command"),
     }

@@ -32,8 +32,10 @@ pub(super) enum RequestFlow {
     Actor(ObjectId),
     /// Those that must not wait for an actor's backlog or limits.
     Connection(ConnectionId),
-    /// Those of all feeds of an object, so that its subscribers get one share of the time.
+    /// The renewals of all feeds of an object, so that its subscribers get one share of the time.
     Feeds(ObjectId),
+    /// The keyframes that an actor has caused, through any gateway, and the requests that cancel them.
+    Keyframes(ObjectId),
 }
 
 impl RequestFlow {
@@ -43,6 +45,9 @@ impl RequestFlow {
             | RequestKind::Input { .. }
             | RequestKind::Query { .. }
             | RequestKind::Detach => Self::Actor(request.actor),
+            RequestKind::Feed(ref feed) if feed.needs_keyframe || feed.is_closing => {
+                Self::Keyframes(feed.requester)
+            }
             RequestKind::Feed(_) => Self::Feeds(request.actor),
             RequestKind::Attach { .. } | RequestKind::Keyframe | RequestKind::Command { .. } => {
                 Self::Connection(request.connection)
@@ -57,6 +62,8 @@ pub(super) struct RequestQueue {
     pub queues: FairQueue<RequestFlow, (NodeId, SessionRequest)>,
     cost: usize,
     limits: ActorLimits,
+    /// The same limits, for [`RequestFlow::Keyframes`].
+    keyframe_limits: ActorLimits,
     /// The flows that are suspended until the actor of their oldest request is resident.
     waiting_flows: BTreeMap<RequestFlow, (ShardId, ObjectId)>,
 }
@@ -65,6 +72,9 @@ impl RequestQueue {
     pub(super) fn start_tick(&mut self, now: Time) {
         self.limits.resume_actors(now, |actor| {
             self.queues.set_suspended(RequestFlow::Actor(actor), false)
+        });
+        self.keyframe_limits.resume_actors(now, |actor| {
+            self.queues.set_suspended(RequestFlow::Keyframes(actor), false)
         });
         self.queues.decay_costs();
     }
@@ -78,7 +88,19 @@ impl RequestQueue {
     /// Drops `request`, for its gateway to repeat, if the queues are above `max_cost`. As much again
     /// is reserved for flows that have nothing queued.
     fn push_request(&mut self, gateway: NodeId, request: SessionRequest, max_cost: usize) {
-        self.queues.update_items(RequestFlow::new(&request), |queue| {
+        let flow = RequestFlow::new(&request);
+        self.queues.update_items(flow, |queue| {
+            // A feed's request takes the turn of an earlier one, so a repeat or a closed feed costs no keyframe.
+            if let RequestFlow::Keyframes(_) = flow
+                && let Some((_, queued)) = (queue.iter_mut())
+                    .find(|(from, it)| (*from, it.connection) == (gateway, request.connection))
+            {
+                if get_attempt(queued) <= get_attempt(&request) {
+                    self.cost = self.cost + get_cost(&request) - get_cost(queued);
+                    *queued = request;
+                }
+                return;
+            }
             if self.cost / 2 > max_cost || self.cost > max_cost && !queue.is_empty() {
                 return;
             }
@@ -129,6 +151,10 @@ fn get_seq(request: &SessionRequest) -> Option<u64> {
 
 fn get_input_number(request: &SessionRequest) -> Option<u64> {
     if let RequestKind::Input { number, .. } = request.kind { Some(number) } else { None }
+}
+
+fn get_attempt(request: &SessionRequest) -> Option<u64> {
+    if let RequestKind::Feed(feed) = &request.kind { Some(feed.attempt) } else { None }
 }
 
 fn get_cost(request: &SessionRequest) -> usize {
@@ -214,8 +240,13 @@ impl Server {
             self.executor.events.push((gateway, event));
             step.measure_cost()
         };
-        let RequestQueue { queues, limits, .. } = &mut self.run.requests;
+        let RequestQueue { queues, limits, keyframe_limits, .. } = &mut self.run.requests;
         queues.charge_flow(flow, cost);
+        if let RequestFlow::Keyframes(actor) = flow
+            && keyframe_limits.charge_action(actor, start_time, 0, cost, &self.config.settings)
+        {
+            queues.set_suspended(flow, true);
+        }
         if let (
             Some(principal),
             RequestKind::Action { json, .. } | RequestKind::Input { json, .. },
@@ -241,6 +272,7 @@ mod tests {
     use std::ops::Range;
 
     use worldcut_protocol::ids::{Role, ShardId};
+    use worldcut_protocol::protocol::session::feed::FeedRequest;
 
     use super::*;
 
@@ -283,6 +315,39 @@ mod tests {
         }
         let served = std::iter::from_fn(|| queue.pop_request(RequestFlow::Actor(ObjectId(1))));
         assert!(served.map(|(_, request)| request.connection.counter).eq([2, 2, 1, 1]));
+    }
+
+    #[test]
+    fn repeated_and_closed_feeds_cost_no_keyframe_and_no_renewal_waits_for_one() {
+        let mut queue = RequestQueue::default();
+        let mut push_request = |feed_id, needs_keyframe, is_closing| {
+            let kind = RequestKind::Feed(Box::new(FeedRequest {
+                name: "orders".into(),
+                keys: 0..=feed_id,
+                attempt: 1,
+                needs_keyframe,
+                is_closing,
+                requester: ObjectId(2),
+                subscribers: Vec::new(),
+            }));
+            let connection = ConnectionId::from_feed(feed_id);
+            let request =
+                SessionRequest { shard: ShardId(0), actor: ObjectId(1), connection, kind };
+            queue.push_request(NodeId::new(Role::Gateway, 0), request, MIN_QUEUE_COST);
+        };
+        (0..3).for_each(|_| (0..100).for_each(|feed_id| push_request(feed_id, true, false)));
+        (10..100).for_each(|feed_id| push_request(feed_id, false, true));
+        push_request(100, false, false);
+        let (_, renewal) = queue.pop_request(RequestFlow::Feeds(ObjectId(1))).unwrap();
+        assert_eq!(renewal.connection.to_feed(), Some(100));
+        let served = std::iter::from_fn(|| {
+            let (flow, _) = queue.queues.find_next(Duration::MAX)?;
+            queue.pop_request(flow)
+        });
+        let keyframes =
+            served.filter(|(_, it)| matches!(&it.kind, RequestKind::Feed(it) if it.needs_keyframe));
+        assert!(keyframes.filter_map(|(_, it)| it.connection.to_feed()).eq(0..10));
+        assert_eq!(queue.cost, 0);
     }
 
     #[test]

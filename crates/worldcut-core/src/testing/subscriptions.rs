@@ -26,6 +26,8 @@ impl TestWorld {
             keys: 0..=u64::MAX,
             attempt: self.last_feed_attempt,
             needs_keyframe: true,
+            is_closing: false,
+            requester: subscriber,
             subscribers: vec![subscriber],
         }));
         // No actor has this id, so the later frames reach no client.

@@ -141,6 +141,25 @@ fn an_input_of_an_earlier_attachment_is_dropped_and_a_new_session_counts_afresh(
 }
 
 #[test]
+fn an_input_runs_once_although_other_sessions_send_inputs_before_its_repeat() {
+    let (mut world, [player, _]) = create_world(|_| {});
+    let mut send_input = |session: &str, number| {
+        world.attach_session(player, session.into(), Principal::Player);
+        send_numbered_input(&mut world, player, number);
+    };
+    for (session, number) in [("a", 5), ("b", 1), ("c", 3), ("a", 5), ("a", 6), ("b", 1), ("b", 2)]
+    {
+        send_input(session, number);
+    }
+    send_input("a", 6);
+    (0..20).for_each(|index| send_input(&index.to_string(), 9));
+    assert_eq!(get_log(&mut world, player)[..6], [5, 1, 3, 6, 2, 9]);
+    let count_rows =
+        |it: &mut Context| Ok(it.list_rows(worldcut_protocol::rows::tag::INPUT).count());
+    assert_eq!(world.run_handler(player, count_rows), Ok(8));
+}
+
+#[test]
 fn a_credit_handler_runs_once_and_cannot_refuse_the_assets() {
     let (mut world, [payer, payee]) = create_world(|game| {
         game.add_credit_handler("player", |context, Credit { amounts, items }| {
@@ -174,7 +193,15 @@ struct TestFeed {
 impl TestFeed {
     fn new(object: ObjectId, name: &str, subscribers: &[ObjectId]) -> Self {
         let (name, keys, subscribers) = (name.into(), 0..=u64::MAX, subscribers.into());
-        let request = FeedRequest { name, keys, attempt: 1, needs_keyframe: true, subscribers };
+        let request = FeedRequest {
+            name,
+            keys,
+            attempt: 1,
+            needs_keyframe: true,
+            is_closing: false,
+            requester: object,
+            subscribers,
+        };
         Self { gateway: 0, object, request }
     }
 
@@ -339,6 +366,20 @@ fn a_bad_subscription_ends_with_an_error() {
 }
 
 #[test]
+fn a_row_without_a_json_form_ends_its_feed_and_is_not_removed() {
+    #[derive(Serialize, Deserialize, Component)]
+    #[worldcut(tag = 5, crate = crate::api)]
+    struct Grid(std::collections::BTreeMap<(u8, u8), u8>);
+    let (mut world, [board, _]) = create_world(|it| it.add_subscription::<Grid>("grid", |_| true));
+    TestFeed::new(board, "grid", &[]).send_request(&mut world);
+    let events = change_object(&mut world, board, |context| {
+        context.set((), Grid([((1, 2), 3)].into()));
+        Ok(())
+    });
+    assert_eq!(events, ["internal"]);
+}
+
+#[test]
 fn a_topic_has_only_committed_messages_and_a_feed_expires() {
     let (mut world, [guild, _]) = create_world(|_| {});
     let mut feed = TestFeed::new(guild, "chat", &[]);
@@ -353,6 +394,31 @@ fn a_topic_has_only_committed_messages_and_a_feed_expires() {
     assert!(change_object(&mut world, guild, |it| it.publish_to_topic("b")).is_empty());
     assert_eq!(feed.send_request(&mut world), ["Moved"]);
     assert_eq!(world.read_subscription(guild, guild, "chat"), Ok(json!(["b"])));
+}
+
+#[test]
+fn the_message_of_a_handler_that_destroys_its_object_precedes_the_end_of_the_feed() {
+    let mut world = create_world(|_| {}).0;
+    let guild = world.create_object(ShardId(0), "guild", |_| Ok(()));
+    TestFeed::new(guild, "chat", &[]).send_request(&mut world);
+    let events = change_object(&mut world, guild, |context| {
+        context.publish_to_topic("closing")?;
+        context.destroy_object()
+    });
+    assert_eq!(events, [r#""closing""#, "not_found"]);
+}
+
+#[test]
+fn a_closed_feed_gets_no_frames_unless_a_later_attempt_has_started() {
+    let (mut world, [book, _]) = create_world(|_| {});
+    let mut feed = TestFeed::new(book, "orders", &[]);
+    feed.request.attempt = 2;
+    feed.send_request(&mut world);
+    for (attempt, frame_count) in [(1, 1), (2, 0)] {
+        (feed.request.attempt, feed.request.is_closing) = (attempt, true);
+        assert!(feed.send_request(&mut world).is_empty());
+        assert_eq!(change_object(&mut world, book, write_order(attempt, "a")).len(), frame_count);
+    }
 }
 
 #[test]

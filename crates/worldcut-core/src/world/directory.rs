@@ -133,6 +133,7 @@ impl Dispatcher<'_> {
             });
         }
         let tombstone = self.encode_tombstone(slot);
+        self.send_last_frames(id);
         self.take_object_rows(id);
         self.executor.destructions.add_object(id, self.executor.epoch);
         self.report_destruction(id, space);

@@ -16,7 +16,7 @@ use indexmap::IndexMap;
 use rand::Rng;
 use worldcut_protocol::columns::{Column, Word};
 use worldcut_protocol::ids::{NodeId, ObjectId, Tick};
-use worldcut_protocol::protocol::session::feed::FeedRequest;
+use worldcut_protocol::protocol::session::feed::{Audience, FeedContent, FeedFrame, FeedRequest};
 use worldcut_protocol::protocol::session::{ConnectionId, EventKind, SessionEvent};
 use worldcut_protocol::rows::RowKey;
 
@@ -79,7 +79,11 @@ impl Dispatcher<'_> {
         id: ObjectId,
         request: &FeedRequest,
     ) {
-        let &FeedRequest { ref name, ref keys, attempt, needs_keyframe, ref subscribers } = request;
+        let &FeedRequest { ref name, ref keys, attempt, needs_keyframe, ref subscribers, .. } =
+            request;
+        if request.is_closing {
+            return self.close_feed(address, id, attempt);
+        }
         let Some(source_index) = self.game.find_source(name) else {
             let error = Error::new(Error::UNSUPPORTED, format!("no subscription is named {name}"));
             return self.send_feed_event(address, build_error_frame(attempt, &error));
@@ -112,6 +116,25 @@ impl Dispatcher<'_> {
             }
         };
         self.send_feed_frames(id, cause, Some(address));
+    }
+
+    fn close_feed(&mut self, address: FeedAddress, id: ObjectId, attempt: u64) {
+        let Some(object) = self.shard.feeds.objects.get_mut(&id) else { return };
+        object
+            .feeds
+            .extract_if(address..=address, |_, feed| feed.attempt <= attempt)
+            .for_each(drop);
+        if object.feeds.is_empty() {
+            self.take_feeds(id);
+        }
+    }
+
+    fn take_feeds(&mut self, id: ObjectId) -> BTreeMap<FeedAddress, Feed> {
+        let Some(object) = self.shard.feeds.objects.swap_remove(&id) else {
+            return BTreeMap::new();
+        };
+        self.shard.table.indexes.changed_rows.remove_object(id);
+        object.feeds
     }
 
     fn add_feed(&mut self, address: FeedAddress, id: ObjectId, feed: Feed) {
@@ -209,8 +232,31 @@ impl Dispatcher<'_> {
         }
         ended_addresses.iter().for_each(|address| _ = object.feeds.remove(address));
         if object.feeds.is_empty() {
-            objects.swap_remove(&id);
-            self.shard.table.indexes.changed_rows.remove_object(id);
+            self.take_feeds(id);
+        }
+    }
+
+    /// Sends the unsent messages of an object that is being destroyed, and then the end of its feeds.
+    pub(super) fn send_last_frames(&mut self, id: ObjectId) {
+        if !self.shard.feeds.has_subscribers(id) {
+            return;
+        }
+        let system = self.executor.process.tracker.get_running_handler();
+        self.send_feed_frames(id, Cause::Messages, None);
+        // A system that has destroyed the object goes on after the rules, under the watchdog.
+        if let Some((_, handler)) = system {
+            self.executor.process.tracker.enter_handler(handler, self.executor.tick);
+        }
+        for (address, feed) in self.take_feeds(id) {
+            let (code, message) = (Error::NOT_FOUND.into(), format!("object {id} was destroyed"));
+            let frame = FeedFrame {
+                attempt: feed.attempt,
+                sequence: feed.sequence.wrapping_add(1),
+                is_keyframe: false,
+                audience: Audience::Everyone,
+                content: FeedContent::Error { code, message },
+            };
+            self.send_feed_event(address, EventKind::Feed(Box::new(frame)));
         }
     }
 
@@ -218,9 +264,7 @@ impl Dispatcher<'_> {
     pub(super) fn end_feeds(&mut self, id: ObjectId) {
         let feeds = &mut self.shard.feeds;
         feeds.topics.extract_if((id, 0)..=(id, usize::MAX), |_, _| true).for_each(drop);
-        let Some(object) = feeds.objects.swap_remove(&id) else { return };
-        self.shard.table.indexes.changed_rows.remove_object(id);
-        for address in object.feeds.into_keys() {
+        for address in self.take_feeds(id).into_keys() {
             self.send_feed_event(address, EventKind::Moved);
         }
     }

@@ -8,6 +8,7 @@ use worldcut_client::subscription::{ChangesFrame, SubscriptionId};
 use worldcut_protocol::protocol::session::feed::{FeedContent, measure_row};
 
 use super::feed::Subscriber;
+use crate::api::Error;
 
 /// An estimate of the size of a `changes` frame without its rows or messages.
 const FRAME_OVERHEAD_BYTES: usize = 64;
@@ -51,13 +52,15 @@ impl Replica {
         &mut self,
         content: FeedContent,
         is_keyframe: bool,
-    ) -> Option<Difference> {
+    ) -> Result<Option<Difference>, Error> {
         match content {
             FeedContent::Rows(rows) => {
                 let old_keys = self.rows.keys().take_while(|_| is_keyframe);
                 let mut changes = BTreeMap::from_iter(old_keys.map(|key| (*key, None)));
-                changes.extend(rows.into_iter().map(|(key, it)| (key, it.and_then(parse_json))));
-                self.apply_changes(changes)
+                for (key, json) in rows {
+                    changes.insert(key, json.map(|it| parse_json(&it, "row", key)).transpose()?);
+                }
+                Ok(self.apply_changes(changes))
             }
             FeedContent::Messages { stream, oldest_seq, first_seq, messages } => {
                 // The messages from `oldest_seq` up to `first_seq` are the last ones here.
@@ -67,13 +70,14 @@ impl Replica {
                 }
                 self.oldest =
                     Some(Cursor { stream, next_seq: first_seq - self.messages.len() as u64 });
-                for json in messages.into_iter().map(|it| parse_json(it).unwrap_or_default()) {
+                for (seq, json) in (first_seq..).zip(messages) {
+                    let json = parse_json(&json, "message", seq)?;
                     self.byte_count += measure_json(&json);
                     self.messages.push_back(Arc::new(json));
                 }
-                None
+                Ok(None)
             }
-            FeedContent::Withheld | FeedContent::Error { .. } => None,
+            FeedContent::Withheld | FeedContent::Error { .. } => Ok(None),
         }
     }
 
@@ -149,9 +153,11 @@ fn measure_json(json: &Json) -> usize {
     measure_row(json.as_str().len())
 }
 
-/// Returns `None` for JSON that [`crate::api::check_json`] would refuse.
-fn parse_json(json: bytes::Bytes) -> Option<Json> {
-    serde_json::from_slice(&json).ok()
+/// Fails for JSON that [`crate::api::check_json`] would refuse. `kind` and `key` name it in the error.
+fn parse_json(json: &[u8], kind: &str, key: u64) -> Result<Json, Error> {
+    serde_json::from_slice(json).map_err(|error| {
+        Error::new(Error::INTERNAL, format!("{kind} {key} has unreadable JSON: {error}"))
+    })
 }
 
 fn encode_rows(rows: &impl serde::Serialize) -> Arc<Json> {

@@ -1,5 +1,7 @@
 //! Feeds and inputs at the gateway.
 
+use worldcut_client::subscription::ChangesFrame;
+use worldcut_protocol::protocol::session::Refusal;
 use worldcut_protocol::protocol::session::feed::{Audience, FeedContent, FeedFrame};
 
 use super::*;
@@ -21,16 +23,14 @@ impl Fixture {
         self.gateway.handle_event(self.now, (SocketId(socket_index), input), &mut self.effects);
     }
 
-    /// Frame 0 of each `attempt` is its keyframe.
-    fn deliver_frame(
-        &mut self,
-        (attempt, sequence): (u64, u64),
-        audience: Audience,
-        content: FeedContent,
-    ) {
-        let frame = FeedFrame { attempt, sequence, is_keyframe: sequence == 0, audience, content };
-        let kind = EventKind::Feed(Box::new(frame));
-        let events = vec![SessionEvent { connection: FEED, shard: ShardId(0), kind }];
+    fn deliver_frame(&mut self, position: (u64, u64), audience: Audience, content: FeedContent) {
+        self.deliver_feed_event(0, build_frame(position, audience, content));
+    }
+
+    /// Feeds are indexed in the order in which they were opened.
+    fn deliver_feed_event(&mut self, feed_index: u64, kind: EventKind) {
+        let connection = ConnectionId { counter: FEED.counter + feed_index, ..FEED };
+        let events = vec![SessionEvent { connection, shard: ShardId(0), kind }];
         let batch = SessionEvents {
             history: Default::default(),
             has_leader: false,
@@ -38,7 +38,35 @@ impl Fixture {
             color: 5,
             events,
         };
-        self.deliver_message(Message::SessionEvents(batch));
+        let (server, message) = (NodeId::new(Role::Server, 0), Message::SessionEvents(batch));
+        self.gateway.handle_message(self.now, server, message, &mut self.effects);
+    }
+
+    /// Writes a value of `byte_count` bytes, which differs for each `position`, to the row `key`.
+    fn deliver_large_row(
+        &mut self,
+        feed_index: u64,
+        position: (u64, u64),
+        key: u64,
+        byte_count: usize,
+    ) {
+        let json = format!("\"{position:?}{}\"", " ".repeat(byte_count));
+        let frame = build_frame(position, Audience::Everyone, build_rows(&[(key, &json)]));
+        self.deliver_feed_event(feed_index, frame);
+    }
+
+    /// Polls, and returns the `changes` frames with their sockets.
+    fn take_frames(&mut self) -> Vec<(SocketId, ChangesFrame)> {
+        self.gateway.poll(self.now, &mut self.effects);
+        let frames = self.gateway.drain_outputs().filter_map(|(socket, output)| match output {
+            Output::Frame(GatewayFrame::Changes(frame)) => Some((socket, *frame)),
+            _ => None,
+        });
+        frames.collect()
+    }
+
+    fn deliver_socket_input(&mut self, socket: SocketId, input: Input) {
+        self.gateway.handle_event(self.now, (socket, input), &mut self.effects);
     }
 
     fn deliver_rows(&mut self, position: (u64, u64), rows: &[(u64, &str)]) {
@@ -56,6 +84,20 @@ impl Fixture {
         };
         self.gateway.drain_outputs().filter_map(describe_changes).collect()
     }
+}
+
+/// Frame 0 of each `attempt` is its keyframe.
+fn build_frame(
+    (attempt, sequence): (u64, u64),
+    audience: Audience,
+    content: FeedContent,
+) -> EventKind {
+    let frame = FeedFrame { attempt, sequence, is_keyframe: sequence == 0, audience, content };
+    EventKind::Feed(Box::new(frame))
+}
+
+fn build_range(id: SubscriptionId, first_key: u64) -> Subscribe {
+    Subscribe { id, first_key: Some(first_key.to_string()), ..Subscribe::default() }
 }
 
 /// An empty value removes its row.
@@ -100,7 +142,7 @@ fn a_lost_frame_is_repaired_by_a_keyframe_of_which_clients_get_only_the_differen
     fixture.deliver_rows((1, 0), &[(1, "5")]);
     assert_eq!(fixture.take_changes(), ["rows:{2:8},removed:[1]"]);
     fixture.advance_time(2_000);
-    assert_eq!(fixture.take_requests(), ["0@5 feed 2 false", "0@5 feed 3 true"]);
+    assert_eq!(fixture.take_requests(), ["0@5 feed 2 false"; 2]);
 }
 
 #[test]
@@ -134,7 +176,7 @@ fn a_subscriber_sees_nothing_until_a_frame_allows_it() {
         "{changes:?}"
     );
     fixture.advance_time(2_000);
-    assert_eq!(fixture.take_requests(), NOTHING);
+    assert_eq!(fixture.take_requests(), ["0@5 close feed 1"]);
 }
 
 #[test]
@@ -185,6 +227,205 @@ fn a_connection_is_limited_in_its_number_and_rate_of_subscriptions() {
     );
     fixture.deliver_input(Input::Closed);
     assert_eq!(fixture.gateway.feeds.get_deadline(), None);
+}
+
+#[test]
+fn a_row_with_unreadable_json_ends_its_subscription_and_is_not_removed() {
+    let mut fixture = Fixture::with_subscribers(1, Subscribe::default());
+    fixture.deliver_rows((1, 0), &[(1, "5")]);
+    fixture.take_changes();
+    fixture.deliver_rows((1, 1), &[(1, r#"{"$serde_json::private::RawValue":1}"#)]);
+    let changes = fixture.take_changes();
+    assert!(matches!(&changes[..], [it] if it.starts_with("error:{code:internal")), "{changes:?}");
+}
+
+#[test]
+fn a_topic_whose_object_is_gone_ends_with_a_gap_unless_its_last_frame_has_arrived() {
+    let build_end = |sequence| {
+        let content = FeedContent::Error { code: "not_found".into(), message: String::new() };
+        build_frame((1, sequence), Audience::Everyone, content)
+    };
+    let refusal = EventKind::Refused(Refusal::UnknownActor);
+    for (end, gap_count) in [(build_end(1), 0), (build_end(2), 1), (refusal, 1)] {
+        let mut fixture = Fixture::with_subscribers(1, Subscribe::default());
+        fixture.deliver_frame((1, 0), Audience::Everyone, build_messages(7, 0, 3));
+        fixture.take_changes();
+        fixture.deliver_feed_event(0, end);
+        let mut changes = fixture.take_changes();
+        assert!(changes.pop().unwrap().starts_with("error:{code:not_found"));
+        assert_eq!(changes, vec!["stream:7,seq:4"; gap_count]);
+    }
+}
+
+#[test]
+fn the_subscribers_of_a_topic_share_one_feed_whatever_their_ranges() {
+    let mut fixture = Fixture::with_subscribers(2, build_range(0, 1));
+    fixture.deliver_frame((1, 0), Audience::Everyone, build_messages(7, 0, 3));
+    (1..64).for_each(|id| fixture.subscribe(0, build_range(id, id.into())));
+    assert_eq!(fixture.take_requests(), ["0@5 feed 1 true", "0@5 close feed 1"]);
+    fixture.deliver_feed_event(1, build_frame((1, 0), Audience::Everyone, build_messages(7, 0, 3)));
+    assert_eq!(fixture.take_frames().len(), 65);
+}
+
+#[test]
+fn an_actor_opens_feeds_at_a_limited_rate_across_its_connections() {
+    let (mut fixture, mut requests) = (Fixture::new(), Vec::new());
+    fixture.attach_sockets(20, ShardId(0), false);
+    for index in 0..20 {
+        (0..64)
+            .for_each(|id| fixture.subscribe(index, build_range(id, index * 64 + u64::from(id))));
+        requests.extend(fixture.take_requests());
+        if index < 19 {
+            fixture.deliver_socket_input(SocketId(index), Input::Closed);
+        }
+    }
+    let count_requests =
+        |requests: &[String], kind| requests.iter().filter(|it| *it == kind).count();
+    assert_eq!(count_requests(&requests, "0@5 feed 1 true"), 241);
+    assert_eq!(count_requests(&requests, "0@5 close feed 1"), 241);
+    // The last connection's subscriptions are delayed, and not refused.
+    fixture.advance_time(200);
+    assert_eq!(count_requests(&fixture.take_requests(), "0@5 feed 1 true"), 4);
+    assert_eq!(fixture.take_changes(), NOTHING);
+}
+
+#[test]
+fn a_feed_is_suspended_while_its_only_actor_has_taken_too_many_bytes() {
+    let mut fixture = Fixture::with_subscribers(1, Subscribe::default());
+    let last_sequence = (0..200).find(|sequence| {
+        fixture.deliver_large_row(0, (1, *sequence), 1, 1_000_000);
+        fixture.take_requests() == ["0@5 close feed 1"]
+    });
+    assert_eq!(last_sequence, Some(100));
+    fixture.take_changes();
+    fixture.deliver_input(Input::Flushed);
+    fixture.advance_time(10);
+    assert_eq!(fixture.take_requests(), NOTHING);
+    fixture.advance_time(120);
+    assert_eq!(fixture.take_requests(), ["0@5 feed 2 true"]);
+    fixture.deliver_rows((2, 0), &[(1, "5")]);
+    assert_eq!(fixture.take_changes(), ["keyframe:true,rows:{1:5}"]);
+}
+
+#[test]
+fn a_keyframe_applies_after_timeouts_and_late_redirects() {
+    let mut fixture = Fixture::with_subscribers(1, Subscribe::default());
+    fixture.advance_time(2_000);
+    fixture.deliver_feed_event(0, EventKind::Moved);
+    fixture.advance_time(10);
+    assert_eq!(fixture.take_requests(), ["0@5 feed 1 true"; 4]);
+    fixture.deliver_rows((1, 0), &[(1, "5")]);
+    assert_eq!(fixture.take_changes(), ["keyframe:true,rows:{1:5}"]);
+}
+
+#[test]
+fn a_later_frame_shows_that_a_keyframe_is_lost() {
+    let mut fixture = Fixture::with_subscribers(1, Subscribe::default());
+    fixture.deliver_rows((1, 1), &[]);
+    fixture.advance_time(20);
+    assert_eq!(fixture.take_requests(), ["0@5 feed 2 true"]);
+}
+
+#[test]
+fn a_gateway_that_cannot_reach_a_server_shows_no_old_rows_and_sends_its_subscribers_away() {
+    let mut fixture = Fixture::new();
+    fixture.attach_sockets(3, ShardId(0), false);
+    fixture.subscribe(0, Subscribe::default());
+    fixture.take_requests();
+    fixture.deliver_rows((1, 0), &[(1, "5")]);
+    fixture.take_outputs();
+    fixture.advance_time(3_000);
+    fixture.subscribe(1, Subscribe::default());
+    fixture.advance_time(4_000);
+    assert_eq!(fixture.take_outputs(), NOTHING);
+    fixture.advance_time(2_000);
+    assert_eq!(fixture.take_outputs(), ["Overloaded"; 2]);
+    fixture.subscribe(2, Subscribe::default());
+    fixture.advance_time(2_000);
+    let changes = fixture.take_changes();
+    assert!(
+        matches!(&changes[..], [it] if it.starts_with("error:{code:overloaded")),
+        "{changes:?}"
+    );
+}
+
+#[test]
+fn a_subscription_ends_if_its_server_only_redirects_it() {
+    let mut fixture = Fixture::with_subscribers(1, Subscribe::default());
+    let second_count = (1..60).find(|_| {
+        fixture.deliver_feed_event(0, EventKind::Moved);
+        fixture.deliver_event(1, 5, 0, EventKind::InputApplied { number: 0 });
+        fixture.advance_time(1_000);
+        fixture.take_changes().iter().any(|it| it.starts_with("error:{code:overloaded"))
+    });
+    assert_eq!(second_count, Some(29));
+}
+
+#[test]
+fn a_subscription_outlasts_a_silent_leader() {
+    let mut fixture = Fixture::with_subscribers(1, Subscribe::default());
+    fixture.directive = None;
+    fixture.advance_time(40_000);
+    fixture.deliver_rows((1, 0), &[(1, "5")]);
+    assert_eq!(fixture.take_changes(), ["keyframe:true,rows:{1:5}"]);
+}
+
+#[test]
+fn an_unread_keyframe_displaces_no_change() {
+    let mut fixture = Fixture::with_actions(0);
+    (0..3).for_each(|id| fixture.subscribe(0, build_range(id, id.into())));
+    fixture.take_requests();
+    (0..3).for_each(|index| fixture.deliver_large_row(index, (1, 0), 5, 500_000));
+    for sequence in 1..6 {
+        (0..3).for_each(|it| fixture.deliver_large_row(it, (1, sequence), 6, 10));
+        fixture.deliver_input(Input::Flushed);
+    }
+    let keyframes = fixture.take_frames().into_iter().filter(|(_, it)| it.keyframe);
+    assert_eq!(Vec::from_iter(keyframes.map(|(_, it)| it.id)), [0, 1, 2]);
+}
+
+#[test]
+fn subscriptions_take_turns_on_a_link_that_is_too_slow_for_their_changes() {
+    let mut fixture = Fixture::with_actions(0);
+    (0..3).for_each(|id| fixture.subscribe(0, build_range(id, id.into())));
+    fixture.take_requests();
+    for round in 0..6 {
+        for (index, sequence) in
+            (0..3).flat_map(|it| (0..3).map(move |step| (it, round * 3 + step)))
+        {
+            fixture.deliver_large_row(index, (1, sequence), 5, 500_000);
+        }
+        fixture.deliver_input(Input::Flushed);
+    }
+    let keyframes = fixture.take_frames().into_iter().filter(|(_, it)| it.keyframe);
+    assert_eq!(Vec::from_iter(keyframes.map(|(_, it)| it.id)), [0, 1, 2, 0, 1, 2, 0]);
+}
+
+#[test]
+fn a_large_change_reaches_many_sockets_in_turn_within_the_memory_of_the_gateway() {
+    let mut fixture = Fixture::with_subscribers(1_000, Subscribe::default());
+    fixture.deliver_rows((1, 0), &[]);
+    fixture.take_frames();
+    fixture.deliver_large_row(0, (1, 1), 1, 1_000_000);
+    let mut sockets = Vec::new();
+    while let frames @ [_, ..] = &fixture.take_frames()[..] {
+        assert!(frames.len() < 256, "{} frames of 1 MB are unread", frames.len());
+        sockets.extend(frames.iter().map(|(socket, _)| socket.0));
+        frames.iter().for_each(|(it, _)| fixture.deliver_socket_input(*it, Input::Flushed));
+    }
+    assert!(sockets.into_iter().eq(0..1_000));
+}
+
+#[test]
+fn sockets_that_do_not_read_delay_the_large_frames_of_others_only_for_a_time() {
+    let mut fixture = Fixture::with_subscribers(200, Subscribe::default());
+    fixture.deliver_large_row(0, (1, 0), 1, 1_000_000);
+    assert_eq!(fixture.take_frames().len(), 168);
+    for sequence in 1..=11 {
+        fixture.advance_time(1_000);
+        fixture.deliver_rows((1, sequence), &[]);
+    }
+    assert_eq!(fixture.take_frames().len(), 32);
 }
 
 #[test]

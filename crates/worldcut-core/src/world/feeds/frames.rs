@@ -169,13 +169,13 @@ impl<'a> FrameEncoder<'a> {
                 let gold_key = key_range.contains(&RowKey::GOLD).then_some(RowKey::GOLD);
                 for key in gold_key.into_iter().chain(keys.take_while(|it| key_range.contains(it)))
                 {
-                    self.encode_row(key).map(|json| push_row(key, Some(json))).transpose()?;
+                    self.encode_row(key)?.map(|json| push_row(key, Some(json))).transpose()?;
                 }
             }
             Cause::Rows(keys) => {
                 for &key in keys.range(key_range) {
                     if !self.json_by_key.contains_key(&key) {
-                        self.json_by_key.insert(key, self.encode_row(key));
+                        self.json_by_key.insert(key, self.encode_row(key)?);
                     }
                     push_row(key, self.json_by_key[&key].clone())?;
                 }
@@ -185,24 +185,28 @@ impl<'a> FrameEncoder<'a> {
         Ok(rows)
     }
 
-    /// Returns `None` for a missing row, an item in escrow, or a component that this build cannot read.
-    fn encode_row(&self, key: RowKey) -> Option<Bytes> {
+    /// Returns `None` for a missing row or an item in escrow, which clients take for a removal.
+    fn encode_row(&self, key: RowKey) -> Result<Option<Bytes>> {
         if key == RowKey::GOLD {
             let Word(amount) = self.object.get_word(Column::Gold);
-            return (amount > 0).then(|| amount.to_string().into());
+            return Ok((amount > 0).then(|| amount.to_string().into()));
         }
-        let row = self.object.get_row(key)?;
-        match key.tag {
-            tag::BALANCE => Some(codec::decode::<u64>(row).ok()?.to_string().into()),
+        let Some(row) = self.object.get_row(key) else { return Ok(None) };
+        Ok(match key.tag {
+            tag::BALANCE => Some(codec::decode::<u64>(row)?.to_string().into()),
             tag::ITEM => {
-                let ItemRow { pocket, data } = codec::decode(row).ok()?;
+                let ItemRow { pocket, data } = codec::decode(row)?;
                 (pocket == MAIN_POCKET).then(|| self.encode_item(data))
             }
             row_tag => {
-                let value = Typed::from_row(row_tag - tag::FIRST_COMPONENT, row).ok()?;
-                Some(self.game.convert_to_json(value).ok()?.into())
+                let value = Typed::from_row(row_tag - tag::FIRST_COMPONENT, row)?;
+                let json = self.game.convert_to_json(value).map_err(|error| {
+                    let message = format!("row {} has no JSON form: {}", key.key, error.message);
+                    Error::new(Error::INTERNAL, message)
+                })?;
+                Some(json.into())
             }
-        }
+        })
     }
 
     fn encode_item(&self, data: Typed) -> Bytes {

@@ -35,16 +35,21 @@ impl ConnectionId {
     }
 }
 
-/// Starts or renews a feed. It is answered by a [`FeedFrame`], or by `Moved` if the shard does not
+/// Starts, renews or closes a feed. It is answered by a [`FeedFrame`], or by `Moved` if the shard does not
 /// have the object or has dropped the feed. A feed that is not renewed expires.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FeedRequest {
     /// The name under which the game has registered the rows or the topic.
     pub name: String,
     pub keys: RangeInclusive<u64>,
-    /// Incremented by each request for a keyframe, so that the answers to earlier ones are ignored.
+    /// Incremented when the gateway needs another keyframe. A repeat keeps it, so that a late answer
+    /// still applies, and a server that has sent the keyframe treats the repeat as a renewal.
     pub attempt: u64,
     pub needs_keyframe: bool,
+    /// The gateway wants no further frame of this or an earlier attempt, and no answer.
+    pub is_closing: bool,
+    /// The subscriber whose share of the server's time the keyframe takes.
+    pub requester: ObjectId,
     /// The actors of the subscribers. It is empty after [`Audience::Everyone`].
     pub subscribers: Vec<ObjectId>,
 }
@@ -80,6 +85,7 @@ pub enum FeedContent {
     Messages { stream: u64, oldest_seq: u64, first_seq: u64, messages: Vec<Bytes> },
     /// No listed subscriber is allowed. The server has dropped the feed.
     Withheld,
-    /// The feed has ended for every subscriber.
+    /// The feed has ended for every subscriber. At its object's destruction, `sequence` continues that
+    /// of the last frame.
     Error { code: String, message: String },
 }
