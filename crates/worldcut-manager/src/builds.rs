@@ -20,6 +20,8 @@ use super::observations::LeaderContext;
 
 /// A world that still completes snapshots this long after a shutdown opened the lock was not shut down.
 const SHUTDOWN_TIMEOUT_MS: u64 = 60_000;
+/// A shutdown that saves the world has its last snapshot this close to the opening of the lock.
+const FINAL_SNAPSHOT_WINDOW_MS: u64 = 3_000;
 
 /// Whether a server may join without [`Catalog::type_hash`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +45,14 @@ impl Catalog {
     /// Returns the type hash that every member must have, unless the lock is open.
     pub(super) fn get_fixed_type_hash(&self) -> Option<u64> {
         self.type_hash.filter(|_| self.type_lock == TypeLock::Closed)
+    }
+
+    /// Returns whether a shutdown has ended `generation`, and has saved it. One that waits for its
+    /// snapshot in vain opens the lock too, but only after a timeout.
+    pub(super) fn is_shut_down(&self, generation: Generation) -> bool {
+        matches!(self.type_lock, TypeLock::Open { generation: opened_in, unix_time_ms }
+            if opened_in == generation
+                && unix_time_ms.abs_diff(self.newest.unix_time_ms) <= FINAL_SNAPSHOT_WINDOW_MS)
     }
 }
 

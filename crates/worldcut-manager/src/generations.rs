@@ -14,6 +14,7 @@ use worldcut_protocol::protocol::bans::BanList;
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
 use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::replicas::StoreStatuses;
+use worldcut_protocol::rollbacks::RESUMED_AFTER_SHUTDOWN;
 use worldcut_protocol::settings::Settings;
 use worldcut_protocol::topology::Topology;
 
@@ -213,6 +214,9 @@ pub(super) fn plan_rollback(
     }
     let cause = match &fault {
         Some(fault) => fault.clone(),
+        None if is_cold_start && context.catalog.is_shut_down(context.placement.generation) => {
+            RESUMED_AFTER_SHUTDOWN.to_string()
+        }
         None if is_cold_start => COLD_START.to_string(),
         None => join_names(repair.iter().chain(member_plan.lost.values())),
     };

@@ -112,6 +112,26 @@ fn each_shutdown_lets_the_next_start_replace_the_type_hash_once() {
 }
 
 #[test]
+fn only_a_cold_start_after_a_saved_shutdown_is_no_rollback() {
+    for (is_shutdown, is_saved) in [(true, true), (true, false), (false, true)] {
+        let mut cluster = launch_with_type_hash(1);
+        cluster.expect_progress(SECOND);
+        if !is_saved {
+            (0..4).for_each(|index| cluster.kill_node(to_server(index)));
+            cluster.run_for(5 * SECOND);
+        }
+        if is_shutdown {
+            cluster.run_request(AdminRequest::AllowTypeChange);
+        }
+        restart_with_type_hash(&mut cluster, 1);
+        let status = cluster.get_status();
+        assert_eq!(status.rollbacks.len(), 1);
+        let expected_count = usize::from(!(is_shutdown && is_saved));
+        assert_eq!(status.list_lossy_rollbacks().count(), expected_count, "{:?}", status.rollbacks);
+    }
+}
+
+#[test]
 fn an_interrupted_shutdown_allows_no_later_change_of_the_type_hash() {
     let mut cluster = launch_with_type_hash(1);
     cluster.run_request(AdminRequest::AllowTypeChange);
