@@ -25,6 +25,9 @@ fn a_gateway_is_not_ready_without_servers_and_dead_nodes_have_no_values() {
     cluster.kill_nodes(|node| node["role"] == "server" || node["name"] == "gateway-1");
     wait_until(|| cluster.run_json("status")["state"] == "blocked");
     wait_until(|| get_readiness() == 503);
+    let (manager_url, token) = find_endpoint(&cluster);
+    let (code, body) = send_request("POST", &format!("{manager_url}/api/snapshots"), &token, "{}");
+    assert_eq!(code, 503, "{body}");
     wait_until(|| {
         let metrics = read_metrics(&cluster);
         metrics.contains(r#"node_up{node="server-1",role="server"} 0"#)

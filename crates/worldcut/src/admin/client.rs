@@ -32,6 +32,8 @@ const STATUS_PERIOD: Duration = Duration::from_millis(500);
 const REMOVAL_WARNING_PERIOD: Duration = Duration::from_secs(3);
 /// A step may be the copy of a whole replica.
 const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_mins(10);
+/// The start of the leader's answer while the cluster is blocked, which may end by itself.
+const BLOCKED_PREFIX: &str = "the cluster is blocked: ";
 
 /// The leader's refusal of a request, which repeating it does not change.
 #[derive(Debug, thiserror::Error)]
@@ -312,10 +314,9 @@ impl AdminClient {
         loop {
             sleep(STATUS_PERIOD).await;
             match self.get_status().await?.state {
-                ClusterState::Blocked { reason, .. } => ensure!(
-                    unblocked_at.elapsed() < self.timeout,
-                    "the cluster is blocked: {reason}"
-                ),
+                ClusterState::Blocked { reason, .. } => {
+                    ensure!(unblocked_at.elapsed() < self.timeout, "{BLOCKED_PREFIX}{reason}")
+                }
                 _ => unblocked_at = Instant::now(),
             }
         }
@@ -385,6 +386,7 @@ impl AdminClient {
                              steps; `status` shows what the cluster waits for, and a repeat continues"
                         );
                     }
+                    AdminReply::Failed(cause) if cause.starts_with(BLOCKED_PREFIX) => bail!(cause),
                     AdminReply::Failed(cause) => bail!(Rejection(cause)),
                     AdminReply::Conflict(conflict) => bail!(conflict),
                     reply => return Ok(reply),
