@@ -24,6 +24,8 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// With this, a starved server adds no rollback of its own.
 const LONG_FAILURE_TIMEOUT_MS: u64 = 12_000;
 const OBJECT_COUNT: usize = 200;
+/// A line break, a line in the log's format, and escape sequences with 7-bit and 8-bit introducers.
+const FORGED_TEXT: &str = "\n2000-01-01T00:00:00Z ERROR forged\n\x1b[2J\u{9b}2J\r\x07";
 const SECOND_ROLLBACK_ERROR: &str = "the handler has caused a second rollback";
 
 #[derive(Serialize, Deserialize, Message)]
@@ -76,6 +78,10 @@ fn cause_failure(mode: &str) -> ! {
         "hang" => loop {
             std::thread::sleep(Duration::from_secs(1));
         },
+        FORGED_TEXT => {
+            tracing::warn!(field = %mode, "the game logs {mode}");
+            panic!("{mode}")
+        }
         _ => panic!("a deliberate panic"),
     }
 }
@@ -328,6 +334,24 @@ async fn check_panic_with_blocked_log(Fixture { cluster, client, .. }: Fixture<'
     Ok(())
 }
 
+async fn check_forged_text(Fixture { cluster, client, .. }: Fixture<'_>) -> Result<()> {
+    for kind in ["fail", "start_job"] {
+        ensure!(perform_action(&client, kind, FORGED_TEXT).await? == "internal");
+    }
+    loop {
+        let servers = cluster.get_topology().list_nodes(Role::Server).collect::<Vec<_>>();
+        let logs = servers.into_iter().map(|it| std::fs::read_to_string(cluster.get_log_path(it)));
+        let log = logs.collect::<Result<String, _>>()?;
+        ensure!(!log.contains("\n2000-"), "the log has a forged line: {log:?}");
+        ensure!(!log.contains(|it: char| it.is_control() && it != '\n'), "{log:?}");
+        // The handler and the job each have it in a message, a field and a panic.
+        if log.matches("ERROR forged").count() >= 6 {
+            return Ok(());
+        }
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+}
+
 /// The action is in no snapshot, so no other server can run it and report the handler.
 async fn check_report_after_restart(Fixture { cluster, admin, client }: Fixture<'_>) -> Result<()> {
     ensure!(perform_action(&client, "fail", "panic").await? == "internal");
@@ -404,6 +428,9 @@ fn main() -> ExitCode {
     }));
     trials.push(Trial::test("a_panic_does_not_wait_for_a_blocked_log", || {
         run_test(2_000, check_panic_with_blocked_log)
+    }));
+    trials.push(Trial::test("a_players_text_forges_no_log_line", || {
+        run_test(LONG_FAILURE_TIMEOUT_MS, check_forged_text)
     }));
     trials.push(Trial::test("an_operator_names_a_handler_that_no_server_has_reported", || {
         run_test(LONG_FAILURE_TIMEOUT_MS, check_quarantine_without_servers)

@@ -41,7 +41,10 @@ pub use up::{UpOptions, run_foreground};
 use worldcut_core::api::Game;
 
 use crate::cluster::{Cluster, Config, NodeProcess};
-use crate::runtime::{flush_log, hash_executable, start_log_writer};
+use crate::runtime::{
+    EscapedFields, escape_output, escape_panic_messages, flush_log, hash_executable,
+    start_log_writer,
+};
 
 const DEFAULT_WORKLOAD: &str = "[cluster]\nmachines = 3\nservers = 3\n";
 
@@ -99,7 +102,7 @@ impl Cli {
         flush_log();
         exit_process(result.unwrap_or_else(|error| {
             // Unlike `eprintln!`, this does not panic on a closed pipe.
-            _ = writeln!(io::stderr(), "error: {error:#}");
+            _ = writeln!(io::stderr(), "error: {}", escape_output(format_args!("{error:#}")));
             ExitCode::FAILURE
         }))
     }
@@ -158,6 +161,7 @@ impl Cli {
 }
 
 fn prepare_process(exit_on_eof: bool, is_node: bool) -> Result<()> {
+    escape_panic_messages();
     let filter = EnvFilter::builder()
         .with_default_directive(tracing::Level::INFO.into())
         .with_env_var("WORLDCUT_LOG")
@@ -167,7 +171,8 @@ fn prepare_process(exit_on_eof: bool, is_node: bool) -> Result<()> {
         true => BoxMakeWriter::new(start_log_writer()?),
         false => BoxMakeWriter::new(io::stderr),
     };
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
+    let logger = tracing_subscriber::fmt().fmt_fields(EscapedFields);
+    let logger = logger.with_env_filter(filter).with_writer(writer);
     let logger = logger.with_ansi(io::stderr().is_terminal()).log_internal_errors(false);
     // At its lowest level the WebSocket library logs whole frames, and so tokens.
     let frame_filter = filter_fn(|metadata| {

@@ -10,10 +10,12 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 use super::Options;
+use crate::runtime::escape_output;
 
-/// Prints a line. A closed pipe is no error, so that the exit status depends on the command alone.
+/// Prints a line, with control characters other than line breaks and tabs escaped. A closed pipe is no
+/// error, so that the exit status depends on the command alone.
 pub fn print_line(line: impl Display) -> Result<()> {
-    let written = writeln!(io::stdout(), "{line}");
+    let written = writeln!(io::stdout(), "{}", escape_output(line));
     ignore_closed_pipe(written.context("cannot write to standard output"))
 }
 
