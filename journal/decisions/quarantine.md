@@ -85,4 +85,4 @@ same object and within 20 ticks: a rollback replays a fatal handler, while the w
 | Spins on under half a core | One; a saved timer or message also stalls another server every `T` | Once it has used 0.375 `T` of CPU time. Until then it looks like a starved server. |
 | Blocks, as in a call to a service or a stalled log | One; at least two for a saved timer or message | Once it also blocks on the shard's next owner while most servers are not starved, or after 7.5 `T` (15 `T` without a leader). An uninterruptible wait, as for a disk, counts only after 7.5 `T`. |
 
-After three objects, the handler is quarantined on all.
+After three objects, the handler is quarantined on all. [New objects](../bugs/ticks-and-game-api/new-objects-escape-quarantine.md) have further rules.

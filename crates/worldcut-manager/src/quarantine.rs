@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use worldcut_protocol::ids::{Incarnation, Tick};
+use worldcut_protocol::ids::{Generation, Incarnation, MAX_SHARD_COUNT, ObjectId, Tick};
 use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerReport};
 
 use super::catalog::{Change, edit_placement};
@@ -18,6 +18,9 @@ const FATAL_OBJECT_COUNT: usize = 3;
 /// ends this many processes on the same object, within [`MAX_REPLAY_TICKS`] of the world's time.
 const FATAL_INTERRUPTION_COUNT: usize = 3;
 const MAX_REPLAY_TICKS: Tick = 20;
+/// An object that no snapshot has gets another id in each replay. A handler is therefore also fatal
+/// if it is interrupted on this many objects, in as many generations, within [`MAX_REPLAY_TICKS`].
+const FATAL_GENERATION_COUNT: usize = 6;
 const MAX_REMEMBERED_INTERRUPTIONS: usize = 4096;
 
 #[derive(Default)]
@@ -29,10 +32,18 @@ pub(super) struct Quarantine {
     /// The last report of each handler that has stalled a server.
     stalls: BTreeMap<HandlerId, Stall>,
     /// Newest first, with one for each process.
-    interruptions: VecDeque<(HandlerId, Tick, Incarnation)>,
+    interruptions: VecDeque<Interruption>,
     /// The last reconciliation's result. It is committed before the next, so an operator has released any
     /// handler that the placement then lacks.
     last_quarantined: BTreeSet<HandlerId>,
+}
+
+#[derive(PartialEq)]
+struct Interruption {
+    handler: HandlerId,
+    tick: Tick,
+    generation: Generation,
+    incarnation: Incarnation,
 }
 
 struct Stall {
@@ -46,37 +57,65 @@ impl Quarantine {
     pub(super) fn record_report(&mut self, report: HandlerReport, health: &Health) -> bool {
         let HandlerReport { handler, incarnation, .. } = report;
         self.stalls.retain(|_, stall| health.clock < stall.expiry);
-        let is_fatal = match report.fault {
-            HandlerFault::Fatal => true,
-            HandlerFault::Interrupted { tick } => {
-                if !self.interruptions.contains(&(handler, tick, incarnation)) {
-                    self.interruptions.push_front((handler, tick, incarnation));
-                    self.interruptions.truncate(MAX_REMEMBERED_INTERRUPTIONS);
-                }
-                let replays = self.interruptions.iter().filter(|(other, other_tick, _)| {
-                    *other == handler && other_tick.abs_diff(tick) <= MAX_REPLAY_TICKS
-                });
-                replays.count() >= FATAL_INTERRUPTION_COUNT
+        let (is_fatal, is_fatal_on_all) = match report.fault {
+            HandlerFault::Fatal => (true, false),
+            HandlerFault::Interrupted { tick, generation } => {
+                self.record_interruption(Interruption { handler, tick, generation, incarnation })
             }
-            HandlerFault::Stalled { .. } if health.is_timeout_extended() => false,
-            // When a handler blocks a shard's new owner, the previous owner has reported a second
-            // timeout.
+            HandlerFault::Stalled { .. } if health.is_timeout_extended() => (false, false),
             HandlerFault::Stalled { timeout_count } => {
                 let expiry = health.clock + health.timeout * STALL_EXPIRY_FACTOR;
-                let last =
-                    self.stalls.insert(handler, Stall { incarnation, timeout_count, expiry });
-                last.is_some_and(|last| {
-                    last.incarnation != incarnation && last.timeout_count.max(timeout_count) > 1
-                })
+                self.record_stall(handler, Stall { incarnation, timeout_count, expiry })
             }
         };
-        if is_fatal && self.fatal_handlers.insert(handler) {
-            let status = health.servers.get(&report.server).map(|it| &it.status);
-            let hash =
-                status.filter(|it| it.incarnation == incarnation).and_then(|it| it.program_hash);
-            self.reported_builds.extend(hash.map(|hash| (handler, hash)));
+        let on_all_objects = HandlerId { object: HandlerId::ALL_OBJECTS, ..handler };
+        for (handler, is_fatal) in
+            [(handler, is_fatal || is_fatal_on_all), (on_all_objects, is_fatal_on_all)]
+        {
+            if is_fatal && self.fatal_handlers.insert(handler) {
+                let status = health.servers.get(&report.server).map(|it| &it.status);
+                let hash = status
+                    .filter(|it| it.incarnation == incarnation)
+                    .and_then(|it| it.program_hash);
+                self.reported_builds.extend(hash.map(|hash| (handler, hash)));
+            }
         }
         self.fatal_handlers.contains(&handler)
+    }
+
+    /// Returns whether the handler is fatal on its object, and whether on all.
+    fn record_interruption(&mut self, interruption: Interruption) -> (bool, bool) {
+        let Interruption { handler, tick, .. } = interruption;
+        if !self.interruptions.contains(&interruption) {
+            self.interruptions.push_front(interruption);
+            self.interruptions.truncate(MAX_REMEMBERED_INTERRUPTIONS);
+        }
+        let replays = self.interruptions.iter().filter(|other| {
+            other.handler.tag == handler.tag && other.tick.abs_diff(tick) <= MAX_REPLAY_TICKS
+        });
+        let repeat_count = replays.clone().filter(|other| other.handler == handler).count();
+        let (objects, generations): (BTreeSet<_>, BTreeSet<_>) = replays
+            .filter(|other| can_change_id(other.handler.object))
+            .map(|other| (other.handler.object, other.generation))
+            .unzip();
+        (
+            repeat_count >= FATAL_INTERRUPTION_COUNT,
+            objects.len().min(generations.len()) >= FATAL_GENERATION_COUNT,
+        )
+    }
+
+    /// Like [`Self::record_interruption`]. When a handler blocks a shard's new owner, the previous
+    /// owner has reported a second timeout.
+    fn record_stall(&mut self, handler: HandlerId, stall: Stall) -> (bool, bool) {
+        let Stall { incarnation, timeout_count, .. } = stall;
+        let is_fatal = self.stalls.insert(handler, stall).is_some_and(|last| {
+            last.incarnation != incarnation && last.timeout_count.max(timeout_count) > 1
+        });
+        let stalls = self.stalls.iter();
+        let stalls = stalls.filter(|(it, _)| it.tag == handler.tag && can_change_id(it.object));
+        let processes = BTreeSet::from_iter(stalls.clone().map(|(_, it)| it.incarnation));
+        let has_lasted = stalls.into_iter().any(|(_, it)| it.timeout_count > 1);
+        (is_fatal, has_lasted && processes.len() >= FATAL_OBJECT_COUNT)
     }
 
     /// Adds the handlers that are known to be fatal, or releases all but an operator's once every
@@ -139,6 +178,11 @@ impl Quarantine {
         }
         hashes
     }
+}
+
+/// Returns false for zones and the objects of world creation, which every snapshot has.
+fn can_change_id(object: ObjectId) -> bool {
+    object.0 >= MAX_SHARD_COUNT as u64 && object.get_genesis_index().is_none()
 }
 
 fn has_automatic_quarantine(quarantined: &BTreeSet<HandlerId>) -> bool {

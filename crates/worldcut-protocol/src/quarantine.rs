@@ -15,7 +15,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ids::{Incarnation, NodeId, ObjectId, Tick};
+use crate::codec;
+use crate::ids::{Generation, Incarnation, NodeId, ObjectId, Tick};
+use crate::rows::KeyRow;
 use crate::topology::Topology;
 
 /// One of the game's handlers, on one object or, in a quarantine, on all.
@@ -37,6 +39,14 @@ impl HandlerId {
     pub const ALL_OBJECTS: ObjectId = ObjectId(u64::MAX - 1);
     /// Stands for all objects, until an operator releases the handler.
     pub const ALL_OBJECTS_BY_OPERATOR: ObjectId = ObjectId(u64::MAX);
+    /// The ids from this one on stand for keys. No shard generates that many.
+    const FIRST_KEY_OBJECT: ObjectId = ObjectId(u64::MAX << 40);
+
+    /// Returns what stands for the object that a request to `key` creates, whose own id is another
+    /// one after each rollback.
+    pub fn compute_key_object(key: KeyRow) -> ObjectId {
+        ObjectId(Self::FIRST_KEY_OBJECT.0 | xxh3_64(&codec::encode(&key)) >> 25)
+    }
 
     /// Returns the tag of the system with `name`.
     pub fn compute_system_tag(name: &str) -> u32 {
@@ -75,6 +85,9 @@ impl fmt::Display for HandlerId {
         match self.object {
             Self::ALL_OBJECTS => write!(formatter, " on all objects"),
             Self::ALL_OBJECTS_BY_OPERATOR => write!(formatter, " on all objects, by an operator"),
+            object if object >= Self::FIRST_KEY_OBJECT => {
+                write!(formatter, " on the new object of the key with hash {object}")
+            }
             object => write!(formatter, " on object {object}"),
         }
     }
@@ -87,8 +100,9 @@ pub enum HandlerFault {
     Fatal,
     /// It is asleep after this many timeouts, perhaps only on a lock that a starved thread holds.
     Stalled { timeout_count: u32 },
-    /// It was running in `tick` when the process ended, perhaps only because that was killed.
-    Interrupted { tick: Tick },
+    /// It was running in `tick` of `generation` when the process ended, perhaps only because that
+    /// was killed.
+    Interrupted { tick: Tick, generation: Generation },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -111,12 +125,15 @@ pub struct HandlerTracker {
 }
 
 /// The part of a [`HandlerTracker`] that can be in shared memory: a sequence number, which is odd
-/// while a handler runs, and then that handler's object, tag and tick.
-pub type TrackerState = [AtomicU64; 4];
+/// while a handler runs, and then that handler's object, tag, tick and generation.
+pub type TrackerState = [AtomicU64; 5];
 
-/// Returns the running handler and its tick, given the values of a [`TrackerState`].
-pub fn decode_tracker_state([sequence, object, tag, tick]: [u64; 4]) -> Option<(HandlerId, Tick)> {
-    (sequence % 2 == 1).then_some((HandlerId { object: ObjectId(object), tag: tag as u32 }, tick))
+/// Returns the running handler, and the fault to report if the process has ended, given the values
+/// of a [`TrackerState`].
+pub fn decode_tracker_state(values: [u64; 5]) -> Option<(HandlerId, HandlerFault)> {
+    let [sequence, object, tag, tick, generation] = values;
+    let fault = HandlerFault::Interrupted { tick, generation: generation as Generation };
+    (sequence % 2 == 1).then_some((HandlerId { object: ObjectId(object), tag: tag as u32 }, fault))
 }
 
 impl HandlerTracker {
@@ -129,7 +146,7 @@ impl HandlerTracker {
         self.shared_state.get().copied().unwrap_or(&self.private_state)
     }
 
-    /// Returns the running handler, with a number that is different for each of its runs.
+    /// Returns the running handler, with a number that changes at each [`Self::leave_handler`].
     pub fn get_running_handler(&self) -> Option<(u64, HandlerId)> {
         let values @ [sequence, ..] = self.get_state().each_ref().map(|value| value.load(Relaxed));
         decode_tracker_state(values).map(|(handler, _)| (sequence, handler))
@@ -145,16 +162,22 @@ impl HandlerTracker {
         *self.topology.lock().unwrap() = Some(topology);
     }
 
+    pub fn set_generation(&self, current_generation: Generation) {
+        let [.., generation] = self.get_state();
+        generation.store(current_generation.into(), Relaxed);
+    }
+
+    /// If another handler has not been left, `handler` replaces it and inherits its elapsed time.
     pub fn enter_handler(&self, handler: HandlerId, current_tick: Tick) {
-        let [sequence, object, tag, tick] = self.get_state();
+        let [sequence, object, tag, tick, _] = self.get_state();
         object.store(handler.object.0, Relaxed);
         tag.store(handler.tag.into(), Relaxed);
         tick.store(current_tick, Relaxed);
-        sequence.store((sequence.load(Relaxed) + 2) | 1, Relaxed);
+        sequence.store(sequence.load(Relaxed) | 1, Relaxed);
     }
 
     pub fn leave_handler(&self) {
         let [sequence, ..] = self.get_state();
-        sequence.store(sequence.load(Relaxed) & !1, Relaxed);
+        sequence.store(sequence.load(Relaxed).next_multiple_of(2), Relaxed);
     }
 }

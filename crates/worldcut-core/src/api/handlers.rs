@@ -215,6 +215,10 @@ impl Game {
 
     pub(crate) fn run_tick_handler(&self, context: &mut Context) -> Result<()> {
         let tag = context.shard.table.get_tick_tag(context.object);
+        // Nobody would read the error, whose text costs more than a simple handler.
+        if (HandlerId { object: context.id, tag }).is_quarantined(&context.executor.quarantined) {
+            return Ok(());
+        }
         self.tick_handlers.get(&tag).map_or(Ok(()), |handler| context.call_game(tag, handler))
     }
 

@@ -95,11 +95,18 @@ fn decode_job(row: &[u8]) -> (ObjectId, u64, Typed<'_>) {
     }
 }
 
+/// Returns the id under which the job of a [`tag::JOB`] row is quarantined.
+pub(crate) fn decode_job_handler(row: &[u8]) -> HandlerId {
+    let (object, _, input) = decode_job(row);
+    HandlerId { object, tag: input.tag }
+}
+
 impl Context<'_> {
     /// Like [`Self::call_then`], but the reply comes from the function that [`Game::add_job`] has
     /// registered for `J`. The continuation runs exactly once, wherever this object is by then.
     ///
-    /// Fails with `overloaded` at [`MAX_PENDING_JOBS`] or [`MAX_PENDING_JOB_BYTES`].
+    /// Fails with `overloaded` at [`MAX_PENDING_JOBS`] or [`MAX_PENDING_JOB_BYTES`]. Quarantined jobs
+    /// count only against another quarantined one, which then fails with `quarantined`.
     pub fn start_job<J: Message, C: Message>(&mut self, input: J, continuation: C) -> Outcome<C> {
         let (game, shard) = (self.game, self.shard);
         if !game.jobs.contains_key(&J::TAG) {
@@ -111,10 +118,16 @@ impl Context<'_> {
         let (mut input_buffer, mut continuation_buffer) = (Vec::new(), Vec::new());
         let message = game.encode_value(&input, &mut input_buffer);
         check_size("a job's input", message.bytes.0.len(), MAX_MESSAGE_BYTES)?;
-        let (indexes, staging) = (&shard.table.indexes, &self.executor.staging);
-        let job_count = indexes.job_count + staging.job_count;
-        let job_bytes = indexes.job_bytes + staging.job_bytes;
+        let (jobs, staging) = (&shard.table.indexes.jobs, &self.executor.staging);
+        let mut job_count = jobs.runnable.jobs.len() + staging.job_count;
+        let mut job_bytes = jobs.runnable.byte_count + staging.job_bytes;
+        let handler = HandlerId { object: self.id, tag: J::TAG };
+        if handler.is_quarantined(&self.executor.quarantined) {
+            job_count += jobs.suspended.jobs.len();
+            job_bytes += jobs.suspended.byte_count;
+        }
         if job_count >= MAX_PENDING_JOBS || job_bytes >= MAX_PENDING_JOB_BYTES {
+            self.executor.check_quarantine(handler)?;
             let message =
                 format!("zone {} has {job_count} unfinished jobs of {job_bytes} bytes", shard.id);
             return Err(Error::new(Error::OVERLOADED, message));
@@ -143,18 +156,17 @@ impl Context<'_> {
 impl Shard {
     /// Lists the id and the row of each unfinished job that is not in `quarantined`, oldest first.
     pub(crate) fn list_jobs(
-        &self,
+        &mut self,
         quarantined: &BTreeSet<HandlerId>,
     ) -> impl Iterator<Item = (u64, &Value)> {
-        let has_jobs = self.table.indexes.job_count > 0;
-        let zone = has_jobs.then(|| self.table.get_object(ObjectId::from_zone(self.id))).flatten();
-        let rows = zone.into_iter().flat_map(|zone| zone.list_rows(RowKey::new(tag::JOB, 0)));
-        rows.take_while(|(key, _)| key.tag == tag::JOB)
-            .filter(|(_, row)| {
-                let (object, _, input) = decode_job(row);
-                !HandlerId { object, tag: input.tag }.is_quarantined(quarantined)
-            })
-            .map(|(key, row)| (key.key, row))
+        self.table.indexes.jobs.apply_quarantines(quarantined);
+        let (table, zone) = (&self.table, ObjectId::from_zone(self.id));
+        table.indexes.jobs.runnable.jobs.keys().map(move |&id| {
+            (
+                id,
+                table.get_row(zone, RowKey::new(tag::JOB, id)).expect("the index follows the rows"),
+            )
+        })
     }
 }
 

@@ -62,10 +62,10 @@ impl Server {
         (0..self.shards.len()).find_map(|_| {
             let index = self.game_jobs.next_shard_index % self.shards.len();
             self.game_jobs.next_shard_index = index + 1;
-            let (&shard, owned) = self.shards.get_index(index)?;
+            let (&shard, owned) = self.shards.get_index_mut(index)?;
             let quarantined = &self.executor.quarantined;
-            let mut jobs =
-                self.executor.owns_shard(shard).then(|| owned.shard.list_jobs(quarantined))?;
+            let owned = self.executor.owns_shard(shard).then_some(owned)?;
+            let mut jobs = owned.shard.list_jobs(quarantined);
             jobs.find_map(|(key, row)| {
                 let id = JobId { run_id: self.run.id, shard, key };
                 let is_waiting = self.game_jobs.deadlines.iter().all(|(other, _)| *other != id);

@@ -245,9 +245,10 @@ impl TestWorld {
 
     /// Runs one unfinished job, and returns whether there was one. Its reply stays in flight.
     pub fn run_job(&mut self) -> bool {
-        let job = self.shards.iter().find_map(|shard| {
+        let job = self.shards.iter_mut().find_map(|shard| {
+            let shard_id = shard.id;
             let (key, row) = shard.list_jobs(&self.executor.quarantined).next()?;
-            Some((shard.id, key, self.game.run_job(row)))
+            Some((shard_id, key, self.game.run_job(row)))
         });
         let Some((shard, key, result)) = job else { return false };
         self.run_system(shard, |zone| zone.dispatcher.finish_job(key, result));

@@ -72,7 +72,7 @@ fn quarantined_jobs_wait_up_to_the_limit_and_a_patch_must_keep_their_function() 
     let start_job = |cx: &mut Context| cx.start_job(Square { value: 2 }, MintResult).map(drop);
     (0..MAX_PENDING_JOBS).for_each(|_| world.run_handler(player, start_job).unwrap());
     assert!(!world.run_job());
-    assert_eq!(world.run_handler(player, start_job).unwrap_err().code, Error::OVERLOADED);
+    assert_eq!(world.run_handler(player, start_job).unwrap_err().code, Error::QUARANTINED);
     let mut patched = Game::new(Json::Null);
     register_without_job(&mut patched);
     patched.add_type::<Square>();

@@ -18,6 +18,7 @@ mod mirrors;
 mod misuse;
 mod presence;
 mod pushed_events;
+mod quarantines;
 mod rate_limits;
 mod repair_plans;
 mod residency;

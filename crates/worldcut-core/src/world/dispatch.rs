@@ -311,20 +311,23 @@ impl Dispatcher<'_> {
     ) -> Result<T> {
         self.executor.staging.reset(self.shard.summary.counters, is_new_work);
         self.executor.staging.transfers.reset(cause, handler_tag);
-        let (game, shard, executor) = (self.game, &*self.shard, &mut *self.executor);
-        let (id, object) = shard.table.get_slot(slot);
-        let mut context = Context { game, shard, executor, object, id, sender, origin };
-        let result = context.catch_panic(step);
-        if result.is_ok() {
-            self.commit_staging(id, slot);
-            if self.shard.sampler_revision != self.game.sampler.get_revision() {
-                record_layouts(self.shard, self.game);
+        self.watch_task(|dispatcher| {
+            let (game, shard, executor) =
+                (dispatcher.game, &*dispatcher.shard, &mut *dispatcher.executor);
+            let (id, object) = shard.table.get_slot(slot);
+            let mut context = Context { game, shard, executor, object, id, sender, origin };
+            let result = context.catch_panic(step);
+            if result.is_ok() {
+                dispatcher.commit_staging(id, slot);
+                if dispatcher.shard.sampler_revision != dispatcher.game.sampler.get_revision() {
+                    record_layouts(dispatcher.shard, dispatcher.game);
+                }
+            } else if dispatcher.executor.generation != 0 {
+                // An error can quote an id. The ids of world creation are consecutive instead.
+                dispatcher.shard.summary.counters = dispatcher.executor.staging.counters;
             }
-        } else if self.executor.generation != 0 {
-            // An error can quote an id. The ids of world creation are consecutive instead.
-            self.shard.summary.counters = self.executor.staging.counters;
-        }
-        result
+            result
+        })
     }
 
     fn commit_staging(&mut self, id: ObjectId, slot: usize) {

@@ -22,6 +22,7 @@ use super::outbox::Outbox;
 use super::prefetch::{RandomSlots, prefetch_value};
 use super::session::UnansweredChecks;
 use super::staging::Staging;
+use super::watched_task::WatchedTask;
 use super::{BorderSet, Shard};
 use crate::api::{CounterValues, Error, Game, Result};
 
@@ -78,6 +79,9 @@ pub(crate) struct Executor {
     pub max_object_tick: Tick,
     pub lineage: Lineage,
     pub quarantined: BTreeSet<HandlerId>,
+    /// The handler that [`Self::check_quarantine`] has last refused.
+    pub refused_handler: Option<HandlerId>,
+    pub watched_task: Option<WatchedTask>,
     pub pressure: Pressure,
     /// The servers that have lately reported an inbox above its limit.
     pub congested: BTreeMap<NodeId, Pressure>,
@@ -141,6 +145,8 @@ impl Executor {
             max_object_tick: Tick::MAX,
             lineage: Lineage::default(),
             quarantined: BTreeSet::new(),
+            refused_handler: None,
+            watched_task: None,
             pressure: Pressure::Normal,
             congested: BTreeMap::new(),
             congested_flows: BTreeMap::new(),
@@ -170,6 +176,7 @@ impl Executor {
             ..Self::new(self.server, self.map, 0, self.process.defects)
         };
         self.process = std::mem::replace(self, next).process;
+        self.process.tracker.set_generation(placement.generation);
     }
 
     /// Starts the wait of the deferred messages. Later replies do not extend it.
@@ -205,8 +212,9 @@ impl Executor {
     }
 
     #[inline]
-    pub(crate) fn check_quarantine(&self, handler: HandlerId) -> Result<()> {
+    pub(crate) fn check_quarantine(&mut self, handler: HandlerId) -> Result<()> {
         if handler.is_quarantined(&self.quarantined) {
+            self.refused_handler = Some(handler);
             return Err(Error::new(Error::QUARANTINED, format!("{handler} is quarantined")));
         }
         Ok(())
@@ -214,15 +222,23 @@ impl Executor {
 
     /// Publishes that game code is about to run, unless it is quarantined.
     pub(crate) fn enter_handler(&mut self, handler: HandlerId) -> Result<()> {
-        self.check_quarantine(handler)?;
-        self.process.tracker.enter_handler(handler, self.tick);
+        let object = self.watched_task.as_ref().and_then(|task| task.object);
+        let tracked = HandlerId { object: object.unwrap_or(handler.object), ..handler };
+        self.check_quarantine(tracked)?;
+        if let Some(task) = &mut self.watched_task {
+            task.owner.get_or_insert(tracked);
+        }
+        self.process.tracker.enter_handler(tracked, self.tick);
         self.process.handler_meter.record_run(handler);
         Ok(())
     }
 
     /// Publishes that the game code has ended, with `error` if it failed.
     pub(crate) fn leave_handler(&mut self, game: &Game, error: Option<&Error>) {
-        self.process.tracker.leave_handler();
+        match self.watched_task.as_ref().and_then(|task| task.owner) {
+            Some(owner) => self.process.tracker.enter_handler(owner, self.tick),
+            None => self.process.tracker.leave_handler(),
+        }
         if let Some(error) = error {
             self.process.handler_meter.record_error(game, self.tick, error);
         }

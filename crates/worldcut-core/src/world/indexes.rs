@@ -6,28 +6,36 @@ use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
+use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::{RowKey, tag};
 use worldcut_protocol::split::Split;
 
 use super::Value;
 use super::arrivals::decode_arrival;
 use super::feeds::ChangedRows;
+use super::job_index::JobIndex;
 use super::object::get_row_bytes;
 use super::positions::Positions;
 use super::session::ConnectionRow;
 use super::spaces::Spaces;
 use super::suspension::SuspendedMessage;
 
+/// The most timers of one handler that a tick makes due again after a release.
+const MAX_RESUMED_TIMER_COUNT: usize = 4_096;
+
+/// A timer's due tick, object and id.
+pub(super) type TimerEntry = (Tick, ObjectId, u64);
+
 #[derive(Default)]
 pub(crate) struct Indexes {
     pub object_count: usize,
     /// The size of the outbox.
     pub event_bytes: usize,
-    /// The number and the size of the unfinished jobs.
-    pub job_count: usize,
-    pub job_bytes: usize,
-    /// The due tick, object and id of each timer.
-    pub timers: BTreeSet<(Tick, ObjectId, u64)>,
+    pub jobs: JobIndex,
+    /// Each timer that is not in `suspended_timers`.
+    pub timers: BTreeSet<TimerEntry>,
+    /// The timers that have failed because of a quarantine, by the handler whose release they await.
+    pub suspended_timers: BTreeMap<HandlerId, BTreeSet<TimerEntry>>,
     /// The tick at which each tombstone expires, and its object.
     pub tombstones: BTreeSet<(Tick, ObjectId)>,
     pub suspended_messages: BTreeSet<SuspendedMessage>,
@@ -49,6 +57,18 @@ pub(crate) struct Indexes {
 }
 
 impl Indexes {
+    /// Sets aside the jobs in `quarantined`, and returns released jobs and timers to their queues.
+    pub(super) fn apply_quarantines(&mut self, quarantined: &BTreeSet<HandlerId>) {
+        self.jobs.apply_quarantines(quarantined);
+        self.suspended_timers.retain(|handler, timers| {
+            if !handler.is_quarantined(quarantined) {
+                let released = std::iter::from_fn(|| timers.pop_first());
+                self.timers.extend(released.take(MAX_RESUMED_TIMER_COUNT));
+            }
+            !timers.is_empty()
+        });
+    }
+
     /// Accounts for a row that changes from `before` to `after`.
     #[inline]
     pub(super) fn update(
@@ -70,15 +90,12 @@ impl Indexes {
                 self.event_bytes += get_row_bytes(after.map(|row| &**row));
                 self.event_bytes -= get_row_bytes(before.map(|row| &**row));
             }
-            tag::JOB => {
-                self.job_count =
-                    self.job_count + usize::from(after.is_some()) - usize::from(before.is_some());
-                self.job_bytes += get_row_bytes(after.map(|row| &**row));
-                self.job_bytes -= get_row_bytes(before.map(|row| &**row));
-            }
+            tag::JOB => self.jobs.update_row(key.key, after.map(|row| &**row)),
             tag::TIMER => {
-                if let Some(due) = before.and_then(get_due) {
-                    self.timers.remove(&(due, id, key.key));
+                if let Some(timer) = before.and_then(get_due).map(|due| (due, id, key.key))
+                    && !self.timers.remove(&timer)
+                {
+                    self.suspended_timers.values_mut().for_each(|it| _ = it.remove(&timer));
                 }
                 self.timers.extend(after.and_then(get_due).map(|due| (due, id, key.key)));
             }

@@ -5,8 +5,10 @@
 
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::{Body, Envelope, KeyRow, RowKey};
 
+use super::watched_task::WatchedTask;
 use super::{Dispatcher, Invocation, Shard};
 use crate::api::{Error, Result};
 
@@ -32,7 +34,7 @@ impl Dispatcher<'_> {
             });
         }
         let result = if creates_object {
-            self.create_keyed_object(key, &envelope)
+            self.watch_task(|dispatcher| dispatcher.create_keyed_object(key, &envelope))
         } else {
             let KeyRow { kind, key } = key;
             Err(Error::new(Error::NOT_FOUND, format!("no {kind} has the key {key:?}")))
@@ -47,6 +49,8 @@ impl Dispatcher<'_> {
     fn create_keyed_object(&mut self, key: KeyRow, envelope: &Envelope) -> Result<()> {
         let (game, zone) = (self.game, ObjectId::from_zone(self.shard.id));
         let initialize = game.get_key_initializer(key.kind)?;
+        let object = Some(HandlerId::compute_key_object(key));
+        self.executor.watched_task = Some(WatchedTask { owner: None, object });
         let id = self.run_handler(zone, |context| context.stage_keyed_object(key))?;
         let slot = self.shard.table.find_object(id).expect("it has just been created");
         let (invocation, message) =

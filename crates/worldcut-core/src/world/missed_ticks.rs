@@ -159,14 +159,16 @@ impl Dispatcher<'_> {
         let Some(slot) = slot.filter(|_| self.shard.advance_handled_tick(id, tick)) else { return };
         self.shard.table.set_tick_stamp(slot, get_tick_stamp(tick));
         self.executor.max_object_tick = tick;
-        // A tick handler has no caller to report an error to, so nobody knows a failed one's ids.
-        let counters = self.shard.summary.counters;
-        if self.run_handler(id, |context| game.run_tick_handler(context)).is_err() {
-            self.shard.summary.counters = counters;
-        }
-        if !game.space_systems.is_empty() {
-            self.run_space_systems(id);
-        }
+        self.watch_task(|dispatcher| {
+            // A tick handler has no caller to report an error to, so nobody knows a failed one's ids.
+            let counters = dispatcher.shard.summary.counters;
+            if dispatcher.run_handler(id, |context| game.run_tick_handler(context)).is_err() {
+                dispatcher.shard.summary.counters = counters;
+            }
+            if !game.space_systems.is_empty() {
+                dispatcher.run_space_systems(id);
+            }
+        });
         self.executor.max_object_tick = Tick::MAX;
     }
 }

@@ -19,6 +19,7 @@ mod handler_meter;
 mod id_map;
 mod indexes;
 mod initialization;
+mod job_index;
 mod journal;
 mod keys;
 mod mirroring;
@@ -44,6 +45,7 @@ mod table;
 mod ticking;
 mod transfers;
 mod view;
+mod watched_task;
 
 pub(crate) use continuation_retries::ContinuationRetry;
 pub(crate) use decoded_block::{ColdRows, DecodedBlock};

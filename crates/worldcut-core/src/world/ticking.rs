@@ -18,6 +18,7 @@ pub(crate) use self::unfinished::{CUT_ROW_KEYS, DeferredHandlers, can_resume_sys
 use worldcut_protocol::transfers::Cause;
 
 use super::dispatch::Dispatcher;
+use super::indexes::TimerEntry;
 use super::table::Table;
 use super::{ContinuationRetry, Invocation, PREFETCH_COUNT};
 use crate::api::{
@@ -27,9 +28,6 @@ use crate::api::{
 /// The most due timers that one tick lists. The next tick continues after them, so that those which
 /// stay due block no others.
 const MAX_LISTED_TIMER_COUNT: usize = 32_768;
-
-/// A timer's due tick, object and id.
-type TimerEntry = (Tick, ObjectId, u64);
 
 /// One call of game code. Snapshots store it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -107,6 +105,7 @@ impl Dispatcher<'_> {
                     self.resume_messages();
                     self.continue_index_builds();
                     self.push_events();
+                    self.shard.table.indexes.apply_quarantines(&self.executor.quarantined);
                     for timer in self.list_due_timers(timer_cursor.take()) {
                         tasks.push(TickTask::Timer(timer.1, timer.2));
                         if tasks.len() == MAX_LISTED_TIMER_COUNT {
@@ -205,17 +204,24 @@ impl Dispatcher<'_> {
 
     /// Runs `system`, unless `handler` is quarantined.
     pub(crate) fn run_system(&mut self, handler: HandlerId, system: impl FnOnce(Zone)) {
-        if self.executor.enter_handler(handler).is_ok() {
-            self.executor.is_in_tick_function = true;
-            // The panic hook has logged it, and each handler so far was atomic.
-            let result = catch_unwind(AssertUnwindSafe(|| system(self.get_zone())));
-            let error = result.err().map(|_| Error::new(Error::INTERNAL, "it panicked"));
-            self.executor.leave_handler(self.game, error.as_ref());
-            self.executor.is_in_tick_function = false;
+        // A space's tick handler and systems share a task, and each system owns its handlers' commits.
+        if let Some(task) = &mut self.executor.watched_task {
+            task.owner = None;
         }
+        self.watch_task(|dispatcher| {
+            if dispatcher.executor.enter_handler(handler).is_ok() {
+                dispatcher.executor.is_in_tick_function = true;
+                // The panic hook has logged it, and each handler so far was atomic.
+                let result = catch_unwind(AssertUnwindSafe(|| system(dispatcher.get_zone())));
+                let error = result.err().map(|_| Error::new(Error::INTERNAL, "it panicked"));
+                dispatcher.executor.leave_handler(dispatcher.game, error.as_ref());
+                dispatcher.executor.is_in_tick_function = false;
+            }
+        });
     }
 
-    /// Runs a timer's handler and removes the timer. Under overload or quarantine it stays due.
+    /// Runs a timer's handler and removes the timer. Under overload it stays due, and under a
+    /// quarantine it waits for the release.
     fn fire_timer(&mut self, object: ObjectId, timer_id: u64) {
         let (table, key) = (&self.shard.table, RowKey::new(tag::TIMER, timer_id));
         // The timer may have been canceled, or have migrated, since the tick started.
@@ -235,8 +241,11 @@ impl Dispatcher<'_> {
         if timer.due > now || !self.shard.admit_timer(object, (timer.due, timer_id)) {
             return;
         }
+        let entry = (timer.due, object, timer_id);
+        self.executor.refused_handler = None;
         if timer.message.tag == ContinuationRetry::TAG {
-            return self.retry_continuation(slot, key, timer.message);
+            self.retry_continuation(slot, key, timer.message);
+            return self.suspend_timer(entry);
         }
         let counters = self.shard.summary.counters;
         let invocation =
@@ -250,6 +259,9 @@ impl Dispatcher<'_> {
             // Nobody receives the error, so nobody knows the ids that the handler has generated.
             self.shard.summary.counters = counters;
         }
+        if result.as_ref().is_err_and(|error| error.code == Error::QUARANTINED) {
+            self.suspend_timer(entry);
+        }
         if let Some(error) = result.err().filter(|error| !error.is_temporary()) {
             // A timer has no caller, and these codes mean a mistake in the game, not a decision.
             let codes = [Error::UNREADABLE, Error::UNSUPPORTED, Error::LIMIT_EXCEEDED];
@@ -260,6 +272,20 @@ impl Dispatcher<'_> {
                 tracing::warn!(%object, tag, %error, "dropping a timer");
             }
             self.shard.table.write_row(object, key, None);
+        }
+    }
+
+    /// Omits `timer` from later ticks until the release of the handler, if any, that it has needed:
+    /// its own, or that of a first message or a job.
+    fn suspend_timer(&mut self, timer: TimerEntry) {
+        let (indexes, executor) = (&mut self.shard.table.indexes, &mut *self.executor);
+        if let Some(handler) = executor.refused_handler.take()
+            && indexes.timers.remove(&timer)
+        {
+            let on_all_objects = HandlerId { object: HandlerId::ALL_OBJECTS, ..handler };
+            let is_global = on_all_objects.is_quarantined(&executor.quarantined);
+            let handler = if is_global { on_all_objects } else { handler };
+            indexes.suspended_timers.entry(handler).or_default().insert(timer);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Reports of handlers that hang or abort.
 
-use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::ids::{Generation, ObjectId, ShardId, get_serial_offset, pack_unique_id};
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerReport};
 
@@ -90,11 +90,52 @@ fn an_interrupted_handler_is_quarantined_only_if_rollbacks_replay_it() {
     let mut cluster = Cluster::launch(3, 3);
     let reports = [(1, 100), (2, 200), (3, 300), (3, 300), (4, 301), (5, 300)];
     let results = reports.map(|(incarnation, tick)| {
-        let fault = HandlerFault::Interrupted { tick };
+        let fault = HandlerFault::Interrupted { tick, generation: incarnation as u32 };
         let report = HandlerReport { server: to_server(0), incarnation, handler: HANDLER, fault };
         matches!(cluster.run_request(AdminRequest::ReportHandler(report)), AdminReply::Done)
     });
     assert_eq!(results, [false, false, false, false, false, true]);
+}
+
+/// Returns the id of the first object that shard 0 creates in `generation`.
+fn compute_new_object(generation: Generation) -> ObjectId {
+    ObjectId(pack_unique_id(ShardId(0), get_serial_offset(generation, 1) + 1).unwrap())
+}
+
+/// Sends each report from another process. Returns the number after which the handler is
+/// quarantined on all objects.
+fn count_reports(reports: impl Iterator<Item = (ObjectId, HandlerFault)>) -> Option<u64> {
+    let mut cluster = Cluster::launch(3, 3);
+    reports.zip(1..).find_map(|((object, fault), incarnation)| {
+        let handler = HandlerId { object, ..HANDLER };
+        let report = HandlerReport { server: to_server(0), incarnation, handler, fault };
+        cluster.run_request(AdminRequest::ReportHandler(report));
+        let all = HandlerId { object: HandlerId::ALL_OBJECTS, ..HANDLER };
+        all.is_quarantined(&cluster.get_placement().quarantined).then_some(incarnation)
+    })
+}
+
+#[test]
+fn an_interrupted_handler_is_quarantined_if_each_replay_gives_its_object_another_id() {
+    let count_interruptions = |build: fn(u32) -> (ObjectId, u64, Generation)| {
+        count_reports((1..20).map(build).map(|(object, tick, generation)| {
+            (object, HandlerFault::Interrupted { tick, generation })
+        }))
+    };
+    assert_eq!(count_interruptions(|index| (compute_new_object(index), 100, index)), Some(6));
+    // Kills of a whole machine, of a world that advances, and of zones, whose ids never change.
+    assert_eq!(count_interruptions(|index| (compute_new_object(index), 100, index / 8)), None);
+    assert_eq!(count_interruptions(|it| (compute_new_object(it), 10 * u64::from(it), it)), None);
+    assert_eq!(count_interruptions(|index| (ObjectId(index.into()), 100, index)), None);
+}
+
+#[test]
+fn a_stalled_handler_is_quarantined_if_each_replay_gives_its_object_another_id() {
+    let count_stalls = |timeout_count| {
+        let fault = HandlerFault::Stalled { timeout_count };
+        count_reports((1..6).map(|generation| (compute_new_object(generation), fault)))
+    };
+    assert_eq!([1, 2].map(count_stalls), [None, Some(3)]);
 }
 
 #[test]

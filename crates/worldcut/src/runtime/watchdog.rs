@@ -114,21 +114,20 @@ pub(crate) fn start_watchdog(
     Ok(previous)
 }
 
-/// A player can make a handler panic thousands of times a second. The engine's panics all print.
+/// A player can make a handler or a job panic thousands of times a second. The engine's panics all print.
 fn limit_panic_messages(tracker: Arc<HandlerTracker>) {
     let (print_panic, next_times) = (std::panic::take_hook(), Mutex::new(BTreeMap::new()));
     std::panic::set_hook(Box::new(move |info| {
         if is_tracing_layout() {
             return;
         }
-        if IS_TICK_THREAD.get()
-            && let Some((_, handler)) = tracker.get_running_handler()
-        {
+        if let Some(handler) = find_own_handler(&tracker) {
             let (now, mut next_times) = (Instant::now(), next_times.lock().unwrap());
             if next_times.get(&handler.tag).is_some_and(|time| now < *time) {
                 return;
             }
             next_times.insert(handler.tag, now + PANIC_LOG_PERIOD);
+            drop(next_times);
             // The earlier hook writes on this thread, so this line first tests the log. It may be a
             // game's crash reporter, and so is skipped only if it would block.
             tracing::error!("{handler} has panicked");
@@ -153,14 +152,15 @@ fn wait_for_hang(
     let mut first_cpu_time = Duration::ZERO;
     loop {
         std::thread::sleep(timeout / CHECKS_PER_TIMEOUT);
-        let running @ Some((_, handler)) = tracker.get_running_handler() else { continue };
+        let Some((sequence, handler)) = tracker.get_running_handler() else { continue };
         let Some((state, cpu_time)) = thread.read_sample() else { continue };
         repeat_count += 1;
-        if std::mem::replace(&mut previous, running) != running {
+        if previous.replace(sequence) != Some(sequence) {
             (repeat_count, blocked_count, first_cpu_time) = (0, 0, cpu_time);
         }
         // This thread can be starved too, so the handler may have returned before the sample.
-        if repeat_count < CHECKS_PER_TIMEOUT || tracker.get_running_handler() != running {
+        let has_returned = tracker.get_running_handler().is_none_or(|(it, _)| it != sequence);
+        if repeat_count < CHECKS_PER_TIMEOUT || has_returned {
             continue;
         }
         if cpu_time.saturating_sub(first_cpu_time) >= timeout / 2 {

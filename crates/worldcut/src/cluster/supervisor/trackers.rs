@@ -10,9 +10,7 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
 use worldcut_protocol::ids::NodeId;
-use worldcut_protocol::quarantine::{
-    HandlerFault, HandlerReport, HandlerTracker, decode_tracker_state,
-};
+use worldcut_protocol::quarantine::{HandlerReport, HandlerTracker, decode_tracker_state};
 
 const FILE_NAME: &str = "worldcut-tracker";
 
@@ -58,17 +56,12 @@ impl Trackers {
         let ended = self.0.remove(&server);
         self.0.extend(pid.and_then(|pid| Some((server, (pid, open_tracker(pid)?)))));
         let (ended_pid, file) = ended?;
-        let mut values = [[0; 8]; 4];
+        let mut values = [[0; 8]; 5];
         file.read_exact_at(values.as_flattened_mut(), 0).ok()?;
-        let (handler, tick) = decode_tracker_state(values.map(u64::from_ne_bytes))?;
+        let (handler, fault) = decode_tracker_state(values.map(u64::from_ne_bytes))?;
         // The leader needs this only to tell processes apart.
         let incarnation = u64::from(server.index) << u32::BITS | u64::from(ended_pid);
-        Some(HandlerReport {
-            server,
-            incarnation,
-            handler,
-            fault: HandlerFault::Interrupted { tick },
-        })
+        Some(HandlerReport { server, incarnation, handler, fault })
     }
 }
 
