@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 const NO_TRANSFERS: &str = "--set load.simulation_messages_per_s=0";
 
@@ -147,6 +147,54 @@ fn a_recreation_is_decided_after_the_earlier_repairs_of_its_item() {
     let path = write_plan(&cluster, "T-2", json!([destroy(id), recreate(&json!(1 << 30))]));
     assert_eq!(apply_plan(&cluster, &path), ["failed"; 2]);
     assert!(has_item(id));
+}
+
+#[test]
+fn an_item_is_not_destroyed_if_its_recreation_is_already_applied() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [owner, _] = cluster.find_characters();
+    let (id, player) = (&owner["id"], cluster.connect_player(&owner));
+    let items = [player.mint_item(), player.mint_item()];
+    let snapshot = cluster.run_json("snapshot create")["id"].take();
+    let write_reset = |ticket, count| {
+        let destruction = json!({"destroy": {"object": id, "items": items[..count]}});
+        let recreations = items[..count].iter().map(
+            |item| json!({"recreate": {"object": id, "item": item, "from_snapshot": snapshot}}),
+        );
+        write_plan(&cluster, ticket, [destruction].into_iter().chain(recreations).collect())
+    };
+    assert_eq!(apply_plan(&cluster, &write_reset("T-1", 1)), ["applied"; 2]);
+    let expected = cluster.get_object(id)["items"].take();
+
+    let path = write_reset("T-1", 2);
+    let predictions = apply_plan(&cluster, &format!("{path} --dry-run"));
+    let outcomes = apply_plan(&cluster, &path);
+    assert_eq!(cluster.get_object(id)["items"], expected);
+    assert_eq!(predictions, ["would_fail", "already_applied", "would_fail"]);
+    assert_eq!(outcomes, ["failed", "already_applied", "failed"]);
+    assert_eq!(apply_plan(&cluster, &write_reset("T-2", 2)), ["applied"; 3]);
+}
+
+#[test]
+fn an_item_is_not_destroyed_if_the_target_of_its_recreation_is_gone() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [owner, _] = cluster.find_characters();
+    let (id, player) = (owner["id"].as_str().unwrap(), cluster.connect_player(&owner));
+    let item = player.mint_item();
+    let dungeon = player.run_action(&json!({"kind": "enter_dungeon"}))["dungeon"].take();
+    let target = dungeon.as_str().unwrap();
+    cluster.run_command(&format!("repair move {id} --items {item} --to {target}"));
+    let snapshot = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command(&format!("repair move {target} --items {item} --to {id}"));
+    player.run_action(&json!({"kind": "leave_dungeon"}));
+    wait_until(|| cluster.export_world().iter().all(|record| record["id"] != target));
+
+    let repairs = json!([
+        {"destroy": {"object": id, "items": [item]}},
+        {"recreate": {"object": target, "item": item, "from_snapshot": snapshot}},
+    ]);
+    assert_eq!(apply_plan(&cluster, &write_plan(&cluster, "T-1", repairs)), ["failed"; 2]);
+    assert!(cluster.get_object(&owner["id"])["items"].as_array().unwrap().contains(&json!(item)));
 }
 
 #[test]

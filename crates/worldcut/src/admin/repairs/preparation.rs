@@ -144,16 +144,20 @@ impl AdminClient {
             stream::iter(preparations).buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
 
         // A plan that resets an item must not destroy it if it cannot bring it back.
-        let mut failed_items = BTreeSet::new();
+        let mut skipped_recreations = BTreeMap::new();
         for ((id, entry), preparation) in entries.iter().zip(&mut preparations).rev() {
-            if matches!(preparation, Err(RepairOutcome::Failed(_))) {
-                failed_items.extend(entry.get_recreated_item());
+            if let Err(outcome) = preparation {
+                let reason = match outcome {
+                    RepairOutcome::AlreadyApplied => "is already applied; use another ticket",
+                    _ => "cannot be applied",
+                };
+                skipped_recreations.extend(entry.get_recreated_item().map(|item| (item, reason)));
             } else if let PlanEntry::Destroy(assets) = entry
-                && let Some(item) = assets.items.iter().find(|item| failed_items.contains(item))
+                && let Some((item, reason)) =
+                    assets.items.iter().find_map(|item| skipped_recreations.get_key_value(item))
                 && !sources.is_applied(*id, assets.object).await?
             {
-                let cause =
-                    format!("the later repair that recreates item {item} cannot be applied");
+                let cause = format!("the later repair that recreates item {item} {reason}");
                 *preparation = Err(RepairOutcome::Failed(cause));
             }
         }
@@ -183,6 +187,11 @@ impl Sources<'_> {
         // An applied repair needs no source, which may have expired, and its item does exist.
         if entry.get_source_snapshot().is_some() && self.is_applied(id, object).await? {
             return Ok(Err(RepairOutcome::AlreadyApplied));
+        }
+        if entry.get_recreated_item().is_some()
+            && self.current.find_any_object(object).await?.is_none()
+        {
+            return Ok(Err(RepairOutcome::Failed(format!("object {object} does not exist"))));
         }
         let repair = self.build_change(entry).await.and_then(|change| {
             let repair = PlannedRepair { id, object, description: entry.to_string(), change };
