@@ -122,7 +122,9 @@ impl Follower {
     ) -> Result<Vec<String>> {
         let (mut warnings, mut min_duration, mut stalled_count) = (Vec::new(), Duration::MAX, 0);
         loop {
-            // Each copy has the changes that were made during the previous one.
+            // Each copy has the changes that were made during the previous one. The newest
+            // periodic snapshot may be a whole interval old, and so lack them.
+            admin.create_snapshot(false, false, None).await?;
             let start = Instant::now();
             warnings.extend(self.copy_present(cluster, admin, false).await?.warnings);
             let duration = start.elapsed();

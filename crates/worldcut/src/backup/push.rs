@@ -225,14 +225,18 @@ impl Push<'_> {
             let needs_pass = self.backup.create_fences(foreign_ids).await?;
             return Ok((!needs_pass).then(|| latest.snapshot.clone()));
         }
-        let damaged_id = point.filter(|it| it.damage.is_some()).map_or(0, |it| it.last_id);
+        // A copy supersedes damaged segments only if none of them ends after its snapshot.
+        let damaged_point = point.filter(|it| it.damage.is_some());
+        let damaged_id = damaged_point.as_ref().map_or(0, |it| it.last_id);
+        self.report_damage(damaged_point.and_then(|it| it.damage))?;
         let highest_id = highest_id.max(damaged_id);
         // Without a sufficient retained snapshot, the last copy is of the newest complete one.
         let is_last = |id: &Epoch| self.unchanged_since.is_none() || *id == self.end_id;
         let last_id = last_retained.map(|it| it.id).filter(is_last);
         let required_id = self.options.required_id.filter(|id| *id >= next_id);
+        let mut candidate_ids = last_id.into_iter().chain(required_id);
         let last_id =
-            last_id.into_iter().chain(required_id).find(|id| is_sufficient(lineage.locate(*id)));
+            candidate_ids.find(|id| *id >= damaged_id && is_sufficient(lineage.locate(*id)));
         let last_reader = self.admin.open_snapshot(last_id).await?;
         let last_id = last_reader.get_snapshot().id;
         let is_behind = last_id < next_id.max(highest_id);
@@ -301,7 +305,7 @@ impl Push<'_> {
     /// ancestor of the world, and has the quarantines and bans of this push. If not, a later copy
     /// must supersede its segments.
     async fn check_segments(
-        &mut self,
+        &self,
         point: &mut RestorePoint,
         newest_id: Epoch,
         placement: &Placement,
@@ -330,7 +334,7 @@ impl Push<'_> {
             let chains = self.backup.check_chains(&base, remaining_duration).await?;
             point.damage = describe_damage(&base, &chains);
         }
-        self.report_damage(point.damage.clone()).map(|()| point.damage.is_none())
+        Ok(point.damage.is_none())
     }
 
     /// Fails unless the cluster continues the world of `newest`, or a branch that an operator chose

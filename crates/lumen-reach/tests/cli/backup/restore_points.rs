@@ -105,6 +105,26 @@ fn a_missing_or_damaged_part_of_a_segment_fails_a_restore_until_a_push() {
 }
 
 #[test]
+fn a_push_supersedes_damaged_segments_that_have_passed_an_uncopied_snapshot() {
+    let (cluster, backup) = (TestCluster::start(""), TestBackup::new());
+    let follower = Follower::start(&cluster, &backup);
+    let id = cluster.run_json("snapshot create")["id"].as_u64().unwrap();
+    wait_until(|| {
+        find_newest_copy_id(&backup) == id && list_required_files(&backup, "segments").len() > 3
+    });
+    drop(follower);
+    fs::remove_file(&list_required_files(&backup, "segments")[1]).unwrap();
+    // The follower has stopped before its push has committed.
+    fs::remove_file(format!("{backup}/snapshots/{id}.json")).unwrap();
+    cluster.expect_error(&format!("backup verify {backup}"), "--snapshot");
+
+    let report = backup.push_from(&cluster);
+    assert_eq!(report["snapshots"][0], id);
+    assert!(report["warnings"].to_string().contains("--snapshot"), "{report}");
+    cluster.run_command(&format!("backup verify {backup}"));
+}
+
+#[test]
 fn a_running_follower_replaces_a_missing_segment_or_pack() {
     let (cluster, characters, backup, mut follower) = follow_idle_world();
     for prefix in ["segments", "packs"] {
@@ -235,6 +255,18 @@ fn down_stops_nothing_if_the_final_copy_would_time_out() {
     let (cluster, backup) = (TestCluster::start(""), TestBackup::new());
     cluster.expect_error(&format!("down --push {backup} --timeout 10us"), "no node was stopped");
     cluster.run_command("snapshot create");
+}
+
+#[test]
+fn down_copies_the_changes_since_the_newest_snapshot_before_it_stops_the_world() {
+    let cluster = TestCluster::start("--set snapshot.interval_ms=300000");
+    let (backup, [payer, payee]) = (TestBackup::new(), cluster.find_characters());
+    backup.push_from(&cluster);
+    let player = cluster.connect_player(&payer);
+    let _payment = player.start_payment(&payee, 3);
+    // The timeout ends the command after its preliminary copies.
+    cluster.expect_error(&format!("down --push {backup} --timeout 10us"), "no node was stopped");
+    assert_eq!(restore_newest(&backup, "--clone").get_gold_gain(&payee), 3);
 }
 
 /// The programs that the container runs are stubs, which record the secret that they have got.
