@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+use std::{io, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -90,6 +92,56 @@ fn a_running_follower_continues_at_new_addresses() {
     cluster.run_command("up --detach");
     mint_gold(&cluster, &character, 2);
     wait_until(|| list_kept_mints(directory.path()) == [1, 2]);
+}
+
+#[test]
+fn a_follower_keeps_the_stores_that_its_directory_lacks_through_an_outage() {
+    let (cluster, copy) = (TestCluster::new(), TestCluster::new());
+    let mut init = cluster.build_command("init --hosts 127.0.0.1,127.0.0.1,127.0.0.1");
+    expect_success(init.args(["--workload", WORKLOAD]).output().unwrap());
+    copy_directory(&cluster.get_directory(), &copy.get_directory());
+    cluster.run_command("up --detach");
+    let path = copy.get_directory().join("topology.json");
+    let mut topology: Value = fs::read_to_string(&path).unwrap().parse().unwrap();
+    topology["nodes"].as_object_mut().unwrap().retain(|name, _| !name.starts_with("store"));
+    fs::write(path, topology.to_string()).unwrap();
+
+    let directory = tempfile::tempdir().unwrap();
+    let errors = directory.path().join("errors");
+    let mut command = build_follower(&copy, directory.path(), "");
+    let _follower = Follower(command.stderr(File::create(&errors).unwrap()).spawn().unwrap());
+    let [character, _] = cluster.find_characters();
+    mint_gold(&cluster, &character, 1);
+    wait_until(|| list_kept_mints(directory.path()) == [1]);
+
+    cluster.run_command("down");
+    wait_until(|| fs::read_to_string(&errors).unwrap().contains("no store answers"));
+    cluster.run_command("up --detach");
+    mint_gold(&cluster, &character, 2);
+    wait_until(|| list_kept_mints(directory.path()) == [1, 2]);
+}
+
+#[test]
+fn a_paused_consumer_does_not_count_as_an_outage() {
+    /// It exceeds the follower's timeout for an answer of any store.
+    const PAUSE_DURATION: Duration = Duration::from_secs(12);
+    let (cluster, directory) = (TestCluster::start(""), tempfile::tempdir().unwrap());
+    let errors = directory.path().join("errors");
+    let mut command = build_follower(&cluster, directory.path(), "");
+    command.stdout(Stdio::piped()).stderr(File::create(&errors).unwrap());
+    let mut follower = Follower(command.spawn().unwrap());
+    let mut pipe = follower.0.stdout.take().unwrap();
+    let [character, _] = cluster.find_characters();
+    mint_gold(&cluster, &character, 1);
+    wait_until(|| rustix::io::ioctl_fionread(&pipe).unwrap() > 0);
+    thread::sleep(PAUSE_DURATION);
+
+    let mut output = File::create(directory.path().join("output")).unwrap();
+    thread::spawn(move || io::copy(&mut pipe, &mut output));
+    mint_gold(&cluster, &character, 2);
+    wait_until(|| list_kept_mints(directory.path()) == [1, 2]);
+    let errors = fs::read_to_string(errors).unwrap();
+    assert!(!errors.contains("no store answers"), "{errors}");
 }
 
 #[test]

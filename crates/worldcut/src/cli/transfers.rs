@@ -201,6 +201,7 @@ async fn follow_log(
             serde_json::to_writer(&mut bytes, line)?;
             bytes.push(b'\n');
         }
+        let write_time = Instant::now();
         output.write_all(&bytes).context("cannot write to standard output")?;
         if !arguments.print_cursor {
             wait_until_delivered(&output).await?;
@@ -209,6 +210,7 @@ async fn follow_log(
         if is_finished {
             return Ok(());
         }
+        feed.extend_silence_timeout(write_time.elapsed());
         save_time = Instant::now();
     }
 }

@@ -82,6 +82,8 @@ pub(crate) struct TransferFeed {
     is_world_running: bool,
     /// The last time at which a store has answered, or [`Self::set_admin`] was called.
     answer_time: Instant,
+    /// The connection has addresses from the cluster directory, which may be older than `placement`.
+    needs_topology: bool,
 }
 
 impl TransferFeed {
@@ -107,6 +109,7 @@ impl TransferFeed {
             poll_count,
             is_world_running: false,
             answer_time: Instant::now(),
+            needs_topology: false,
         };
         let deadline = Instant::now() + CURSOR_LEAD_TIMEOUT;
         while let Some(epoch) = feed.find_future_epoch() {
@@ -133,9 +136,17 @@ impl TransferFeed {
         self.answer_time.elapsed() >= SILENCE_TIMEOUT
     }
 
-    /// Continues on the connections of `admin`, which may have other addresses and credentials.
+    /// Does not count `duration`, in which no store was asked, toward [`SILENCE_TIMEOUT`].
+    pub(crate) fn extend_silence_timeout(&mut self, duration: Duration) {
+        self.answer_time += duration;
+    }
+
+    /// Continues on the connections of `admin`, which may have other addresses and credentials. The nodes
+    /// that its topology lacks keep their known addresses.
     pub(crate) fn set_admin(&mut self, admin: AdminClient) {
-        (self.admin, self.answer_time) = (admin, Instant::now());
+        let known = Arc::unwrap_or_clone(self.admin.connection.get_topology());
+        admin.connection.set_topology(known.union(&admin.connection.get_topology()).into());
+        (self.admin, self.answer_time, self.needs_topology) = (admin, Instant::now(), true);
     }
 
     /// Returns the next lines, or `None` if the cursor has reached the newest known snapshot. It returns no
@@ -244,12 +255,13 @@ impl TransferFeed {
     pub(crate) async fn wait_for_snapshot(&mut self) {
         sleep(POLL_PERIOD).await;
         let connection = &self.admin.connection;
-        let nodes = self.placement.topology.nodes.keys().copied();
-        let stores: Vec<NodeId> = nodes.filter(|node| node.role == Role::Store).collect();
+        let stores: Vec<NodeId> = connection.get_topology().list_nodes(Role::Store).collect();
         self.poll_count += 1;
         let (store, mut mailbox) =
             (stores[self.poll_count % stores.len()], connection.open_mailbox());
-        let query = Query::Head { placement_version: self.placement.version };
+        // A store omits its placement if that has the version in the query.
+        let placement_version = if self.needs_topology { u64::MAX } else { self.placement.version };
+        let query = Query::Head { placement_version };
         let request = TransferRequest { reader_id: mailbox.id, sequence: 0, min_epoch: 0, query };
         connection.send(store, Message::TransferRequest(request.into()));
         let deadline = Instant::now() + HEAD_TIMEOUT;
@@ -270,10 +282,16 @@ impl TransferFeed {
             Some(new) if new.world != self.placement.world => {}
             Some(new) if get_order(&new) > get_order(&self.placement) => {
                 connection.set_topology(new.topology.clone());
-                (self.placement, self.complete) = (new, complete);
+                (self.placement, self.complete, self.needs_topology) = (new, complete, false);
             }
             Some(new)
-                if self.placement.lineage.find_history(new.lineage.get_current().id).is_some() => {}
+                if self.placement.lineage.find_history(new.lineage.get_current().id).is_some() =>
+            {
+                if get_order(&new) == get_order(&self.placement) {
+                    connection.set_topology(new.topology.clone());
+                    self.needs_topology = false;
+                }
+            }
             // A cold start from old disks uses generations and versions again, in a new history.
             _ => self.refresh_from_leader().await,
         }
