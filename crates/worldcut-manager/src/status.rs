@@ -297,6 +297,13 @@ fn list_node_warnings(
         if let count @ 1.. = store.transfer_log.damaged_segment_count {
             warnings.push(format!("{node} has {count} damaged segments of the transfer log"));
         }
+        if !store.transfer_log.unreadable_files.is_empty() {
+            let names = store.transfer_log.unreadable_files.join(", ");
+            warnings.push(format!(
+                "{node} cannot read {names}; `transfers follow` waits for their records unless \
+                 another store has them"
+            ));
+        }
         let settings = &observed.config.settings.retention;
         warnings.extend(retention::describe_excess(*node, store, settings));
     }

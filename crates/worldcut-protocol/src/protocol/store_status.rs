@@ -63,6 +63,8 @@ pub struct TransferLogStatus {
     pub lacks_space: bool,
     /// The segments that have failed a read or a checksum, and that no other store has replaced yet.
     pub damaged_segment_count: u32,
+    /// The first few unreadable files that may have records which the log lacks. A follower waits for them.
+    pub unreadable_files: Vec<String>,
     /// By group index, the last epoch of which the log has the records of some shard, even if the store
     /// has left the group.
     pub last_epochs: BTreeMap<u32, Epoch>,

@@ -114,10 +114,31 @@ fn a_delta_in_two_files_is_joined_after_one_of_them_was_misread() {
     cluster.run_for(30 * SECOND);
     let (missing, excerpt) = query_store(&mut cluster);
     assert!(!missing.is_empty() && missing.subtract(&excerpt.unreadable).is_empty(), "{excerpt:?}");
+    assert_eq!(cluster.get_status(0).transfer_log.unreadable_files, [first_name]);
     cluster.disks[0].set_misread_bytes("", 0..0);
     cluster.run_for(30 * SECOND);
     let (missing, excerpt) = query_store(&mut cluster);
     assert_eq!((missing, excerpt.unreadable), Default::default());
+}
+
+#[test]
+fn the_status_names_an_unindexed_segment_for_as_long_as_it_may_hide_records() {
+    let mut cluster = start_cluster();
+    exceed_pending_bytes(&mut cluster);
+    cluster.run_for(20 * SECOND);
+    let names = cluster.list_file_names(0).into_iter();
+    let name = names.filter(|name| name.ends_with(".entries")).max().unwrap();
+    cluster.disks[0].set_misread_bytes(&name, 0..u64::MAX);
+    cluster.start_store(0);
+    cluster.run_for(30 * SECOND);
+    assert!(!query_store(&mut cluster).1.unreadable.is_empty());
+    let status = &cluster.get_status(0).transfer_log;
+    assert_eq!((status.damaged_segment_count, &status.unreadable_files), (1, &vec![name]));
+
+    cluster.disks[0].set_misread_bytes("", 0..0);
+    cluster.run_for(30 * SECOND);
+    let status = &cluster.get_status(0).transfer_log;
+    assert_eq!((status.damaged_segment_count, &status.unreadable_files), (0, &Vec::new()));
 }
 
 #[test]

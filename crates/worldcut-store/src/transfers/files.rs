@@ -1,6 +1,6 @@
 //! Opens, extends and expires the transfer log's segments. Every call blocks, so only jobs make them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -57,6 +57,8 @@ pub(super) struct Contents {
     pub aged_epoch: Epoch,
     /// If a segment cannot be read to its end, the last epoch that precedes that part in the log.
     pub epoch_before_unread_part: Option<Epoch>,
+    /// The numbers of the segments that cannot be opened, or read to their end.
+    pub unread_numbers: BTreeSet<u64>,
     /// The store neither adds nor repairs entries up to this epoch. A refill lowers it.
     pub floor_epoch: Epoch,
     /// The `max_bytes` at which entries have expired, until a refill has more or they are too old anyway.
@@ -64,11 +66,15 @@ pub(super) struct Contents {
 }
 
 impl Contents {
-    /// Lists the epochs above the floor that the log lacks otherwise, for each damaged segment that has any.
-    pub(super) fn list_damaged_epochs(&self) -> impl Iterator<Item = Coverage> {
+    /// Lists the number of each damaged segment, with its epochs above the floor that the log lacks
+    /// otherwise, if it has any.
+    pub(super) fn list_damaged_epochs(&self) -> impl Iterator<Item = (u64, Coverage)> {
         let damaged = self.segments.iter().filter(|segment| segment.is_damaged.load(Relaxed));
-        let epochs = damaged.map(|it| it.coverage.clip(self.floor_epoch + 1..=Epoch::MAX));
-        epochs.map(|epochs| epochs.subtract(&self.coverage)).filter(|epochs| !epochs.is_empty())
+        damaged.filter_map(|segment| {
+            let epochs = segment.coverage.clip(self.floor_epoch + 1..=Epoch::MAX);
+            let epochs = epochs.subtract(&self.coverage);
+            (!epochs.is_empty()).then_some((segment.number, epochs))
+        })
     }
 }
 
@@ -193,12 +199,13 @@ impl LogFiles {
     }
 
     fn update_coverage(&mut self) {
-        let Contents { segments, unsaved, coverage, .. } = &mut self.contents;
+        let Contents { segments, unsaved, coverage, unread_numbers, .. } = &mut self.contents;
         let intact = segments.iter().filter(|segment| !segment.is_damaged.load(Relaxed));
         let saved = intact.map(|segment| &segment.coverage);
         *coverage = Coverage::from_union(saved.chain(unsaved.iter().map(|batch| &batch.coverage)));
         self.backfill_end_epoch = coverage.find_last_epoch().saturating_sub(BACKFILL_EPOCH_COUNT);
-        let unread_number = self.unopened.keys().chain(self.invalid_pages.keys()).min();
+        *unread_numbers = self.unopened.keys().chain(self.invalid_pages.keys()).copied().collect();
+        let unread_number = unread_numbers.first();
         self.contents.epoch_before_unread_part = unread_number.map(|number| {
             let earlier = segments.iter().filter(|segment| segment.number <= *number);
             earlier.map(|segment| segment.coverage.find_last_epoch()).max().unwrap_or(0)

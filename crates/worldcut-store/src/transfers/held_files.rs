@@ -179,6 +179,12 @@ impl HeldFiles {
         Coverage::from_union(files.filter_map(HeldFile::get_missing))
     }
 
+    /// Lists the names of the files whose unreadable parts may have what the log lacks.
+    pub(super) fn list_unreadable_names(&self) -> impl Iterator<Item = String> {
+        let files = self.files.values().filter(|held| held.get_missing().is_some());
+        files.map(|held| held.file.name.clone())
+    }
+
     /// `find_missing` returns what the log lacks of some epochs.
     pub(super) fn update_missing(
         &mut self,

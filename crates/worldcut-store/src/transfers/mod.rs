@@ -48,6 +48,7 @@ use self::progress::Progress;
 use self::repair::GapRepair;
 use self::scrub::LogScrubber;
 pub(super) use self::scrub::SegmentScrub;
+use self::segment::format_entries_name;
 use self::worker::{Task, TaskResult, Worker};
 use super::archive::Archive;
 use super::cluster_view::ClusterView;
@@ -75,6 +76,9 @@ const MAX_QUERY_DELAY: Duration = Duration::from_secs(1);
 const MAX_QUEUED_QUERY_COUNT: usize = 64;
 /// The number of generations whose last complete snapshot is remembered.
 const MAX_COMPLETION_COUNT: usize = 16;
+/// Unreadable files are reported after this time, in which a repair usually replaces a torn page.
+const UNREADABLE_REPORT_DELAY: Duration = Duration::from_secs(10);
+const MAX_REPORTED_FILE_COUNT: usize = 8;
 
 /// The result of one of the log's jobs.
 pub(super) enum TransferEvent {
@@ -122,6 +126,10 @@ pub(super) struct TransferLog {
     last_initial_epoch: Epoch,
     /// What the log lacks, and the unread part of a segment may have.
     hidden_epochs: Coverage,
+    /// Since when some unreadable file may have what the log lacks.
+    unreadable_start_time: Option<Time>,
+    /// The names of those files, after [`UNREADABLE_REPORT_DELAY`].
+    unreadable_files: BTreeSet<String>,
     extraction_time: Time,
     save_time: Time,
     random: Pcg64Mcg,
@@ -177,6 +185,8 @@ impl TransferLog {
             initial_shards: index.graphs.keys().copied().collect(),
             last_initial_epoch: 0,
             hidden_epochs: Coverage::default(),
+            unreadable_start_time: None,
+            unreadable_files: BTreeSet::new(),
             extraction_time: Time::ZERO,
             save_time: Time::ZERO,
             random: Pcg64Mcg::seed_from_u64(!config.incarnation),
@@ -245,10 +255,15 @@ impl TransferLog {
                 *last_epoch = *epoch.max(last_epoch);
             }
         }
+        let unread = self.contents.unread_numbers.iter();
+        let unread = unread.filter(|it| self.unreadable_files.contains(&format_entries_name(**it)));
+        let damaged = self.contents.list_damaged_epochs().map(|(number, _)| number);
+        let unreadable_files = self.unreadable_files.iter().take(MAX_REPORTED_FILE_COUNT);
         TransferLogStatus {
             disk_bytes: space.get_transfer_bytes(),
             lacks_space: self.contents.exhausted_bytes.is_some_and(|it| it < self.max_bytes),
-            damaged_segment_count: self.contents.list_damaged_epochs().count() as u32,
+            damaged_segment_count: BTreeSet::from_iter(damaged.chain(unread.copied())).len() as u32,
+            unreadable_files: unreadable_files.cloned().collect(),
             last_epochs,
             unavailable_epochs: self.progress.unavailable_epochs.clone(),
             is_extracting: self.extracted_epoch.is_none()
@@ -372,6 +387,7 @@ impl TransferLog {
         let Some(contents) = result.contents else { return };
         (self.contents, self.extracted_epoch) = (Arc::new(contents), Some(complete));
         self.update_held_files(&placement, complete, closed_epoch);
+        self.report_unreadable_files(now);
         self.repair.skip_expired(self.contents.floor_epoch);
         let unsaved = Coverage::from_union(self.contents.unsaved.iter().map(|it| &it.coverage));
         // While saves fail, the archive's files may be evicted.
@@ -411,6 +427,24 @@ impl TransferLog {
         }
     }
 
+    /// Updates `unreadable_files`, and logs each new one.
+    fn report_unreadable_files(&mut self, now: Time) {
+        let unread = self.contents.unread_numbers.iter().filter(|_| !self.hidden_epochs.is_empty());
+        let damaged = self.contents.list_damaged_epochs().map(|(number, _)| number);
+        let segments = unread.copied().chain(damaged).map(format_entries_name);
+        let mut names =
+            BTreeSet::from_iter(segments.chain(self.held_files.list_unreadable_names()));
+        self.unreadable_start_time =
+            self.unreadable_start_time.or(Some(now)).filter(|_| !names.is_empty());
+        if self.unreadable_start_time.is_some_and(|time| now < time + UNREADABLE_REPORT_DELAY) {
+            names.clear();
+        }
+        for file in names.difference(&self.unreadable_files) {
+            tracing::warn!(file, "cannot read a file that may have missing transfer records");
+        }
+        self.unreadable_files = names;
+    }
+
     /// Starts to fetch what the log lacks up to `settled_epoch`. A shard's snapshots are repaired first.
     fn repair_gaps(
         &mut self,
@@ -439,7 +473,7 @@ impl TransferLog {
         let gaps = gaps.clip(0..=held_files.find_first_deferred_epoch() - 1);
         let gaps = gaps.list_spans().filter(|span| has_snapshot(span.shard));
         // A damaged segment or archive file can also have shards that the store no longer holds.
-        let damaged = contents.list_damaged_epochs();
+        let damaged = contents.list_damaged_epochs().map(|(_, epochs)| epochs);
         let gaps = Vec::from_iter(damaged.chain([held_files.list_missing(true), gaps.collect()]));
         repair.start_attempt(now, Coverage::from_union(&gaps), placement);
         if progress.is_copying() {
