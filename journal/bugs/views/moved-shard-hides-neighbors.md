@@ -15,3 +15,5 @@
 **Tests.** `game_code_observes_the_same_with_and_without_moves` compares the traces of 60 seeded sequences of drains, lazy loads and new generations with one without. Also `actions_wait_until_a_loaded_shard_has_its_mirrors` and `a_rollback_restores_the_mirrors_until_a_build_without_views_has_run`.
 
 **Cost.** In a game with mirrors, a rollback or a patch lasts one more exchange of messages, and a moved shard waits for its neighbors' next round, which is up to 100 ms. That follows from the design, and was not timed. The row `VIEW_RADIUS` in each zone.
+
+**Regression**, found by an independent model tester. In a game without views, a shard that loaded with the last message of a merge in flight never resumed. It was unsplit after its first round and ran no other, and the timeout was counted in rounds. It now runs the round that removes its former neighbors, and every wait ends after 140 ticks, with or without rounds. That has no cost. The tests are `the_wait_for_mirrors_ends_promptly_if_a_merge_ends_after_its_first_round` and `the_wait_for_mirrors_times_out_without_further_rounds`.

@@ -642,3 +642,42 @@ fn a_rollback_restores_the_mirrors_until_a_build_without_views_has_run() {
     });
     assert_eq!(counts, [1, 1, 0]);
 }
+
+/// Starts the wait of `shard` as after a load, and runs its first round. No neighbor answers.
+fn start_mirror_wait(world: &mut TestWorld, shard: ShardId) {
+    world.shards[shard.to_index()].mirrors = Mirrors::default();
+    assert!(world.shards[shard.to_index()].await_mirrors());
+    assert!(continue_mirror_wait(world, shard));
+}
+
+/// Returns whether `shard` still waits.
+fn continue_mirror_wait(world: &mut TestWorld, shard: ShardId) -> bool {
+    world.run_system(shard, |zone| zone.dispatcher.continue_mirror_wait());
+    world.shards[shard.to_index()].mirrors.is_awaited()
+}
+
+#[test]
+fn the_wait_for_mirrors_ends_promptly_if_a_merge_ends_after_its_first_round() {
+    let (mut world, secondary) = (create_world(4, 0), ShardId(3));
+    _ = [20.0, 80.0].map(|x| create_monster(&mut world, Position { x, y: 20.0 }));
+    world.split_zone(ShardId(0), secondary);
+    world.finish_splits();
+    start_mirror_wait(&mut world, secondary);
+    let mirrors = std::mem::take(&mut world.shards[3].mirrors);
+    world.merge_zone(ShardId(0));
+    world.finish_splits();
+    world.shards[3].mirrors = mirrors;
+    assert!((0..2).any(|_| !continue_mirror_wait(&mut world, secondary)));
+}
+
+#[test]
+fn the_wait_for_mirrors_times_out_without_further_rounds() {
+    let (mut world, shard) = (create_world(4, 0), ShardId(0));
+    world.run_system(shard, |zone| zone.refresh_views(RADIUS, 1));
+    start_mirror_wait(&mut world, shard);
+    for _ in 0..140 {
+        world.run_system(shard, |zone| zone.dispatcher.count_mirror_tick());
+    }
+    assert!(world.shards[0].can_continue_mirror_wait(world.executor.tick));
+    assert!(!continue_mirror_wait(&mut world, shard));
+}

@@ -6,11 +6,16 @@ use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ObjectId, Tick};
 use worldcut_protocol::rows::RowKey;
 
-use super::{Mirrors, ROUND_COPY_COUNT};
+use super::{BACKLOG_FACTOR, DEPARTURE_TICKS, Mirrors, ROUND_COPY_COUNT, STARTUP_ROUNDS};
 use crate::world::{Dispatcher, Shard, Value};
 
 /// The ticks between two rounds of a shard that waits.
 const ROUND_PERIOD_TICKS: Tick = 2;
+
+/// The wait ends after this many ticks, even if no round has run. Rounds end it sooner, also if it
+/// includes expected migrations and a backlogged neighbor.
+const WAIT_TIMEOUT_TICKS: Tick =
+    DEPARTURE_TICKS + (BACKLOG_FACTOR + 1) * STARTUP_ROUNDS * ROUND_PERIOD_TICKS;
 
 /// A build that has not refreshed a shard's views this long after its load has no views.
 const VIEW_TIMEOUT_TICKS: Tick = 200;
@@ -45,10 +50,11 @@ impl Shard {
 
     /// Returns whether [`Dispatcher::continue_mirror_wait`] would do anything in `server_tick`.
     pub(crate) fn can_continue_mirror_wait(&self, server_tick: Tick) -> bool {
-        match self.mirrors.startup_round_tick {
-            None => !self.mirrors.awaits_migrations(),
-            Some(tick) => self.has_all_mirrors() || server_tick >= tick + ROUND_PERIOD_TICKS,
-        }
+        self.can_end_mirror_wait()
+            || match self.mirrors.startup_round_tick {
+                None => !self.mirrors.awaits_migrations(),
+                Some(tick) => server_tick >= tick + ROUND_PERIOD_TICKS,
+            }
     }
 
     /// Stores the `radius` of a round that the game has asked for. A new process needs it before
@@ -67,6 +73,10 @@ impl Shard {
         Some(codec::decode(row).expect("only the engine writes the view radius"))
     }
 
+    fn can_end_mirror_wait(&self) -> bool {
+        self.mirrors.tick_count >= WAIT_TIMEOUT_TICKS || self.has_all_mirrors()
+    }
+
     fn has_all_mirrors(&self) -> bool {
         let mut cells = self.table.indexes.spaces.list_cells();
         self.mirrors.startup_round_tick.is_some()
@@ -79,9 +89,9 @@ impl Shard {
 }
 
 impl Dispatcher<'_> {
-    /// Ends the wait if the mirrors have arrived, or else runs a round on each of the shard's maps.
+    /// Ends the wait if the mirrors have arrived or it has timed out, or else runs a round on each of the shard's maps.
     pub(crate) fn continue_mirror_wait(&mut self) {
-        if self.shard.has_all_mirrors() {
+        if self.shard.can_end_mirror_wait() {
             self.shard.mirrors.is_awaited = false;
             return;
         }
@@ -89,7 +99,8 @@ impl Dispatcher<'_> {
         self.shard.last_round_tick = self.executor.tick;
         match self.shard.read_view_radius() {
             Some(radius) => self.run_map_round(radius),
-            None if self.shard.is_unsplit_zone() => {}
+            // After a merge, a further round removes the former cells from the neighbors.
+            None if self.shard.mirrors.round_count == 0 && self.shard.is_unsplit_zone() => {}
             None => self.run_split_round(),
         }
         self.run_continent_rounds();
