@@ -16,3 +16,5 @@ A store's cache of collapsed deltas had no limit either. It now has 256 MiB.
 `a_standby_drops_the_cold_rows_of_a_player_who_has_left`. The cache's limit has none.
 
 **Cost.** Large objects take more round trips. A full server loads about 50 MB/s or more for timers and systems, divided evenly among its shards.
+
+**Regression**, found by an independent model tester. One player's misses delayed the timers of a shard's evicted objects by 23 s, for as long as they lasted. They counted towards the pause of reads for ticks, but never paused themselves. Only the misses of ticks count towards it now, so a shard can hold its share for those beside the last 6 ticks' misses of requests. The test is `only_the_misses_of_ticks_throttle_the_reads_for_ticks`.

@@ -86,7 +86,7 @@ pub(super) struct ColdLoader {
     requests: BTreeMap<ObjectId, Request>,
     /// `requests` may have objects that no read has named.
     has_unread_requests: bool,
-    /// The read of [`LoadPriority::Tick`] waits until the server may evict what earlier misses have installed.
+    /// The read of [`LoadPriority::Tick`] waits until the server may evict what earlier misses of that priority have installed.
     is_throttled: bool,
     /// The store that last sent rows. A silent one would otherwise delay every miss.
     preferred_store: Option<NodeId>,
@@ -173,8 +173,10 @@ impl ColdLoader {
     /// Removes the requests for the objects that have been installed, and records their latency.
     fn finish_requests(&mut self, now: Time, shard: &mut Shard, meter: &mut ResidencyMeter) {
         for object in shard.residency.take_installed_objects() {
-            if let Some(miss_time) = self.requests.remove(&object).and_then(|it| it.miss_time) {
-                shard.protect_awaited_object(object);
+            if let Some(Request { priority, miss_time: Some(miss_time) }) =
+                self.requests.remove(&object)
+            {
+                shard.protect_awaited_object(object, priority);
                 let latency_ms = (now - miss_time).as_micros().div_ceil(1_000);
                 let latency_ms = latency_ms.min(MAX_LATENCY_MS.into()) as u32;
                 *meter.miss_latencies_ms.entry(latency_ms).or_default() += 1;

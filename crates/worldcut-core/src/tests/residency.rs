@@ -6,7 +6,7 @@ use worldcut_protocol::rows::{RowKey, tag};
 
 use super::*;
 use crate::api::{Blob, Error};
-use crate::world::Value;
+use crate::world::{LoadPriority, Value};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -292,7 +292,7 @@ fn only_a_limited_size_of_missed_objects_is_protected_from_eviction() {
     shard.build_resident_set(1, world.game.get_hot_tags(), Default::default());
     for (object, rows) in objects.into_iter().zip(rows) {
         shard.install_cold_rows(object, rows, 1).unwrap();
-        shard.protect_awaited_object(object);
+        shard.protect_awaited_object(object, LoadPriority::Tick);
     }
     let max_bytes = 2 * shard.table.get_object(objects[0]).unwrap().get_byte_count();
     assert!(!shard.limit_awaited_bytes(max_bytes));
@@ -302,4 +302,24 @@ fn only_a_limited_size_of_missed_objects_is_protected_from_eviction() {
         shard.visit_resident_object(index, 1);
     }
     assert_eq!(objects.map(|it| shard.residency.is_resident(it)), [false, false, true, true]);
+}
+
+#[test]
+fn only_the_misses_of_ticks_throttle_the_reads_for_ticks() {
+    for (priority, expected) in [(LoadPriority::Request, true), (LoadPriority::Tick, false)] {
+        let (mut world, _) = create_world();
+        let set_log = |context: &mut Context| {
+            context.set((), Log(vec![7; 1_000]));
+            Ok(())
+        };
+        let objects = [(); 4].map(|()| world.create_object(SHARD, "mule", set_log));
+        let shard = &mut world.shards[0];
+        shard.build_resident_set(1, world.game.get_hot_tags(), Default::default());
+        for _ in 0..3 {
+            objects.into_iter().for_each(|it| shard.protect_awaited_object(it, priority));
+            shard.protect_awaited_object(objects[0], LoadPriority::Tick);
+            assert_eq!(shard.limit_awaited_bytes(1_500), expected);
+            shard.summary.tick += 10;
+        }
+    }
 }

@@ -15,7 +15,7 @@ use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
 use worldcut_protocol::rows::{RowKey, tag};
 
-use super::PREFETCHED_TICK_COUNT;
+use super::{LoadPriority, PREFETCHED_TICK_COUNT};
 use crate::world::{Object, Shard, Value};
 
 /// The most passes that an object survives without a use.
@@ -29,9 +29,11 @@ pub(super) struct ResidentSet {
     hot_tags: HotTags,
     /// Has every resident object with a cold row, and no nonresident one.
     entries: IndexMap<ObjectId, Entry, FixedState>,
-    /// The objects that misses have installed, oldest first, each with its tick and its size.
-    awaited_objects: VecDeque<(ObjectId, Tick, usize)>,
+    /// The objects that misses have installed, oldest first, each with its tick, its size and its miss's priority.
+    awaited_objects: VecDeque<(ObjectId, Tick, usize, LoadPriority)>,
     awaited_bytes: usize,
+    /// The part of `awaited_bytes` that has [`LoadPriority::Tick`].
+    tick_awaited_bytes: usize,
 }
 
 #[derive(Default)]
@@ -81,9 +83,14 @@ impl Shard {
         let objects = objects.filter(|object| list_cold_rows(*object, &hot_tags).next().is_some());
         let entries =
             objects.map(|(id, _)| (id, Entry { min_epoch, ..Entry::default() })).collect();
-        let (awaited_objects, awaited_bytes) = Default::default();
-        self.residency.resident_set =
-            Some(ResidentSet { hot_tags, entries, awaited_objects, awaited_bytes });
+        let (awaited_objects, awaited_bytes, tick_awaited_bytes) = Default::default();
+        self.residency.resident_set = Some(ResidentSet {
+            hot_tags,
+            entries,
+            awaited_objects,
+            awaited_bytes,
+            tick_awaited_bytes,
+        });
         self.residency.defects = defects;
     }
 
@@ -104,29 +111,38 @@ impl Shard {
     }
 
     /// Keeps `object`, which a miss has just installed, for the work that has caused the miss.
-    pub(crate) fn protect_awaited_object(&mut self, object: ObjectId) {
+    pub(crate) fn protect_awaited_object(&mut self, object: ObjectId, priority: LoadPriority) {
         let (Some(set), tick) = (&mut self.residency.resident_set, self.summary.tick) else {
             return;
         };
         let Some(entry) = set.entries.get(&object) else { return };
         entry.protection_end.set(tick + AWAITED_TICK_COUNT);
         let byte_count = self.table.get_object(object).map_or(0, Object::get_byte_count);
-        set.awaited_objects.push_back((object, tick, byte_count));
+        set.awaited_objects.push_back((object, tick, byte_count, priority));
         set.awaited_bytes += byte_count;
+        if priority == LoadPriority::Tick {
+            set.tick_awaited_bytes += byte_count;
+        }
     }
 
     /// Ends the protection of the oldest awaited objects until the others fit in `max_bytes`. Returns false
-    /// if they do not, because each one stays for [`INSTALLED_TICK_COUNT`] ticks.
+    /// if those of [`LoadPriority::Tick`] alone do not, because each one stays for [`INSTALLED_TICK_COUNT`] ticks.
+    /// The misses of requests are never throttled, so they could keep the result false indefinitely.
     pub(crate) fn limit_awaited_bytes(&mut self, max_bytes: usize) -> bool {
         let (Some(set), tick) = (&mut self.residency.resident_set, self.summary.tick) else {
             return true;
         };
         // A rollback can return the shard to a tick before the installation.
-        let is_old = |(_, it, _): &mut (_, Tick, _)| tick.abs_diff(*it) >= INSTALLED_TICK_COUNT;
+        let is_old = |(_, it, ..): &mut (_, Tick, _, _)| tick.abs_diff(*it) >= INSTALLED_TICK_COUNT;
         while set.awaited_bytes > max_bytes && set.awaited_objects.len() > 1 {
-            let Some((object, start, byte_count)) = set.awaited_objects.pop_front_if(is_old) else {
-                return false;
+            let Some((object, start, byte_count, priority)) =
+                set.awaited_objects.pop_front_if(is_old)
+            else {
+                return set.tick_awaited_bytes <= max_bytes;
             };
+            if priority == LoadPriority::Tick {
+                set.tick_awaited_bytes -= byte_count;
+            }
             set.awaited_bytes -= byte_count;
             // A later miss of the same object keeps its own protection.
             let protection_end = set.entries.get(&object).map(|entry| &entry.protection_end);
