@@ -135,6 +135,7 @@ impl Context<'_> {
     /// that come with the reply are already in the main pocket by then. While the continuation is
     /// quarantined, the reply and its assets wait. If it panics or cannot commit after an earlier step
     /// had effects, the caller gets `incomplete`, and it runs again until it commits or returns `Err`.
+    /// An object with 32 such retries of `C`, or 256 in total, gets `overloaded` for a new exchange.
     pub fn call_then<M: Message, C: Message>(
         &mut self,
         to: impl Into<Address>,
@@ -249,6 +250,9 @@ impl Context<'_> {
         continuation: Option<Typed>,
         send: impl FnOnce(&mut Self, u64) -> Result<()>,
     ) -> Result<Step<R>> {
+        if let Some(continuation) = continuation {
+            self.check_retry_capacity(continuation.tag)?;
+        }
         self.record_effects_after_call();
         let staging = &self.executor.staging;
         let own = if staging.has_effects() { Progress::CallerChanged } else { Progress::Unchanged };

@@ -1,5 +1,7 @@
 //! An exchange of two steps whose continuation is quarantined, panics, or fails after a refund.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use worldcut_protocol::protocol::traffic::Pressure;
@@ -263,4 +265,38 @@ fn a_refused_call_is_incomplete_exactly_if_its_handler_has_other_effects() {
             assert_eq!(result.unwrap_err().code, expected, "{kind} with {effects:?}");
         }
     }
+}
+
+#[test]
+fn the_retries_of_an_object_are_limited_and_back_off_and_all_finish_after_a_patch() {
+    static ATTEMPT_COUNT: AtomicU64 = AtomicU64::new(0);
+    let (mut world, player, guild) = create_world();
+    install_game(&mut world, |_, _, _| {
+        ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed);
+        std::panic::resume_unwind(Box::new(()))
+    });
+    let craft = json!({"kind": "craft", "guild": guild});
+    for index in 0..40 {
+        let expected = if index < 32 { Error::INCOMPLETE } else { Error::OVERLOADED };
+        assert_eq!(world.run_action(player, craft.clone()).unwrap_err().code, expected);
+    }
+    world.run_ticks(3_500);
+    assert_eq!(ATTEMPT_COUNT.load(Ordering::Relaxed), 32 * 7);
+    install_game(&mut world, forge);
+    world.run_ticks(1_200);
+    world.run_action(player, craft).unwrap();
+    let actual = (world.list_items(player).len(), world.get_balance(player, GOLD));
+    assert_eq!(actual, (33, INITIAL_AMOUNT - 33));
+}
+
+#[test]
+fn a_retry_that_is_overloaded_runs_again() {
+    let (mut world, player, guild) = create_world();
+    install_game(&mut world, FAULTY_CONTINUATIONS[0]);
+    world.run_action(player, json!({"kind": "craft", "guild": guild})).unwrap_err();
+    install_game(&mut world, |_, _, _| Err(Error::new(Error::OVERLOADED, "the outbox is full")));
+    world.run_ticks(70);
+    install_game(&mut world, forge);
+    world.run_ticks(130);
+    assert_eq!(world.list_items(player).len(), 1);
 }

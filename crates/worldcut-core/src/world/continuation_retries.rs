@@ -1,20 +1,40 @@
 //! Keeps a continuation that has panicked or could not commit, after an earlier step had effects.
 //!
 //! Only that continuation can end the exchange: it may have the one key of an escrow pocket. It becomes
-//! a timer together with its reply, so it is saved, migrates, and is checked by patches.
+//! a timer together with its reply, so it is saved, migrates, and is checked by patches. No retry is
+//! dropped to bound their number: an object that has too many cannot start further exchanges.
 
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::codec::Slice;
 use worldcut_protocol::ids::Tick;
 use worldcut_protocol::quarantine::HandlerId;
-use worldcut_protocol::rows::{RowKey, Typed};
+use worldcut_protocol::rows::{RowKey, Typed, tag};
 use worldcut_protocol::transfers::Cause;
 
 use super::{Dispatcher, Invocation};
-use crate::api::{Context, Error, MAX_TAG, Message, Origin, Progress, Result, Sender, TypedExt};
+use crate::api::{
+    Context, Error, MAX_TAG, Message, Origin, Progress, Result, Sender, TimerRow, TypedExt,
+};
 
-/// The time between two attempts.
-const RETRY_TICKS: Tick = 60;
+/// The delay of the first retry. It doubles with each further one, up to [`MAX_DELAY_TICKS`].
+const FIRST_DELAY_TICKS: Tick = 60;
+const MAX_DELAY_TICKS: Tick = 1_200;
+
+/// An object with this many retries of one continuation starts no exchange with that continuation.
+const MAX_RETRIES_PER_TYPE: usize = 32;
+/// One with this many in total starts none with any, since a later step may have the faulty one.
+const MAX_RETRIES_PER_OBJECT: usize = 256;
+
+/// The id of a retry's timer consists of this bit, which no other timer's has, the continuation's
+/// tag, and an index of [`INDEX_BIT_COUNT`] bits. Counting retries therefore decodes no row.
+const RETRY_BIT: u64 = 1 << 63;
+const INDEX_BIT_COUNT: u32 = 31;
+const INDEX_MASK: u64 = (1 << INDEX_BIT_COUNT) - 1;
+
+fn build_retry_key(continuation_tag: u32, index: u64) -> RowKey {
+    let prefix = RETRY_BIT | (u64::from(continuation_tag) << INDEX_BIT_COUNT);
+    RowKey::new(tag::TIMER, prefix | (index & INDEX_MASK))
+}
 
 /// The tag, the version and the encoding of a value.
 type OwnedValue = (u32, u16, Vec<u8>);
@@ -27,13 +47,20 @@ pub(crate) struct ContinuationRetry {
     continuation: OwnedValue,
     /// The value, or an error's code and message.
     reply: Result<OwnedValue, (String, String)>,
+    /// The time since the previous attempt.
+    delay_ticks: Tick,
 }
 
 impl ContinuationRetry {
     pub(super) fn new(sender: Sender, continuation: Typed, reply: Result<Typed>) -> Self {
         let copy_value = |value: Typed| (value.tag, value.version, value.bytes.0.to_vec());
         let reply = reply.map(copy_value).map_err(|it| (it.code.into(), it.message.into()));
-        Self { sender, continuation: copy_value(continuation), reply }
+        Self {
+            sender,
+            continuation: copy_value(continuation),
+            reply,
+            delay_ticks: FIRST_DELAY_TICKS,
+        }
     }
 
     pub(crate) fn get_continuation(&self) -> Typed<'_> {
@@ -50,11 +77,39 @@ fn borrow_value((tag, version, bytes): &OwnedValue) -> Typed<'_> {
     Typed { tag: *tag, version: *version, bytes: Slice(bytes) }
 }
 
+impl Context<'_> {
+    /// Refuses a call with the continuation `continuation_tag` if this object has too many retries.
+    /// An exchange in which this object or a callee has had effects must finish, and is not refused.
+    pub(crate) fn check_retry_capacity(&self, continuation_tag: u32) -> Result<()> {
+        if self.executor.staging.progress >= Progress::CallerChanged {
+            return Ok(());
+        }
+        let has_retries = |first_tag, last_tag, count: usize| {
+            let rows = self.object.list_rows(build_retry_key(first_tag, 0));
+            let last_key = build_retry_key(last_tag, INDEX_MASK);
+            rows.take_while(|(key, _)| *key <= last_key).nth(count - 1).is_some()
+        };
+        if has_retries(continuation_tag, continuation_tag, MAX_RETRIES_PER_TYPE)
+            || has_retries(0, u32::MAX, MAX_RETRIES_PER_OBJECT)
+        {
+            let message = format!("object {} has too many failed continuations to retry", self.id);
+            return Err(Error::new(Error::OVERLOADED, message));
+        }
+        Ok(())
+    }
+}
+
 impl Dispatcher<'_> {
     /// Starts the timer for the next attempt, on the object at `slot`.
     pub(super) fn schedule_retry(&mut self, slot: usize, retry: ContinuationRetry) {
         self.execute_engine_step(Invocation::new(slot, Sender::Timer, Origin::Discard), |cx| {
-            cx.start_timer(RETRY_TICKS, retry);
+            let indexes = cx.generate_internal_id()..;
+            let mut keys = indexes.map(|index| build_retry_key(retry.continuation.0, index));
+            let key =
+                keys.find(|key| cx.object.get_row(*key).is_none()).expect("the range is open");
+            let (due, mut buffer) = (cx.get_tick() + retry.delay_ticks, Vec::new());
+            let message = cx.game.encode_value(&retry, &mut buffer);
+            cx.write_row(key, &TimerRow { due, message });
             Ok(())
         });
     }
@@ -70,16 +125,21 @@ impl Dispatcher<'_> {
         }
         self.shard.table.write_row(object, key, None);
         let invocation = Invocation::new(slot, retry.sender, Origin::Discard);
-        let mut has_returned_error = false;
+        // A temporary error is no decision of the game, unless it only repeats the stored reply.
+        let is_final = |error: &Error| {
+            !error.is_temporary() || retry.get_reply().is_err_and(|reply| reply == *error)
+        };
+        let mut has_final_error = false;
         let result =
             self.execute_handler(invocation.with_cause(Cause::Timer), |cx: &mut Context| {
                 cx.executor.staging.progress = Progress::CalleeCommitted;
                 game.run_continuation(cx, continuation, retry.get_reply())
-                    .inspect_err(|_| has_returned_error = true)?;
+                    .inspect_err(|error| has_final_error = is_final(error))?;
                 cx.conclude_step()
             });
-        if result.is_err() && !has_returned_error {
-            self.schedule_retry(slot, retry);
+        if result.is_err() && !has_final_error {
+            let delay_ticks = MAX_DELAY_TICKS.min(2 * retry.delay_ticks);
+            self.schedule_retry(slot, ContinuationRetry { delay_ticks, ..retry });
         }
     }
 }
