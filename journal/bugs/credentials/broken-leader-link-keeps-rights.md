@@ -18,6 +18,8 @@ the release of copies. Heartbeats therefore proved nothing about the path of the
   a gateway that has not yet reported to a new leader.
 - A gateway without a directive for the failure timeout closes its operators' connections. It closes all others once a server reports that it hears a leader. Before, that
   took three cuts, which is 15 minutes at the longest interval.
+- An independent model tester then showed that a *paused* gateway, which counts no missed heartbeat, ran actions that were sent after `revoke` had returned. A gateway now closes its connections after a pause of over the failure timeout
+  (`a_gateway_forwards_no_action_after_a_pause_for_which_the_leader_counts_it_as_lost`). Its clients reconnect, and lose no action.
 
 **The same mistake elsewhere.** A gateway that reached the leader, but did not hear it, blocked every login under `gateway.max_players`, and every ban. It now counts as cut off.
 A gateway discarded each ticket whose ban list it lacked, so a wave of bans blocked logins. It now keeps the first ticket, and any list at or after that one suffices.

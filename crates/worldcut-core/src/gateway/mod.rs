@@ -432,7 +432,15 @@ impl Gateway {
     }
 
     fn send_heartbeat(&mut self, now: Time, effects: &mut Effects<(SocketId, Input)>) {
-        self.next_heartbeat = now + HEARTBEAT_PERIOD;
+        let due_time = std::mem::replace(&mut self.next_heartbeat, now + HEARTBEAT_PERIOD);
+        // The leader has counted this gateway as lost, so no ban or revocation has waited for it.
+        if !due_time.is_zero()
+            && now + HEARTBEAT_PERIOD > due_time + self.cluster.get_failure_timeout()
+        {
+            let message = "this gateway was paused for over the failure timeout; connect again";
+            let error = GatewayError::new(ErrorCode::Overloaded, message);
+            self.update_all_connections(now, |_, _| Err(error.clone()));
+        }
         self.cluster.count_heartbeat();
         self.send_status(effects);
         if self.cluster.has_leader_timed_out() {

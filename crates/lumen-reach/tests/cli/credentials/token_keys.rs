@@ -225,17 +225,18 @@ fn a_restore_keeps_the_tokens_of_the_given_keys_only() {
 
 #[test]
 fn a_retirement_fails_while_a_running_gateway_cannot_apply_it() {
-    let hosts = crate::hosts::Hosts::create(3, "--set manager.voter_count=1");
-    hosts.run_up("").into_iter().for_each(|output| _ = expect_success(output));
-    let operator = &hosts.operator;
-    let url = operator.get_node("gateway-2")["url"].as_str().unwrap().to_owned();
+    let operator = &initialize_cluster();
+    let hosts =
+        [0, 1, 2, 3, 4].map(|i| issue_directory(operator, &format!("--machine machine-{i}")));
+    start_hosts(&hosts);
+    let url = operator.get_node("gateway-4")["url"].as_str().unwrap().to_owned();
     let (name, token) =
         (get_name(&operator.run_json("credentials token-key list")[0]), issue_token(operator));
     operator.run_command("credentials token-key rotate");
     connect_to_gateway(&url, &token).unwrap();
 
     // Each reload on that host now blocks in `open`, as it would on a hung disk.
-    let (path, saved_path) = ["ca.pem", "saved"].map(|it| get_path(&hosts.machines[2], it)).into();
+    let (path, saved_path) = ["ca.pem", "saved"].map(|it| get_path(&hosts[4], it)).into();
     fs::rename(&path, &saved_path).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
     let command = format!("credentials token-key retire {name}");
@@ -245,7 +246,7 @@ fn a_retirement_fails_while_a_running_gateway_cannot_apply_it() {
     let pipe = fs::OpenOptions::new().read(true).write(true).open(&path).unwrap();
     fs::rename(&saved_path, &path).unwrap();
     drop(pipe);
-    crate::support::expect_failure(output, "may be serving clients without it: gateway-2");
+    crate::support::expect_failure(output, "may be serving clients without it: gateway-4");
     operator.run_command(&command);
     assert!(connect_to_gateway(&url, &token).is_err_and(|it| it.message.contains("is retired")));
 }

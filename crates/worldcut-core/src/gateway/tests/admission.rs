@@ -111,6 +111,16 @@ fn a_gateway_without_a_leader_closes_an_operators_connection() {
     assert_eq!(fixture.take_outputs(), ["Overloaded"]);
 }
 
+#[test]
+fn a_gateway_forwards_no_action_after_a_pause_for_which_the_leader_counts_it_as_lost() {
+    for (pause_ms, expected) in [(1_500, "0@5 action 1 ack 0"), (2_500, "0@5 detach")] {
+        let mut fixture = Fixture::with_actions(0);
+        fixture.now += Duration::from_millis(pause_ms);
+        fixture.submit_action(1, 1, 0);
+        assert_eq!(fixture.take_requests(), [expected]);
+    }
+}
+
 /// Polls, and returns the counts of the last status.
 fn take_counts(fixture: &mut Fixture) -> Option<PlayerCounts> {
     fixture.gateway.poll(fixture.now, &mut fixture.effects);
