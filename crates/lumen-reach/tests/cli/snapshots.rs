@@ -157,9 +157,14 @@ fn a_snapshot_is_valid_while_a_new_store_copies_it() {
         TestCluster::start("--set cluster.machines=3 --set store.repair_bytes_per_s=4000");
     let id = cluster.run_json("snapshot create")["id"].take();
     cluster.run_command("machine add");
-    wait_until(|| cluster.run_command("status").contains("a replica is missing"));
-    let verification = cluster.run_json(&format!("snapshot verify {id}"));
-    assert!(verification["warnings"][0].as_str().unwrap().contains("store-3 is still copying"));
+    let mut warning = None;
+    // Each verification must succeed. There is no warning until the new store is a member.
+    wait_until(|| {
+        let verification = cluster.run_json(&format!("snapshot verify {id}"));
+        warning = verification["warnings"][0].as_str().map(String::from);
+        warning.is_some()
+    });
+    assert!(warning.as_ref().unwrap().contains("store-3 is still copying"), "{warning:?}");
 }
 
 #[test]
