@@ -361,7 +361,9 @@ impl<'a> Evaluator<'a> {
                 super::builds::open_type_lock(self.context),
                 Change::SetOperation(key, Operation::Done),
             ])),
-            &AdminRequest::AllowProgram { program_hash } => self.allow_program(key, program_hash),
+            &AdminRequest::AllowProgram { program_hash, executable_hash } => {
+                self.allow_program(key, [program_hash, executable_hash])
+            }
             AdminRequest::ListBans => {
                 Ok(Step::Reply(AdminReply::Bans(catalog.bans.banned_actors.clone())))
             }

@@ -72,24 +72,30 @@ pub(super) fn close_type_lock(context: LeaderContext) -> Vec<Change> {
     let Some(hash) = status.and_then(|status| status.type_hash).filter(|_| is_due) else {
         return Vec::new();
     };
-    let mut replaced = catalog.replaced_programs.clone();
-    for (_, status) in health.list_member_statuses(placement) {
-        replaced
-            .retain(|it| Some(*it) != status.program_hash || health.refused_programs.contains(it));
-    }
-    vec![
-        Change::SetTypeHash(Some(hash)),
-        Change::SetTypeLock(TypeLock::Closed),
-        Change::SetReplacedPrograms(replaced),
-    ]
+    let members = health.list_member_statuses(placement).flat_map(|(_, it)| list_hashes(it));
+    let admitted = members.filter(|hash| !health.refused_programs.contains(hash));
+    let changes = [Change::SetTypeHash(Some(hash)), Change::SetTypeLock(TypeLock::Closed)];
+    changes.into_iter().chain(allow_hashes(catalog, admitted)).collect()
 }
 
-/// Returns the change with which the programs of the `joining` servers replace all others.
+/// Either hash identifies a replaced build: a patch may change only the parameters, and those may
+/// change again after it.
+fn list_hashes(status: &ServerStatus) -> impl Iterator<Item = u64> {
+    [status.program_hash, status.executable_hash].into_iter().flatten()
+}
+
+/// Returns the change that removes `hashes` from [`Catalog::replaced_programs`], if it has any.
+pub(super) fn allow_hashes(catalog: &Catalog, hashes: impl Iterator<Item = u64>) -> Option<Change> {
+    let replaced = &catalog.replaced_programs - &hashes.collect();
+    (replaced != catalog.replaced_programs).then_some(Change::SetReplacedPrograms(replaced))
+}
+
+/// Returns the change with which the builds of the `joining` servers replace all others.
 pub(super) fn replace_programs(context: LeaderContext, joining: &BTreeSet<NodeId>) -> Change {
     let LeaderContext { catalog, health, .. } = context;
     let mut replaced = catalog.replaced_programs.clone();
-    replaced.extend(health.servers.iter().filter_map(|(_, record)| record.status.program_hash));
-    for hash in joining.iter().filter_map(|server| health.servers[server].status.program_hash) {
+    replaced.extend(health.servers.iter().flat_map(|(_, record)| list_hashes(&record.status)));
+    for hash in joining.iter().flat_map(|server| list_hashes(&health.servers[server].status)) {
         replaced.remove(&hash);
     }
     Change::SetReplacedPrograms(replaced)
@@ -104,7 +110,7 @@ pub(super) fn list_refused_programs(catalog: &Catalog, health: &Health) -> BTree
         let live =
             || health.servers.iter().filter(|(it, _)| health.is_up(**it) && !is_standby(**it));
         refused.retain(|hash| {
-            2 * live().filter(|(_, it)| it.status.program_hash == Some(*hash)).count()
+            2 * live().filter(|(_, it)| list_hashes(&it.status).any(|own| own == *hash)).count()
                 <= live().count()
         });
     }
@@ -206,7 +212,7 @@ pub(super) fn describe_mismatch(
     let status = &health.servers.get(&server).filter(|_| health.is_up(server))?.status;
     let cause = if status.type_hash.zip(type_hash).is_some_and(|(own, world)| own != world) {
         "its binary has other stored types or handlers than the world's"
-    } else if health.refused_programs.contains(&status.program_hash?) {
+    } else if list_hashes(status).any(|hash| health.refused_programs.contains(&hash)) {
         "a patch has replaced its binary"
     } else {
         return None;

@@ -260,7 +260,7 @@ pub(super) struct Catalog {
     /// The type hash of the build that last ran the world. See [`super::builds`].
     pub type_hash: Option<u64>,
     pub type_lock: TypeLock,
-    /// The program hashes of the builds that live patches have replaced.
+    /// The program hashes and executable hashes of the builds that live patches have replaced.
     pub replaced_programs: BTreeSet<u64>,
     pub bans: Arc<BanList>,
     /// About the memory that each shard needs. It is empty while all of them are small.

@@ -10,9 +10,12 @@
 with the old binary, after which `up` restarts the servers from the patch's executable. A later patch or `machine restart` admits the program that it installs. After `down`, so does a
 majority of the live servers.
 
+An independent model tester found two holes in that. The program hash includes the game's parameters, so any later change of those readmitted the old executable; the list now has both hashes.
+A `machine restart` that failed early had already admitted its build; it now does so when it replaces the servers. `machine restart` also waited for a refused server to join before it would replace it.
+
 **Rejected.** Admitting only the patch's program would refuse a rolling update of code by SIGTERM and `up`, which needs no patch.
 
-**Test.** `a_server_that_has_missed_a_patch_of_code_gets_no_shard_until_its_program_is_allowed`.
+**Test.** `a_server_that_has_missed_a_patch_of_code_gets_no_shard_until_its_program_is_allowed`, `only_a_restart_that_replaces_a_server_admits_a_replaced_build`, `machine_restart_updates_a_server_that_the_leader_refuses`.
 
 **Cost.** The catalog has a new field, which earlier catalogs read as empty. After a patch of code and a power failure, a start with the old binary that cannot find the patch's executable blocks, where it used to
 run the old code.

@@ -256,3 +256,30 @@ fn machine_restart_updates_a_server_that_the_leader_refuses() {
     expect_success(run_release(&release, &cluster, &format!("machine restart {machine}")));
     assert_eq!(wait_for_common_build(&cluster), expected);
 }
+
+#[test]
+fn only_a_restart_that_replaces_a_server_admits_a_replaced_build() {
+    let (cluster, release) = start_patched_cluster();
+    let rebuild = install_rebuild(&release, "rebuild");
+    for command in ["patch prepare", "patch activate"] {
+        expect_success(run_release(&rebuild, &cluster, command));
+    }
+    wait_for_common_build(&cluster);
+    expect_failure(run_release(&release, &cluster, "machine restart machine-99"), "machine-99");
+
+    // Other parameters give the replaced executable another program hash.
+    let server = cluster.list_nodes().into_iter().find(|node| node["role"] == "server").unwrap();
+    let [name, machine] = ["name", "machine"].map(|key| server[key].as_str().unwrap());
+    cluster.run_command(&format!("node stop {name}"));
+    let path = cluster.get_directory().join("worldcut.toml");
+    let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+    let load = config.entry("load").or_insert(toml::Table::new().into());
+    load.as_table_mut().unwrap().insert("simulation_messages_per_s".into(), 61.into());
+    std::fs::write(path, config.to_string()).unwrap();
+    expect_success(run_release(&release, &cluster, &format!("node start {name}")));
+    let refusal = format!("{name} cannot take shards: a patch has replaced its binary");
+    wait_until(|| cluster.run_json("status")["warnings"].to_string().contains(&refusal));
+
+    expect_success(run_release(&release, &cluster, &format!("machine restart {machine}")));
+    wait_until(|| cluster.get_node(name)["shard_count"].as_u64() > Some(0));
+}

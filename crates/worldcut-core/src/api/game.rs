@@ -8,11 +8,15 @@ use serde_json::Value as Json;
 use worldcut_protocol::codec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Zone;
 use super::handlers::{ActionHandler, Continuation, MessageHandler, TickHandler};
 use super::systems::System;
 use super::types::TypeEntry;
+use super::{MAX_TAG, Zone};
 use crate::compatibility::{Build, Layouts, Sampler, Signatures};
+
+/// The engine's types that the type hash omits. Catalogs store that hash, so a type that the engine
+/// adds must be listed, or a world that stopped without `down` would refuse the upgrade.
+const UNHASHED_TAGS: [u32; 4] = [MAX_TAG + 131, MAX_TAG + 226, MAX_TAG + 227, MAX_TAG + 234];
 
 /// The kind of the engine's own object in each zone. See [`super::ObjectId::from_zone`].
 pub const ZONE_KIND: &str = "zone";
@@ -71,6 +75,7 @@ pub struct Game {
     pub(crate) genesis: Option<ZoneFunction>,
     /// `None` turns the check of stored values off, as in a simulation.
     build: Option<Build>,
+    pub(crate) executable_hash: Option<u64>,
     /// The layouts of `types`, once `build` is set.
     pub(crate) layouts: Layouts,
     pub(crate) sampler: Sampler,
@@ -111,6 +116,7 @@ impl Game {
             hot_handler_tags: BTreeSet::new(),
             genesis: None,
             build: None,
+            executable_hash: None,
             layouts: Layouts::new(),
             sampler: Sampler::default(),
         };
@@ -140,7 +146,9 @@ impl Game {
     /// Identifies the program, after every type is registered. The command line calls it.
     #[doc(hidden)]
     pub fn set_build(&mut self, executable_hash: u64) {
-        let types = BTreeSet::from_iter(self.types.iter().map(|(tag, entry)| (tag, entry.version)));
+        let is_hashed = |tag: &u32| !UNHASHED_TAGS.contains(tag);
+        let types = self.types.iter().filter(|(tag, _)| is_hashed(tag));
+        let types = BTreeSet::from_iter(types.map(|(tag, entry)| (tag, entry.version)));
         for (&tag, entry) in &self.types {
             let Some(tracer) = entry.tracer else { continue };
             let layout = (tracer.trace_layout)(&mut Default::default());
@@ -148,14 +156,18 @@ impl Game {
             self.layouts.insert((tag, entry.version), layout);
         }
         let handlers = BTreeSet::from_iter(
-            (self.handlers.iter())
+            (self.handlers.iter().filter(|(tag, _)| is_hashed(tag)))
                 .flat_map(|(tag, it)| it.iter().map(move |(kind, _)| (tag, kind))),
         );
         let tick_handlers = BTreeSet::from_iter(self.tick_handlers.keys().chain(self.jobs.keys()));
-        let interface = (types, &self.layouts, &self.signatures, handlers, tick_handlers);
+        let (mut layouts, mut signatures) = (self.layouts.clone(), self.signatures.clone());
+        layouts.retain(|(tag, _), _| is_hashed(tag));
+        signatures.sent_replies.retain(|tag, _| is_hashed(tag));
+        signatures.received_replies.retain(|tag, _| is_hashed(tag));
+        let interface = (types, &layouts, &signatures, handlers, tick_handlers);
         // Only the check of every shard, at a start of the whole world, compares sampled layouts.
-        let seed =
-            if self.layouts.values().all(|it| it.is_complete()) { 0 } else { executable_hash };
+        let seed = if layouts.values().all(|it| it.is_complete()) { 0 } else { executable_hash };
+        self.executable_hash = Some(executable_hash);
         self.build = Some(Build {
             program_hash: xxh3_64_with_seed(
                 self.parameters.to_string().as_bytes(),

@@ -204,6 +204,7 @@ impl Server {
                 has_lost_new_rows: self.has_lost_new_rows(),
             },
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
+            executable_hash: self.game.executable_hash,
             program_hash: build.map(|build| build.program_hash),
             type_hash: build.map(|build| build.type_hash),
             has_changes: self.has_changes(),

@@ -9,6 +9,7 @@ use worldcut_protocol::protocol::admin::Conflict;
 use worldcut_protocol::topology::{MachineIndex, NodeAddress, Topology};
 
 use super::{Evaluator, NOT_STARTED, Step, StepResult, check_unblocked};
+use crate::builds::allow_hashes;
 use crate::catalog::{Change, Operation, RequestKey, edit_placement};
 use crate::join_names;
 use crate::observations::LeaderContext;
@@ -204,10 +205,8 @@ impl<'a> Evaluator<'a> {
         finish_request(key, vec![edit_patch(placement, pause)])
     }
 
-    pub(super) fn allow_program(&self, key: RequestKey, program_hash: u64) -> StepResult {
-        let mut replaced = self.context.catalog.replaced_programs.clone();
-        let change =
-            replaced.remove(&program_hash).then_some(Change::SetReplacedPrograms(replaced));
+    pub(super) fn allow_program(&self, key: RequestKey, hashes: [u64; 2]) -> StepResult {
+        let change = allow_hashes(self.context.catalog, hashes.into_iter());
         finish_request(key, Vec::from_iter(change))
     }
 

@@ -114,9 +114,9 @@ pub enum AdminRequest {
     /// Lets the next generation have another type hash, because the world is about to be shut down.
     /// Answered by `Done`.
     AllowTypeChange,
-    /// Admits servers with `program_hash` again if a patch has replaced it, because `machine restart`
+    /// Admits servers with this build again if a patch has replaced it, because `machine restart`
     /// is about to install it. Answered by `Done`.
-    AllowProgram { program_hash: u64 },
+    AllowProgram { program_hash: u64, executable_hash: u64 },
     /// Asks whether `machines` may leave now. Answered at once by `Obstacles`.
     CheckDeparture { machines: BTreeSet<MachineIndex>, kind: DepartureKind },
 }

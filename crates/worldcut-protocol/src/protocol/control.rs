@@ -128,6 +128,8 @@ pub struct ServerStatus {
     pub load_error: Option<LoadFailure>,
     /// See `worldcut_core::compatibility::Build`.
     pub program_hash: Option<u64>,
+    /// The same without the game's parameters.
+    pub executable_hash: Option<u64>,
     pub type_hash: Option<u64>,
     /// Rows changed, or messages were sent, in the current epoch.
     pub has_changes: bool,

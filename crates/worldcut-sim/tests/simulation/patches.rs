@@ -336,9 +336,10 @@ fn a_server_that_has_missed_a_patch_of_code_gets_no_shard_until_its_program_is_a
     let warning = "server-3 cannot take shards: a patch has replaced its binary";
     assert!(status.warnings.iter().any(|it| it.contains(warning)), "{:?}", status.warnings);
 
-    let program_hash = operator.hash_program(Build::Extended);
+    let (program_hash, executable_hash) =
+        (operator.hash_program(Build::Extended), Build::Extended as u64);
     operator.0.use_simulation(|simulation| {
-        simulation.send_admin_request(AdminRequest::AllowProgram { program_hash });
+        simulation.send_admin_request(AdminRequest::AllowProgram { program_hash, executable_hash });
         simulation
             .run_until("the server joins", |it| it.get_placement().members.contains_key(&server))
     })

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use worldcut_core::api::{Game, REPAIR_REASON};
 use worldcut_protocol::ids::{Currency, Epoch, ItemId, NodeId};
-use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState};
+use worldcut_protocol::protocol::admin::ClusterState;
 
 use super::Options;
 use super::output::{format_table, print_result, start_progress};
@@ -54,12 +54,11 @@ pub(super) async fn check_snapshot(
 }
 
 /// Fails unless `game` can run beside the build that wrote the newest snapshot. It checks only if no
-/// member runs that build yet, so once for all machines. The leader then admits it, even if a patch
-/// has replaced it.
+/// member runs that build yet, so once for all machines. Returns its program hash.
 ///
 /// It reads every shard. A server's own check covers only the shards that it takes, and not the
 /// objects that later migrate to it, or the shards that it must take after a failure.
-pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Result<()> {
+pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Result<u64> {
     let status = admin.get_status().await?;
     let program_hash = game.get_build().context("the game has no build")?.program_hash;
     let placement = require_placement(&status)?;
@@ -70,7 +69,7 @@ pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Re
     if let Some(server) = members.find(runs_build).filter(|_| status.state == ClusterState::Running)
     {
         eprintln!("note: {server} runs this build, so the world is not checked again");
-        return Ok(());
+        return Ok(program_hash);
     }
     let (report, has_same_types) =
         open_snapshot(admin, None).await?.check_game(game.into()).await?;
@@ -82,7 +81,7 @@ pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Re
         "this build changes stored types or the set of handlers, so install it with `patch prepare` \
          and `patch activate`, or with `down` and `up`"
     );
-    admin.wait_until_done(AdminRequest::AllowProgram { program_hash }).await
+    Ok(program_hash)
 }
 
 /// Warns if neither snapshot results from the other by play alone.

@@ -267,9 +267,12 @@ async fn run_machine_command(
             (name, "Ready:".to_owned())
         }
         MachineCommand::Restart { name, timeout } => {
-            inspect::check_rolling_upgrade(admin, build_game()?).await?;
+            let program_hash = inspect::check_rolling_upgrade(admin, build_game()?).await?;
             let admin = admin.with_progress(start_progress("restarting"));
-            cluster.get_operations().restart_machine(&admin, name, *timeout).await?;
+            cluster
+                .get_operations()
+                .install_program(&admin, name, *timeout, Some(program_hash))
+                .await?;
             (name, "Restarted".to_owned())
         }
         MachineCommand::SafeToDestroy { names } => {

@@ -71,9 +71,21 @@ impl Operations<'_> {
         machine: MachineIndex,
         timeout: Duration,
     ) -> Result<()> {
+        self.install_program(admin, machine, timeout, None).await
+    }
+
+    /// Like [`Self::restart_machine`]. The leader admits the new servers' `program_hash`, even if a
+    /// patch has replaced it.
+    pub(crate) async fn install_program(
+        &self,
+        admin: &AdminClient,
+        machine: MachineIndex,
+        timeout: Duration,
+        program_hash: Option<u64>,
+    ) -> Result<()> {
         self.cluster.config.check_misplaced_settings()?;
         self.cluster.refresh_topology(admin).await?;
-        let local = RestartingMachine::connect(self.cluster, admin.progress.clone(), machine)?;
+        let local = RestartingMachine::connect(self.cluster, admin, machine, program_hash)?;
         restart::restart_machine(
             &CommandEnvironment::new(self.cluster, admin),
             local,

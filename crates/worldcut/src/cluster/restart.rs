@@ -3,25 +3,26 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use indicatif::ProgressBar;
 use worldcut_operations::restart::LocalMachine;
 use worldcut_operations::supervisor::{Reply, Request, StartOptions, describe_stopped_machine};
-use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::names::join_names;
-use worldcut_protocol::protocol::admin::ClusterStatus;
+use worldcut_protocol::protocol::admin::{AdminRequest, ClusterStatus};
 use worldcut_protocol::router::Grid;
 use worldcut_protocol::settings::TransportSettings;
 use worldcut_protocol::topology::MachineIndex;
 
 use super::supervisor::Connection;
 use super::{Cluster, format_machine};
+use crate::admin::AdminClient;
 use crate::runtime::{format_build, hash_file};
 
 const SUPERVISOR_EXITED: &str = "another command has stopped or replaced the supervisor";
 
 pub(super) struct RestartingMachine<'a> {
     cluster: &'a Cluster,
-    progress: ProgressBar,
+    admin: &'a AdminClient,
+    program_hash: Option<u64>,
     supervisor: Connection,
     options: StartOptions,
     /// The hash of the executable in `options`.
@@ -31,8 +32,9 @@ pub(super) struct RestartingMachine<'a> {
 impl<'a> RestartingMachine<'a> {
     pub(super) fn connect(
         cluster: &'a Cluster,
-        progress: ProgressBar,
+        admin: &'a AdminClient,
         machine: MachineIndex,
+        program_hash: Option<u64>,
     ) -> Result<Self> {
         let (name, nodes) = (format_machine(machine), cluster.list_nodes(Some(machine))?);
         ensure!(nodes.iter().all(|node| cluster.is_local(*node)), "run this command on {name}");
@@ -51,13 +53,22 @@ impl<'a> RestartingMachine<'a> {
             supervisors.connect_to_machine(machine)?.context(SUPERVISOR_EXITED)?;
         let options = supervisors.build_start_options(&supervisor, &state);
         let expected_build = hash_file(&supervisors.get_executable())?;
-        Ok(Self { cluster, progress, supervisor, options, expected_build })
+        Ok(Self { cluster, admin, program_hash, supervisor, options, expected_build })
     }
 }
 
 impl LocalMachine for RestartingMachine<'_> {
     async fn send_request(&mut self, request: Request) -> Result<Reply> {
-        self.supervisor.send_request(&request)?.context(SUPERVISOR_EXITED)
+        let reply = self.supervisor.send_request(&request)?.context(SUPERVISOR_EXITED)?;
+        // A restart that fails before this step must admit no replaced build.
+        if let (Request::Replace { nodes, .. }, Some(program_hash)) = (&request, self.program_hash)
+            && nodes.iter().any(|node| node.role == Role::Server)
+        {
+            let request =
+                AdminRequest::AllowProgram { program_hash, executable_hash: self.expected_build };
+            self.admin.wait_until_done(request).await?;
+        }
+        Ok(reply)
     }
 
     fn get_start_options(&self) -> StartOptions {
@@ -113,6 +124,6 @@ impl LocalMachine for RestartingMachine<'_> {
     }
 
     fn report_wait(&self, reason: &str) {
-        self.progress.set_message(format!("waiting: {reason}"));
+        self.admin.progress.set_message(format!("waiting: {reason}"));
     }
 }
