@@ -27,6 +27,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A continuous backup is segments on top of ordinary copies](decisions/continuous-backup.md)
 - [Correlated storage faults in the simulator](decisions/correlated-storage-faults.md)
 - [What the fixes of the fourth to sixth releases cost together](decisions/cost-of-the-fixes.md)
+- [What the ninth release's first fixes cost](decisions/cost-of-the-ninth-release.md)
 - [The core is four crates](decisions/crates.md)
 - [Credentials by machine and role](decisions/credentials.md)
 - [The C# SDK's JSON library and threads](decisions/csharp-sdk.md)
@@ -124,20 +125,29 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A prune during a paused push could leave a listed copy damaged](bugs/backup/backup-prune-race.md)
 - [One failed `stat` or `open` destroyed a copy, or chose the wrong one](bugs/backup/backup-read-errors.md)
 - [`backup push --take-over` could fail for good](bugs/backup/backup-take-over-refused.md)
+- [A drill's clone advertised production's gateways](bugs/backup/clone-advertises-production.md)
+- [A push made the backup go back in time](bugs/backup/copy-hides-later-segments.md)
+- [A backup could stay damaged until the daily verification (partly fixed)](bugs/backup/corruption-between-verifications.md)
+- [`down --push` stopped the world with a stale backup](bugs/backup/down-push-leaves-stale-backup.md)
 - [Drills used up a backup's generations](bugs/backup/drills-use-up-generations.md)
 - [A fence stopped the backups of the cluster to which a location was returned](bugs/backup/fence-blocks-returned-location.md)
+- [The follower stopped copying for good after a rotation of credentials](bugs/backup/follower-keeps-old-credentials.md)
 - [A follower stopped at a lost snapshot, and segments outlived their copies](bugs/backup/follower-stops-at-lost-snapshot.md)
+- [After an unmount, the follower wrote to the local disk and reported success](bugs/backup/follower-writes-below-mount-point.md)
+- [A missing segment or a damaged pack went unnoticed](bugs/backup/missing-segment-passes-verify.md)
 - [A push of the original cluster was refused as a clone's](bugs/backup/original-refused-as-clone.md)
 - [One of two concurrent prunes reported damage in an intact backup](bugs/backup/overlapping-prunes-report-damage.md)
 - [A paused `backup push` undid another cluster's take-over](bugs/backup/paused-push-undoes-take-over.md)
 - [A prune that overlapped a take-over deleted the new cluster's layers](bugs/backup/prune-beside-take-over.md)
 - [A prune deleted a copy that had been named during its scrub](bugs/backup/prune-deletes-named-copy.md)
 - [A push against an outdated catalog recorded a fork that did not exist](bugs/backup/push-during-recovery-records-fork.md)
+- [A push judged the newest copy, and a restore took the end of its segments](bugs/backup/push-ignores-segments.md)
 - [A `recovered-ID` copy used up a day of `backup prune --keep-daily`](bugs/backup/recovered-copy-counts-as-day.md)
 - [Backups took generation 0 of a `recovered-ID` snapshot for its real one](bugs/backup/recovered-copy-has-generation-zero.md)
 - [A restore of the old cluster's copy told clients the opposite of the truth](bugs/backup/restore-after-take-over.md)
 - [A restored backup had shards of a new world](bugs/backup/restore-creates-shards.md)
 - [`backup restore` depended on the newest manifest and on every recent claim](bugs/backup/restore-reads-only-newest.md)
+- [S3: no checksums, encoded prefixes, and a copy missing from a report](bugs/backup/s3-checksums-and-prefixes.md)
 - [One truncated S3 response failed a push or a prune](bugs/backup/s3-truncated-response.md)
 - [A push against an outdated catalog erased quarantines from the backup](bugs/backup/stale-push-erases-quarantine.md)
 - [A copied cluster's take-over did not refuse the original](bugs/backup/take-over-accepts-original.md)
@@ -197,6 +207,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Concurrent additions all succeeded, and added one machine](bugs/commands/concurrent-additions.md)
 - [Two concurrent removals of machines stopped all saving](bugs/commands/concurrent-removals.md)
 - [Nothing excluded an undrain, or another machine's restart, during `machine restart`](bugs/commands/concurrent-restarts.md)
+- [`machine safe-to-destroy` approved the only copies of the transfer log](bugs/commands/destruction-ignores-stopped-stores.md)
 - [Errors in the cluster directory counted as absent files](bugs/commands/directory-errors-as-absence.md)
 - [`down` stopped almost nothing if its own directory could not create a file](bugs/commands/down-in-full-directory.md)
 - [`down` and `machine replace` left nodes running](bugs/commands/down-leaves-nodes.md)
@@ -204,20 +215,27 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`down` exited with 0 while a manager that had just been added kept running](bugs/commands/down-misses-added-node.md)
 - [`down` took a machine between two restarts for stopped](bugs/commands/down-misses-restarting-machine.md)
 - [`down` exited with 0 while a machine with a full disk kept running](bugs/commands/down-on-full-disk.md)
+- [A drain ended before the new owner had the cold rows](bugs/commands/drain-ends-before-cold-rows.md)
+- [The drain of a machine without servers moved nothing](bugs/commands/drain-of-machine-without-servers.md)
 - [The dry run of a patch kept crashed servers from restarting](bugs/commands/dry-run-valid-config.md)
+- [A fourth member counted as a missing replica](bugs/commands/extra-member-counts-as-missing.md)
 - [A copy of the transfer log kept records that the world had lost](bugs/commands/follower-kept-lost-records.md)
 - [A follower skipped the records of disks that were only absent](bugs/commands/follower-skipped-records-of-absent-disks.md)
 - [A foreground `up` stopped the world after an error of its own](bugs/commands/foreground-up-stops-world.md)
+- [A gateway that restarted after the final snapshot accepted actions](bugs/commands/gateway-restarts-after-final-snapshot.md)
 - [A host kept a wrong `transport.mode` after its file was corrected](bugs/commands/host-keeps-wrong-transport-mode.md)
 - [Hosts start with different transport modes](bugs/commands/hosts-start-with-different-transport-modes.md)
 - [An interrupted drain or split undid a later `undrain` or `merge`](bugs/commands/interrupted-command-undoes-later.md)
+- [`resource set` misread some files, and JSON files with a byte order mark were refused](bugs/commands/json-files-misread.md)
 - [A machine that crashed during `down` or its removal was started again](bugs/commands/machine-crashes-during-its-stop.md)
 - [A mistyped `machine readdress` on a follower took effect at a later election](bugs/commands/mistyped-readdress.md)
 - [A host that started between an edit of `transport.mode` and `down` was cut off](bugs/commands/new-host-uses-edited-transport-mode.md)
 - [A `machine restart` that overlapped another, or an undrain, rolled the world back](bugs/commands/overlapping-restarts-roll-back.md)
+- [The machines of a quorum stopped 2 s before their timeout](bugs/commands/quorum-stops-before-timeout.md)
 - [A removal dropped a misreading store that had a snapshot's last copy](bugs/commands/removal-drops-misread-last-copy.md)
 - [`machine remove` never ended if every other server was drained](bugs/commands/removal-leaves-drained-servers.md)
 - [`machine remove` did not report the nodes that a hung disk kept running](bugs/commands/removal-misses-hung-machine.md)
+- [`machine remove` panicked after a live patch](bugs/commands/removal-panics-after-patch.md)
 - [A removal waited for a failed store without saying so](bugs/commands/removal-waits-without-message.md)
 - [`repair apply` failed with "the leader does not answer" while the leader answered](bugs/commands/repair-plan-starves-its-status-requests.md)
 - [Repeats of one action grew a gateway by 2 GB](bugs/commands/repeated-action-output.md)
@@ -228,12 +246,19 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [With two of three machines dead, the replacement of one never finished](bugs/commands/replace-waits-for-other-dead-machine.md)
 - [A request that met its supervisor's exit waited for 130 s](bugs/commands/request-at-supervisor-exit.md)
 - [`machine restart` killed a drained server that had shards again](bugs/commands/restart-kills-reloaded-server.md)
+- [`machine restart` killed a second voter](bugs/commands/restart-kills-second-voter.md)
 - [`machine restart` started nodes after `down` had succeeded](bugs/commands/restart-undoes-down.md)
 - [`machine restart` ended a drain that an operator had requested](bugs/commands/restart-undrains-from-stale-record.md)
 - [A rolling change of `transport.mode` rolled the world back](bugs/commands/rolling-transport-change.md)
 - [`--set` deleted comments](bugs/commands/set-deletes-comments.md)
 - [The first `up` of an unoptimized game failed](bugs/commands/slow-start-unoptimized.md)
+- [A machine that got SIGTERM after the final snapshot exited with 1](bugs/commands/stop-after-final-snapshot.md)
+- [A stop beside one broken link paused saving](bugs/commands/stop-beside-broken-link.md)
+- [A machine that had just started got the release of its earlier stop](bugs/commands/stop-gets-earlier-release.md)
+- [SIGTERM released the only copies of retained snapshots](bugs/commands/stop-releases-last-copies.md)
+- [A machine without shards exited with "the world may roll back"](bugs/commands/stop-reports-rollback-without-shards.md)
 - [A reverted patch ran with the configuration of a stopped node](bugs/commands/stopped-node-revives-configuration.md)
+- [A raised drain timeout had no effect after `machine restart`](bugs/commands/supervisor-keeps-drain-timeout.md)
 - [One failed `open` ended a supervisor, and a damaged lock file kept a node down](bugs/commands/supervisor-read-errors.md)
 - [A suspended command failed with "no manager is reachable"](bugs/commands/suspended-command-times-out.md)
 - [One outdated host made every `up` stop its own nodes](bugs/commands/up-stops-healthy-machines.md)
@@ -241,6 +266,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 ## Bugs: consensus
 
+- [A busy leader resigned, and so did each successor](bugs/consensus/busy-leader-resigns.md)
 - [A cold start waited for a lost voter (partly open)](bugs/consensus/cold-start-blocked-by-voters.md)
 - [Voters gathered on one machine or in one rack](bugs/consensus/concentrated-voters.md)
 - [After one disk stall, the loss of one machine blocked the world](bugs/consensus/disk-stall-concentrates-voters.md)
@@ -251,11 +277,13 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`machine restart` could not install a higher `manager.voter_count`](bugs/consensus/restart-refuses-more-voters.md)
 - [`machine restart` waited for a voter that no leader would promote](bugs/consensus/restart-waits-for-impossible-voter.md)
 - [A voter with a slow disk blocks the next election (open)](bugs/consensus/slow-voter-blocks-election.md)
+- [A starved leader detected a lost zone after 9.7 s](bugs/consensus/starved-leader-delays-rollback.md)
 
 ## Bugs: credentials
 
 - [A manager that was down during a revocation kept an older admin token](bugs/credentials/absent-manager-keeps-admin-token.md)
 - [An authority that no manager has seen survives `revoke` and `retire`](bugs/credentials/authority-unknown-to-managers.md)
+- [One broken link to the leader kept revoked rights alive](bugs/credentials/broken-leader-link-keeps-rights.md)
 - [`credentials issue` failed for a restored cluster while the old one ran](bugs/credentials/issue-refused-beside-old-cluster.md)
 - [A removed machine could sign an operator's token](bugs/credentials/machine-signs-operator-token.md)
 - [A new host accepts a `token.secret` that was replaced before it was issued](bugs/credentials/new-host-accepts-replaced-secret.md)
@@ -308,19 +336,29 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 ## Bugs: monitoring
 
 - [The admin API's errors were not always JSON](bugs/monitoring/api-errors-not-json.md)
+- [`POST /api/snapshots` answered 409 while the cluster was blocked](bugs/monitoring/blocked-cluster-answers-409.md)
 - [The dashboard named a zone's old server, and a follower said "not saving"](bugs/monitoring/dashboard-stale.md)
 - [Dead nodes kept their last values](bugs/monitoring/dead-node-metrics.md)
 - [A hung disk rolled the world back through a server's log](bugs/monitoring/hung-disk-blocks-logging.md)
+- [The dashboard and an alert called a patch or a clean restart a rollback](bugs/monitoring/patches-count-as-rollbacks.md)
 - [The play page showed undone actions as saved, and old gold as current](bugs/monitoring/play-page-stale.md)
+- [A player's text forged log lines](bugs/monitoring/player-text-forges-log-lines.md)
 - [The quorum metric ignored full disks](bugs/monitoring/quorum-metric-full-disks.md)
 - [A saved offer turned provisional again on the play page](bugs/monitoring/saved-offer-turns-provisional.md)
 - [`status` calls a running world blocked in a directory that lacks the new authority](bugs/monitoring/status-for-refused-directory.md)
 - [`status` listed a voter whose demotion was under way](bugs/monitoring/status-lists-demoted-voter.md)
 - [A leader without a quorum answered tools from its catalog](bugs/monitoring/unconfirmed-status.md)
 
+## Bugs: pages
+
+- [The object page showed revoked transfers as valid, and escrow as holdings](bugs/pages/object-page-shows-revoked-transfers.md)
+- [The play page paid a stranger, paid twice, and guessed how an offer had ended](bugs/pages/play-page-pays-stranger.md)
+
 ## Bugs: patches
 
 - [After a rolling patch, an added server ran the old binary](bugs/patches/added-server-old-binary.md)
+- [A system that a patch added never ran in occupied spaces, and a continent could not be paused](bugs/patches/added-system-skips-spaces.md)
+- [New engine messages changed the stored type hash](bugs/patches/engine-types-change-type-hash.md)
 - [The first write of a value could stall its server until a rollback](bugs/patches/first-write-traces-slowly.md)
 - [In an idle world, an outdated store's pin still skipped the check before an upgrade](bugs/patches/idle-outdated-pin-skips-upgrade-check.md)
 - [A server that could not read an arriving shard held up drains](bugs/patches/incompatible-owner-blocks-drain.md)
@@ -332,12 +370,16 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A patch ran the world with a configuration that had been replaced long ago](bugs/patches/patch-revives-old-configuration.md)
 - [A patch made systems run twice in a tick, or not at all](bugs/patches/patch-shifts-unfinished-systems.md)
 - [A patch could add a handler or change a reply unnoticed](bugs/patches/patch-signatures.md)
+- [A patch showed connected players as offline](bugs/patches/players-offline-after-patch.md)
+- [`patch prepare` on every machine saturated the leader](bugs/patches/prepare-saturates-leader.md)
 - [A quarantine outlasted the rolling patch that corrected its handler](bugs/patches/quarantine-after-rolling-patch.md)
 - [A refused upgrade converts the world's files (partly fixed)](bugs/patches/refused-upgrade-converts-files.md)
 - [`repair component` and `snapshot history` misread a row of another layout](bugs/patches/repair-ignores-layouts.md)
 - [`repair component` recorded no layout sample](bugs/patches/repair-records-no-sample.md)
+- [A server that missed a patch of code rejoined with the old code](bugs/patches/replaced-build-rejoins.md)
 - [A component with a version could not be retired](bugs/patches/retired-versioned-component.md)
 - [Trying a build on one machine, and reverting it, ended a quarantine](bugs/patches/reverted-patch-releases-quarantine.md)
+- [An index that could not be built passed the patch check](bugs/patches/unbuildable-index.md)
 - [Values committed that could not be read back, or read back as others](bugs/patches/unreadable-values.md)
 - [Three ways around the check before an engine's upgrade](bugs/patches/upgrade-check-skipped.md)
 - [Two new checks refused games that had worked](bugs/patches/write-check-refuses-working-games.md)
@@ -377,8 +419,10 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`snapshot history` showed a restore as a refund, and took item ids](bugs/restores-and-admin/history-shows-restore-as-refund.md)
 - [`repair` failed after it was applied, and `repair` and `migrate` disturbed services](bugs/restores-and-admin/operator-actions.md)
 - [Queued full snapshots ran one by one](bugs/restores-and-admin/queued-full-snapshots.md)
+- [A plan's `recreate` was decided before its earlier `destroy` had run](bugs/restores-and-admin/recreation-precedes-destruction.md)
 - [A failed `repair move --escrow` released the escrow](bugs/restores-and-admin/repair-move-checks-old-snapshot.md)
 - [Frequent requested snapshots shortened the retained day](bugs/restores-and-admin/requested-cuts-shorten-retention.md)
+- [`object restore` mints gold that another object holds, and omitted item data (partly fixed)](bugs/restores-and-admin/restoration-mints-currency.md)
 - [A restore during the rewrite of lost shards destroyed the only copy of the world](bugs/restores-and-admin/restore-during-rewrite.md)
 - [A restore could free shards that only the servers had](bugs/restores-and-admin/restore-frees-only-copy.md)
 - [The restore of a lost snapshot blocked a healthy world](bugs/restores-and-admin/restore-of-lost-snapshot.md)
@@ -394,6 +438,8 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A second restore told a client that revoked actions had survived](bugs/restores-and-admin/second-restore-picks-ended-session.md)
 - [A gateway sent a second `sync` in one generation, which reported durable actions as lost](bugs/restores-and-admin/second-sync-before-restore.md)
 - [A superseded restore reported success, or disabled `up --restore`](bugs/restores-and-admin/superseded-restore.md)
+- [A time selected a snapshot from after it](bugs/restores-and-admin/time-selects-later-snapshot.md)
+- [`--at` read a world that a restore had already revoked](bugs/restores-and-admin/time-selects-revoked-snapshot.md)
 - [`snapshot verify` rejected every snapshot that could still be restored](bugs/restores-and-admin/verify-blocked-cluster.md)
 
 ## Bugs: sdks
@@ -402,6 +448,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The C# SDK paid 64 for `0100`](bugs/sdks/csharp-sdk-accepts-javascript.md)
 - [The SDKs reported a revoked action as durable after the notice of the restore](bugs/sdks/durable-after-revocation.md)
 - [A keyframe in parts never arrived on a link with periodic stalls](bugs/sdks/fragments-reset-silence-timeout.md)
+- [Clients tried each gateway of a lost zone in turn](bugs/sdks/lost-zone-delays-reconnect.md)
 - [A deeply nested reply stopped the Python client](bugs/sdks/nested-reply-stops-python.md)
 - [A Node.js program does not exit after `close` if a gateway is silent](bugs/sdks/node-close-hangs.md)
 - [The notice of a restore overtook an outcome on another thread](bugs/sdks/notice-overtakes-thread.md)
@@ -428,6 +475,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A broken link between racks cost several rollbacks](bugs/servers-and-transport/broken-rack-link.md)
 - [Budgets waited for the periodic snapshot](bugs/servers-and-transport/budgets-wait-for-periodic-cut.md)
 - [Large replies could keep deferred messages waiting without bound](bugs/servers-and-transport/deferred-messages-starve.md)
+- [Evacuations kept the balancer from finishing any move](bugs/servers-and-transport/evacuations-starve-balancer.md)
 - [A replaced client missed its error, and displaced the newer login](bugs/servers-and-transport/fragment-pings-hide-replaced.md)
 - [A disk that another program filled stopped the manager on it](bugs/servers-and-transport/full-disk-stops-manager.md)
 - [250 servers on one host have tick gaps when a machine crashes](bugs/servers-and-transport/gaps-at-a-crash-of-250-servers.md)
@@ -435,6 +483,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Loading a 12 MB world took 2.7 GB](bugs/servers-and-transport/load-decodes-every-backlog.md)
 - [Each read of a local socket zeroed the rest of its frame's buffer](bugs/servers-and-transport/local-read-zeroes-frame.md)
 - [Over 1 GiB of messages in flight to one shard stopped saving](bugs/servers-and-transport/messages-in-flight-exceed-frame.md)
+- [Misses and standbys exceeded the memory limit](bugs/servers-and-transport/misses-exceed-memory-limits.md)
 - [Faults of gateways alone caused a rollback](bugs/servers-and-transport/one-way-route-to-leader.md)
 - [Retransmissions to an unreachable peer put healthy machines on probation](bugs/servers-and-transport/outage-counts-as-loss.md)
 - [A handler's panic waited for a blocked log](bugs/servers-and-transport/panic-blocks-on-log.md)
@@ -451,11 +500,13 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Snapshots lag while the world changes faster than the disks write (reduced, open)](bugs/servers-and-transport/snapshots-lag-behind-disks.md)
 - [Machines kept using a shared router that stalled](bugs/servers-and-transport/stalling-shared-router.md)
 - [A starved server cost a rollback after each probation (partly open)](bugs/servers-and-transport/starved-server-rollbacks.md)
+- [An evicted object returned without its cold rows](bugs/servers-and-transport/stream-installs-evicted-object-empty.md)
 - [A gateway discarded `replaced` behind unread output](bugs/servers-and-transport/unsent-replaced-is-discarded.md)
 
 ## Bugs: store
 
 - [A base replaced deltas that no store had, and their transfer records were lost](bugs/store/base-replaces-unsent-deltas.md)
+- [A full store with one busy shard never compacted again](bugs/store/busy-shard-stops-compaction.md)
 - [A store that is low on space deletes intact layers after long misreads at its start](bugs/store/cold-start-misread-deletes-layers.md)
 - [Past corruption of every first frame stopped saving until the log rotated](bugs/store/corrupt-first-frames-stop-saving.md)
 - [A corrupt last write counted as a torn one](bugs/store/corrupt-last-write.md)
@@ -474,6 +525,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A misread at a start deleted transfer records](bugs/store/misread-deletes-transfer-segment.md)
 - [A misread frame was taken for a torn one, and deleted without a proof](bugs/store/misread-frame-counts-as-torn.md)
 - [A misread record file counted as damaged, and was overwritten](bugs/store/misread-record-files.md)
+- [Misses competed with play after a large loss or a patch](bugs/store/misses-saturate-hosts.md)
 - [`manager recover` lost a durable payment although a sync marker proved that a file was missing](bugs/store/missing-file-despite-marker.md)
 - [Drains, removals and new disks lost transfer records](bugs/store/planned-operations-lose-transfers.md)
 - [An empty frame hid that every delta failed](bugs/store/probe-hides-failing-writes.md)
@@ -493,9 +545,21 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A store that could not read at its start never tried again](bugs/store/store-never-reads-again.md)
 - [One read of wrong bytes made a store give up an intact file](bugs/store/store-trusts-one-bad-read.md)
 - [A store that missed two rollbacks dropped the records of complete epochs](bugs/store/transfers-of-missed-generations.md)
+- [Two lost disks lost cold rows that the third store had](bugs/store/two-lost-disks-lose-cold-rows.md)
 - [Shards that no store supplied starved the repair of others](bugs/store/unavailable-shards-starve-repair.md)
 - [A store kept writing behind a frame that it knew to be damaged](bugs/store/writes-follow-damaged-frame.md)
 - [A file that lacked its sync marker and read as zeros gave no `read_error`](bugs/store/zeroed-file-without-marker.md)
+
+## Bugs: subscriptions
+
+- [A gateway that could not reach a server froze its subscriptions, and gave new subscribers old rows](bugs/subscriptions/broken-link-freezes-subscriptions.md)
+- [A row that clients could not receive was reported as removed](bugs/subscriptions/existing-row-reported-as-removed.md)
+- [An input ran twice after another session of its actor had sent one](bugs/subscriptions/input-runs-twice-after-other-login.md)
+- [Each retry made the queued keyframe obsolete, so subscriptions stayed stale for good](bugs/subscriptions/keyframe-retries-freeze-subscriptions.md)
+- [On a slow link keyframes repeated without end, and later subscriptions got nothing](bugs/subscriptions/large-subscription-starves-others.md)
+- [A destroyed publisher's last messages were lost without a gap](bugs/subscriptions/last-topic-message-lost.md)
+- [One player's subscriptions exhausted a server, stopped the world's chat, or filled a link](bugs/subscriptions/one-player-exhausts-feeds.md)
+- [One large change took a gateway to 2 GB](bugs/subscriptions/popular-subscription-overloads-gateway.md)
 
 ## Bugs: tests
 
@@ -525,6 +589,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A test of `status` assumed that the leader stays](bugs/tests/status-test-assumes-one-leader.md)
 - [A test took an exiting node for a restarted one](bugs/tests/test-takes-exit-for-restart.md)
 - [Tests fail on an overloaded host (partly open)](bugs/tests/tests-fail-on-overloaded-host.md)
+- [The simulator excused a gap of the transfer log for every shard](bugs/tests/transfer-gaps-excused-for-all-shards.md)
 - [Three checks had become weaker than their claims](bugs/tests/weakened-checks.md)
 - [The simulator excused more than it needed to](bugs/tests/weakened-simulator-checks.md)
 
@@ -535,7 +600,9 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [An object that migrated in every tick never caught up](bugs/ticks-and-game-api/constant-migration-never-catches-up.md)
 - [A rollback lost the rest of the tick that its snapshot had interrupted](bugs/ticks-and-game-api/cut-truncates-tick.md)
 - [A load that resumed only deferred handlers dropped the count of skipped ticks](bugs/ticks-and-game-api/deferred-handlers-drop-skipped-count.md)
+- [Effects vanished without an error](bugs/ticks-and-game-api/effects-vanish-without-error.md)
 - [Events of two types could not be told apart](bugs/ticks-and-game-api/events-share-a-name.md)
+- [Eviction walked the whole journal at each step](bugs/ticks-and-game-api/eviction-walks-journal.md)
 - [Timers that kept failing used up ids](bugs/ticks-and-game-api/failing-timers-use-up-ids.md)
 - [A faulty handler cost repeated rollbacks](bugs/ticks-and-game-api/faulty-handler-rollbacks.md)
 - [The first tick after a rollback had no priority](bugs/ticks-and-game-api/first-tick-priority.md)
@@ -547,16 +614,26 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Commits of the idle tick starved every snapshot](bugs/ticks-and-game-api/idle-ticks-starve-snapshots.md)
 - [A new leader did not know that the world was idle](bugs/ticks-and-game-api/idle-world-after-leader-change.md)
 - [An idle world lost its time](bugs/ticks-and-game-api/idle-world-loses-time.md)
+- [A job that ends its process without notice is not quarantined (open)](bugs/ticks-and-game-api/job-ends-its-process.md)
+- [A keyed initializer could not migrate its object for a hot request](bugs/ticks-and-game-api/keyed-initializer-of-hot-request.md)
 - [The migration of a large object stalls the tick thread](bugs/ticks-and-game-api/large-migration-stalls-ticks.md)
 - [A large ledger stalled ticks at each snapshot](bugs/ticks-and-game-api/ledger-stalls-ticks.md)
+- [A fatal handler on a new object was never quarantined](bugs/ticks-and-game-api/new-objects-escape-quarantine.md)
+- [A game's own `ClientDisconnected` timer held back the real ones](bugs/ticks-and-game-api/own-presence-timer-delays-reports.md)
+- [A continuation that panicked stranded its escrow](bugs/ticks-and-game-api/panicking-continuation.md)
+- [A quarantine took tick time, and blocked other jobs](bugs/ticks-and-game-api/quarantine-delays-other-handlers.md)
 - [A continuation ran before its refund had arrived](bugs/ticks-and-game-api/refund-after-continuation.md)
+- [A refused call hid the effects of the step that had made it](bugs/ticks-and-game-api/refusal-hides-committed-step.md)
 - [A reply's items escaped the limit on messages](bugs/ticks-and-game-api/reply-item-size.md)
 - [A player's text ended every gateway, or blocked a zone's outbox](bugs/ticks-and-game-api/reserved-json-key.md)
 - [A resumed tick reported no skipped ticks](bugs/ticks-and-game-api/resumed-tick-forgets-skipped-count.md)
 - [A moving shard skipped ticks](bugs/ticks-and-game-api/shard-skips-ticks.md)
 - [Large objects that migrated at once rolled the world back](bugs/ticks-and-game-api/simultaneous-large-migrations.md)
+- [A slow commit rolled the world back without end](bugs/ticks-and-game-api/slow-commit-escapes-watchdog.md)
 - [Slow continuations delayed unrelated players](bugs/ticks-and-game-api/slow-continuations.md)
+- [A space system saw a member twice in one tick](bugs/ticks-and-game-api/space-system-repeats-tick.md)
 - [An outdated leader overwrote the stores' idle tick](bugs/ticks-and-game-api/stale-leader-overwrites-idle-tick.md)
+- [A system's handler canceled the ticks that its object had missed](bugs/ticks-and-game-api/system-cancels-missed-ticks.md)
 - [A system saw a migrating player twice in one tick](bugs/ticks-and-game-api/system-sees-object-twice.md)
 - [A system that spun after a panic was never quarantined](bugs/ticks-and-game-api/system-spin-after-panic.md)
 - [`TestWorld` called a destroyed actor's durable actions lost](bugs/ticks-and-game-api/test-world-loses-durable-actions.md)
@@ -564,6 +641,18 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [An object's tick went back after a pause](bugs/ticks-and-game-api/tick-goes-backward.md)
 - [A timer waited for itself after a rollback](bugs/ticks-and-game-api/timer-waits-for-itself.md)
 - [An unpredicted handler stretches a tick gap](bugs/ticks-and-game-api/unpredicted-handler.md)
+
+## Bugs: transfer log
+
+- [A forward step of the clock expired records a day early](bugs/transfer-log/clock-step-expires-records.md)
+- [`transfers follow` moved its cursor past records that existed](bugs/transfer-log/follower-passes-existing-records.md)
+- [`transfers follow` stalled silently after `machine readdress`](bugs/transfer-log/follower-stalls-after-readdress.md)
+- [After a fork the transfer log lacked the abandoned branch](bugs/transfer-log/fork-drops-abandoned-records.md)
+- [Stores that missed 33 rollbacks dropped the records of complete epochs](bugs/transfer-log/generation-ends-trimmed-by-count.md)
+- [`transfers list` reported a false gap and a false `unrecorded` amount](bugs/transfer-log/list-invents-gaps-and-amounts.md)
+- [A stalled transfer log dropped durable records](bugs/transfer-log/stalled-log-drops-sections.md)
+- [Timeouts and low space deleted files that had the only copy of records](bugs/transfer-log/timeouts-delete-unread-records.md)
+- [`item trace` named a former holder](bugs/transfer-log/trace-ordered-by-time.md)
 
 ## Bugs: views
 
@@ -573,6 +662,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A view that grew by differences got no `pong`s](bugs/views/grown-view-gets-no-pong.md)
 - [A large view disconnected the players who saw it](bugs/views/large-view-closes-connection.md)
 - [Views kept a destroyed object for seconds after a dense shard moved](bugs/views/moved-dense-shard-keeps-stale-mirrors.md)
+- [Handlers found no neighbors after their shard had moved](bugs/views/moved-shard-hides-neighbors.md)
 - [A notification replaced the recorded size of a keyframe](bugs/views/notification-resets-keyframe-size.md)
 - [Edits of a view took quadratic time](bugs/views/quadratic-view-edits.md)
 - [Slow handlers stopped views](bugs/views/slow-handlers-stop-views.md)
