@@ -128,6 +128,8 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A drill's clone advertised production's gateways](bugs/backup/clone-advertises-production.md)
 - [A push made the backup go back in time](bugs/backup/copy-hides-later-segments.md)
 - [A backup could stay damaged until the daily verification (partly fixed)](bugs/backup/corruption-between-verifications.md)
+- [With a damaged segment, `push` and `follow` called a healthy cluster stale](bugs/backup/damaged-segment-blocks-push.md)
+- [At a long snapshot interval, `down --push` still stopped the world with a stale backup](bugs/backup/down-push-ignores-unsaved-changes.md)
 - [`down --push` stopped the world with a stale backup](bugs/backup/down-push-leaves-stale-backup.md)
 - [Drills used up a backup's generations](bugs/backup/drills-use-up-generations.md)
 - [A fence stopped the backups of the cluster to which a location was returned](bugs/backup/fence-blocks-returned-location.md)
@@ -421,6 +423,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Queued full snapshots ran one by one](bugs/restores-and-admin/queued-full-snapshots.md)
 - [A plan's `recreate` was decided before its earlier `destroy` had run](bugs/restores-and-admin/recreation-precedes-destruction.md)
 - [A failed `repair move --escrow` released the escrow](bugs/restores-and-admin/repair-move-checks-old-snapshot.md)
+- [A second `object restore` destroyed an item for good](bugs/restores-and-admin/repeated-restore-destroys-item.md)
 - [Frequent requested snapshots shortened the retained day](bugs/restores-and-admin/requested-cuts-shorten-retention.md)
 - [`object restore` mints gold that another object holds, and omitted item data (partly fixed)](bugs/restores-and-admin/restoration-mints-currency.md)
 - [A restore during the rewrite of lost shards destroyed the only copy of the world](bugs/restores-and-admin/restore-during-rewrite.md)
@@ -645,8 +648,10 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 ## Bugs: transfer log
 
 - [A forward step of the clock expired records a day early](bugs/transfer-log/clock-step-expires-records.md)
+- [`transfers follow` forgot the stores' addresses after a pause of its consumer](bugs/transfer-log/follower-forgets-stores.md)
 - [`transfers follow` moved its cursor past records that existed](bugs/transfer-log/follower-passes-existing-records.md)
 - [`transfers follow` stalled silently after `machine readdress`](bugs/transfer-log/follower-stalls-after-readdress.md)
+- [`transfers follow` waited for a damaged segment that nothing named](bugs/transfer-log/follower-waits-for-unnamed-segment.md)
 - [After a fork the transfer log lacked the abandoned branch](bugs/transfer-log/fork-drops-abandoned-records.md)
 - [Stores that missed 33 rollbacks dropped the records of complete epochs](bugs/transfer-log/generation-ends-trimmed-by-count.md)
 - [`transfers list` reported a false gap and a false `unrecorded` amount](bugs/transfer-log/list-invents-gaps-and-amounts.md)
