@@ -45,7 +45,12 @@ namespace Worldcut
         public double GetHandshakeTimeout() => silenceTimeoutMs * handshakeFactor;
 
         /// <summary>Returns how long a handshake is pending before one with the next gateway starts too.</summary>
-        public double GetHandshakeInterval() => silenceTimeoutMs / HandshakesPerSilenceTimeout;
+        /// <remarks>It grows from the second failure on, or a near gateway that refuses would win every race.</remarks>
+        public double GetHandshakeInterval()
+        {
+            var factor = Math.Max(reconnectDelayMs / (2 * FirstReconnectDelayMs), 1);
+            return silenceTimeoutMs * Math.Min(factor / HandshakesPerSilenceTimeout, 1);
+        }
 
         public void RecordHandshake() => handshakeFactor = 1;
 

@@ -70,8 +70,12 @@ impl Timeouts {
     }
 
     /// Returns how long a handshake is pending before one with the next gateway starts too.
+    /// It grows from the second failure on, or a near gateway that refuses would win every race.
     pub(crate) fn get_handshake_interval(&self) -> Duration {
+        let factor =
+            (self.reconnect_delay.as_millis() / (2 * FIRST_RECONNECT_DELAY).as_millis()) as u32;
         self.silence_timeout / HANDSHAKES_PER_SILENCE_TIMEOUT
+            * factor.clamp(1, HANDSHAKES_PER_SILENCE_TIMEOUT)
     }
 
     pub(crate) fn record_handshake(&mut self) {

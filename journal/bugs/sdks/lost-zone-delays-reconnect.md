@@ -14,6 +14,9 @@ It still detects a silent gateway with one ping for all players of a worker, and
 Shuffling alone was rejected: the Python SDK had it, and single clients waited 16 and 24 s. The next attempt starts behind the *winner*, not behind the
 last gateway tried. Otherwise a client with two gateways and handshakes above 250 ms would return to the same refusing gateway for ever.
 
+An independent model tester then showed that a near gateway which refuses `hello` still won every race against a distant one. The interval now doubles from the second
+reconnect without a `sync` on, up to the silence timeout. The shared timeout vectors test that. After four failures a silent gateway therefore costs 2 s again.
+
 **Test.** `test_silent_gateways_are_tried_concurrently_in_random_order` failed for all four SDKs.
 `test_a_gateway_that_refuses_hello_is_not_tried_first_again` guards the rule about the winner.
 

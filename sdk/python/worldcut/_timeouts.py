@@ -43,8 +43,12 @@ class Timeouts:
         return self._silence_timeout_s * self._handshake_factor
 
     def get_handshake_interval(self) -> float:
-        """Returns how long a handshake is pending before one with the next gateway starts too."""
-        return self._silence_timeout_s / HANDSHAKES_PER_SILENCE_TIMEOUT
+        """Returns how long a handshake is pending before one with the next gateway starts too.
+
+        It grows from the second failure on, or a near gateway that refuses would win every race.
+        """
+        factor = max(self._reconnect_delay_s / (2 * FIRST_RECONNECT_DELAY_S), 1)
+        return self._silence_timeout_s * min(factor / HANDSHAKES_PER_SILENCE_TIMEOUT, 1)
 
     def record_handshake(self) -> None:
         self._handshake_factor = 1

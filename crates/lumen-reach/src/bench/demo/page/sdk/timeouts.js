@@ -40,9 +40,13 @@ export class Timeouts {
     getHandshakeTimeout() {
         return this.silenceTimeoutMs * this.#handshakeFactor;
     }
-    /** Returns how long a handshake is pending before one with the next gateway starts too. */
+    /**
+     * Returns how long a handshake is pending before one with the next gateway starts too.
+     * It grows from the second failure on, or a near gateway that refuses would win every race.
+     */
     getHandshakeInterval() {
-        return this.silenceTimeoutMs / HANDSHAKES_PER_SILENCE_TIMEOUT;
+        const factor = Math.max(this.#reconnectDelayMs / (2 * FIRST_RECONNECT_DELAY_MS), 1);
+        return this.silenceTimeoutMs * Math.min(factor / HANDSHAKES_PER_SILENCE_TIMEOUT, 1);
     }
     recordHandshake() {
         this.#handshakeFactor = 1;
