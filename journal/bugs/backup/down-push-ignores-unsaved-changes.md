@@ -11,3 +11,6 @@
 **Test.** `down_copies_the_changes_since_the_newest_snapshot_before_it_stops_the_world`.
 
 **Cost.** One unretained snapshot for each preliminary copy.
+
+**A second fault.** An independent model tester showed that the command then hung, or copied nothing, if the world could take no snapshot. The wait now ends after half of
+`--timeout` or 15 s, whichever is longer, and the newest complete snapshot is copied in any case (`down_copies_the_newest_snapshot_of_a_world_that_cannot_save`).

@@ -32,6 +32,8 @@ const MAX_SEGMENT_COUNT: usize = 180;
 const SCRUB_DURATION: Duration = Duration::from_secs(1);
 /// [`Follower::catch_up`] ends after this many copies that were hardly faster than an earlier one.
 const MAX_STALLED_COPY_COUNT: usize = 3;
+/// How long a preliminary copy waits for a new snapshot, at least.
+const MIN_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) struct Follower {
     backup: Backup,
@@ -123,8 +125,10 @@ impl Follower {
         let (mut warnings, mut min_duration, mut stalled_count) = (Vec::new(), Duration::MAX, 0);
         loop {
             // Each copy has the changes that were made during the previous one. The newest
-            // periodic snapshot may be a whole interval old, and so lack them.
-            admin.create_snapshot(false, false, None).await?;
+            // periodic snapshot may be a whole interval old, and so lack them. A world that
+            // cannot save needs the copy of its newest complete snapshot all the more.
+            let snapshot = admin.create_snapshot(false, false, None);
+            _ = tokio::time::timeout(timeout.max(MIN_SNAPSHOT_TIMEOUT), snapshot).await;
             let start = Instant::now();
             warnings.extend(self.copy_present(cluster, admin, false).await?.warnings);
             let duration = start.elapsed();

@@ -269,6 +269,19 @@ fn down_copies_the_changes_since_the_newest_snapshot_before_it_stops_the_world()
     assert_eq!(restore_newest(&backup, "--clone").get_gold_gain(&payee), 3);
 }
 
+#[test]
+fn down_copies_the_newest_snapshot_of_a_world_that_cannot_save() {
+    let cluster = TestCluster::start("--no-restart");
+    let (backup, [payer, payee]) = (TestBackup::new(), cluster.find_characters());
+    backup.push_from(&cluster);
+    cluster.connect_player(&payer).pay_durably(&payee, 3);
+    cluster.kill_nodes(|node| node["role"] == "server");
+    crate::support::wait_until(|| cluster.run_json("status")["state"] == "blocked");
+    let output = cluster.build_command(&format!("down --push {backup}")).output().unwrap();
+    assert!(!output.status.success(), "there is no final snapshot");
+    assert_eq!(restore_newest(&backup, "--clone").get_gold_gain(&payee), 3);
+}
+
 /// The programs that the container runs are stubs, which record the secret that they have got.
 #[test]
 fn the_followers_container_exits_when_its_secret_is_replaced() {
