@@ -146,13 +146,12 @@ test("after Back, an object's page shows that a restore has revoked a transfer",
 
 test("a refresh keeps the selection in a table", async () => {
   const [page] = pages;
-  await page.$eval("#retained td:nth-child(2)", (cell) => getSelection().selectAllChildren(cell));
-  const readSelection = () => page.evaluate(() => getSelection().toString());
-  const selection = await readSelection();
-  const [summary] = await waitForMatch(page, "#summary", /snapshot \d+ /);
-  await waitForMatch(page, "#summary", `· (?!${summary})snapshot`);
-  assert.ok(selection);
-  assert.equal(await readSelection(), selection);
+  const name = "<b>before-patch</b>";
+  await page.$$eval("#retained td", (cells, name) => getSelection().selectAllChildren(cells.find((cell) => cell.textContent === name)), name);
+  // The new row goes above the selected one.
+  await runWorldcut("snapshot", "create", "--name", "after-selection");
+  await waitForMatch(page, "#retained", /after-selection/);
+  assert.equal(await page.evaluate(() => getSelection().toString()), name);
 });
 
 test("a server that is paused now and then heads the machines that snapshots wait for", async () => {

@@ -192,7 +192,9 @@ async function runAction(button, amount) {
     await sleep(PRESS_INTERVAL_MS);
     await waitForTarget();
     await pressElement(page, button);
-  } while ((await page.$("#pay:disabled")) && (await countRows(page, ".")) === rowCount);
+    // The click of a tap can follow the tap's acknowledgment.
+    await page.waitForFunction((rowCount) => document.querySelectorAll("#log li").length > rowCount || document.querySelector("#pay:disabled"), {}, rowCount);
+  } while ((await countRows(page, ".")) === rowCount);
 }
 
 test("a payment, a theft and a trade with a bot go from provisional to saved", async () => {
@@ -320,7 +322,8 @@ test("another player sees a chat line once, and a bid until it is withdrawn", as
   const actor = await readActor(page);
   for (const text of ["<b>first</b>", "second"]) {
     await page.$eval("#chat-text", (input, text) => ((input.value = text), input.form.requestSubmit()), text);
-    await waitForMatch(other, "#chat", text);
+    // Each line moves the button for a bid.
+    for (const tab of [other, page]) await waitForMatch(tab, "#chat", text);
   }
   assert.deepEqual(await other.$$eval("#chat li", (rows) => rows.map((row) => row.innerText)), [`${actor}: <b>first</b>`, `${actor}: second`]);
 
@@ -437,10 +440,13 @@ test("a restore revokes the saved actions after its snapshot, and no earlier one
   await buyer.close();
 });
 
-/** Returns a new tab whose character is the first page's target. */
+/**
+ * Returns a new tab whose character is the first page's target. `position` differs from the previous test's,
+ * so that an older view does not pass for one after both moves, which may have the target out of sight in between.
+ */
 async function openBuyer(position) {
   const buyer = await openTab(page.browserContext());
-  for (const owner of [buyer, page]) await submitAction(owner, { kind: "move", ...position });
+  for (const owner of [page, buyer]) await moveCharacter(owner, position);
   await selectCharacter(page, await readActor(buyer));
   return buyer;
 }
@@ -525,14 +531,17 @@ test("nobody is paid without a selection", async () => {
 test("a double click pays once", async () => {
   const buyer = await openBuyer({ x: 40.3, y: 40.3 });
   await page.$eval("#amount", (input) => void (input.value = 3));
-  await (await page.$("#pay")).click({ count: 2 });
+  const dispatchClicks = (button) => [1, 2].forEach((detail) => button.dispatchEvent(new MouseEvent("click", { detail })));
+  // Firefox's driver counts clicks by their times, so a stall would turn its double click into two single ones.
+  if (BROWSER_NAME === "firefox") await page.$eval("#pay", dispatchClicks);
+  else await page.click("#pay", { count: 2 });
   assert.equal(await countRows(page, "Pay 3 gold"), 1);
   await buyer.close();
 });
 
 const skip = BROWSER_NAME === "firefox" && "Enter presses no button in a Firefox window without the focus";
 test("a held Enter key pays once", { skip }, async () => {
-  const buyer = await openBuyer({ x: 40.3, y: 40.3 });
+  const buyer = await openBuyer({ x: 40.3, y: 80.3 });
   await page.$eval("#amount", (input) => void (input.value = 4));
   await page.focus("#pay");
   for (let count = 0; count < 3; count++) {
@@ -611,8 +620,9 @@ test("an arrow key walks while the amount has the focus", async () => {
 });
 
 test("a bid below the highest three can be withdrawn", async () => {
-  for (const price of [1, 2, 3, 4]) await submitAction(page, { kind: "set_quote", price, quantity: 1 });
-  await waitForMatch(page, "#quotes", "4 gold");
+  // In this order the last button is the lowest bid's, outside the row's visible part, however the bids share ticks.
+  for (const price of [4, 3, 2, 1]) await submitAction(page, { kind: "set_quote", price, quantity: 1 });
+  await waitForMatch(page, "#quotes", /4 gold[^]*3 gold[^]*2 gold$/);
   await pressElement(page, '#own-bids button[value="1"]');
   await page.waitForSelector('#own-bids button[value="1"]', { hidden: true });
 });

@@ -66,9 +66,31 @@ export async function waitForMatch(page, selector, pattern) {
   }
 }
 
+/** Runs in the page. Puppeteer also calls an element visible that is scrolled out of its container. */
+function scrollToPoint(element, [xFraction, yFraction]) {
+  element.scrollIntoView({ block: "nearest", inline: "nearest" });
+  const { left, top, width, height } = element.getBoundingClientRect();
+  const [x, y] = [left + xFraction * width, top + yFraction * height];
+  if (!element.contains(document.elementFromPoint(x, y))) throw new Error(`a press at ${x}, ${y} would miss ${element.outerHTML}`);
+  return { x, y };
+}
+
+/** `touchscreen.tap` waits for the page between the two events, so a stall would turn the tap into a long press. */
+async function tapPoint(page, point) {
+  const session = await page.createCDPSession();
+  const events = [{ type: "touchStart", touchPoints: [point] }, { type: "touchEnd", touchPoints: [] }];
+  await Promise.all(events.map((event) => session.send("Input.dispatchTouchEvent", event)));
+  await session.detach();
+}
+
+/** Firefox counts the clicks at one point until the mouse moves, or until a timer fires, which can be late. */
+async function clickPoint(page, { x, y }) {
+  await page.mouse.move(x - 1, y);
+  await page.mouse.click(x, y);
+}
+
 /** Taps an element on a touch screen, and else clicks it, at the given fractions of its width and height. */
-export async function pressElement(page, selector, [xFraction, yFraction] = [0.5, 0.5]) {
-  const { x, y, width, height } = await (await page.waitForSelector(selector, { visible: true })).boundingBox();
-  const point = [x + xFraction * width, y + yFraction * height];
-  await (page.viewport().hasTouch ? page.touchscreen.tap(...point) : page.mouse.click(...point));
+export async function pressElement(page, selector, fractions = [0.5, 0.5]) {
+  const point = await (await page.waitForSelector(selector, { visible: true })).evaluate(scrollToPoint, fractions);
+  await (page.viewport().hasTouch ? tapPoint : clickPoint)(page, point);
 }

@@ -32,8 +32,17 @@ class Table {
     columns.forEach(([, key], index) => this.headers[index].setAttribute("aria-sort", key === sortKey ? order : "none"));
     const formatRow = (row) => columns.map(([, key, format = String]) => (row[key] === null ? "–" : format(row[key])));
     const lines = rows.length > 0 ? this.#rows.map(formatRow) : [["none"]];
+    alignRows(this.body, lines.map(([key]) => key));
     updateChildren(this.body, "tr", lines, (row, cells) => updateChildren(row, "td", cells, updateText));
   }
+}
+
+/** Removes and inserts rows for the `keys` of the first column, so that the other rows keep their texts. */
+function alignRows(body, keys) {
+  const getKey = (row) => row.cells[0].textContent;
+  const [oldKeys, newKeys] = [new Set([...body.rows].map(getKey)), new Set(keys)];
+  for (const row of [...body.rows]) if (!newKeys.has(getKey(row))) row.remove();
+  keys.forEach((key, index) => oldKeys.has(key) || body.insertRow(Math.min(index, body.rows.length)));
 }
 
 /** Gives `parent` one child for each of `values`, and reuses those that it has. */
