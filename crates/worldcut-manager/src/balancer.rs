@@ -9,7 +9,7 @@ use worldcut_protocol::ids::{Incarnation, NodeId, ShardId};
 use super::handoff_links::GroupLink;
 use super::observations::LeaderContext;
 use super::planner::shards::MemoryPlan;
-use super::probation::list_spare_servers;
+use super::probation::{list_contended_servers, list_spare_servers};
 use super::reserved_machine::{MIN_TENURE, list_reserved_members};
 use super::residency::has_partial_shards;
 use super::starvation::list_starved_servers;
@@ -82,7 +82,8 @@ impl Balancer {
         }
         let mut layout = self.build_layout(context, failed_links);
         let reserved = list_reserved_members(context.leader, placement, &context.settings.manager);
-        layout.plan_evacuation_avoiding(&(&reserved | &list_spare_servers(context)));
+        let slow = &list_spare_servers(context) | &list_contended_servers(context);
+        layout.plan_evacuation_avoiding(&(&reserved | &slow));
         layout.moves
     }
 
@@ -185,7 +186,8 @@ struct Server {
     shard_count: usize,
     weights: Weights,
     is_leaving: bool,
-    is_on_probation: bool,
+    /// It is on probation, or its machine is stopping.
+    is_urgent: bool,
     is_target: bool,
 }
 
@@ -233,7 +235,8 @@ impl<'a> Layout<'a> {
                 id,
                 Server {
                     is_leaving,
-                    is_on_probation: context.catalog.is_on_probation(id),
+                    is_urgent: context.catalog.is_on_probation(id)
+                        || context.catalog.is_stopping(id),
                     is_target: !is_leaving && is_stable,
                     ..Server::default()
                 },
@@ -336,8 +339,9 @@ impl<'a> Layout<'a> {
         });
         for (shard, source) in shards.collect::<Vec<_>>() {
             let targets = self.list_targets().filter(|(id, _)| self.can_reach_stores(*id, shard));
-            // Every snapshot waits for a slow server, so as many targets as possible load in parallel.
-            let is_urgent = self.servers[&source].is_on_probation;
+            // Snapshots wait for a slow server, and a stop has a timeout. So as many targets as possible
+            // load in parallel.
+            let is_urgent = self.servers[&source].is_urgent;
             let targets = Vec::from_iter(targets.map(|(id, server)| {
                 ((is_urgent.then(|| server.count_incoming_shards()), server.shard_count), id)
             }));

@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, ShardId};
-use worldcut_protocol::placement::Handoff;
+use worldcut_protocol::placement::{Handoff, ShardPlacement};
 use worldcut_protocol::protocol::control::{LoadFailure, ServerStatus};
+use worldcut_protocol::replicas::Requirement;
 
 use super::balancer::{Balancer, list_unevacuable_servers};
 use super::catalog::{Change, edit_placement};
@@ -312,7 +313,8 @@ fn start_handoff(context: LeaderContext, targets: Moves, is_evacuation: bool) ->
     edit_placement(context.placement, |next| next.set_handoffs(handoffs))
 }
 
-/// Each source must have all of its shard too, since it supplies the target if the stores cannot.
+/// Each source must have all of its shard too, since it supplies the target if the stores cannot. Every
+/// snapshot waits for a slow source, so a group without a missing replica is enough for that one.
 fn is_preloaded(context: LeaderContext, handoff: &Handoff) -> bool {
     let LeaderContext { placement, health, .. } = context;
     handoff.targets.iter().all(|(shard, target)| {
@@ -320,7 +322,13 @@ fn is_preloaded(context: LeaderContext, handoff: &Handoff) -> bool {
             status.placement_version == placement.version
                 && (status.is_preloaded || status.preloaded_shards.contains(shard))
         });
-        has_preload && find_resident_owner(context, *shard).is_some()
+        let ShardPlacement { server: source, group } = placement.shards[shard.to_index()];
+        let can_rely_on_stores = || {
+            context.catalog.is_on_probation(source)
+                && context.get_replicas().count_replicas(group, Requirement::Recent)
+                    >= placement.groups[group as usize].stores.len()
+        };
+        has_preload && (find_resident_owner(context, *shard).is_some() || can_rely_on_stores())
     })
 }
 

@@ -195,7 +195,7 @@ fn list_lossy_machines(topology: &Topology, health: &Health) -> Vec<u32> {
 }
 
 /// Returns the lower median.
-fn find_median<T: Copy + Default>(
+pub(super) fn find_median<T: Copy + Default>(
     values: impl Iterator<Item = T>,
     compare: impl FnMut(&T, &T) -> std::cmp::Ordering,
 ) -> T {

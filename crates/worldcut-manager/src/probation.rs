@@ -4,6 +4,7 @@
 //! and refills it afterwards. It stays a member, and so can still take shards in a failover.
 
 mod spares;
+mod steal;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,12 +14,14 @@ use worldcut_protocol::node::{Effects, Time};
 use worldcut_protocol::topology::Topology;
 
 pub(super) use self::spares::list_spare_servers;
+use self::steal::list_contended_machines;
+pub(super) use self::steal::list_contended_servers;
 use super::balancer::list_unevacuable_servers;
 use super::catalog::{Catalog, Change};
 use super::join_names;
 use super::lateness::Lateness;
 use super::observations::LeaderContext;
-use super::probation_record::{Cause, Probation};
+use super::probation_record::{Cause, FIRST_SLOWNESS_DURATION, Probation};
 use super::self_test::SelfTest;
 
 /// A probation is a repeat if it starts within this time of the last one's end. A server keeps
@@ -44,6 +47,13 @@ struct Suspect {
     source: NodeId,
     owner: NodeId,
     move_time: Duration,
+}
+
+/// The slow assignable servers of one machine.
+struct Candidate {
+    servers: Vec<NodeId>,
+    /// The machine's steal time shows it, so no shard is the cause.
+    is_contended: bool,
 }
 
 #[derive(Default)]
@@ -89,7 +99,7 @@ impl Probations {
         let previous_times = std::mem::take(&mut self.recovery_times);
         let mut changes = Vec::new();
         let active = catalog.probations.iter().filter(|(_, it)| it.is_active());
-        let slow_machines = self.lateness.list_slow_machines();
+        let mut slow_machines = self.lateness.list_slow_machines();
         // Only new lateness extends a probation.
         for machine in &slow_machines {
             let servers = self.lateness.list_slow_servers(*machine, context.placement);
@@ -97,6 +107,7 @@ impl Probations {
                 self.lateness.clamp_share(*machine);
             }
         }
+        slow_machines.extend(list_contended_machines(context));
         let mut ending_causes = BTreeSet::from_iter(active.clone().map(|(_, it)| it.cause));
         ending_causes
             .retain(|it| !has_capacity_without(context, &[], *it, SATURATED_BUSY_FRACTION));
@@ -111,52 +122,88 @@ impl Probations {
             let is_removed = !context.placement.topology.nodes.contains_key(&server);
             let is_needed = ending_causes.contains(&probation.cause) && health.is_up(server);
             if is_removed || is_needed || health.clock >= recovery_time + probation.get_duration() {
-                tracing::info!("the probation of {server} has ended");
-                let end_unix_time_ms = Some(context.unix_time_ms);
-                let probation = Probation { end_unix_time_ms, ..*probation };
-                changes.push(Change::SetProbation(server, probation));
+                changes.push(end_probation(context, server));
             }
         }
         changes
     }
 
     fn evacuate_slow_machine(&mut self, context: LeaderContext) -> Vec<Change> {
-        let is_allowed =
-            |servers: &Vec<NodeId>| self.find_evacuation_blocker(context, servers).is_none();
-        let servers = self.list_candidates(context).find(is_allowed).unwrap_or_default();
+        let is_allowed = |it: &Candidate| self.find_evacuation_blocker(context, it).is_none();
+        let Some(Candidate { servers, is_contended }) =
+            self.list_candidates(context).find(is_allowed)
+        else {
+            return Vec::new();
+        };
         let owners = context.placement.shards.iter().map(|shard| shard.server);
         let shards = context.placement.topology.map.list_shards().zip(owners);
-        for (shard, source) in shards.filter(|(_, owner)| servers.contains(owner)) {
+        for (shard, source) in shards.filter(|(_, it)| !is_contended && servers.contains(it)) {
             self.suspects
                 .insert(shard, Suspect { source, owner: source, move_time: context.health.clock });
         }
-        start_probations(context, &servers, Cause::Slowness)
+        let released = self.choose_released_servers(context, servers[0]).unwrap_or_default();
+        let ends = released.into_iter().map(|server| end_probation(context, server));
+        ends.chain(start_probations(context, &servers, Cause::Slowness)).collect()
     }
 
-    /// Lists, for each slow machine that has not just recovered, its slow assignable servers.
-    fn list_candidates(&self, context: LeaderContext) -> impl Iterator<Item = Vec<NodeId>> {
-        self.lateness.list_slow_machines().into_iter().filter_map(move |machine| {
-            let mut servers = self.lateness.list_slow_servers(machine, context.placement);
-            servers.retain(|it| context.catalog.is_assignable(*it) && context.health.is_up(*it));
-            let time = context.health.clock.saturating_sub(LATENESS_DECAY_TIME);
-            servers.iter().any(|it| self.lateness.was_late_after(*it, time)).then_some(servers)
+    /// Returns the servers whose probations must end so that one of `server` keeps the limit on machines,
+    /// or `None` if none may. They are those of the machine that has been healthy for the longest, and for
+    /// at least as long as a first probation requires.
+    fn choose_released_servers(
+        &self,
+        LeaderContext { placement, catalog, health, .. }: LeaderContext,
+        server: NodeId,
+    ) -> Option<Vec<NodeId>> {
+        let topology = &placement.topology;
+        let mut machines = BTreeMap::<_, Vec<NodeId>>::new();
+        for slow in list_slow_servers(catalog) {
+            machines.entry(topology.get_machine(slow)).or_default().push(slow);
+        }
+        machines.remove(&topology.get_machine(server));
+        if machines.len() < topology.machines.len().div_ceil(MACHINES_PER_SLOW_MACHINE) {
+            return Some(Vec::new());
+        }
+        let get_time = |it: &NodeId| self.recovery_times.get(it).copied().unwrap_or(health.clock);
+        let times = machines.into_values().map(|it| (it.iter().map(get_time).max(), it));
+        let (recovery_time, servers) = times.min()?;
+        (health.clock >= recovery_time? + FIRST_SLOWNESS_DURATION).then_some(servers)
+    }
+
+    /// Lists the contended machines, and then the other slow ones that have not just recovered.
+    fn list_candidates(&self, context: LeaderContext) -> impl Iterator<Item = Candidate> {
+        let LeaderContext { placement, catalog, health, .. } = context;
+        let (contended, mut late) =
+            (list_contended_machines(context), self.lateness.list_slow_machines());
+        late.retain(|machine| !contended.contains(machine));
+        let contended = contended.into_iter().map(|machine| {
+            let members = placement.members.keys().copied();
+            let servers = members.filter(|it| placement.topology.get_machine(*it) == Some(machine));
+            Candidate { servers: servers.collect(), is_contended: true }
+        });
+        let late = late.into_iter().map(|machine| Candidate {
+            servers: self.lateness.list_slow_servers(machine, placement),
+            is_contended: false,
+        });
+        contended.chain(late).filter_map(|mut candidate| {
+            candidate.servers.retain(|it| catalog.is_assignable(*it) && health.is_up(*it));
+            let time = health.clock.saturating_sub(LATENESS_DECAY_TIME);
+            let is_slow =
+                |it: &NodeId| candidate.is_contended || self.lateness.was_late_after(*it, time);
+            candidate.servers.iter().any(is_slow).then_some(candidate)
         })
     }
 
-    /// Returns why the slow `servers` of one machine must keep their shards, if they must.
+    /// Returns why the servers of a candidate must keep their shards, if they must.
     fn find_evacuation_blocker(
         &self,
         context: LeaderContext,
-        servers: &[NodeId],
+        Candidate { servers, is_contended }: &Candidate,
     ) -> Option<&'static str> {
-        let topology = &context.placement.topology;
-        let mut machines = list_slow_machines(context.catalog);
-        machines.extend(topology.get_machine(servers[0]));
         let is_involved =
             |it: &Suspect| servers.contains(&it.source) || servers.contains(&it.owner);
         if !context.settings.manager.balance {
             Some("manager.balance is off")
-        } else if machines.len() > topology.machines.len().div_ceil(MACHINES_PER_SLOW_MACHINE) {
+        } else if self.choose_released_servers(context, servers[0]).is_none() {
             Some("the limit of machines on probation is reached")
         } else if context.health.is_timeout_extended()
             || !has_capacity_without(context, servers, Cause::Slowness, MAX_BUSY_FRACTION)
@@ -164,7 +211,7 @@ impl Probations {
             Some("the other servers lack capacity")
         } else if !list_unevacuable_servers(context, servers).is_empty() {
             Some("the other servers lack memory")
-        } else if self.suspects.values().any(is_involved) {
+        } else if !is_contended && self.suspects.values().any(is_involved) {
             Some("the delay has followed shards from another server")
         } else {
             None
@@ -207,9 +254,10 @@ impl Probations {
                  machine-{machine}"
             )
         });
-        let kept = self.list_candidates(context).filter_map(|servers| {
-            let reason = self.find_evacuation_blocker(context, &servers)?;
-            Some(format!("slow, but not emptied because {reason}: {}", join_names(servers)))
+        let kept = self.list_candidates(context).filter_map(|candidate| {
+            let reason = self.find_evacuation_blocker(context, &candidate)?;
+            let names = join_names(candidate.servers);
+            Some(format!("slow, but not emptied because {reason}: {names}"))
         });
         active.chain(kept).collect()
     }
@@ -222,10 +270,14 @@ pub(super) fn is_on_slow_machine(catalog: &Catalog, node: NodeId) -> bool {
 
 /// Lists the machines that have a server on probation for slowness.
 fn list_slow_machines(catalog: &Catalog) -> BTreeSet<u32> {
+    let servers = list_slow_servers(catalog);
+    servers.filter_map(|server| catalog.placement.as_ref()?.topology.get_machine(server)).collect()
+}
+
+/// Lists the servers that are on probation for slowness.
+fn list_slow_servers(catalog: &Catalog) -> impl Iterator<Item = NodeId> {
     let probations = catalog.probations.iter();
-    let slow = probations.filter(|(_, it)| it.is_active() && it.cause == Cause::Slowness);
-    slow.filter_map(|(server, _)| catalog.placement.as_ref()?.topology.get_machine(*server))
-        .collect()
+    probations.filter(|(_, it)| it.is_active() && it.cause == Cause::Slowness).map(|(id, _)| *id)
 }
 
 fn describe_cause(cause: Cause) -> &'static str {
@@ -284,6 +336,15 @@ fn count_repeats(context: LeaderContext, server: NodeId, cause: Cause) -> u32 {
     let last = context.catalog.probations.get(&server);
     let last = last.filter(|it| it.cause == cause && it.end_unix_time_ms.is_none_or(is_recent));
     last.map_or(0, |last| last.repeat_count + 1)
+}
+
+fn end_probation(context: LeaderContext, server: NodeId) -> Change {
+    tracing::info!("the probation of {server} has ended");
+    let end_unix_time_ms = Some(context.unix_time_ms);
+    Change::SetProbation(
+        server,
+        Probation { end_unix_time_ms, ..context.catalog.probations[&server] },
+    )
 }
 
 fn start_probations(context: LeaderContext, servers: &[NodeId], cause: Cause) -> Vec<Change> {

@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::ids::Generation;
 
+pub(super) const FIRST_SLOWNESS_DURATION: Duration = Duration::from_secs(20);
+
 /// Each repeat multiplies the duration by this, up to [`MAX_DURATION`].
 const GROWTH_FACTOR: u32 = 4;
 
@@ -44,7 +46,7 @@ impl Probation {
     /// Returns for how long the server must be up and on time.
     pub(super) fn get_duration(&self) -> Duration {
         let first = match self.cause {
-            Cause::Slowness => Duration::from_secs(20),
+            Cause::Slowness => FIRST_SLOWNESS_DURATION,
             Cause::Failures => Duration::from_secs(10),
         };
         first.saturating_mul(GROWTH_FACTOR.saturating_pow(self.repeat_count)).min(MAX_DURATION)

@@ -166,6 +166,8 @@ pub struct Gateway {
     admission: Admission,
     /// The driver sets it. See [`GatewayStatus::retransmission_percent`].
     pub retransmission_percent: u32,
+    /// The driver sets it. See [`GatewayStatus::steal_percent`].
+    pub steal_percent: u32,
     /// The driver sets it. See [`GatewayStatus::available_memory_bytes`].
     pub available_memory_bytes: Option<u64>,
 }
@@ -178,6 +180,7 @@ impl Gateway {
             feeds: Feeds::new(config.incarnation),
             hint_cursor: 0,
             retransmission_percent: 0,
+            steal_percent: 0,
             available_memory_bytes: None,
             affinity: Affinity::new(&config),
             admission: Admission::new(config.settings.gateway.max_players, config.incarnation),
@@ -421,6 +424,7 @@ impl Gateway {
             placement_version: self.cluster.get_placement_version(),
             connection_count: self.get_connection_count(),
             retransmission_percent: self.retransmission_percent,
+            steal_percent: self.steal_percent,
             available_memory_bytes: self.available_memory_bytes,
             durable_latencies: self.outbox.durable_latencies,
             players: self.admission.report_counts(&self.cluster),

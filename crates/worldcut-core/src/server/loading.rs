@@ -756,8 +756,8 @@ fn free_image(image: Option<Box<Image>>, effects: &mut Effects) {
 }
 
 /// Orders the holders of `shard`: this machine's store first, then the others in an order that
-/// differs between shards, and last those on a machine that may be down: it has no member left, or
-/// it is that of the shard's current owner.
+/// differs between shards, and last those on a machine that may be down or slow: it has no shard
+/// left, or it is that of the shard's current owner.
 pub(super) fn rank_stores(
     server: NodeId,
     shard: ShardId,
@@ -767,9 +767,12 @@ pub(super) fn rank_stores(
     let (topology, group) = (&placement.topology, placement.get_group(shard));
     let share_machine =
         |node: &NodeId, store: &NodeId| topology.get_machine(*node) == topology.get_machine(*store);
-    let has_member = |store: &NodeId| placement.members.keys().any(|it| share_machine(it, store));
+    let has_shards = |store: &NodeId| {
+        let mut servers = placement.members.keys().filter(|it| share_machine(it, store));
+        servers.any(|server| placement.shards.iter().any(|it| it.server == *server))
+    };
     let owner = &placement.shards[shard.to_index()].server;
-    let is_trusted = |store: &NodeId| has_member(store) && !share_machine(owner, store);
+    let is_trusted = |store: &NodeId| has_shards(store) && !share_machine(owner, store);
     let (mut stores, lost): (Vec<_>, Vec<_>) = group.list_holders().partition(is_trusted);
     // If the lost stores rotated too, the one after them would serve their turns as well.
     let first_index = shard.to_index() % stores.len().max(1);

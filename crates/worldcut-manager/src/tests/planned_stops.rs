@@ -1,5 +1,6 @@
 //! What the leader waits for before it releases a stopping machine.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
@@ -89,6 +90,27 @@ fn a_stop_does_not_wait_for_a_snapshot_that_no_store_has() {
         });
     }
     assert_eq!(count_released(&request_stops(&mut cluster, &[3], 5 * SECOND)), 1);
+}
+
+#[test]
+fn the_shards_of_a_stopping_machine_are_spread_although_a_server_is_empty() {
+    let mut cluster = Cluster::launch(6, 6);
+    let server = to_server(0);
+    cluster.run_request(AdminRequest::DrainServer { server });
+    // No refill starts, and no evacuation ends, while every shard lacks cold rows.
+    for index in 1..6 {
+        cluster.edit_server_status(to_server(index), |status| {
+            status.residency.partial_shards = (0..24).map(ShardId).collect();
+        });
+    }
+    cluster.run_for(SECOND);
+    cluster.run_request(AdminRequest::UndrainServer { server });
+    request_stops(&mut cluster, &[5], 2 * SECOND);
+    let placement = cluster.get_placement();
+    let evacuations = placement.list_handoffs().filter(|handoff| handoff.is_evacuation);
+    let targets = Vec::from_iter(evacuations.flat_map(|handoff| handoff.targets.values()));
+    assert!(!targets.is_empty(), "the evacuation has not started");
+    assert_eq!(BTreeSet::from_iter(&targets).len(), targets.len(), "{targets:?}");
 }
 
 #[test]

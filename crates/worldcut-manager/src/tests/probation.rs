@@ -1,6 +1,6 @@
 //! The limits of memory and capacity on probations, drains, refills and failovers.
 
-use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::ids::{NodeId, Role, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminRequest;
 
@@ -48,9 +48,7 @@ fn run_probation(cluster: &mut Cluster, machine: u32) {
 #[test]
 fn a_large_cluster_keeps_up_to_an_eighth_of_its_machines_empty_after_their_probations() {
     let mut cluster = Cluster::launch(32, 32);
-    let list_empty = |cluster: &Cluster| {
-        Vec::from_iter((0..32).filter(|index| cluster.count_shards(to_server(*index)) == 0))
-    };
+    let list_empty = |cluster: &Cluster| list_empty_servers(cluster, 32);
     (20..24).for_each(|machine| run_probation(&mut cluster, machine));
     assert_eq!(list_empty(&cluster), [20, 21, 22, 23]);
     run_probation(&mut cluster, 24);
@@ -59,6 +57,75 @@ fn a_large_cluster_keeps_up_to_an_eighth_of_its_machines_empty_after_their_proba
     assert_eq!(list_empty(&cluster), [21, 22, 23, 24, 25]);
     cluster.run_request(AdminRequest::UndrainServer { server: to_server(21) });
     cluster.run_until(10 * SECOND, |cluster| list_empty(cluster) == [22, 23, 24, 25]);
+}
+
+fn set_steal_percent(cluster: &mut Cluster, machine: u32, percent: u32) {
+    let edit = move |message: &mut Message| {
+        if let Message::GatewayStatus(status) = message {
+            status.steal_percent = percent;
+        }
+    };
+    cluster.status_edits.insert(NodeId::new(Role::Gateway, machine), Box::new(edit));
+}
+
+fn list_empty_servers(cluster: &Cluster, server_count: u32) -> Vec<u32> {
+    Vec::from_iter((0..server_count).filter(|it| cluster.count_shards(to_server(*it)) == 0))
+}
+
+#[test]
+fn steal_time_empties_a_machine_at_once_unless_most_have_it_or_the_cluster_is_small() {
+    for (machine_count, usual_percent, expected) in [(8, 2, &[6][..]), (8, 9, &[]), (7, 2, &[])] {
+        let mut cluster = Cluster::launch(machine_count, machine_count);
+        cluster.run_for(2 * SECOND);
+        (0..machine_count).for_each(|it| set_steal_percent(&mut cluster, it, usual_percent));
+        set_steal_percent(&mut cluster, 6, 30);
+        cluster.run_for(SECOND);
+        assert_eq!(list_empty_servers(&cluster, machine_count), expected);
+    }
+}
+
+#[test]
+fn an_evacuation_avoids_machines_with_steal_time_and_does_not_excuse_its_targets() {
+    let mut cluster = Cluster::launch(16, 16);
+    cluster.run_for(2 * SECOND);
+    (0..6).for_each(|machine| set_steal_percent(&mut cluster, machine, 15));
+    set_steal_percent(&mut cluster, 15, 30);
+    cluster.run_for(SECOND);
+    let targets = Vec::from_iter((0..16).filter(|it| cluster.count_shards(to_server(*it)) > 4));
+    assert_eq!(targets, [6, 7, 8, 9]);
+    set_steal_percent(&mut cluster, 6, 30);
+    cluster.run_for(SECOND);
+    assert_eq!(list_empty_servers(&cluster, 16), [6, 15]);
+}
+
+#[test]
+fn a_repeated_probation_yields_to_a_slow_machine_after_the_duration_of_a_first_one() {
+    let mut cluster = Cluster::launch(8, 8);
+    run_probation(&mut cluster, 6);
+    cluster.run_until(30 * SECOND, |cluster| list_empty_servers(cluster, 8).is_empty());
+    for (machine, percent) in [(6, 30), (6, 0), (7, 30)] {
+        set_steal_percent(&mut cluster, machine, percent);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(list_empty_servers(&cluster, 8), [6]);
+    }
+    cluster.run_until(15 * SECOND, |cluster| list_empty_servers(cluster, 8) == [7]);
+}
+
+#[test]
+fn a_slow_server_is_emptied_before_it_has_its_cold_rows_but_a_drained_one_is_not() {
+    for (is_slow, expected_count) in [(true, 0), (false, 4)] {
+        let (mut cluster, server) = (Cluster::launch(8, 8), to_server(6));
+        cluster.edit_server_status(server, |status| {
+            status.residency.partial_shards = vec![ShardId(24)];
+        });
+        cluster.run_for(2 * SECOND);
+        match is_slow {
+            true => set_steal_percent(&mut cluster, 6, 30),
+            false => _ = cluster.ask_managers(1_000, &AdminRequest::DrainServer { server }),
+        }
+        cluster.run_for(2 * SECOND);
+        assert_eq!(cluster.count_shards(server), expected_count);
+    }
 }
 
 /// Reports that `machine` has the memory for `shard_count` more shards, whatever it loads.

@@ -29,7 +29,7 @@ use self::parallel::count_writer_threads;
 use self::reader::Reader;
 use crate::runtime::tls::load_acceptor;
 use crate::runtime::{
-    Credentials, Driver, FaultHooks, MemoryMeter, PublicListener, RetransmissionMeter,
+    Credentials, Driver, FaultHooks, MemoryMeter, PublicListener, RetransmissionMeter, StealMeter,
     abort_task_on_panic, bind_public_listener, block_on_with_idle_hook,
 };
 use crate::token::Keyring;
@@ -82,12 +82,14 @@ pub(crate) fn run_gateway(
         spawn_local(abort_task_on_panic(Reader::new(Rc::clone(&shared)).run(poller)));
         spawn_local(accept_sockets(listener, Rc::clone(&shared)));
         let mut retransmissions = RetransmissionMeter::default();
+        let mut steal = StealMeter::default();
         let mut memory = MemoryMeter::default();
         let start = Instant::now();
         let mut held_results = HeldResults::new(Duration::ZERO, &shared.settings);
         let mut outputs = Vec::new();
         let deliver_outputs = move |gateway: &mut Gateway| {
             gateway.retransmission_percent = retransmissions.measure_percent();
+            gateway.steal_percent = steal.measure_percent();
             gateway.available_memory_bytes = memory.measure_available_bytes();
             shared.is_ready.set(gateway.is_ready());
             shared.mailboxes.set_ready(gateway.is_ready());

@@ -20,6 +20,7 @@ pub(crate) mod purges;
 pub(crate) mod routing_majority;
 #[cfg(target_os = "linux")]
 mod stall_monitor;
+mod steal;
 mod telemetry;
 mod thread_monitor;
 mod threads;
@@ -45,6 +46,7 @@ pub(crate) use memory::MemoryMeter;
 #[cfg(target_os = "linux")]
 pub(crate) use priority::run_server;
 pub(crate) use public_listener::{ConnectionPermit, PublicListener};
+pub(crate) use steal::StealMeter;
 pub use threads::block_on;
 pub(crate) use threads::{abort_task_on_panic, block_on_with_idle_hook, count_cores};
 pub use tool::ToolClient;
