@@ -145,6 +145,10 @@ impl Admin {
         None
     }
 
+    pub(super) fn is_activation_waiting(&self) -> bool {
+        self.waiting.iter().any(|it| matches!(it.request, AdminRequest::ActivatePatch { .. }))
+    }
+
     /// Marks the requests that a new one reverses. The repeat of a recorded request reverses none.
     fn mark_superseded(&mut self, catalog: &Catalog) {
         for index in 0..self.waiting.len() {

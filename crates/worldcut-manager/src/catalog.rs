@@ -425,8 +425,9 @@ impl Catalog {
         let handoffs = self.placement.iter().flat_map(|placement| placement.list_handoffs());
         let restored = Some(self.newest.id).filter(|id| *id < self.highest_epoch);
         let patch = self.placement.as_ref().and_then(|placement| placement.patch.as_ref());
+        let checked = patch.and_then(|patch| patch.checked_snapshot);
         let preloads = handoffs.map(|handoff| handoff.preload).chain(patch.map(|it| it.preload));
-        self.kept.keys().copied().chain(preloads).chain(restored).collect()
+        self.kept.keys().copied().chain(preloads).chain(checked).chain(restored).collect()
     }
 
     fn prune_owners(&mut self, pinned: &BTreeSet<Epoch>) {

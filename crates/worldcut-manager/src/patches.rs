@@ -12,14 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_protocol::ids::{Epoch, NodeId};
+use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
 use worldcut_protocol::patch::{PATCH_ACTIVATED, Patch, PatchStage, StandbyState};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::control::LoadFailure;
 use worldcut_protocol::topology::Topology;
 
 use super::builds::replace_programs;
-use super::catalog::{Change, KeptSnapshot, RetentionReason, edit_placement};
+use super::catalog::{Catalog, Change, KeptSnapshot, RetentionReason, edit_placement};
 use super::failover::{Targets, assign_lost_shards};
 use super::generations::{MemberPlan, advance_generation, start_generation};
 use super::observations::LeaderContext;
@@ -90,7 +90,7 @@ impl Patches {
                 StandbyState::Refused(cause) => return Some(resume_world(placement, cause)),
                 _ if !rounds.is_essential(server) => {}
                 StandbyState::Ready => {}
-                StandbyState::Loading { .. } => is_ready = false,
+                StandbyState::Loading { .. } | StandbyState::Following => is_ready = false,
                 StandbyState::Down if !health.is_lost(standby) => is_ready = false,
                 StandbyState::Down | StandbyState::OtherBuild => {
                     return Some(resume_world(placement, format!("{standby} has stopped")));
@@ -163,9 +163,11 @@ impl Patches {
             {
                 // A new `preload` would restart every unfinished or refused load.
                 let is_unfinished = |state: &StandbyState| {
-                    matches!(state, StandbyState::Loading { .. } | StandbyState::Refused(_))
+                    state.is_loading() || matches!(state, StandbyState::Refused(_))
                 };
-                if list_standby_states(context).iter().any(|(.., state)| is_unfinished(state)) {
+                if list_standby_states(context).iter().any(|(.., state)| is_unfinished(state))
+                    && !has_lost_snapshot(context, patch)
+                {
                     return None;
                 }
                 self.follow_time = health.clock;
@@ -195,12 +197,48 @@ pub(super) fn edit_patch(placement: &Placement, edit: impl FnOnce(&mut Patch)) -
 }
 
 pub(super) fn advance_preload(context: LeaderContext) -> Change {
-    edit_patch(context.placement, |patch| patch.preload = context.catalog.newest.id)
+    let placement = context.placement;
+    let states = list_standby_states(context).into_iter();
+    let ready = states.filter(|(.., state)| *state == StandbyState::Ready);
+    let servers = BTreeSet::from_iter(ready.map(|(server, ..)| server));
+    let is_checked = placement.shards.iter().all(|shard| servers.contains(&shard.server));
+    let unavailable = context.get_replicas().list_unavailable_snapshots();
+    edit_patch(placement, |patch| {
+        let checked = if is_checked { Some(patch.preload) } else { patch.checked_snapshot };
+        patch.checked_snapshot = checked.filter(|id| !unavailable.contains(id));
+        patch.preload = context.catalog.newest.id;
+    })
+}
+
+/// Returns whether the stores have lost a snapshot that a standby may be waiting for.
+fn has_lost_snapshot(context: LeaderContext, patch: &Patch) -> bool {
+    let unavailable = context.get_replicas().list_unavailable_snapshots();
+    patch.checked_snapshot.iter().chain([&patch.preload]).any(|id| unavailable.contains(id))
+}
+
+/// Returns whether a waiting activation goes before probations and moves, after each of which a standby
+/// would have to load a further shard. The new servers make up for them. It does not if it also waits
+/// for something else, or if shards must leave a server that is out of service.
+pub(super) fn may_suspend_moves(context: LeaderContext) -> bool {
+    let LeaderContext { catalog, placement, rounds, .. } = context;
+    let mut owners = placement.members.keys().filter(|server| rounds.is_essential(**server));
+    placement.get_patch_stage() == Some(PatchStage::Preparing)
+        && placement.handoff.as_ref().is_none_or(|handoff| handoff.last_epoch.is_none())
+        && catalog.get_rewrite_id().is_none()
+        && catalog.target_topology.is_none()
+        && owners.all(|server| catalog.is_in_service(*server))
+}
+
+pub(super) fn cancel_moves(placement: &Placement) -> Option<Vec<Change>> {
+    placement.handoff.as_ref()?;
+    tracing::info!("cancelling the moves of shards, since a patch is to be activated");
+    Some(vec![edit_placement(placement, |next| next.set_handoffs([]))])
 }
 
 /// Adapts the patch of `next`, which starts a generation for `cause`. That ends any pause.
 pub(super) fn follow_generation(next: &mut Placement, cause: &str) {
     let (is_paused, base) = (next.is_paused(), next.base);
+    let ancestors = next.lineage.get_current().first_epoch..=base;
     let Some(patch) = next.patch.as_mut() else { return };
     if is_paused {
         patch.stage = PatchStage::Preparing;
@@ -208,7 +246,10 @@ pub(super) fn follow_generation(next: &mut Placement, cause: &str) {
     } else if is_starting(patch) && base > patch.preload {
         patch.stage = PatchStage::Retiring;
     }
-    patch.preload = base;
+    // Any other `preload` would restart the unfinished loads, while the hosts are busiest.
+    if patch.stage != PatchStage::Preparing || !ancestors.contains(&patch.preload) {
+        (patch.preload, patch.checked_snapshot) = (base, None);
+    }
 }
 
 /// Lists each server that has a standby, that standby, and its state.
@@ -236,13 +277,18 @@ pub(super) fn list_standby_states(context: LeaderContext) -> Vec<(NodeId, NodeId
         {
             return StandbyState::Refused(error.to_string());
         }
-        let shards = status.preloaded_shards.iter();
-        let loaded_count =
-            shards.filter(|it| placement.shards[it.to_index()].server == server).count();
+        let count_shards = |shards: &[ShardId]| {
+            shards.iter().filter(|it| placement.shards[it.to_index()].server == server).count()
+        };
+        let current_count = count_shards(&status.preloaded_shards);
+        let loaded_count = current_count + count_shards(&status.following_shards);
         let shard_count = shard_counts.get(&server).copied().unwrap_or(0);
-        match is_current && loaded_count == shard_count {
-            true => StandbyState::Ready,
-            false => StandbyState::Loading { loaded_count, shard_count },
+        if is_current && current_count == shard_count {
+            StandbyState::Ready
+        } else if loaded_count == shard_count && status.placement_version > 0 {
+            StandbyState::Following
+        } else {
+            StandbyState::Loading { loaded_count, shard_count }
         }
     };
     placement.list_standbys().map(|(it, standby)| (it, standby, find_state(it, standby))).collect()
@@ -260,8 +306,7 @@ fn resume_world(placement: &Placement, failure: String) -> Vec<Change> {
 fn swap_servers(context: LeaderContext, stage: PatchStage) -> Option<(Placement, Vec<Change>)> {
     let LeaderContext { catalog, placement, health, .. } = context;
     let states = list_standby_states(context).into_iter();
-    let joining =
-        states.filter(|(.., it)| matches!(it, StandbyState::Ready | StandbyState::Loading { .. }));
+    let joining = states.filter(|(.., it)| *it == StandbyState::Ready || it.is_loading());
     let joining = BTreeSet::from_iter(joining.map(|(_, standby, _)| standby));
     let mut changes = vec![Change::SetTypeHash(health.servers[joining.first()?].status.type_hash)];
     changes.push(replace_programs(context, &joining));
@@ -272,7 +317,7 @@ fn swap_servers(context: LeaderContext, stage: PatchStage) -> Option<(Placement,
         shard.server = patch.standbys.get(&shard.server).copied().unwrap_or(shard.server);
     }
     patch.standbys = placement.list_standbys().map(|(server, standby)| (standby, server)).collect();
-    (patch.stage, patch.preload) = (stage, next.base);
+    (patch.stage, patch.preload, patch.checked_snapshot) = (stage, next.base, None);
     assign_lost_shards(&mut next, &joining, &Targets::new(), &BTreeSet::new(), catalog, health)
         .ok()?;
     for (server, standby) in placement.list_standbys() {
@@ -280,8 +325,20 @@ fn swap_servers(context: LeaderContext, stage: PatchStage) -> Option<(Placement,
         if is_drained != catalog.drained.contains(&standby) {
             changes.push(Change::SetDrained { server: standby, is_drained });
         }
+        changes.extend(transfer_probation(catalog, server, standby));
     }
     Some((next, changes))
+}
+
+/// Returns the changes that give `standby` the probation of `server`, or the record of its last one.
+fn transfer_probation(catalog: &Catalog, server: NodeId, standby: NodeId) -> Vec<Change> {
+    let cancel = |node| {
+        let mut probation = *catalog.probations.get(&node).filter(|it| !it.is_cancelled())?;
+        probation.cancel();
+        Some(Change::SetProbation(node, probation))
+    };
+    let inherited = catalog.probations.get(&server).map(|it| Change::SetProbation(standby, *it));
+    inherited.or_else(|| cancel(standby)).into_iter().chain(cancel(server)).collect()
 }
 
 fn start_swapped_generation(context: LeaderContext, next: Placement, cause: String) -> Vec<Change> {

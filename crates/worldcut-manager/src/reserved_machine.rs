@@ -112,7 +112,14 @@ mod tests {
         let [server, standby] = [63, 64].map(|index| NodeId::new(Role::Server, index));
         topology.nodes.insert(standby, topology.nodes[&server].clone());
         let (standbys, stage) = ([(server, standby)].into_iter().collect(), PatchStage::Preparing);
-        let patch = Patch { program_hash: 1, standbys, preload: 1, stage, failure: None };
+        let patch = Patch {
+            program_hash: 1,
+            standbys,
+            preload: 1,
+            checked_snapshot: None,
+            stage,
+            failure: None,
+        };
         (placement.topology, placement.patch) = (topology.into(), Some(patch.into()));
         assert_eq!(list_reserved_members(LEADER, &placement, &Default::default()).len(), 2);
     }

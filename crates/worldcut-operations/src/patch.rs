@@ -152,7 +152,7 @@ async fn wait_for_standbys(
                 Some(StandbyState::Loading { loaded_count, shard_count }) => {
                     loading_counts.push((loaded_count, shard_count));
                 }
-                Some(StandbyState::Ready) | None => {}
+                Some(StandbyState::Ready | StandbyState::Following) | None => {}
             }
         }
         if stopped.is_empty() && loading_counts.is_empty() {

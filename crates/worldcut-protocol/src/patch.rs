@@ -22,6 +22,10 @@ pub struct Patch {
     pub standbys: Standbys,
     /// The snapshot that the standbys load. It is pinned.
     pub preload: Epoch,
+    /// An earlier `preload`, at which the standbys had checked every shard. It is pinned too, and changes
+    /// only with `preload`. A standby that gets a further shard checks only the changes since then.
+    #[serde(default)]
+    pub checked_snapshot: Option<Epoch>,
     pub stage: PatchStage,
     /// Why the last activation ended in [`PatchStage::Preparing`].
     pub failure: Option<String>,
@@ -88,8 +92,17 @@ pub enum StandbyState {
     },
     /// It has checked each of its server's shards at [`Patch::preload`].
     Ready,
+    /// It has checked each of them at an earlier snapshot, and is catching up. Operators see it as ready.
+    Following,
     /// Its build cannot read a stored value. The text names the type.
     Refused(String),
+}
+
+impl StandbyState {
+    /// Returns whether the standby runs the expected build, and has yet to reach [`Patch::preload`].
+    pub fn is_loading(&self) -> bool {
+        matches!(self, Self::Loading { .. } | Self::Following)
+    }
 }
 
 impl Placement {

@@ -50,6 +50,8 @@ pub(super) struct Loader {
     spare_snapshot: Option<SnapshotRef>,
     /// Another build wrote the shard, and this server keeps the cold rows that it must check.
     needs_cold_rows: bool,
+    /// It has been ready, possibly for an earlier `origin`.
+    was_ready: bool,
     download: Option<Download>,
     failure_count: usize,
     retry_at: Time,
@@ -224,6 +226,8 @@ struct LoadContext {
     /// The shard is about to run here, and nothing waits for its load yet. It keeps the connected players,
     /// whose actions would otherwise all be misses.
     prefetches_players: bool,
+    /// See [`worldcut_protocol::patch::Patch::checked_snapshot`]. It is `None` except on a standby.
+    checked_snapshot: Option<Epoch>,
 }
 
 enum LoadError {
@@ -260,6 +264,7 @@ impl Loader {
             was_partial: false,
             spare_snapshot: None,
             needs_cold_rows: false,
+            was_ready: false,
             download: None,
             failure_count: 0,
             retry_at: Time::ZERO,
@@ -270,6 +275,11 @@ impl Loader {
     /// Returns whether the loader could run `origin` or a later snapshot, and is fetching no other.
     pub(super) fn is_ready(&self) -> bool {
         self.download.is_none() && self.get_epoch() >= Some(self.origin) && !self.needs_cold_check()
+    }
+
+    /// Returns whether the loader is on its way from one verified snapshot to a later one.
+    pub(super) fn is_following(&self) -> bool {
+        self.was_ready && !self.is_ready()
     }
 
     fn needs_cold_check(&self) -> bool {
@@ -410,6 +420,9 @@ impl Loader {
                         image.shard.mark_nonresident(goal, context.defects);
                         image.kept_objects.iter().for_each(|object| image.shard.mark_kept(*object));
                     }
+                    if context.checked_snapshot == Some(goal) {
+                        image.unchecked_cold_rows = UncheckedRows::Listed(BTreeSet::new());
+                    }
                     image.check_compatibility(&context)?;
                     image.drop_departed_players(&context.game);
                     image.allow_eviction(goal, &context);
@@ -505,7 +518,7 @@ impl Server {
         }
         if loader.is_ready() {
             tracing::info!(%shard, "loaded snapshot {}", loader.get_epoch().unwrap_or_default());
-            (loader.failure_count, loader.blockage) = (0, None);
+            (loader.failure_count, loader.blockage, loader.was_ready) = (0, None, true);
             self.reporter.request_status();
         }
     }
@@ -530,7 +543,9 @@ impl Server {
             let handoff = placement.find_move(shard).map(|(handoff, _)| handoff);
             let last = handoff.map_or(Some(placement.base), |handoff| handoff.last_epoch);
             let last = last.filter(|last| is_owned && *last <= self.executor.complete);
-            let goal = last.unwrap_or(loader.origin);
+            let is_new = loader.get_epoch().is_none() && loader.failure_count == 0;
+            let checked = context.checked_snapshot.filter(|_| is_new);
+            let goal = last.or(checked).unwrap_or(loader.origin);
 
             let is_idle = loader.download.is_none() && loader.image.is_some();
             if is_idle && loader.get_epoch() == Some(goal) && loader.needs_cold_check() {
@@ -588,6 +603,8 @@ impl Server {
             may_evict,
             saves_memory: may_evict || self.run.is_standby,
             prefetches_players: false,
+            checked_snapshot: (self.get_standby_placement())
+                .and_then(|placement| placement.patch.as_ref()?.checked_snapshot),
         }
     }
 

@@ -72,6 +72,7 @@ impl Server {
         let run = Run { id, is_member, spare_epoch, uploader: Uploader::new(id), ..Run::default() };
         let mut abandoned = std::mem::replace(&mut self.run, run);
         abandoned.cold.cancel_reads(effects);
+        let was_standby = abandoned.is_standby;
         let byte_count = abandoned.inbox.get_cost()
             + abandoned.channels.get_unacknowledged_bytes()
             + abandoned.ticker.journal_bytes;
@@ -86,7 +87,9 @@ impl Server {
 
         self.retain_loaders(effects, |_, loader| {
             is_member && loader.origin == placement.base
-                || keeps_preloads && loader.is_ready() && loader.origin <= placement.base
+                || keeps_preloads
+                    && (was_standby || loader.is_ready())
+                    && loader.origin <= placement.base
                 || spare_epoch.is_some_and(|epoch| loader.has_snapshot(epoch))
         });
         let (base, is_inline) = (placement.base, self.sum_journal_bytes() <= MAX_INLINE_UNDO_BYTES);

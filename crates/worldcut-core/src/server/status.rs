@@ -183,6 +183,7 @@ impl Server {
         let is_superseded = self.follower.is_superseded(self.placement.as_deref());
         let placement = self.placement.as_deref().filter(|_| !is_superseded);
         let preloaded = self.loaders.iter().filter(|(_, loader)| loader.is_ready());
+        let following = self.loaders.iter().filter(|it| self.run.is_standby && it.1.is_following());
         ServerStatus {
             incarnation: self.config.incarnation,
             sequence: self.reporter.sequence,
@@ -196,6 +197,7 @@ impl Server {
             is_preloaded: self.run.is_member
                 && self.loaders.values().all(|loader| loader.is_ready()),
             preloaded_shards: preloaded.map(|(shard, _)| *shard).collect(),
+            following_shards: following.map(|(shard, _)| *shard).collect(),
             missing_shards,
             spare_shards: self.list_spare_shards(),
             residency: ResidencyStatus {

@@ -52,6 +52,7 @@ impl<'a> Evaluator<'a> {
             program_hash,
             standbys: Default::default(),
             preload: catalog.newest.id,
+            checked_snapshot: None,
             stage: PatchStage::Preparing,
             failure: None,
         });
@@ -147,8 +148,8 @@ impl<'a> Evaluator<'a> {
         })
     }
 
-    /// The standbys first load `min_preload`, the newest snapshot at the request's arrival, so that
-    /// little is left for the pause.
+    /// The standbys first load `min_preload`, the newest snapshot when they have first been ready, so
+    /// that little is left for the pause.
     pub(super) fn activate_patch(
         &self,
         key: RequestKey,
@@ -175,8 +176,7 @@ impl<'a> Evaluator<'a> {
             ));
         }
         let is_unfinished = |(server, _, state): &&(NodeId, NodeId, StandbyState)| {
-            matches!(state, StandbyState::Loading { .. } | StandbyState::Down)
-                && rounds.is_essential(*server)
+            (state.is_loading() || *state == StandbyState::Down) && rounds.is_essential(*server)
         };
         let (total_steps, unfinished_count) =
             (states.len() as u64, states.iter().filter(is_unfinished).count() as u64);

@@ -14,7 +14,7 @@ use crate::drains::departures::Votes;
 use crate::probation::is_on_slow_machine;
 use crate::retention::{self};
 use crate::splitter::{self};
-use crate::{Event, builds, orders, topology_change};
+use crate::{Event, builds, orders, patches, topology_change};
 
 /// The time between two reconciliations: the decisions that look at every node.
 const MIN_RECONCILIATION_PERIOD: Duration = Duration::from_millis(50);
@@ -179,11 +179,17 @@ impl Leader {
         }
         let splitting = &self.splitter.affected_servers;
         self.handoffs.links.reconcile(context);
+        let is_activating = is_steady
+            && self.admin.is_activation_waiting()
+            && self.handoffs.links.get_failed_links().is_empty()
+            && patches::may_suspend_moves(context);
+        let may_move = is_steady && !is_activating;
         self.groups
             .plan_changes(context, &mut self.handoffs.links, effects)
             .or_else(|| is_steady.then(|| self.patches.plan_maintenance(context)).flatten())
-            .or_else(|| is_steady.then(|| self.probations.plan_changes(context)).flatten())
-            .or_else(|| is_steady.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
+            .or_else(|| is_activating.then(|| patches::cancel_moves(context.placement)).flatten())
+            .or_else(|| may_move.then(|| self.probations.plan_changes(context)).flatten())
+            .or_else(|| may_move.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
             .or_else(|| is_steady.then(|| orders::finish_rewrite(context)).flatten())
             .or_else(|| {
                 topology_change::finish_topology_change(context, &raft_node.list_members(), effects)

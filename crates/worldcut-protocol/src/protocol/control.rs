@@ -119,6 +119,9 @@ pub struct ServerStatus {
     /// Those of them that have been preloaded so far.
     #[serde(default)]
     pub preloaded_shards: Vec<ShardId>,
+    /// The shards that a standby has checked at an earlier snapshot than its patch's preload.
+    #[serde(default)]
+    pub following_shards: Vec<ShardId>,
     /// Shards whose hot or cold rows the server must load, and that nobody can supply.
     pub missing_shards: Vec<ShardId>,
     /// Other servers' shards that this one has in memory at the generation's base.

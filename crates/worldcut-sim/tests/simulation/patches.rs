@@ -1,6 +1,7 @@
 //! Live patches under load, with a fault at each stage.
 
 mod lazy_standbys;
+mod moves;
 
 use std::ops::Range;
 

@@ -19,7 +19,7 @@ const fn seconds(count: u64) -> Duration {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Slowness {
+pub enum Slowness {
     Sending,
     Receiving,
     MessageLoss,
@@ -32,7 +32,7 @@ fn build_plan(machine_count: u32, server_count: u32) -> Plan {
     Plan { mean_action_gap: milliseconds(100), ..plan }
 }
 
-fn slow_down_machine(
+pub fn slow_down_machine(
     simulation: &mut Simulation,
     machine: u32,
     slowness: Slowness,

@@ -86,7 +86,7 @@ fn print_status(options: &Options, status: &ClusterStatus, summary: Option<&str>
             Some(StandbyState::Loading { loaded_count, shard_count }) => {
                 ("loading", format!("{loaded_count} of {shard_count} shards"))
             }
-            Some(StandbyState::Ready) => ("ready", String::new()),
+            Some(StandbyState::Ready | StandbyState::Following) => ("ready", String::new()),
             Some(StandbyState::Refused(cause)) => ("refused", cause.clone()),
         };
         let machine = format_machine(placement.topology.nodes[&server].machine);
