@@ -74,6 +74,8 @@ pub(super) struct ServerRecord {
 
 pub(super) struct StoreRecord {
     pub status: StoreStatus,
+    /// The time from the directive that `status` echoes to its arrival.
+    pub round_trip: Duration,
     /// When the store last reported no disk error.
     last_writable_time: Duration,
 }
@@ -268,13 +270,18 @@ impl Health {
         true
     }
 
-    pub(super) fn record_store(&mut self, store: NodeId, status: StoreStatus) {
+    pub(super) fn record_store(
+        &mut self,
+        store: NodeId,
+        status: StoreStatus,
+        round_trip: Duration,
+    ) {
         self.record_contact(store, status.incarnation);
         let last_writable_time = match (&status.disk_error, self.stores.get(&store)) {
             (Some(_), Some(record)) => record.last_writable_time,
             _ => self.clock,
         };
-        self.stores.insert(store, StoreRecord { status, last_writable_time });
+        self.stores.insert(store, StoreRecord { status, round_trip, last_writable_time });
     }
 
     pub(super) fn record_gateway(&mut self, gateway: NodeId, status: GatewayStatus) {

@@ -197,7 +197,10 @@ impl Leader {
                     return;
                 }
                 self.check_store(from, &status, catalog);
-                self.observed.health.record_store(from, *status);
+                let (term, send_time) = status.directive_echo;
+                let round_trip =
+                    now.saturating_sub(if term == self.term { send_time } else { now });
+                self.observed.health.record_store(from, *status, round_trip);
                 self.check_generation_record(catalog);
                 if let Some(context) = self.observed.get_context(catalog)
                     && self.observed.is_authoritative(catalog)

@@ -11,6 +11,7 @@ mod repair_plans;
 pub(crate) mod shards;
 mod splits;
 mod store_history;
+mod store_lateness;
 mod stored_sizes;
 mod stores;
 mod usage;

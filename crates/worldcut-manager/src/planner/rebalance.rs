@@ -2,6 +2,7 @@
 //! retires the surplus one once the copy has finished.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use worldcut_protocol::capacity::CopyClass;
 use worldcut_protocol::ids::NodeId;
@@ -18,13 +19,20 @@ const MAX_RACK_COPY_COUNT: usize = 4;
 const MAX_REFILL_COPY_COUNT: usize = 3;
 /// The most stores for which one plan searches all groups for a replica to take over.
 const MAX_TARGET_COUNT: usize = 8;
+/// Beside play, a copy reaches about this fraction of `store.repair_bytes_per_s`.
+const COPY_RATE_DIVISOR: u64 = 4;
 
 impl ReplicaPlanner<'_> {
-    /// A quorum hides one store on a slow machine. Of two, one gets a successor.
+    /// A quorum hides one store on a slow machine. Of two, one gets a successor, once both have been late
+    /// for about as long as the copy takes. Shorter lateness would probably end before the copy does.
     pub(crate) fn restore_fast_quorum(&mut self, index: usize) {
+        let rate = (self.context.settings.store.repair_bytes_per_s / COPY_RATE_DIVISOR).max(1);
+        let duration = Duration::from_secs((self.usage.get_group_bytes(index) / rate).max(1));
         let is_slow = |store: NodeId| self.stores[&store].is_on_slow_machine;
+        let is_late = |store| self.history.lateness.was_late_for(store, duration) && is_slow(store);
         let group = &self.groups[index];
-        if group.stores.iter().filter(|store| !is_slow(**store)).count() < group.get_quorum()
+        if group.retiring.is_empty()
+            && group.stores.iter().filter(|store| !is_late(**store)).count() < group.get_quorum()
             && let Some(store) = self.choose_store(index, &group.stores, CLASS)
             && !is_slow(store)
             && self.has_ample_space(index, store)

@@ -11,6 +11,7 @@ use super::ReplicaPlanner;
 use super::usage::{LOW_SPACE_PERCENT, get_copy_class, has_finished_copy, is_in_sync};
 use crate::groups::REPLACEMENT_TIMEOUTS;
 use crate::observations::LeaderContext;
+use crate::residency::has_partial_shards;
 use crate::retirement::is_abandoned;
 
 /// Above this use of its capacity, a store gives up the replicas that it has taken over from others.
@@ -20,20 +21,37 @@ const MAX_EXCESS_PERCENT: u64 = 83;
 /// A store that stays full for this long cannot free its garbage, and counts as failed.
 const MAX_FULL_DURATION: Duration = Duration::from_mins(2);
 
+/// After an outage of this many failure timeouts, a store's successors wait for no server's loading.
+const MAX_DEFERRAL_TIMEOUTS: u32 = 60;
+
 impl ReplicaPlanner<'_> {
     /// Allocates the stores' space to the groups that lack replicas, one class after the other.
     pub(crate) fn plan_repairs(&mut self) {
         self.cancel_copies();
         let indices = 0..self.groups.len();
         indices.clone().for_each(|index| self.reinstate_returned_store(index));
+        let is_reloading = self.has_large_loss() && has_partial_shards(self.context);
         for class in [CopyClass::Quorum, CopyClass::Evacuation, CopyClass::Redundancy] {
             for index in indices.clone() {
-                self.replace_failed_stores(index, class);
+                if class != CopyClass::Redundancy || !is_reloading || !self.may_defer_copy(index) {
+                    self.replace_failed_stores(index, class);
+                }
                 self.fill_group(index, class);
                 self.restore_undrained_quorum(index, class);
             }
         }
         self.release_excess_replicas();
+    }
+
+    /// Returns whether the third replica of the group at `index` may wait while servers load the cold rows
+    /// of a lost zone. Both would read the same disks, and players wait only for the rows.
+    fn may_defer_copy(&self, index: usize) -> bool {
+        let health = self.context.health;
+        self.groups[index].stores.iter().all(|store| {
+            health.is_writable(*store)
+                || !health.is_up(*store)
+                    && health.get_store_outage(*store) < health.timeout * MAX_DEFERRAL_TIMEOUTS
+        })
     }
 
     /// Returns the class of the next member of the group at `index`.
@@ -73,7 +91,8 @@ impl ReplicaPlanner<'_> {
         }
     }
 
-    /// Exchanges an unfinished copy for a replaced store that has returned with more of the data.
+    /// Exchanges the unfinished copies for a replaced store that has returned with more of the data, as
+    /// far as the group has enough members without them.
     fn reinstate_returned_store(&mut self, index: usize) {
         let context @ LeaderContext { health, .. } = self.context;
         let group = &self.groups[index];
@@ -86,15 +105,23 @@ impl ReplicaPlanner<'_> {
         // A failed member is replaced first, and the returned store is the preferred successor.
         let are_all_writable = || group.stores.iter().all(|store| health.is_writable(*store));
         let Some(returned) = returned.filter(|_| are_all_writable()) else { return };
-        let unfinished = self.list_members(index, |it| !has_finished_copy(context, index, it));
-        let slowest =
-            unfinished.into_iter().max_by_key(|it| self.usage.get_missing_bytes(index, *it));
-        if let Some(store) = slowest
-            && group.stores.len() == self.group_size
-            && self.usage.get_missing_bytes(index, returned)
-                < self.usage.get_missing_bytes(index, store)
-        {
-            self.retire_store(index, store);
+        let get_missing_bytes = |store| self.usage.get_missing_bytes(index, store);
+        let mut unfinished = self.list_members(index, |store| {
+            !has_finished_copy(context, index, store)
+                && get_missing_bytes(returned) < get_missing_bytes(store)
+        });
+        unfinished.sort_by_key(|store| get_missing_bytes(*store));
+        let surplus_count = (group.stores.len() + 1).saturating_sub(self.group_size);
+        // A further member has its own purpose, which only a lacking rack outweighs.
+        let is_useful = match surplus_count {
+            0 => false,
+            1 => !unfinished.is_empty(),
+            _ => !unfinished.is_empty() && !self.shares_rack(returned, &group.stores),
+        };
+        if is_useful {
+            for store in unfinished.into_iter().rev().take(surplus_count) {
+                self.retire_store(index, store);
+            }
             self.add_store(index, returned, self.get_next_class(index));
         }
     }

@@ -28,7 +28,7 @@ impl ReplicaPlanner<'_> {
     /// class or has a minimum rate.
     pub(crate) fn build_repair_plans(&self) -> BTreeMap<NodeId, RepairPlan> {
         let mut plans = BTreeMap::<NodeId, RepairPlan>::new();
-        let has_deadlines = self.count_lost_stores() <= MAX_LOST_STORE_COUNT;
+        let has_deadlines = !self.has_large_loss();
         let has_nominal_rates = has_deadlines && self.has_few_degraded_groups();
         for (&(index, target), &class) in &self.usage.copies {
             let deadline_rate =
@@ -55,10 +55,11 @@ impl ReplicaPlanner<'_> {
         plans
     }
 
-    /// Counts the stores that are down or failing, and whose groups still list them.
-    fn count_lost_stores(&self) -> usize {
+    /// Returns whether groups list more than [`MAX_LOST_STORE_COUNT`] stores that are down or failing.
+    pub(super) fn has_large_loss(&self) -> bool {
         let holders = self.groups.iter().flat_map(|group| group.list_holders());
         BTreeSet::from_iter(holders.filter(|store| !self.context.health.is_writable(*store))).len()
+            > MAX_LOST_STORE_COUNT
     }
 
     /// Returns whether fewer than `group_size` members of the group at `index` have all its bases.

@@ -7,6 +7,7 @@ use worldcut_protocol::capacity::CopyClass;
 use worldcut_protocol::ids::NodeId;
 
 use super::disk_scores::DiskScores;
+use super::store_lateness::StoreLateness;
 use super::usage::DiskUsage;
 use crate::health::Health;
 
@@ -32,6 +33,7 @@ pub(crate) struct StoreHistory {
     /// The stores whose unfinished copies must be cancelled, because they do not fit.
     pub(super) overcommitted_stores: BTreeSet<NodeId>,
     pub(super) disk_scores: DiskScores,
+    pub(super) lateness: StoreLateness,
     /// Since when the unfinished copies of each store have exceeded the limit of the lowest class.
     excess_start_times: BTreeMap<NodeId, Duration>,
 }
@@ -66,6 +68,7 @@ impl StoreHistory {
                 }
             }
         }
+        self.lateness.update_durations(health);
         self.disk_scores.update_scores(health, |store| {
             let is_full = self
                 .full_times

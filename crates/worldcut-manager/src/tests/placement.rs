@@ -1,6 +1,7 @@
 //! Replica groups, handoffs and the balancer.
 
 mod last_copies;
+mod needless_copies;
 mod repair_deadlines;
 mod store_space;
 
