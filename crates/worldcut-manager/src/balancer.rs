@@ -1,14 +1,17 @@
 //! Chooses which shards to move: off servers that are leaving, onto empty ones, and away from
 //! those whose measured load is far above the median.
 
+mod refill;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use worldcut_protocol::ids::{Incarnation, NodeId, ShardId};
 
+use self::refill::RefillSources;
 use super::handoff_links::GroupLink;
 use super::observations::LeaderContext;
-use super::planner::shards::MemoryPlan;
+use super::planner::shards::{MemoryPlan, ShardSizes};
 use super::probation::{list_contended_servers, list_spare_servers};
 use super::reserved_machine::{MIN_TENURE, list_reserved_members};
 use super::residency::has_partial_shards;
@@ -180,7 +183,7 @@ pub(super) fn list_unevacuable_servers(
 
 #[derive(Default)]
 struct Server {
-    /// The shards that it owns and that are not planned to move.
+    /// The shards that it owns and that are not planned to move, in ascending order.
     shards: Vec<ShardId>,
     /// The number and weight of its shards after the planned moves.
     shard_count: usize,
@@ -200,6 +203,7 @@ impl Server {
 /// The assignment of shards, with the moves that are under way or planned so far.
 struct Layout<'a> {
     memory: MemoryPlan<'a>,
+    shard_sizes: &'a ShardSizes,
     servers: BTreeMap<NodeId, Server>,
     /// Indexed by shard.
     weights: Vec<Weights>,
@@ -245,6 +249,7 @@ impl<'a> Layout<'a> {
         let map = &placement.topology.map;
         let mut layout = Self {
             memory: MemoryPlan::with_handoffs(placement, health),
+            shard_sizes: &health.shard_sizes,
             servers,
             weights: measured.iter().map(|weights| weights.unwrap_or_default()).collect(),
             initial_servers: map.list_shards().map(|shard| map.get_initial_server(shard)).collect(),
@@ -279,22 +284,18 @@ impl<'a> Layout<'a> {
         server
     }
 
-    /// Returns false if none of the ranked `targets` has the memory for `shard`.
-    fn move_shard<Rank: Ord>(
-        &mut self,
-        shard: ShardId,
-        source: NodeId,
-        targets: impl IntoIterator<Item = (Rank, NodeId)>,
-    ) -> bool {
-        let Some(target) = self.memory.place_shard(shard, targets) else { return false };
+    /// `target` can take `shard`.
+    fn move_shard(&mut self, shard: ShardId, source: NodeId, target: NodeId) {
+        self.memory.reserve_memory(shard, target);
         let (server, weights) =
             (self.servers.entry(source).or_default(), self.weights[shard.to_index()]);
-        server.shards.retain(|other| *other != shard);
+        if let Ok(index) = server.shards.binary_search(&shard) {
+            server.shards.remove(index);
+        }
         server.shard_count -= 1;
         server.weights = [0, 1].map(|index| server.weights[index] - weights[index]);
         self.add_shard(target, shard);
         self.moves.insert(shard, target);
-        true
     }
 
     fn list_targets(&self) -> impl Iterator<Item = (NodeId, &Server)> {
@@ -337,15 +338,38 @@ impl<'a> Layout<'a> {
             let shards = server.shards.iter().map(|shard| (*shard, *id));
             shards.filter(|(shard, id)| server.is_leaving || !self.can_reach_stores(*id, *shard))
         });
-        for (shard, source) in shards.collect::<Vec<_>>() {
-            let targets = self.list_targets().filter(|(id, _)| self.can_reach_stores(*id, shard));
-            // Snapshots wait for a slow server, and a stop has a timeout. So as many targets as possible
-            // load in parallel.
-            let is_urgent = self.servers[&source].is_urgent;
-            let targets = Vec::from_iter(targets.map(|(id, server)| {
-                ((is_urgent.then(|| server.count_incoming_shards()), server.shard_count), id)
-            }));
-            self.move_shard(shard, source, targets);
+        let (urgent, others): (Vec<_>, Vec<_>) =
+            shards.partition(|(_, source)| self.servers[source].is_urgent);
+        // Snapshots wait for a slow server, and a stop has a timeout. So as many targets as possible
+        // load in parallel.
+        self.spread_shards(urgent, |server| (server.count_incoming_shards(), server.shard_count));
+        self.spread_shards(others, |server| (0, server.shard_count));
+    }
+
+    /// Moves each of `shards` from its source to the target of the lowest rank that can take it.
+    fn spread_shards(
+        &mut self,
+        shards: Vec<(ShardId, NodeId)>,
+        get_rank: fn(&Server) -> (usize, usize),
+    ) {
+        let get_key = |layout: &Self, id: NodeId| (get_rank(&layout.servers[&id]), id);
+        let targets = self.list_targets().take_while(|_| !shards.is_empty());
+        let mut targets = BTreeSet::from_iter(targets.map(|(id, server)| (get_rank(server), id)));
+        // No target has the memory for a shard of this size.
+        let mut excessive_bytes = u64::MAX;
+        for (shard, source) in shards {
+            let byte_count = self.shard_sizes.get_memory_bytes(shard);
+            let candidates = targets.iter().take_while(|_| byte_count < excessive_bytes);
+            let Some(target) = candidates.map(|it| it.1).find(|it| self.can_take_shard(*it, shard))
+            else {
+                if self.failed_links.is_empty() {
+                    excessive_bytes = excessive_bytes.min(byte_count);
+                }
+                continue;
+            };
+            let ends = [source, target].map(|id| targets.take(&get_key(self, id)));
+            self.move_shard(shard, source, target);
+            targets.extend(ends.into_iter().flatten().map(|(_, id)| get_key(self, id)));
         }
     }
 
@@ -370,27 +394,17 @@ impl<'a> Layout<'a> {
         let underfilled =
             self.list_targets().filter(|(_, server)| self.is_underfilled(server, mean_count));
         let mut unfilled: Vec<_> = underfilled.map(|(id, _)| id).collect();
+        if unfilled.is_empty() {
+            return;
+        }
+        let mut sources = RefillSources::new(self);
         while !unfilled.is_empty() {
             unfilled.retain(|target| {
                 let has_share =
                     self.servers[target].shard_count as f64 >= mean_count.floor().max(1.0);
-                let choice = (!has_share).then(|| self.choose_shard_for(*target)).flatten();
-                choice.is_some_and(|(shard, source)| self.move_shard(shard, source, [(0, *target)]))
+                !has_share && sources.move_shard_to(self, *target)
             });
         }
-    }
-
-    fn choose_shard_for(&self, target: NodeId) -> Option<(ShardId, NodeId)> {
-        let min_count = self.servers[&target].shard_count + 2;
-        let sources = self.servers.iter().filter(|(_, server)| server.shard_count >= min_count);
-        let shards = sources
-            .flat_map(|(id, server)| server.shards.iter().map(move |shard| (*shard, *id, server)))
-            .filter(|(shard, ..)| self.can_take_shard(target, *shard));
-        let best = shards.max_by_key(|(shard, id, server)| {
-            let initial_server = self.initial_servers[shard.to_index()];
-            (initial_server == target, server.shard_count, initial_server != *id)
-        });
-        best.map(|(shard, id, _)| (shard, id))
     }
 
     fn get_limit(&self, metric: Metric, ratio: f64) -> f64 {
@@ -414,8 +428,9 @@ impl<'a> Layout<'a> {
     fn offload_server(&mut self, source: NodeId, metric: Metric) {
         while self.servers[&source].weights[metric as usize] > self.get_limit(metric, TARGET_RATIO)
             && let Some((shard, target)) = self.choose_offload_move(source, metric)
-            && self.move_shard(shard, source, [(0, target)])
-        {}
+        {
+            self.move_shard(shard, source, target);
+        }
     }
 
     /// Chooses the move that leaves the lowest peak load on `source` and the least loaded target.

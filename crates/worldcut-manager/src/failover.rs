@@ -14,6 +14,7 @@ use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::control::Preload;
 use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 use worldcut_protocol::timeouts::SUSPICION_DIVISOR;
+use worldcut_protocol::topology::MachineIndex;
 
 use super::catalog::Catalog;
 use super::health::Health;
@@ -114,6 +115,18 @@ pub(super) fn choose_targets(
     moved.map(|(shard, (new, _))| (shard, new.server)).collect()
 }
 
+/// A member that may take lost shards. Each of those visits every candidate, and so must need no lookup.
+struct Candidate {
+    server: NodeId,
+    machine: Option<MachineIndex>,
+    /// Whether it is ineligible, avoided, and new.
+    drawbacks: (bool, bool, bool),
+    /// The lost shards that it has been assigned, and those of its whole machine.
+    assigned_counts: (usize, usize),
+    kept_count: usize,
+    is_busy: bool,
+}
+
 /// Spreads the shards of lost servers evenly, so that many machines load them in parallel, and near
 /// their replicas. If most shards are lost, that gains nothing, and restarted owners keep theirs.
 ///
@@ -163,35 +176,43 @@ pub(super) fn assign_lost_shards(
     let busy_machines = BTreeSet::from_iter(busy_nodes.map(|node| topology.get_machine(node)));
     // Small shards must not take the only machine that has the memory for a much larger one.
     unassigned.sort_by_key(|(id, _)| health.shard_sizes.get_memory_bytes(*id).leading_zeros());
+    let mut candidates =
+        Vec::from_iter(counts.into_iter().map(|(server, (assigned_count, kept_count))| {
+            let machine = topology.get_machine(server);
+            // A server that has just restarted may crash again, so it gets shards by handoff.
+            let is_new = !keeps_owners && !survivors.contains(&server);
+            Candidate {
+                server,
+                machine,
+                drawbacks: (!is_eligible(server), avoided.contains(&server), is_new),
+                assigned_counts: (
+                    assigned_count,
+                    machine_counts.get(&machine).copied().unwrap_or(0),
+                ),
+                kept_count,
+                is_busy: busy_machines.contains(&machine),
+            }
+        }));
     let mut unplaced = Vec::new();
     for (id, shard) in unassigned {
         let stores = &groups[shard.group as usize].stores;
         let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();
-        let candidates = counts.iter().map(|(server, (assigned_count, kept_count))| {
-            let machine = topology.get_machine(*server);
-            let machine_count = machine_counts.get(&machine).copied().unwrap_or(0);
-            // A server that has just restarted may crash again, so it gets shards by handoff.
-            let is_new = !keeps_owners && !survivors.contains(server);
-            let rank = (
-                !is_eligible(*server),
-                avoided.contains(server),
-                is_new,
-                (*assigned_count, machine_count),
-                !machines.contains(&machine),
-                *kept_count,
-                busy_machines.contains(&machine),
-            );
-            (rank, *server)
+        let ranks = candidates.iter().map(|it| {
+            let is_remote = !machines.contains(&it.machine);
+            ((it.drawbacks, it.assigned_counts, is_remote, it.kept_count, it.is_busy), it.server)
         });
         // A stored size has a margin, which must not stop a world that has run on these machines.
         let last_owner = Some(shard.server)
             .filter(|owner| !health.shard_sizes.has_report && members.contains_key(owner));
-        let Some(server) = memory.place_shard(id, candidates).or(last_owner) else {
+        let Some(server) = memory.place_shard(id, ranks).or(last_owner) else {
             unplaced.push(id);
             continue;
         };
-        counts.entry(server).or_default().0 += 1;
-        *machine_counts.entry(topology.get_machine(server)).or_default() += 1;
+        let machine = topology.get_machine(server);
+        for candidate in candidates.iter_mut().filter(|it| it.machine == machine) {
+            candidate.assigned_counts.0 += usize::from(candidate.server == server);
+            candidate.assigned_counts.1 += 1;
+        }
         shard.server = server;
     }
     if unplaced.is_empty() {

@@ -4,12 +4,13 @@
 
 use std::collections::BTreeMap;
 
-use worldcut_protocol::ids::{NodeId, ShardId};
+use worldcut_protocol::ids::{NodeId, Role, ShardId};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::control::ServerLoad;
-use worldcut_protocol::topology::{MachineIndex, Topology};
+use worldcut_protocol::topology::Topology;
 
 use crate::health::Health;
+use crate::node_table::NodeTable;
 
 /// The overhead of a loaded shard: this much for each object, and a quarter of its live bytes. It
 /// was measured as 860 bytes for objects of 820 bytes, and as 2,800 for objects of 16,900.
@@ -20,22 +21,47 @@ const LIVE_BYTES_PER_OVERHEAD_BYTE: u64 = 4;
 /// are in memory twice after the activation.
 const STANDBY_DIVISOR: u64 = 4;
 
+#[derive(Clone, Copy)]
+struct ShardSize {
+    byte_count: u64,
+    /// What a patch's standby needs, which is less if the shard loads lazily.
+    standby_bytes: u64,
+}
+
 /// The memory that each shard needs, by its last load report. It outlasts the shard's server.
 #[derive(Default)]
 pub(crate) struct ShardSizes {
-    byte_counts: BTreeMap<ShardId, u64>,
+    /// Indexed by shard.
+    sizes: Vec<Option<ShardSize>>,
+    known_count: usize,
     total_bytes: u128,
-    /// What a patch's standby needs, for the shards that load lazily.
-    standby_byte_counts: BTreeMap<ShardId, u64>,
     /// False while every size is from the catalog, as in a cold start.
     pub has_report: bool,
 }
 
 impl ShardSizes {
     pub(crate) fn from_stored(sizes: impl Iterator<Item = (ShardId, u64)>) -> Self {
-        let byte_counts = BTreeMap::from_iter(sizes);
-        let total_bytes = byte_counts.values().copied().map(u128::from).sum();
-        Self { byte_counts, total_bytes, ..Self::default() }
+        let mut stored = Self::default();
+        for (shard, byte_count) in sizes {
+            stored.set_size(shard, ShardSize { byte_count, standby_bytes: byte_count });
+        }
+        stored
+    }
+
+    fn set_size(&mut self, shard: ShardId, size: ShardSize) {
+        self.sizes.resize(self.sizes.len().max(shard.to_index() + 1), None);
+        let old_size = self.sizes[shard.to_index()].replace(size);
+        self.known_count += usize::from(old_size.is_none());
+        self.total_bytes += u128::from(size.byte_count);
+        self.total_bytes -= u128::from(old_size.map_or(0, |it| it.byte_count));
+    }
+
+    /// A shard without a report or a stored size counts as one of the mean size.
+    fn get_size(&self, shard: ShardId) -> ShardSize {
+        self.sizes.get(shard.to_index()).copied().flatten().unwrap_or_else(|| {
+            let byte_count = (self.total_bytes / self.known_count.max(1) as u128) as u64;
+            ShardSize { byte_count, standby_bytes: byte_count }
+        })
     }
 
     pub(crate) fn record_load(&mut self, load: &ServerLoad) {
@@ -50,22 +76,17 @@ impl ShardSizes {
             } else if load.residency.nonresident_count > 0 {
                 byte_count = byte_count.max(self.get_memory_bytes(shard.shard));
             }
-            if load.residency.loads_lazily {
-                let hot_bytes = u64::from(shard.object_count) * OBJECT_OVERHEAD_BYTES;
-                self.standby_byte_counts
-                    .insert(shard.shard, byte_count.min(hot_bytes + byte_count / STANDBY_DIVISOR));
-            } else {
-                self.standby_byte_counts.remove(&shard.shard);
-            }
-            let old_count = self.byte_counts.insert(shard.shard, byte_count).unwrap_or(0);
-            self.total_bytes = self.total_bytes + u128::from(byte_count) - u128::from(old_count);
+            let hot_bytes = u64::from(shard.object_count) * OBJECT_OVERHEAD_BYTES;
+            let standby_bytes = match load.residency.loads_lazily {
+                true => byte_count.min(hot_bytes + byte_count / STANDBY_DIVISOR),
+                false => byte_count,
+            };
+            self.set_size(shard.shard, ShardSize { byte_count, standby_bytes });
         }
     }
 
-    /// A shard without a report or a stored size counts as one of the mean size.
     pub(crate) fn get_memory_bytes(&self, shard: ShardId) -> u64 {
-        let compute_mean = || (self.total_bytes / self.byte_counts.len().max(1) as u128) as u64;
-        self.byte_counts.get(&shard).copied().unwrap_or_else(compute_mean)
+        self.get_size(shard).byte_count
     }
 }
 
@@ -73,29 +94,31 @@ impl ShardSizes {
 ///
 /// A shard that leaves frees nothing here, since its source keeps it until the move has finished.
 pub(crate) struct MemoryPlan<'a> {
-    topology: &'a Topology,
     health: &'a Health,
-    /// A machine whose gateway has reported no figure has no limit.
-    available_bytes: BTreeMap<MachineIndex, u64>,
+    /// For each server, the available bytes of its machine and the index of its host. A machine whose
+    /// gateway has reported no figure has no limit.
+    limits: NodeTable<(u64, usize)>,
     /// By host, because the machines of one host may share its memory.
-    reserved_bytes: BTreeMap<&'a str, u64>,
+    reserved_bytes: Vec<u64>,
     is_for_standbys: bool,
 }
 
 impl<'a> MemoryPlan<'a> {
     /// Returns a plan without any move.
-    pub(crate) fn new(topology: &'a Topology, health: &'a Health) -> Self {
-        let available_bytes = health.gateways.iter().filter_map(|(gateway, status)| {
-            topology.get_machine(*gateway).zip(status.available_memory_bytes)
-        });
-        let available_bytes = available_bytes.collect();
-        let mut plan = Self {
-            topology,
-            health,
-            available_bytes,
-            reserved_bytes: BTreeMap::new(),
-            is_for_standbys: false,
-        };
+    pub(crate) fn new(topology: &Topology, health: &'a Health) -> Self {
+        let mut host_indices = BTreeMap::new();
+        let machine_limits =
+            BTreeMap::from_iter(health.gateways.iter().filter_map(|(id, status)| {
+                let (available_bytes, machine) =
+                    (status.available_memory_bytes?, topology.get_machine(*id)?);
+                let (host, next_index) =
+                    (&topology.machines.get(&machine)?.host, host_indices.len());
+                Some((machine, (available_bytes, *host_indices.entry(host).or_insert(next_index))))
+            }));
+        let servers = topology.nodes.iter().filter(|(node, _)| node.role == Role::Server);
+        let limits = servers.filter_map(|(id, it)| Some((*id, *machine_limits.get(&it.machine)?)));
+        let (limits, reserved_bytes) = (limits.collect(), vec![0; host_indices.len()]);
+        let mut plan = Self { health, limits, reserved_bytes, is_for_standbys: false };
         // The measured memory lacks the cold rows that are still to arrive.
         for (server, record) in health.servers.iter().filter(|(it, _)| health.is_up(**it)) {
             for shard in &record.status.residency.partial_shards {
@@ -106,12 +129,12 @@ impl<'a> MemoryPlan<'a> {
     }
 
     /// Returns a plan in which each shard is a copy for a patch's standby.
-    pub(crate) fn for_standbys(topology: &'a Topology, health: &'a Health) -> Self {
+    pub(crate) fn for_standbys(topology: &Topology, health: &'a Health) -> Self {
         Self { is_for_standbys: true, ..Self::new(topology, health) }
     }
 
     /// Returns a plan with the moves that are under way in `placement`.
-    pub(crate) fn with_handoffs(placement: &'a Placement, health: &'a Health) -> Self {
+    pub(crate) fn with_handoffs(placement: &Placement, health: &'a Health) -> Self {
         let mut plan = Self::new(&placement.topology, health);
         placement.list_moves().for_each(|(shard, target)| plan.reserve_memory(shard, target));
         plan
@@ -124,15 +147,23 @@ impl<'a> MemoryPlan<'a> {
         shard: ShardId,
         candidates: impl IntoIterator<Item = (Rank, NodeId)>,
     ) -> Option<NodeId> {
-        let (_, server) = candidates.into_iter().filter(|it| self.has_memory(shard, it.1)).min()?;
+        let mut best = None;
+        for candidate in candidates {
+            if best.as_ref().is_none_or(|it| candidate < *it) && self.has_memory(shard, candidate.1)
+            {
+                best = Some(candidate);
+            }
+        }
+        let (_, server) = best?;
         self.reserve_memory(shard, server);
         Some(server)
     }
 
     pub(crate) fn has_memory(&self, shard: ShardId, server: NodeId) -> bool {
-        let Some((available_bytes, host)) = self.find_limit(server) else { return true };
-        let reserved_bytes = self.reserved_bytes.get(host).copied().unwrap_or(0);
-        self.get_missing_bytes(shard, server) <= available_bytes.saturating_sub(reserved_bytes)
+        self.limits.get(&server).is_none_or(|&(available_bytes, host)| {
+            self.get_missing_bytes(shard, server)
+                <= available_bytes.saturating_sub(self.reserved_bytes[host])
+        })
     }
 
     /// Records a move that has been decided already.
@@ -141,25 +172,17 @@ impl<'a> MemoryPlan<'a> {
     }
 
     fn reserve_bytes(&mut self, byte_count: u64, server: NodeId) {
-        if let Some((_, host)) = self.find_limit(server) {
-            let reserved_bytes = self.reserved_bytes.entry(host).or_default();
-            *reserved_bytes = reserved_bytes.saturating_add(byte_count);
+        if let Some(&(_, host)) = self.limits.get(&server) {
+            self.reserved_bytes[host] = self.reserved_bytes[host].saturating_add(byte_count);
         }
-    }
-
-    /// Returns the available bytes of the machine of `server`, and its host.
-    fn find_limit(&self, server: NodeId) -> Option<(u64, &'a str)> {
-        let machine = self.topology.get_machine(server)?;
-        Some((*self.available_bytes.get(&machine)?, &self.topology.machines.get(&machine)?.host))
     }
 
     /// A finished preload is part of the measured memory. An unfinished one counts in full.
     fn get_missing_bytes(&self, shard: ShardId, server: NodeId) -> u64 {
-        let sizes = &self.health.shard_sizes;
-        let standby_bytes = sizes.standby_byte_counts.get(&shard).filter(|_| self.is_for_standbys);
         match self.health.servers.get(&server) {
             Some(record) if record.status.preloaded_shards.contains(&shard) => 0,
-            _ => standby_bytes.copied().unwrap_or_else(|| sizes.get_memory_bytes(shard)),
+            _ if self.is_for_standbys => self.health.shard_sizes.get_size(shard).standby_bytes,
+            _ => self.health.shard_sizes.get_memory_bytes(shard),
         }
     }
 }
