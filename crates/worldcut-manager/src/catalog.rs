@@ -201,6 +201,8 @@ pub(super) enum Change {
     },
     /// Sets [`Catalog::shard_memory_mib`].
     SetShardMemory(Vec<u32>),
+    /// Sets [`Probation::recovery_unix_time_ms`].
+    SetRecoveryTime(NodeId, Option<u64>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -370,6 +372,9 @@ impl Catalog {
             Change::ExpireResults { end_sequence } => remove_expired_results(self, end_sequence),
             Change::SetProbation(server, probation) => {
                 _ = self.probations.insert(server, probation)
+            }
+            Change::SetRecoveryTime(server, time_ms) => {
+                self.probations.entry(server).and_modify(|it| it.recovery_unix_time_ms = time_ms);
             }
             Change::SetTargetTopology(topology) => self.target_topology = topology,
             Change::ExtendTopology(topology) => {

@@ -36,6 +36,7 @@ impl Catalog {
             | Change::SetPlacement(_)
             | Change::SetOperation(..)
             | Change::SetShardMemory(_)
+            | Change::SetRecoveryTime(..)
             | Change::ExpireResults { .. } => false,
             _ => true,
         }

@@ -3,9 +3,11 @@
 //! A server on probation is not assignable, so the balancer empties it as it does a drained one,
 //! and refills it afterwards. It stays a member, and so can still take shards in a failover.
 
+mod recoveries;
 mod spares;
 mod steal;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use worldcut_protocol::ids::{NodeId, Role, ShardId};
 use worldcut_protocol::node::{Effects, Time};
 use worldcut_protocol::topology::Topology;
 
+use self::recoveries::Recoveries;
 pub(super) use self::spares::list_spare_servers;
 use self::steal::list_contended_machines;
 pub(super) use self::steal::list_contended_servers;
@@ -60,8 +63,7 @@ struct Candidate {
 pub(super) struct Probations {
     pub lateness: Lateness,
     pub self_test: SelfTest,
-    /// Since when each server on probation has been up and not slow. A new leader starts again.
-    recovery_times: BTreeMap<NodeId, Duration>,
+    recoveries: Recoveries,
     suspects: BTreeMap<ShardId, Suspect>,
 }
 
@@ -96,8 +98,6 @@ impl Probations {
 
     fn end_probations(&mut self, context: LeaderContext) -> Vec<Change> {
         let LeaderContext { catalog, health, .. } = context;
-        let previous_times = std::mem::take(&mut self.recovery_times);
-        let mut changes = Vec::new();
         let active = catalog.probations.iter().filter(|(_, it)| it.is_active());
         let mut slow_machines = self.lateness.list_slow_machines();
         // Only new lateness extends a probation.
@@ -111,17 +111,18 @@ impl Probations {
         let mut ending_causes = BTreeSet::from_iter(active.clone().map(|(_, it)| it.cause));
         ending_causes
             .retain(|it| !has_capacity_without(context, &[], *it, SATURATED_BUSY_FRACTION));
-        for (&server, probation) in active {
-            // The servers of a machine return together, so that one handoff refills them all.
+        // The servers of a machine return together, so that one handoff refills them all.
+        let mut changes = self.recoveries.update_durations(context, |server| {
             let machine = context.placement.topology.get_machine(server);
-            let is_healthy =
-                health.is_up(server) && machine.is_none_or(|it| !slow_machines.contains(&it));
-            let recovery_time = previous_times.get(&server).filter(|_| is_healthy);
-            let recovery_time = recovery_time.copied().unwrap_or(health.clock);
-            self.recovery_times.insert(server, recovery_time);
+            health.is_up(server) && machine.is_none_or(|it| !slow_machines.contains(&it))
+        });
+        for (&server, probation) in active {
             let is_removed = !context.placement.topology.nodes.contains_key(&server);
             let is_needed = ending_causes.contains(&probation.cause) && health.is_up(server);
-            if is_removed || is_needed || health.clock >= recovery_time + probation.get_duration() {
+            if is_removed
+                || is_needed
+                || self.recoveries.get_duration(server) >= probation.get_duration()
+            {
                 changes.push(end_probation(context, server));
             }
         }
@@ -151,7 +152,7 @@ impl Probations {
     /// at least as long as a first probation requires.
     fn choose_released_servers(
         &self,
-        LeaderContext { placement, catalog, health, .. }: LeaderContext,
+        LeaderContext { placement, catalog, .. }: LeaderContext,
         server: NodeId,
     ) -> Option<Vec<NodeId>> {
         let topology = &placement.topology;
@@ -163,10 +164,10 @@ impl Probations {
         if machines.len() < topology.machines.len().div_ceil(MACHINES_PER_SLOW_MACHINE) {
             return Some(Vec::new());
         }
-        let get_time = |it: &NodeId| self.recovery_times.get(it).copied().unwrap_or(health.clock);
-        let times = machines.into_values().map(|it| (it.iter().map(get_time).max(), it));
-        let (recovery_time, servers) = times.min()?;
-        (health.clock >= recovery_time? + FIRST_SLOWNESS_DURATION).then_some(servers)
+        let get_duration = |server: &NodeId| self.recoveries.get_duration(*server);
+        let durations = machines.into_values().map(|it| (it.iter().map(get_duration).min(), it));
+        let (duration, servers) = durations.min_by_key(|(duration, _)| Reverse(*duration))?;
+        (duration? >= FIRST_SLOWNESS_DURATION).then_some(servers)
     }
 
     /// Lists the contended machines, and then the other slow ones that have not just recovered.
@@ -351,7 +352,13 @@ fn start_probations(context: LeaderContext, servers: &[NodeId], cause: Cause) ->
     let start_probation = |&server: &NodeId| {
         let (repeat_count, generation) =
             (count_repeats(context, server, cause), context.placement.generation);
-        let probation = Probation { cause, repeat_count, generation, end_unix_time_ms: None };
+        let probation = Probation {
+            cause,
+            repeat_count,
+            generation,
+            end_unix_time_ms: None,
+            recovery_unix_time_ms: None,
+        };
         let (cause, duration) = (describe_cause(cause), probation.get_duration());
         tracing::warn!("{server} is on probation for {cause}, until healthy for {duration:.0?}");
         Change::SetProbation(server, probation)

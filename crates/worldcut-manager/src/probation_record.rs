@@ -27,6 +27,9 @@ pub(super) struct Probation {
     pub generation: Generation,
     /// `None` while it lasts.
     pub end_unix_time_ms: Option<u64>,
+    /// Since when the server has been up and not slow, once that has lasted for some seconds.
+    #[serde(default)]
+    pub recovery_unix_time_ms: Option<u64>,
 }
 
 impl Probation {

@@ -46,6 +46,31 @@ fn run_probation(cluster: &mut Cluster, machine: u32) {
 }
 
 #[test]
+fn a_new_leader_continues_the_time_for_which_a_server_has_been_healthy() {
+    let mut cluster = Cluster::launch(6, 6);
+    let set_lossy = |cluster: &mut Cluster, percent| {
+        let edit = move |message: &mut Message| {
+            if let Message::GatewayStatus(status) = message {
+                status.retransmission_percent = percent;
+            }
+        };
+        cluster.status_edits.insert(NodeId::new(Role::Gateway, 5), Box::new(edit));
+    };
+    let restart_leader = |cluster: &mut Cluster| cluster.start_node(cluster.get_leader());
+    // Only the second healthy period counts.
+    for healthy_duration in [10 * SECOND, 12 * SECOND] {
+        set_lossy(&mut cluster, 20);
+        cluster.run_for(5 * SECOND);
+        set_lossy(&mut cluster, 0);
+        cluster.run_for(healthy_duration);
+    }
+    restart_leader(&mut cluster);
+    cluster.run_for(6 * SECOND);
+    assert_eq!(cluster.count_shards(to_server(5)), 0);
+    cluster.run_until(5 * SECOND, |cluster| cluster.count_shards(to_server(5)) > 0);
+}
+
+#[test]
 fn a_large_cluster_keeps_up_to_an_eighth_of_its_machines_empty_after_their_probations() {
     let mut cluster = Cluster::launch(32, 32);
     let list_empty = |cluster: &Cluster| list_empty_servers(cluster, 32);
