@@ -176,9 +176,9 @@ fn compute_repeat_spacing(placement: &Placement) -> Duration {
 /// Returns how many nodes with `role` need the difference between two directives at once.
 fn count_recipients(role: Role, old: Directive, new: Directive, is_handoff: bool) -> usize {
     let is_completion = old.complete != new.complete;
-    let Directive { sealed, complete, tick, min_interval_ms, send_time, .. } = new;
+    let Directive { cut, sealed, complete, tick, min_interval_ms, send_time, .. } = new;
     let is_instruction =
-        new != Directive { sealed, complete, tick, min_interval_ms, send_time, ..old };
+        new != Directive { cut, sealed, complete, tick, min_interval_ms, send_time, ..old };
     let min_interval = Duration::from_millis(min_interval_ms.into());
     match role {
         Role::Gateway if is_completion || old.is_running != new.is_running => usize::MAX,

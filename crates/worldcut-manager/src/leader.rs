@@ -384,7 +384,8 @@ impl Leader {
         }
         let rounds = self.observed.rounds.as_ref().filter(|_| is_authoritative);
         let ticket_rounds = rounds.filter(|_| !self.planned_stops.must_refuse_clients());
-        self.tickets.serve_requests(&self.observed, ticket_rounds, raft_node, effects);
+        self.tickets.serve_requests(&self.observed, ticket_rounds, raft_node);
+        deadline = deadline.min(self.tickets.send_due_tickets(now, effects));
         let context = self.observed.get_context(&raft_node.catalog).filter(|_| is_authoritative);
         let directive = build_directive(now, self.term, context, &self.recovery);
         if now >= self.next_state_time {
@@ -414,21 +415,25 @@ impl Leader {
         deadline
     }
 
-    /// Returns when the next cut is due.
+    /// Returns when the next announcement is due.
     fn cut_if_due(&mut self, now: Time) -> Time {
         let Some(rounds) = &mut self.observed.rounds else { return Time::MAX };
         let interval = Duration::from_millis(self.observed.config.settings.snapshot.interval_ms);
         rounds.update_demand_interval(&self.observed.config.settings.snapshot);
         let awaited_epoch = self.admin.awaited_epoch.max(self.planned_stops.get_awaited_epoch());
         let awaited_epoch = awaited_epoch.max(self.patches.final_epoch.unwrap_or(0));
+        let lead_time = rounds.get_lead_time(interval);
         match rounds.get_next_cut_time(interval, self.requested_epoch.max(awaited_epoch)) {
-            Some(time) if time <= now => {
-                rounds.announce_cut(now);
+            Some(time) if time <= now + lead_time => {
+                rounds.announce_cut(time.max(now));
                 rounds.get_next_cut_time(interval, 0)
             }
             time => time,
         }
-        .unwrap_or(Time::MAX)
+        // Each cut needs a directive of its own.
+        .map_or(Time::MAX, |time| {
+            time.saturating_sub(lead_time).max(now + Duration::from_micros(1))
+        })
     }
 }
 
@@ -461,7 +466,9 @@ fn build_directive(
         is_idle: rounds.is_idle,
         cuts_on_demand: rounds.demand_interval.is_some(),
         is_blocked: false,
-        cut: if_announced(rounds.cut),
+        cut: if_announced(rounds.find_due_cut(send_time)),
+        scheduled_cut: if_announced(rounds.cut),
+        scheduled_time: rounds.last_cut_time.unwrap_or_default(),
         sealed: if_announced(rounds.sealed),
         complete: catalog.newest.id,
         is_confirmed: rounds.is_cut_known,

@@ -49,7 +49,7 @@ impl Ownership {
     }
 }
 
-/// One owner's progress. Delays count from the announcement of the cut.
+/// One owner's progress. Delays count from the time of the cut.
 #[derive(Clone, Default)]
 struct Part {
     needs_counts: bool,
@@ -176,7 +176,7 @@ impl OpenSnapshot {
             return false;
         }
         if std::mem::take(&mut part.needs_audit) {
-            part.audit_delay = now - self.cut_time;
+            part.audit_delay = now.saturating_sub(self.cut_time);
             part.round_trip = part.audit_delay.saturating_sub(report.age);
             self.audit.add_audit(&report.audit);
             self.change_count += report.change_count;
@@ -222,7 +222,8 @@ impl OpenSnapshot {
     fn finish_part_if_ready(&mut self, now: Time, server: NodeId, reporter: NodeId) -> bool {
         let part = &mut self.parts[server.index as usize];
         if !part.needs_audit && part.unsynced_group_count == 0 {
-            (part.durable_delay, part.last_reporter) = (now - self.cut_time, Some(reporter));
+            part.durable_delay = now.saturating_sub(self.cut_time);
+            part.last_reporter = Some(reporter);
             self.pending_count -= 1;
             self.info.slowest_server = Some(server);
             self.info.duration_ms = part.durable_delay.as_secs_f32() * 1000.0;

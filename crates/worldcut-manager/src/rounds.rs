@@ -36,6 +36,11 @@ const URGENT_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 2;
 /// evenly spaced cuts, and not a burst up to [`USUAL_OPEN_SNAPSHOTS`] and then none.
 const CUTS_PER_ROUND: u32 = 5;
 
+/// On several hosts, a cut is announced this long before its time, or [`MAX_SCHEDULED_CUT_COUNT`]
+/// intervals if that is less. A host whose packets arrive late then still cuts with the others.
+const MAX_CUT_LEAD_TIME: Duration = Duration::from_millis(80);
+const MAX_SCHEDULED_CUT_COUNT: u32 = 3;
+
 /// The longest interval while a server reports [`ServerStatus::is_budget_low`].
 const LOW_BUDGET_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -79,7 +84,9 @@ pub(super) struct Rounds {
     /// No earlier leader has announced a cut above `cut`. After a takeover this holds only once
     /// this leader has cut: its predecessor's last announcement may have reached gateways alone.
     pub is_cut_known: bool,
-    last_cut_time: Option<Time>,
+    /// The time of `cut`, which may be in the future.
+    pub last_cut_time: Option<Time>,
+    has_several_hosts: bool,
     pub pacer: Pacer,
     cut_slots: CutSlots,
     pub demand_policy: DemandPolicy,
@@ -139,6 +146,7 @@ impl Rounds {
             is_recorded: false,
             is_cut_known: !is_inherited,
             last_cut_time: None,
+            has_several_hosts: false,
             pacer: Pacer::default(),
             cut_slots: CutSlots::default(),
             demand_policy: DemandPolicy::default(),
@@ -174,6 +182,7 @@ impl Rounds {
         self.pacer.retain_servers(|server| placement.members.contains_key(server));
         let nodes = placement.topology.nodes.keys();
         self.nodes = nodes.map(|node| (*node, placement.members.get(node).copied())).collect();
+        self.has_several_hosts = placement.topology.count_hosts() > 1;
         self.placement = placement;
         self.idle_ticks.clear();
         let members = self.placement.members.keys().copied();
@@ -450,7 +459,8 @@ impl Rounds {
             Some(_) if self.is_paused && !self.has_changes => None,
             Some(time) => {
                 let oldest_time = self.open.values().next().map_or(time, |oldest| oldest.cut_time);
-                let spacing = time.saturating_sub(oldest_time) / CUTS_PER_ROUND;
+                let age = time.saturating_sub(oldest_time + self.get_lead_time(interval));
+                let spacing = age / CUTS_PER_ROUND;
                 let interval = interval.max(spacing).max(self.pacer.get_min_interval());
                 let slot = self.cut_slots.find_next_slot(time, interval);
                 Some(slot.unwrap_or(time.saturating_add(interval)))
@@ -458,10 +468,26 @@ impl Rounds {
         }
     }
 
-    pub(super) fn announce_cut(&mut self, now: Time) {
-        self.open_snapshot(now);
+    /// Returns how long before its time a cut is announced.
+    pub(super) fn get_lead_time(&self, interval: Duration) -> Duration {
+        let interval = interval.max(self.pacer.get_min_interval());
+        match self.has_several_hosts && self.demand_interval.is_none() {
+            true => MAX_CUT_LEAD_TIME.min(interval.saturating_mul(MAX_SCHEDULED_CUT_COUNT)),
+            false => Duration::ZERO,
+        }
+    }
+
+    /// Returns the newest cut whose time has come.
+    pub(super) fn find_due_cut(&self, now: Time) -> Epoch {
+        self.cut - self.open.values().rev().take_while(|it| it.cut_time > now).count() as u64
+    }
+
+    /// Announces a cut at `time`, or with the last one if that is later.
+    pub(super) fn announce_cut(&mut self, time: Time) {
+        let time = time.max(self.last_cut_time.unwrap_or(time));
+        self.open_snapshot(time);
         self.is_cut_known = true;
-        self.last_cut_time = Some(now);
+        self.last_cut_time = Some(time);
     }
 
     fn open_snapshot(&mut self, now: Time) {

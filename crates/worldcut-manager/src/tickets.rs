@@ -4,7 +4,7 @@
 //! one act inside the earlier snapshot. So a quorum confirms the leadership after each request.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ struct Request {
 pub(super) struct Tickets {
     waiting: ConfirmationQueue<Request>,
     issued_count: u64,
+    /// Replies, and when their epochs start. A ticket that was used sooner would force every announced cut.
+    replies: VecDeque<(Time, NodeId, Message)>,
     /// The version of the bans that each gateway was last sent, and when.
     sent_bans: BTreeMap<NodeId, (u64, Time)>,
 }
@@ -70,7 +72,6 @@ impl Tickets {
         &Observations { leader_id, ref health, trust_hash, .. }: &Observations,
         rounds: Option<&Rounds>,
         raft_node: &RaftNode,
-        effects: &mut Effects<Event>,
     ) {
         let Some(rounds) = rounds.filter(|rounds| rounds.is_cut_known) else { return };
         let ConnectionId { term, counter } =
@@ -89,9 +90,18 @@ impl Tickets {
                 trust_hash,
             };
             self.issued_count += u64::from(request.count);
-            effects
-                .send(request.gateway, Message::Tickets { request_id: request.request_id, first });
+            let reply = Message::Tickets { request_id: request.request_id, first };
+            let time = rounds.last_cut_time.unwrap_or_default();
+            self.replies.push_back((time, request.gateway, reply));
         }
+    }
+
+    /// Returns when the next reply is due.
+    pub(super) fn send_due_tickets(&mut self, now: Time, effects: &mut Effects<Event>) -> Time {
+        while let Some((_, gateway, reply)) = self.replies.pop_front_if(|(time, ..)| *time <= now) {
+            effects.send(gateway, reply);
+        }
+        self.replies.front().map_or(Time::MAX, |(time, ..)| *time)
     }
 }
 

@@ -266,6 +266,10 @@ impl Server {
         if !self.follower.accept_directive(&directive, self.placement.as_deref(), has_timed_out) {
             return;
         }
+        if known.0 != self.follower.term {
+            // The new leader learns of its predecessor's cuts from the epoch in the next status.
+            self.make_due_cuts(Time::MAX, effects);
+        }
         if known != (self.follower.term, self.follower.history) {
             self.reporter.request_status();
         }
@@ -327,7 +331,7 @@ impl Server {
         self.run.channels.min_interval = Duration::from_millis(directive.min_interval_ms.into());
         self.run.cuts.counter.min_interval = self.run.channels.min_interval;
         self.request_rewrite(directive.rewrite_id);
-        self.advance_epoch(directive.cut + 1, effects);
+        self.follow_cuts(&directive, effects);
         self.run.cuts.acknowledge_batches(directive.sealed);
         self.forget_before(directive.complete, effects);
     }
@@ -404,6 +408,7 @@ impl Node for Server {
         if let Some(placement) = self.get_placement() {
             self.expire_preload(now, &placement, effects);
             deadline = self.poll_loaders(now, &placement, effects);
+            deadline = deadline.min(self.make_due_cuts(now, effects));
             // Every server waits for the last one's counts and part, so no game code precedes them.
             if !self.has_round_work() {
                 self.run_world(now);

@@ -41,6 +41,12 @@ struct LeaderClock {
     min_offsets_us: [i64; 2],
 }
 
+impl LeaderClock {
+    fn get_offset_us(&self) -> i64 {
+        self.min_offsets_us[0].min(self.min_offsets_us[1])
+    }
+}
+
 impl TickPhase {
     pub(super) fn record_directive(&mut self, now: Time, directive: &Directive) {
         let offset_us = now.as_micros() as i64 - directive.send_time.as_micros() as i64;
@@ -56,6 +62,12 @@ impl TickPhase {
                 (now, [clock.min_offsets_us[1], offset_us]);
         }
         clock.min_offsets_us[1] = clock.min_offsets_us[1].min(offset_us);
+    }
+
+    /// Converts a `time` of the leader whose directive was recorded last to this server's clock.
+    pub(super) fn convert_leader_time(&self, time: Time) -> Time {
+        let offset_us = self.leader_clock.as_ref().map_or(i64::MIN, LeaderClock::get_offset_us);
+        Time::from_micros((time.as_micros() as u64).saturating_add_signed(offset_us))
     }
 
     pub(super) fn record_system(&mut self, cost: Duration) {
@@ -100,8 +112,8 @@ impl TickPhase {
     /// Returns how long after `time` the leader's clock is a multiple of the period, if the ticks
     /// should be aligned.
     fn measure_lead_us(&self, time: Time) -> Option<i64> {
-        let [previous_us, current_us] = self.leader_clock.as_ref()?.min_offsets_us;
-        let lead_us = (previous_us.min(current_us) - time.as_micros() as i64).rem_euclid(PERIOD_US);
+        let offset_us = self.leader_clock.as_ref()?.get_offset_us();
+        let lead_us = (offset_us - time.as_micros() as i64).rem_euclid(PERIOD_US);
         (self.long_ticks.count_ones() >= MIN_LONG_TICK_COUNT).then_some(lead_us)
     }
 }

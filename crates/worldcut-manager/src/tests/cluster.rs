@@ -407,14 +407,15 @@ impl Cluster {
             from,
             "two leaders of a term"
         );
-        if directive.cut > 0 {
-            let generation = self.cuts.entry(directive.cut).or_insert(directive.generation);
-            assert_eq!(*generation, directive.generation, "epoch {} is reused", directive.cut);
+        let cut = directive.scheduled_cut;
+        if cut > 0 {
+            let generation = self.cuts.entry(cut).or_insert(directive.generation);
+            assert_eq!(*generation, directive.generation, "epoch {cut} is reused");
         }
         let newest = &mut self.newest;
         newest.term = newest.term.max(directive.term);
         newest.generation = newest.generation.max(directive.generation);
-        newest.cut = newest.cut.max(directive.cut);
+        newest.cut = newest.cut.max(cut);
         newest.sealed = newest.sealed.max(directive.sealed);
         newest.complete = newest.complete.max(directive.complete);
     }

@@ -187,7 +187,7 @@ impl FakeNode {
                 ..PartReport::default()
             }
         };
-        let epoch = placement.first_epoch.max(directive.cut + 1);
+        let epoch = placement.first_epoch.max(directive.scheduled_cut + 1);
         let loads = list_shards(epoch).into_iter().map(|shard| ShardLoad {
             shard,
             busy_fraction: busy_fractions[shard.to_index()],

@@ -2,7 +2,7 @@
 //!
 //! A snapshot takes three steps, and those of successive snapshots overlap:
 //!
-//! 1. **Cut.** The leader announces `cut = e`. Each server cuts, and sends out its [`BatchCounts`].
+//! 1. **Cut.** The leader announces `e` and its time. Each server then cuts, and sends out its [`BatchCounts`].
 //!    Routers add them up in markers, or else the leader does, and answers with a [`BatchTotal`].
 //! 2. **Seal.** When that many batches have arrived, every message of the snapshot for that server
 //!    has been applied or logged. The server writes its part, once, and sends its [`PartReport`].
@@ -48,8 +48,12 @@ pub struct Directive {
     pub cuts_on_demand: bool,
     /// The world waits for a node or an operator, even if this generation has run.
     pub is_blocked: bool,
-    /// The newest announced cut of this generation, or 0.
+    /// The newest cut of this generation whose time has come, or 0.
     pub cut: Epoch,
+    /// The newest announced cut of this generation, or 0, and its time on the leader's clock. A server
+    /// that waits for that time acts as if the directive had been delayed, so no clock affects a result.
+    pub scheduled_cut: Epoch,
+    pub scheduled_time: Time,
     /// The newest snapshot of this generation that every server has sealed, or 0. It acknowledges
     /// every batch up to that color.
     pub sealed: Epoch,

@@ -18,6 +18,10 @@ const CORES_PER_TRANSPORT_CORE: u32 = 8;
 const MIN_STEP: Duration = Duration::from_micros(500);
 /// A snapshot passes twelve routers in series, and waits up to a step in each.
 const STEPS_PER_LINGER: u32 = 16;
+/// Packets queue on a link while one of its hosts lacks the CPU time for them, so its linger rises to
+/// that delay divided by this, and up to [`MAX_ADAPTED_LINGER`].
+const QUEUE_DELAYS_PER_LINGER: u32 = 2;
+const MAX_ADAPTED_LINGER: Duration = Duration::from_millis(25);
 /// Up to here, the longer linger of a full mesh of routers costs less time than a second hop.
 const MAX_ROW_ROUTER_COUNT: usize = 12;
 /// Up to here, a full mesh on one host takes about a core at one write for each link and tick.
@@ -103,6 +107,11 @@ impl Periods {
             *(if topology.count_hosts() == 1 { &mut server } else { &mut remote }) = linger;
         }
         Self { remote, server, step: MIN_STEP.max(server / 8).max(remote / STEPS_PER_LINGER) }
+    }
+
+    /// Returns the linger of a link whose round trip is `queue_delay` above its minimum.
+    pub(super) fn compute_linger(&self, queue_delay: Duration) -> Duration {
+        (queue_delay / QUEUE_DELAYS_PER_LINGER).min(MAX_ADAPTED_LINGER).max(self.remote)
     }
 
     /// Returns the shortest time between two wake-ups of a node with `role` by its host's router.

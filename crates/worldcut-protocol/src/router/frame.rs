@@ -66,6 +66,7 @@ pub(super) struct Header {
 /// A router's answer to a ping.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Pong {
+    /// [`Ping::time`], plus the time for which this answer waits for its link's period.
     pub ping_time: Time,
     pub queue_delay: Duration,
     pub has_recent_stall: bool,
@@ -82,6 +83,7 @@ pub(super) struct Pong {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Ping {
+    /// When the sender expects to write it.
     pub time: Time,
     /// The sender is a node that has had no answer from its own router for some time.
     pub is_home_silent: bool,

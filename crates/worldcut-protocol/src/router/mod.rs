@@ -193,7 +193,7 @@ impl Router {
                 let (stage, marker) = codec::decode(payload)?;
                 self.combine_marker(stage, marker);
             }
-            Kind::Ping => self.answer_ping(peer, codec::decode(payload)?),
+            Kind::Ping => self.answer_ping(now, peer, codec::decode(payload)?),
             Kind::Pong => {
                 if let Some(router) = self.grid.find_router(header.from) {
                     self.routes.handle_pong(now, router, codec::decode(payload)?);
@@ -254,7 +254,7 @@ impl Router {
 
     fn combine_marker(&mut self, stage: Stage, marker: Marker) {
         let Some(combiner) = &mut self.combiner else { return };
-        for output in combiner.add_marker(&self.grid, stage, marker, self.defects) {
+        for output in combiner.add_marker((&self.grid, &self.routes), stage, marker, self.defects) {
             let (kind, to, payload) = match output {
                 Output::Router(router, stage, marker) if router == self.own_index => {
                     self.combine_marker(stage, marker);
@@ -295,7 +295,7 @@ impl Router {
         self.routes.find_live_neighbor(&self.grid, 0).is_some()
     }
 
-    fn answer_ping(&mut self, peer: Endpoint, Ping { time: ping_time, is_home_silent }: Ping) {
+    fn answer_ping(&mut self, now: Time, peer: Endpoint, Ping { time, is_home_silent }: Ping) {
         // If a neighbor stalls too, the cause is probably an overload, which failovers would make worse.
         if self.is_shared && self.stalls.are_repeated() && self.routes.are_neighbors_healthy() {
             return;
@@ -325,7 +325,7 @@ impl Router {
         let queue_delay = self.step_delays[0].min(self.step_delays[1]);
         let has_recent_stall = self.stalls.has_recent_stall();
         let pong = Pong {
-            ping_time,
+            ping_time: time + self.queues.get_wait(now, peer),
             queue_delay,
             has_recent_stall,
             has_repeated_stalls: self.stalls.are_repeated(),
@@ -354,9 +354,11 @@ impl Router {
         for (_, count) in &mut self.foreign_silent_period_counts {
             *count = if is_isolated { count.saturating_add(1) } else { 0 };
         }
-        let ping = Ping { time: now, is_home_silent: false };
         for router in self.routes.start_period(&self.grid) {
-            self.send_value(Endpoint::Router(self.grid.list_routers()[router]), Kind::Ping, &ping);
+            let peer = Endpoint::Router(self.grid.list_routers()[router]);
+            let ping = Ping { time: now + self.queues.get_wait(now, peer), is_home_silent: false };
+            self.send_value(peer, Kind::Ping, &ping);
+            self.queues.set_queue_delay(peer, self.routes.get_queue_delay(router));
         }
     }
 

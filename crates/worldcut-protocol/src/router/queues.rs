@@ -71,6 +71,20 @@ impl Queues {
         &mut queue.frames
     }
 
+    /// Returns how long a frame for `peer` waits, unless an urgent one follows it.
+    pub(super) fn get_wait(&self, now: Time, peer: Endpoint) -> Duration {
+        self.queues.get(&peer).map_or(Duration::ZERO, |queue| queue.due_time.saturating_sub(now))
+    }
+
+    /// Adapts the period of the link to `peer` to the `delay` of the packets on it.
+    pub(super) fn set_queue_delay(&mut self, peer: Endpoint, delay: Duration) {
+        if let Some(queue) = self.queues.get_mut(&peer)
+            && !self.local_nodes.contains(&peer.get_node())
+        {
+            queue.period = self.periods.compute_linger(delay);
+        }
+    }
+
     /// Passes each waiting peer's frames to `take`, which removes all of them or none.
     pub(super) fn offer_frames(&mut self, mut take: impl FnMut(Endpoint, &mut Vec<u8>)) {
         self.waiting_peers.retain(|peer| {

@@ -33,6 +33,8 @@ struct Link {
     has_recent_stall: bool,
     /// The highest recent round trip.
     round_trip: Duration,
+    /// The lowest value that `round_trip` has had.
+    min_round_trip: Option<Duration>,
     /// The peer's round trips to its own neighbors, by gateway index, once it has answered.
     onward_round_trips_us: Option<HashMap<u32, u32>>,
     /// The peer's [`Pong::unreachable`].
@@ -92,6 +94,12 @@ impl Routes {
         }
     }
 
+    /// Returns the part of the round trip to the neighbor `router` that distance does not explain.
+    pub(super) fn get_queue_delay(&self, router: RouterIndex) -> Duration {
+        let Link { round_trip, min_round_trip, .. } = self.links[router];
+        round_trip - min_round_trip.unwrap_or(round_trip)
+    }
+
     /// Returns a neighbor that answers. `seed` spreads the choices.
     pub(super) fn find_live_neighbor(&self, grid: &Grid, seed: u32) -> Option<RouterIndex> {
         let neighbors = grid.list_neighbors(self.own_index);
@@ -115,6 +123,8 @@ impl Routes {
         let link = &mut self.links[router];
         link.silent_period_count = 0;
         link.round_trip = now.saturating_sub(pong.ping_time).max(link.round_trip * 3 / 4);
+        let min_round_trip = link.min_round_trip.unwrap_or(Duration::MAX);
+        link.min_round_trip = Some(min_round_trip.min(link.round_trip));
         link.onward_round_trips_us = Some(pong.round_trips_us.into_iter().collect());
         link.onward_unreachable = pong.unreachable;
         link.has_recent_stall = pong.has_recent_stall;

@@ -641,6 +641,60 @@ fn the_batches_of_an_epoch_arrive_with_its_markers_on_every_route() {
     assert_eq!(network.deliveries.len(), 0, "messages have waited for a linger");
 }
 
+/// Host 5 is the preferred forwarder from its row to its column, and has shards.
+#[test]
+fn a_marker_crosses_only_the_outgoing_links_of_a_slow_owner() {
+    let mut network = Network::new(16);
+    let owners = network.vacate_hosts(&[]);
+    network.get_delay =
+        Box::new(|ends| Some(if is_between_routers(ends, 5) { 40 * STEP } else { STEP }));
+    network.run_for(SECOND);
+    let delivery_counts = [1, 2].map(|epoch| {
+        network.deliveries.clear();
+        for sender in owners.list_indices() {
+            let port = network.ports.get_mut(&to_server(sender)).unwrap();
+            port.send_counts(network.now, &(1, BatchCounts::new(epoch, &[1; 32])));
+        }
+        network.run_for(60 * STEP);
+        let delivery_count = network.deliveries.len();
+        network.run_for(SECOND);
+        assert_eq!(network.deliveries.len(), 32, "epoch {epoch}");
+        delivery_count
+    });
+    assert_eq!(delivery_counts[1], 32);
+}
+
+fn is_between_routers(ends: [Endpoint; 2], host: u32) -> bool {
+    ends.contains(&to_router(host)) && ends.iter().all(|end| matches!(end, Endpoint::Router(_)))
+}
+
+#[test]
+fn a_link_with_queue_delay_gets_fewer_packets_and_a_long_one_does_not() {
+    let count_packets = |first_delay_ms: u32, delay_ms: u32| {
+        let mut network = Network::new(4);
+        for delay in [first_delay_ms * STEP, delay_ms * STEP] {
+            network.get_delay =
+                Box::new(move |ends| Some(if is_between_routers(ends, 1) { delay } else { STEP }));
+            network.run_for(SECOND);
+        }
+        let events = SessionEvents {
+            history: Default::default(),
+            has_leader: false,
+            generation: 1,
+            color: 1,
+            events: Vec::new(),
+        };
+        for _ in 0..100 {
+            let message = Message::SessionEvents(events.clone());
+            network.route_messages(to_server(0), vec![(to_server(1), message)]);
+            network.run_step();
+        }
+        let packets = network.packets.iter();
+        packets.filter(|(_, from, to, _)| (*from, *to) == (to_router(0), to_router(1))).count()
+    };
+    assert_eq!((count_packets(20, 20), count_packets(1, 20)), (20, 1));
+}
+
 /// The grid of 23 hosts has a short last row, so even one vacant host is the only forwarder of some pair.
 #[test]
 fn no_batch_or_marker_waits_for_slow_hosts_without_shards() {

@@ -197,7 +197,7 @@ impl Checker {
     ) -> Result<(), Violation> {
         match message {
             Message::Directive(directive) => {
-                self.catalog.record_cut(directive.cut);
+                self.catalog.record_cut(directive.scheduled_cut);
                 self.causes.observe_directive(
                     directive,
                     self.catalog.get_newest_cut(),
@@ -270,7 +270,7 @@ impl Checker {
     /// yet. Only that placement says whether the base is complete or adopted, so it is checked then.
     fn precedes_first_placement(&self, directive: &Directive) -> bool {
         self.catalog.get_placement().is_some_and(|known| {
-            directive.cut == 0
+            directive.scheduled_cut == 0
                 && directive.generation > known.generation
                 && known.lineage.find_history(directive.history).is_none()
         })

@@ -140,7 +140,8 @@ impl Measurement {
                     self.step_end_times.entry(directive.complete).or_default()[2] = now;
                 }
                 self.last_directive = *directive;
-                self.cut_times.entry(directive.cut).or_insert(now);
+                let lead_time = directive.scheduled_time.saturating_sub(directive.send_time);
+                self.cut_times.entry(directive.scheduled_cut).or_insert(now + lead_time);
             }
             Message::ServerStatus(status) => {
                 for part in &status.parts {
