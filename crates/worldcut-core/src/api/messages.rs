@@ -133,8 +133,9 @@ impl Context<'_> {
 
     /// Sends a request, and runs the handler registered for `continuation` on its reply. Assets
     /// that come with the reply are already in the main pocket by then. While the continuation is
-    /// quarantined, the reply and its assets wait. If it panics or cannot commit after an earlier step
-    /// had effects, the caller gets `incomplete`, and it runs again until it commits or returns `Err`.
+    /// quarantined, the reply and its assets wait. If it panics, cannot commit, or returns an
+    /// `overloaded` or `quarantined` that is not its reply, after an earlier step had effects, the
+    /// caller gets `incomplete`, and it runs again until it commits or returns another `Err`.
     /// An object with 32 such retries of `C`, or 256 in total, gets `overloaded` for a new exchange.
     pub fn call_then<M: Message, C: Message>(
         &mut self,

@@ -300,3 +300,28 @@ fn a_retry_that_is_overloaded_runs_again() {
     world.run_ticks(130);
     assert_eq!(world.list_items(player).len(), 1);
 }
+
+#[test]
+fn a_first_run_that_is_overloaded_runs_again() {
+    let (mut world, player, guild) = create_world();
+    install_game(&mut world, |_, _, _| Err(Error::new(Error::OVERLOADED, "the outbox is full")));
+    let result = world.run_action(player, json!({"kind": "craft", "guild": guild}));
+    assert_eq!(result.unwrap_err().code, Error::INCOMPLETE);
+    install_game(&mut world, forge);
+    world.run_ticks(70);
+    assert_eq!(world.list_items(player).len(), 1);
+    assert!(world.shards[0].table.indexes.timers.is_empty());
+}
+
+#[test]
+fn a_continuation_that_quotes_its_temporary_reply_does_not_run_again() {
+    let (mut world, player, guild) = create_world();
+    install_game(&mut world, |_, _, reply| {
+        let error = reply.unwrap_err();
+        Err(Error::new(error.code.clone(), format!("the guild has no ore: {error}")))
+    });
+    world.set_quarantine::<TakeOre>(true);
+    let error = world.run_action(player, json!({"kind": "craft", "guild": guild})).unwrap_err();
+    assert!(error.message.contains("the guild has no ore"), "{error}");
+    assert!(world.shards[0].table.indexes.timers.is_empty());
+}

@@ -1,4 +1,5 @@
-//! Keeps a continuation that has panicked or could not commit, after an earlier step had effects.
+//! Keeps a continuation that has panicked, could not commit or has returned a temporary error, after
+//! an earlier step had effects.
 //!
 //! Only that continuation can end the exchange: it may have the one key of an escrow pocket. It becomes
 //! a timer together with its reply, so it is saved, migrates, and is checked by patches. No retry is
@@ -63,6 +64,14 @@ impl ContinuationRetry {
         }
     }
 
+    /// Returns whether `error`, which a continuation has returned for `reply`, ends its exchange. A
+    /// temporary one is no decision of the game, unless it repeats `reply`, which no retry changes.
+    pub(super) fn is_final_error(error: &Error, reply: &Result<Typed>) -> bool {
+        let is_repeated =
+            |reply: &Error| reply.code == error.code && error.message.contains(&*reply.message);
+        !error.is_temporary() || reply.as_ref().is_err_and(is_repeated)
+    }
+
     pub(crate) fn get_continuation(&self) -> Typed<'_> {
         borrow_value(&self.continuation)
     }
@@ -125,10 +134,7 @@ impl Dispatcher<'_> {
         }
         self.shard.table.write_row(object, key, None);
         let invocation = Invocation::new(slot, retry.sender, Origin::Discard);
-        // A temporary error is no decision of the game, unless it only repeats the stored reply.
-        let is_final = |error: &Error| {
-            !error.is_temporary() || retry.get_reply().is_err_and(|reply| reply == *error)
-        };
+        let is_final = |error: &Error| ContinuationRetry::is_final_error(error, &retry.get_reply());
         let mut has_final_error = false;
         let result =
             self.execute_handler(invocation.with_cause(Cause::Timer), |cx: &mut Context| {

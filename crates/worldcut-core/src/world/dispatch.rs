@@ -205,17 +205,18 @@ impl Dispatcher<'_> {
             (self.game, Invocation::new(slot, call.sender, origin).with_cause(cause));
         let result = match call.continuation {
             Some(continuation) => {
-                let mut has_returned_error = false;
+                let is_final = |error: &Error| ContinuationRetry::is_final_error(error, &reply);
+                let mut has_final_error = false;
                 let result = self.execute_handler(invocation, |context| {
                     context.executor.staging.progress = progress;
                     context.attach_refund_after(refund, |cx| {
                         game.run_continuation(cx, continuation, reply.clone())
-                            .inspect_err(|_| has_returned_error = true)
+                            .inspect_err(|error| has_final_error = is_final(error))
                     })?;
                     context.conclude_step()
                 });
                 result.map_err(|error| {
-                    if has_returned_error || progress < Progress::CallerChanged {
+                    if has_final_error || progress < Progress::CallerChanged {
                         return error;
                     }
                     let retry = ContinuationRetry::new(call.sender, continuation, reply);
