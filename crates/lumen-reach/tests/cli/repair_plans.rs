@@ -150,6 +150,24 @@ fn a_recreation_is_decided_after_the_earlier_repairs_of_its_item() {
 }
 
 #[test]
+fn an_item_is_destroyed_and_recreated_in_one_epoch() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [owner, _] = cluster.find_characters();
+    let (id, item) = (&owner["id"], cluster.connect_player(&owner).mint_item());
+    let snapshot = cluster.run_json("snapshot create")["id"].take();
+    let repairs = json!([
+        {"destroy": {"object": id, "items": [item]}},
+        {"mint": {"object": id, "amount": 1}},
+        {"recreate": {"object": id, "item": item, "from_snapshot": snapshot}},
+    ]);
+    assert_eq!(apply_plan(&cluster, &write_plan(&cluster, "T-1", repairs)), ["applied"; 3]);
+    let trace = cluster.run_json(&format!("item trace {item}"));
+    let [.., destruction, mint] = &trace.as_array().unwrap()[..] else { panic!("{trace}") };
+    assert_eq!([&destruction["kind"], &mint["kind"]], ["destroy", "mint"], "{trace}");
+    assert_eq!(destruction["epoch"], mint["epoch"], "{trace}");
+}
+
+#[test]
 fn an_item_is_not_destroyed_if_its_recreation_is_already_applied() {
     let cluster = TestCluster::start(NO_TRANSFERS);
     let [owner, _] = cluster.find_characters();

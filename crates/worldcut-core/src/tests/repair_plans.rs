@@ -81,3 +81,30 @@ fn concurrent_plans_recreate_an_item_once() {
     assert_eq!([first, second].map(|id| world.list_items(id)), [vec![item], vec![]]);
     assert_eq!(world.run_handler(first, |context| context.get_item_data(item)), Ok(Sword(7)));
 }
+
+#[test]
+fn a_destruction_and_its_recreation_apply_together_or_not_at_all() {
+    let (mut world, [chest, _]) = create_world();
+    let item = world.run_handler(chest, |context| context.mint_item(Sword(7), 0)).unwrap();
+    let failure = Failed("the game has no type with tag 2".into());
+    for (type_tag, data, expected_outcome, expected_data) in
+        [(2, 1, failure, 7), (1, 2, Applied, 2), (1, 3, AlreadyApplied, 2)]
+    {
+        let changes = [
+            json!({"repair": {"destroy": {"currency": 0, "amount": 0, "items": [item]}}}),
+            json!({"recreate": {"item": item, "tag": type_tag, "row": [0, data],
+                "scanned_snapshot": 0, "scanned_generation": world.executor.generation}}),
+        ];
+        let repairs = Vec::from_iter((1..).zip(changes).map(
+            |(id, change)| json!({"id": id, "object": chest, "description": "", "change": change}),
+        ));
+        let action =
+            json!({"kind": "apply_repairs", "operator": "o", "ticket": "t", "repairs": repairs});
+        let outcomes: Vec<RepairOutcome> =
+            serde_json::from_value(world.run_action(OPERATOR, action).unwrap()).unwrap();
+        world.take_snapshot();
+        let actual = world.run_handler(chest, |context| context.get_item_data(item));
+        assert_eq!(actual, Ok(Sword(expected_data)));
+        assert_eq!(outcomes, [expected_outcome]);
+    }
+}

@@ -3,6 +3,7 @@
 //! The handler that changes an object also writes a [`tag::APPLIED_REPAIR`] row in it. The row
 //! therefore migrates with the effect, and a rollback or a restore removes both or neither.
 
+use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
@@ -27,7 +28,8 @@ pub struct ApplyRepairs {
     pub operator: String,
     /// The plan's ticket.
     pub ticket: String,
-    /// They run in this order. A failure does not stop the later ones.
+    /// They run in this order. A failure does not stop the later ones. A destruction and the directly
+    /// following recreations of its items in its object are atomic, and have one outcome together.
     pub repairs: Vec<PlannedRepair>,
 }
 
@@ -141,6 +143,15 @@ struct FinishRecreation {
     item: ItemId,
 }
 
+/// Applies `request`, which destroys the item of each of `recreations`, and recreates those in the same
+/// handler. No snapshot then lacks them, so this needs no scan. The reply is that of `request`.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = MAX_TAG + 147, reply = bool, crate = crate::api)]
+struct ResetItems {
+    request: ApplyOnce,
+    recreations: Vec<PlannedRepair>,
+}
+
 pub(super) fn register_planned_repairs(game: &mut Game) {
     game.add_operator_action("apply_repairs", |context, batch: ApplyRepairs| {
         start_next_repair(context, batch, Vec::new())
@@ -148,6 +159,7 @@ pub(super) fn register_planned_repairs(game: &mut Game) {
     game.add_engine_continuation(continue_batch);
     game.add_engine_handler(apply_once);
     game.add_engine_continuation(finish_move);
+    game.add_engine_handler(reset_items);
     game.add_engine_handler(mint_item);
     game.add_engine_continuation(finish_recreation);
 }
@@ -160,10 +172,15 @@ fn start_next_repair(
     while !batch.repairs.is_empty() && !matches!(outcomes.last(), Some(RepairOutcome::Deferred(_)))
     {
         let repair = batch.repairs.remove(0);
+        let recreations = take_recreations(&repair, &mut batch.repairs);
         let (operator, ticket) = (batch.operator.clone(), batch.ticket.clone());
         let request = ApplyOnce { operator, ticket, repair };
         let next = ContinueBatch { remaining: batch.clone(), outcomes: outcomes.clone() };
         let call = match request.repair.change.clone() {
+            PlannedChange::Repair(_) if !recreations.is_empty() => {
+                let object = request.repair.object;
+                context.call_then(object, ResetItems { request, recreations }, &[], next)
+            }
             PlannedChange::Repair(_) => {
                 context.call_then(request.repair.object, request, &[], next)
             }
@@ -178,6 +195,22 @@ fn start_next_repair(
         }
     }
     context.reply(RepairOutcomes(outcomes))
+}
+
+/// Removes the first repairs of `later` that each recreate another item that `repair` destroys, in its object.
+fn take_recreations(repair: &PlannedRepair, later: &mut Vec<PlannedRepair>) -> Vec<PlannedRepair> {
+    let PlannedChange::Repair(
+        Repair::Destroy { items, .. } | Repair::TakeEscrow { items, to: None, .. },
+    ) = &repair.change
+    else {
+        return Vec::new();
+    };
+    let mut items = BTreeSet::from_iter(items);
+    let recreations = later.iter().take_while(|next| {
+        next.object == repair.object
+            && matches!(&next.change, PlannedChange::Recreate(it) if items.remove(&it.item))
+    });
+    later.drain(..recreations.count()).collect()
 }
 
 fn continue_batch(
@@ -205,13 +238,8 @@ fn apply_once(
     ApplyOnce { operator, ticket, repair }: ApplyOnce,
 ) -> Outcome<ApplyOnce> {
     let PlannedRepair { id, description, change, .. } = repair;
-    let key = RowKey::new(tag::APPLIED_REPAIR, id);
-    match context.decode_row::<RepairRecord>(key)? {
-        Some(record) if record.is_pending => {
-            return Err(Error::new(CONFLICT, "another attempt of this move has not finished"));
-        }
-        Some(_) => return context.reply(false),
-        None => {}
+    if is_applied(context, id)? {
+        return context.reply(false);
     }
     context.set_repair_note(&operator, &ticket);
     let transfer = match change {
@@ -221,14 +249,70 @@ fn apply_once(
             None
         }
     };
-    let unix_time = context.get_time().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let (unix_time_ms, is_pending) = (unix_time.as_millis() as u64, transfer.is_some());
-    let record = RepairRecord { operator, ticket, unix_time_ms, description, is_pending };
-    context.write_row(key, &record);
+    write_record(context, id, [operator, ticket, description], transfer.is_some());
     let Some(transfer) = transfer else { return context.reply(true) };
     let Transfer { currency, amount, to, .. } = transfer;
     let assets = select_assets(currency, amount, &transfer.items);
     context.call_then(to, AcceptAssets { currency }, &assets, FinishMove { id, transfer })
+}
+
+fn is_applied(context: &Context, id: u64) -> Result<bool> {
+    match context.decode_row::<RepairRecord>(RowKey::new(tag::APPLIED_REPAIR, id))? {
+        Some(record) if record.is_pending => {
+            Err(Error::new(CONFLICT, "another attempt of this move has not finished"))
+        }
+        record => Ok(record.is_some()),
+    }
+}
+
+fn write_record(
+    context: &mut Context,
+    id: u64,
+    [operator, ticket, description]: [String; 3],
+    is_pending: bool,
+) {
+    let unix_time = context.get_time().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let unix_time_ms = unix_time.as_millis() as u64;
+    let record = RepairRecord { operator, ticket, unix_time_ms, description, is_pending };
+    context.write_row(RowKey::new(tag::APPLIED_REPAIR, id), &record);
+}
+
+fn reset_items(
+    context: &mut Context,
+    ResetItems { request, recreations }: ResetItems,
+) -> Outcome<ResetItems> {
+    let ApplyOnce { operator, ticket, repair } = request;
+    if is_applied(context, repair.id)? {
+        return context.reply(false);
+    }
+    context.set_repair_note(&operator, &ticket);
+    for PlannedRepair { id, description, change, .. } in [repair].into_iter().chain(recreations) {
+        if is_applied(context, id)? {
+            return Err(Error::new(CONFLICT, format!("`{description}` is already applied")));
+        }
+        match change {
+            PlannedChange::Repair(repair) => _ = stage_repair(context, repair)?,
+            PlannedChange::Recreate(recreation) => stage_recreation(context, &recreation)?,
+        }
+        write_record(context, id, [operator.clone(), ticket.clone(), description], false);
+    }
+    context.reply(true)
+}
+
+/// Mints the item of `recreation` in the main pocket.
+fn stage_recreation(context: &mut Context, recreation: &Recreation) -> Result<()> {
+    let Recreation { item, tag: type_tag, ref row, .. } = *recreation;
+    let entry = context.game.types.get(&type_tag).ok_or_else(|| {
+        Error::new(Error::INVALID_ACTION, format!("the game has no type with tag {type_tag}"))
+    })?;
+    let data = Typed::from_row(type_tag, row)?;
+    (entry.check_value)(data)?;
+    context.game.sampler.observe_value(data);
+    let minted = AttachedAssets { items: vec![(item, data)], ..AttachedAssets::default() };
+    context.deposit_attached_assets(MAIN_POCKET, &minted);
+    context.executor.staging.mints.push((Holding::Item(item), REPAIR_REASON));
+    context.record_movement(Movement::Mint { reason: REPAIR_REASON }, &[], [item]);
+    Ok(())
 }
 
 fn finish_move(
@@ -255,7 +339,7 @@ fn mint_item(
     context: &mut Context,
     MintItem { recreation, request }: MintItem,
 ) -> Outcome<MintItem> {
-    let Recreation { item, tag: type_tag, row, scanned_snapshot, scanned_generation } = recreation;
+    let Recreation { item, scanned_snapshot, scanned_generation, .. } = recreation;
     let key = RowKey::new(tag::RECREATED_ITEM, item.0);
     if context.executor.generation != scanned_generation
         || context.decode_row::<Epoch>(key)?.is_some_and(|epoch| epoch > scanned_snapshot)
@@ -263,17 +347,8 @@ fn mint_item(
         let message = format!("item {item} may have returned since snapshot {scanned_snapshot}");
         return Err(Error::new(CONFLICT, message));
     }
-    let entry = context.game.types.get(&type_tag).ok_or_else(|| {
-        Error::new(Error::INVALID_ACTION, format!("the game has no type with tag {type_tag}"))
-    })?;
-    let data = Typed::from_row(type_tag, &row)?;
-    (entry.check_value)(data)?;
-    context.game.sampler.observe_value(data);
-    let minted = AttachedAssets { items: vec![(item, data)], ..AttachedAssets::default() };
-    context.deposit_attached_assets(MAIN_POCKET, &minted);
-    context.executor.staging.mints.push((Holding::Item(item), REPAIR_REASON));
     context.set_repair_note(&request.operator, &request.ticket);
-    context.record_movement(Movement::Mint { reason: REPAIR_REASON }, &[], [item]);
+    stage_recreation(context, &recreation)?;
     let epoch = context.executor.epoch;
     context.write_row(key, &epoch);
     // The item travels attached, so a scan of any later snapshot finds it.

@@ -9,7 +9,7 @@ use worldcut_core::api::{ApplyRepairs, PlannedRepair, RepairOutcome, RepairOutco
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ItemId, ObjectId};
 
-use super::preparation::check_item_is_absent;
+use super::preparation::{MAX_REPAIR_BYTES, Preparation, check_item_is_absent};
 use super::{PlanEntry, RepairPlan};
 use crate::admin::AdminClient;
 
@@ -22,6 +22,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The command ends after this many consecutive rounds in which every repair was deferred.
 const MAX_IDLE_ROUNDS: usize = 40;
 
+/// What the engine applies atomically: one repair, or a destruction and recreations of its items. Each
+/// comes with its index in the plan.
+type Step = Vec<(usize, PlannedRepair)>;
+
 impl AdminClient {
     /// Returns the outcome of each repair of `plan`, once all are durable.
     pub(crate) async fn apply_plan(
@@ -33,11 +37,13 @@ impl AdminClient {
         let deferred = RepairOutcome::Deferred("an earlier repair was deferred".into());
         let mut outcomes = vec![deferred; ids.len()];
         let (mut pending, mut idle_rounds) = (Vec::from_iter(0..ids.len()), 0);
+        let sources = self.open_sources(&plan.repairs).await;
         while !pending.is_empty() && idle_rounds < MAX_IDLE_ROUNDS {
             let entries = Vec::from_iter(pending.iter().map(|it| (ids[*it], &plan.repairs[*it])));
             let current = self.open_new_snapshot().await?;
-            let preparations = self.prepare_repairs(&current, &entries).await?;
+            let preparations = self.prepare_repairs(&current, &sources, &entries).await?;
             let mut ready = Vec::from_iter(pending.iter().copied().zip(preparations));
+            let mut resets = find_resets(&plan.repairs, &ready);
             let mut barrier = ScanBarrier::default();
             ready.retain(|(index, it)| it.is_err() || barrier.admit_entry(&plan.repairs[*index]));
             let items = ready.iter().filter(|(_, preparation)| preparation.is_ok());
@@ -52,7 +58,9 @@ impl AdminClient {
                 });
                 match preparation {
                     Ok(repair) => {
-                        lanes.entry(lane_indexes[index]).or_default().push((index, repair))
+                        let recreations = resets.remove(&index).unwrap_or_default();
+                        let step = [(index, repair)].into_iter().chain(recreations).collect();
+                        lanes.entry(lane_indexes[index]).or_default().push(step)
                     }
                     Err(outcome) => outcomes[index] = outcome,
                 }
@@ -74,32 +82,57 @@ impl AdminClient {
         Ok(outcomes)
     }
 
-    /// Runs the repairs of `lane`, which come with their indexes in the plan, up to a deferred one.
+    /// Runs the steps of `lane` up to a deferred one. Unless a destruction is applied, its recreations
+    /// get no outcome, and a later round's scan decides them.
     async fn run_lane(
         &self,
         operator: &str,
         ticket: &str,
-        mut lane: &[(usize, PlannedRepair)],
+        mut lane: &[Step],
     ) -> Result<Vec<(usize, RepairOutcome)>> {
         let mut results = Vec::new();
         while !lane.is_empty() && !matches!(results.last(), Some((_, RepairOutcome::Deferred(_)))) {
             let mut byte_count = 0;
-            let fitting = lane.iter().take(MAX_BATCH_REPAIRS).take_while(|(_, repair)| {
-                byte_count += codec::encode(repair).len();
+            let fitting = lane.iter().take(MAX_BATCH_REPAIRS).take_while(|step| {
+                byte_count += codec::encode(step).len();
                 byte_count <= MAX_BATCH_BYTES
             });
             let batch;
             (batch, lane) = lane.split_at(fitting.count().max(1));
-            let repairs = batch.iter().map(|(_, repair)| repair.clone()).collect();
+            let repairs = batch.iter().flatten().map(|(_, repair)| repair.clone()).collect();
             let fields = ApplyRepairs { operator: operator.into(), ticket: ticket.into(), repairs };
             let mut action = serde_json::to_value(fields)?;
             action["kind"] = "apply_repairs".into();
             let (_, json) = self.run_action_with_value(&action).await?;
             let RepairOutcomes(outcomes) = serde_json::from_slice(&json)?;
-            results.extend(batch.iter().map(|(index, _)| *index).zip(outcomes));
+            for (step, outcome) in batch.iter().zip(outcomes) {
+                let count = if outcome == RepairOutcome::Applied { step.len() } else { 1 };
+                results.extend(step[..count].iter().map(|(index, _)| (*index, outcome.clone())));
+            }
         }
         Ok(results)
     }
+}
+
+/// Returns, by the index of each destruction, the recreations that can be in its [`Step`]: those in its
+/// object that are next to name one of its items, as far as they fit in one message.
+fn find_resets(entries: &[PlanEntry], prepared: &[(usize, Preparation)]) -> HashMap<usize, Step> {
+    let (mut resets, mut last_users) = (HashMap::<_, Step>::new(), HashMap::new());
+    let mut byte_counts = HashMap::new();
+    for (index, preparation) in prepared {
+        let (entry, Ok(repair)) = (&entries[*index], preparation) else { continue };
+        let byte_count = codec::encode(repair).len();
+        byte_counts.insert(*index, byte_count);
+        if let Some(&last) = entry.get_recreated_item().and_then(|item| last_users.get(&item))
+            && matches!(&entries[last], PlanEntry::Destroy(it) if it.object == repair.object)
+            && byte_counts[&last] + byte_count <= MAX_REPAIR_BYTES
+        {
+            byte_counts.insert(last, byte_counts[&last] + byte_count);
+            resets.entry(last).or_default().push((*index, repair.clone()));
+        }
+        last_users.extend(entry.list_items().iter().map(|item| (*item, *index)));
+    }
+    resets
 }
 
 /// Chooses the entries of one round. A scan decides a recreation, so that waits until the earlier

@@ -117,7 +117,8 @@ impl AdminClient {
     ) -> Result<Vec<RepairOutcome>> {
         let current = &self.open_new_snapshot().await?;
         let entries = Vec::from_iter(plan.compute_ids().into_iter().zip(&plan.repairs));
-        let preparations = self.prepare_repairs(current, &entries).await?;
+        let sources = self.open_sources(&plan.repairs).await;
+        let preparations = self.prepare_repairs(current, &sources, &entries).await?;
         let ids = BTreeSet::from_iter(plan.repairs.iter().flat_map(PlanEntry::list_objects));
         let lookups = stream::iter(ids).map(|id| async move {
             anyhow::Ok((id, current.find_any_object(id).await?.as_ref().map(Holdings::from)))

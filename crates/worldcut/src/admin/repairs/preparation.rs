@@ -16,7 +16,7 @@ use crate::admin::{AdminClient, ObjectRecord, Record, SnapshotReader};
 
 pub(super) const MAX_CONCURRENT_LOOKUPS: usize = 32;
 /// Leaves room in a message for the operator and the ticket.
-const MAX_REPAIR_BYTES: usize = MAX_MESSAGE_BYTES - 1024;
+pub(super) const MAX_REPAIR_BYTES: usize = MAX_MESSAGE_BYTES - 1024;
 
 /// A repair to send, or the outcome that a snapshot has already decided.
 pub(super) type Preparation = Result<PlannedRepair, RepairOutcome>;
@@ -109,11 +109,13 @@ impl SnapshotReader {
     }
 }
 
+/// An error fails only the entries that name the snapshot and are not yet applied.
+pub(super) type SourceSnapshots = BTreeMap<Epoch, Result<SnapshotReader, String>>;
+
 /// The snapshots that a list of entries needs.
 struct Sources<'a> {
     current: &'a SnapshotReader,
-    /// An error fails only the entries that name the snapshot and are not yet applied.
-    older: BTreeMap<Epoch, Result<SnapshotReader, String>>,
+    older: &'a SourceSnapshots,
 }
 
 impl AdminClient {
@@ -124,20 +126,24 @@ impl AdminClient {
         self.open_snapshot(None).await
     }
 
+    /// Pins the snapshots that `entries` name, so that none expires while the result exists.
+    pub(super) async fn open_sources(&self, entries: &[PlanEntry]) -> SourceSnapshots {
+        let mut sources = BTreeMap::new();
+        for id in BTreeSet::from_iter(entries.iter().filter_map(PlanEntry::get_source_snapshot)) {
+            let reader = self.open_snapshot(Some(id)).await;
+            sources.insert(id, reader.map_err(|error| format!("{error:#}")));
+        }
+        sources
+    }
+
     /// Prepares each entry, which comes with its id, against the snapshot `current`. The caller must
     /// pass each recreation through [`check_item_is_absent`].
     pub(super) async fn prepare_repairs(
         &self,
         current: &SnapshotReader,
+        older: &SourceSnapshots,
         entries: &[(u64, &PlanEntry)],
     ) -> Result<Vec<Preparation>> {
-        let mut older = BTreeMap::new();
-        for (_, entry) in entries {
-            if let Some(id) = entry.get_source_snapshot().filter(|id| !older.contains_key(id)) {
-                let reader = self.open_snapshot(Some(id)).await;
-                older.insert(id, reader.map_err(|error| format!("{error:#}")));
-            }
-        }
         let sources = Sources { current, older };
         let preparations = Vec::from_iter(entries.iter().map(|(id, it)| sources.prepare(*id, it)));
         let mut preparations: Vec<_> =
