@@ -12,4 +12,4 @@
 **Cost.** The command takes as long as the extraction.
 
 **Limit.** On a host with three times as many runnable threads as cores, the large snapshot's command failed with "still extracting" in under 60 s. So a store had answered that it was pending, and
-then nothing for 10 s. It sends no sign of life while a query runs, so one whose first answer takes that long counts as down, and the gap is reported.
+then nothing for 10 s. It sent no sign of life while a query ran, which [a later fix](slow-search-reported-as-gap.md) adds.

@@ -71,6 +71,8 @@ pub enum TransferReplyBody {
         placement: Option<Arc<Placement>>,
         complete: Epoch,
     },
+    /// Answers a [`Query::Key`] that is already queued or running, or for which the queue is full.
+    InProgress,
 }
 
 /// The start of the result of a [`Query::Key`] or a [`Query::Epochs`].

@@ -28,7 +28,8 @@ struct Source {
     is_silent: bool,
     /// The lowest [`Excerpt::pending_epoch`] in its replies since it last finished the query.
     pending_epoch: Option<Epoch>,
-    /// The start of the first request for which it had yet to extract missing epochs.
+    /// The start of the first request for which it had yet to extract missing epochs, or that was
+    /// still in progress at its timeout.
     pending_start_time: Option<Time>,
     /// The last [`Excerpt::unreadable`].
     unreadable: Coverage,
@@ -38,6 +39,8 @@ struct PendingRequest {
     request: TransferRequest,
     start_time: Time,
     retry_time: Time,
+    /// When the last repeat before a [`TransferReplyBody::InProgress`] was sent.
+    progress_time: Option<Time>,
 }
 
 /// The client of [`TransferRequest`]s. It has no clock and no socket.
@@ -91,7 +94,7 @@ impl Reader {
     }
 
     /// Waits for `pending_timeout`, and not for the reader's timeout, while a store answers that it has yet
-    /// to extract missing epochs.
+    /// to extract missing epochs, or that a query is in progress.
     pub fn with_pending_timeout(self, pending_timeout: Duration) -> Self {
         Self { pending_timeout, ..self }
     }
@@ -132,7 +135,7 @@ impl Reader {
         sources.map(|(store, _)| *store)
     }
 
-    /// Lists the silent holders that were given up while they had yet to extract missing epochs.
+    /// Lists the silent holders that were given up while they were still extracting or searching.
     pub fn list_pending_holders(&self) -> impl Iterator<Item = NodeId> {
         self.list_silent_holders().filter(|store| self.sources[store].pending_start_time.is_some())
     }
@@ -157,9 +160,15 @@ impl Reader {
             return None;
         }
         for source in self.sources.values_mut() {
-            let is_expired =
-                |pending: &mut PendingRequest| now >= pending.start_time + self.timeout;
-            source.is_silent |= source.request.take_if(is_expired).is_some();
+            let Some(PendingRequest { start_time, progress_time, .. }) = source.request else {
+                continue;
+            };
+            let is_answering = now < progress_time.unwrap_or(start_time) + self.timeout;
+            if !is_answering || now >= start_time + self.timeout.max(self.pending_timeout) {
+                (source.request, source.is_silent) = (None, true);
+                source.pending_start_time =
+                    source.pending_start_time.or(is_answering.then_some(start_time));
+            }
         }
         self.start_requests(now, true);
         if self.sources.values().all(|source| source.request.is_none()) {
@@ -215,17 +224,25 @@ impl Reader {
             (self.sequence, request_count) = (self.sequence + 1, request_count + 1);
             let Self { id: reader_id, sequence, min_epoch, .. } = *self;
             let request = TransferRequest { reader_id, sequence, min_epoch, query };
-            source.request = Some(PendingRequest { request, start_time: now, retry_time: now });
+            source.request = Some(PendingRequest {
+                request,
+                start_time: now,
+                retry_time: now,
+                progress_time: None,
+            });
         }
     }
 
     /// Returns the entries of `reply`. Without a key, no epoch is returned twice.
     pub fn handle_reply(&mut self, store: NodeId, reply: TransferReply) -> Option<Batch> {
         let source = self.sources.get_mut(&store).filter(|_| reply.reader_id == self.id)?;
+        let pending = source.request.as_mut().filter(|it| it.request.sequence == reply.sequence)?;
+        if let TransferReplyBody::InProgress = reply.body {
+            pending.progress_time = Some(pending.retry_time.saturating_sub(RETRY_PERIOD));
+        }
         let TransferReplyBody::Entries(excerpt) = reply.body else { return None };
         let Excerpt { batch, next, expired_epoch, aged_epoch, pending_epoch, unreadable } = excerpt;
-        let PendingRequest { request, start_time, .. } =
-            source.request.take_if(|it| it.request.sequence == reply.sequence)?;
+        let PendingRequest { request, start_time, .. } = source.request.take()?;
         self.expired_epoch = self.expired_epoch.max(expired_epoch);
         self.aged_epoch = self.aged_epoch.max(aged_epoch);
         (source.position, source.unreadable) = (next, unreadable);

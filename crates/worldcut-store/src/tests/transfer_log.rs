@@ -1,10 +1,12 @@
 //! No section of a complete delta is given up before a synced segment has it.
 
-use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, Role};
 use worldcut_protocol::node::JobClass;
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::transfers::{Excerpt, Query, TransferReplyBody, TransferRequest};
-use worldcut_protocol::transfers::{Coverage, list_complete_spans};
+use worldcut_protocol::protocol::transfers::{
+    Excerpt, KeyFilter, Query, TransferReplyBody, TransferRequest,
+};
+use worldcut_protocol::transfers::{Coverage, Key, Reader, list_complete_spans};
 
 use super::SECOND;
 use super::cluster::{Cluster, SHARDS};
@@ -157,4 +159,35 @@ fn a_log_that_is_corrupt_at_the_start_is_not_kept_for_an_older_permanent_gap() {
     let (missing, excerpt) = query_store(&mut cluster);
     assert!(missing.find_last_epoch() == 5 && excerpt.unreadable.is_empty(), "{excerpt:?}");
     assert!(!list_logs(&cluster).contains(&name));
+}
+
+/// Searches as a tool does while only store 0 runs, whose background jobs hang for `hang_s`. Returns
+/// whether epochs are missing, and whether the reader knows that the store has yet to supply them.
+fn search_slow_store(hang_s: u32) -> (bool, bool) {
+    let (mut cluster, store) = (start_cluster(), NodeId::new(Role::Store, 0));
+    (1..3).for_each(|store| cluster.kill_store(store));
+    let ranges = list_complete_spans(&cluster.placement.lineage, cluster.complete);
+    let epochs = Coverage::from_ranges(ranges, SHARDS.into_iter());
+    let mut reader = Reader::new(1, epochs, &cluster.placement, 10 * SECOND)
+        .with_key(KeyFilter::new(Key::Object(ObjectId(0))))
+        .with_pending_timeout(60 * SECOND);
+    let (hang_end, mut sends) = (cluster.now + hang_s * SECOND, Vec::new());
+    while reader.poll(cluster.now, &mut sends).is_some() {
+        cluster.hung_jobs = (cluster.now < hang_end).then_some((0, JobClass::Background));
+        for (_, message) in sends.drain(..).filter(|(to, _)| *to == store) {
+            cluster.post_message(0, message);
+        }
+        cluster.run_step();
+        for (_, message) in cluster.inbox.drain(..) {
+            if let Message::TransferReply(reply) = message {
+                reader.handle_reply(store, *reply);
+            }
+        }
+    }
+    (!reader.get_missing().is_empty(), reader.list_pending_holders().eq([store]))
+}
+
+#[test]
+fn a_slow_search_is_awaited_and_is_never_taken_for_a_gap() {
+    assert_eq!([15, 100].map(search_slow_store), [(false, false), (true, true)]);
 }

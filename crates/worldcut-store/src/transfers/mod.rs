@@ -334,7 +334,15 @@ impl TransferLog {
             queued.chain(self.running_query).any(|it| it == (client, reader_id, sequence));
         if !is_repeat && self.queries.len() < MAX_QUEUED_QUERY_COUNT {
             self.queries.push_back((now, client, request));
+        } else if matches!(request.query, Query::Key { .. }) && !self.is_closed() {
+            let reply = TransferReply { reader_id, sequence, body: TransferReplyBody::InProgress };
+            effects.send(client, Message::TransferReply(Box::new(reply)));
         }
+    }
+
+    /// A store that follows no leader does not open its log, and stays silent.
+    fn is_closed(&self) -> bool {
+        self.extracted_epoch.is_none() && self.worker.is_some()
     }
 
     pub(super) fn handle_reply(&mut self, now: Time, store: NodeId, reply: TransferReply) {
@@ -622,9 +630,7 @@ impl TransferLog {
 
     /// Queries run one at a time, so that they leave the other background threads to the archive.
     fn start_query(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
-        // A store that follows no leader does not open its log, and stays silent.
-        let is_closed = self.extracted_epoch.is_none() && self.worker.is_some();
-        if self.running_query.is_some() || self.queries.is_empty() || is_closed {
+        if self.running_query.is_some() || self.queries.is_empty() || self.is_closed() {
             return;
         }
         let pending_epoch = self.find_pending_epoch();

@@ -22,7 +22,7 @@ use crate::admin::{AdminClient, ObjectRecord, SnapshotReader, parse_time};
 const MAX_CLOCK_SKEW_MS: u64 = 60_000;
 /// A period without a retained snapshot is compared with one that precedes it by up to this time.
 const MAX_BASELINE_LEAD_MS: u64 = 3_600_000;
-/// How long a search waits for a store that has yet to extract the records of a complete snapshot.
+/// How long a search waits for a store that has yet to extract or to search the records.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct TransferQuery {
@@ -170,7 +170,9 @@ impl SnapshotReader {
         })
         .await?;
         if let Some(store) = reader.list_pending_holders().next() {
-            bail!("{store} is still extracting the records up to snapshot {snapshot}; try again");
+            bail!(
+                "{store} is still extracting or searching the records up to snapshot {snapshot}; try again"
+            );
         }
         Ok((entries.into_values().collect(), TransferGap::list_all(&reader)))
     }
