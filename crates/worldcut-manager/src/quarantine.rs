@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use worldcut_protocol::ids::{Generation, Incarnation, MAX_SHARD_COUNT, ObjectId, Tick};
+use worldcut_protocol::ids::{
+    Generation, Incarnation, MAX_SHARD_COUNT, ObjectId, Tick, get_serial_offset,
+};
+use worldcut_protocol::placement::Placement;
 use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerReport};
 
 use super::catalog::{Change, edit_placement};
@@ -19,7 +22,7 @@ const FATAL_OBJECT_COUNT: usize = 3;
 const FATAL_INTERRUPTION_COUNT: usize = 3;
 const MAX_REPLAY_TICKS: Tick = 20;
 /// An object that no snapshot has gets another id in each replay. A handler is therefore also fatal
-/// if it is interrupted on this many objects, in as many generations, within [`MAX_REPLAY_TICKS`].
+/// if it is interrupted on this many new objects, in as many generations, within [`MAX_REPLAY_TICKS`].
 const FATAL_GENERATION_COUNT: usize = 6;
 const MAX_REMEMBERED_INTERRUPTIONS: usize = 4096;
 
@@ -44,6 +47,8 @@ struct Interruption {
     tick: Tick,
     generation: Generation,
     incarnation: Incarnation,
+    /// Its object was created in `generation`. An older one was saved, and keeps its id in a replay.
+    is_object_new: bool,
 }
 
 struct Stall {
@@ -54,13 +59,28 @@ struct Stall {
 
 impl Quarantine {
     /// Records `report`, and returns whether its handler is now known to be fatal.
-    pub(super) fn record_report(&mut self, report: HandlerReport, health: &Health) -> bool {
+    pub(super) fn record_report(
+        &mut self,
+        report: HandlerReport,
+        health: &Health,
+        placement: Option<&Placement>,
+    ) -> bool {
         let HandlerReport { handler, incarnation, .. } = report;
         self.stalls.retain(|_, stall| health.clock < stall.expiry);
         let (is_fatal, is_fatal_on_all) = match report.fault {
             HandlerFault::Fatal => (true, false),
             HandlerFault::Interrupted { tick, generation } => {
-                self.record_interruption(Interruption { handler, tick, generation, incarnation })
+                let first_epoch =
+                    placement.map_or(1, |it| it.lineage.locate_generation(generation).first_epoch);
+                let is_object_new = can_change_id(handler.object)
+                    && handler.object.get_serial() >= get_serial_offset(generation, first_epoch);
+                self.record_interruption(Interruption {
+                    handler,
+                    tick,
+                    generation,
+                    incarnation,
+                    is_object_new,
+                })
             }
             HandlerFault::Stalled { .. } if health.is_timeout_extended() => (false, false),
             HandlerFault::Stalled { timeout_count } => {
@@ -95,7 +115,7 @@ impl Quarantine {
         });
         let repeat_count = replays.clone().filter(|other| other.handler == handler).count();
         let (objects, generations): (BTreeSet<_>, BTreeSet<_>) = replays
-            .filter(|other| can_change_id(other.handler.object))
+            .filter(|other| other.is_object_new)
             .map(|other| (other.handler.object, other.generation))
             .unzip();
         (

@@ -159,9 +159,14 @@ impl ObjectId {
         Self((u64::from(index) + 1) << SHARD_BITS | u64::from(shard.0))
     }
 
+    /// See the module's documentation.
+    pub fn get_serial(self) -> u64 {
+        self.0 >> SHARD_BITS
+    }
+
     /// The inverse of [`Self::from_genesis`]. Returns `None` for a zone or a later object.
     pub fn get_genesis_index(self) -> Option<u32> {
-        let serial = self.0 >> SHARD_BITS;
+        let serial = self.get_serial();
         (serial < GENERATION_STRIDE).then(|| (serial as u32).checked_sub(1))?
     }
 }

@@ -8,6 +8,9 @@
 
 **Test.** `known_issue_a_job_that_ends_in_immediate_exit_is_quarantined_by_rollback_1`.
 
-**It can also blame another handler (open).** An independent model tester showed that six such exits get the busiest tick handler quarantined on all objects. The rule for objects whose
-id changes in each replay counts every object that was created after genesis, saved or not. The rule stays, because without it a fatal first message rolls the world back for ever. It should
-count only objects of the interrupted generation.
+**It can also blame another handler (partly open).** An independent model tester showed that six such exits got the busiest tick handler quarantined on all objects. The rule for objects whose
+id changes in each replay counted every object that was created after genesis, saved or not. It now counts only those whose serial is of the interrupted generation, which costs nothing
+(`exits_that_interrupt_a_handler_on_saved_objects_do_not_quarantine_it`).
+
+Exits still blame a handler that they interrupt three times on one object, as a zone's long system, or six times on new objects. Ignoring an interruption while a job runs would end that,
+but a fatal handler on a server that always runs jobs would then roll the world back for ever.

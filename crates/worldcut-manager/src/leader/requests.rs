@@ -139,7 +139,7 @@ impl Leader {
 
     pub(super) fn handle_handler_report(&mut self, report: HandlerReport, catalog: &Catalog) {
         let health = &mut self.observed.health;
-        if !self.recovery.quarantine.record_report(report, health) {
+        if !self.recovery.quarantine.record_report(report, health, catalog.placement.as_deref()) {
             return;
         }
         self.next_reconciliation_time = Time::ZERO;

@@ -130,6 +130,14 @@ fn an_interrupted_handler_is_quarantined_if_each_replay_gives_its_object_another
 }
 
 #[test]
+fn exits_that_interrupt_a_handler_on_saved_objects_do_not_quarantine_it() {
+    let reports = (2..20).map(|generation| {
+        (compute_new_object(generation - 1), HandlerFault::Interrupted { tick: 100, generation })
+    });
+    assert_eq!(count_reports(reports), None);
+}
+
+#[test]
 fn a_stalled_handler_is_quarantined_if_each_replay_gives_its_object_another_id() {
     let count_stalls = |timeout_count| {
         let fault = HandlerFault::Stalled { timeout_count };
