@@ -547,7 +547,7 @@ impl<'a> Evaluator<'a> {
             }
             Err(error) => retention::find_just_superseded(self.context, id).ok_or(error)?,
         };
-        let (owners, placement) = (catalog.get_owners(id), rounds.placement.clone());
+        let (owners, placement) = (catalog.get_owners(id).to_vec(), rounds.placement.clone());
         Ok(Step::Reply(AdminReply::Pinned { snapshot: info.clone(), owners, placement }))
     }
 

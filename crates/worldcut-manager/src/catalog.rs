@@ -18,6 +18,7 @@ use worldcut_protocol::protocol::bans::{BanList, Sanction};
 use worldcut_protocol::topology::{Hosts, MachineIndex, Topology};
 
 use super::builds::TypeLock;
+use super::kept_owners::{KeptOwners, list_owners};
 use super::probation_record::Probation;
 use super::result_expiry::{remove_expired_results, remove_unretained_result};
 
@@ -223,6 +224,9 @@ pub(super) struct Catalog {
     pub kept: BTreeMap<Epoch, KeptSnapshot>,
     /// Each shard's server, in the snapshots from the key up to the next key.
     pub(super) owners: BTreeMap<Epoch, Vec<NodeId>>,
+    /// What a checkpoint has instead of `owners`. It is empty in the managers' catalog.
+    #[serde(skip_serializing_if = "KeptOwners::is_empty")]
+    pub kept_owners: KeptOwners,
     /// Servers, and the gateway of each drained machine that has no server.
     pub drained: BTreeSet<NodeId>,
     /// Those of `drained` that are drained only for a restart.
@@ -308,11 +312,21 @@ impl Catalog {
             Change::Complete(info) => {
                 self.completed_count += 1;
                 push_bounded(&mut self.recent_snapshots, info.clone(), MAX_RECENT_SNAPSHOTS);
+                self.record_owners(info.id);
                 self.set_newest(info);
             }
-            Change::SetBase(info) => self.set_newest(info),
+            Change::SetBase(info) => {
+                // The placement is already that of the next generation.
+                if self.owners.is_empty() {
+                    self.record_owners(info.id);
+                }
+                self.set_newest(info);
+            }
             Change::AdoptCheckpoint(checkpoint) => {
-                *self = std::mem::take(self).with_checkpoint(*checkpoint)
+                *self = std::mem::take(self).with_checkpoint(*checkpoint);
+                for (id, owners) in std::mem::take(&mut self.kept_owners).list_snapshots() {
+                    self.set_owners(id, owners);
+                }
             }
             Change::SetPlacement(placement) => {
                 if let Some(old) =
@@ -391,15 +405,20 @@ impl Catalog {
         }
     }
 
+    fn record_owners(&mut self, id: Epoch) {
+        if let Some(placement) = self.placement.as_ref().filter(|_| id > self.highest_epoch) {
+            self.set_owners(id, list_owners(placement, id));
+        }
+    }
+
+    fn set_owners(&mut self, id: Epoch, owners: Vec<NodeId>) {
+        if self.owners.range(..=id).next_back().is_none_or(|(_, current)| *current != owners) {
+            self.owners.insert(id, owners);
+        }
+    }
+
     fn set_newest(&mut self, info: SnapshotInfo) {
         self.idle_tick = 0;
-        if let Some(placement) = self.placement.as_ref().filter(|_| info.id > self.highest_epoch) {
-            let shards = placement.topology.map.list_shards();
-            let owners: Vec<_> = shards.map(|shard| placement.get_owner(shard, info.id)).collect();
-            if self.owners.values().next_back() != Some(&owners) {
-                self.owners.insert(info.id, owners);
-            }
-        }
         self.highest_epoch = self.highest_epoch.max(info.id);
         self.newest = SnapshotInfo { name: None, is_retained: false, ..info };
     }
@@ -473,10 +492,10 @@ impl Catalog {
     }
 
     /// Returns each shard's server in a kept or recent snapshot.
-    pub(super) fn get_owners(&self, id: Epoch) -> Vec<NodeId> {
+    pub(super) fn get_owners(&self, id: Epoch) -> &[NodeId] {
         // A snapshot that `manager recover` found can be older than every entry.
         let entry = self.owners.range(..=id).next_back().or(self.owners.first_key_value());
-        entry.map(|(_, owners)| owners.clone()).unwrap_or_default()
+        entry.map_or(&[], |(_, owners)| owners)
     }
 
     pub(super) fn find_operation(&self, key: RequestKey) -> Option<&Operation> {

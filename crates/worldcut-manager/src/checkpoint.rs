@@ -5,6 +5,7 @@ use worldcut_protocol::ids::Tick;
 use worldcut_protocol::inventory::{Checkpoint, CheckpointVersion, EpochSet};
 
 use super::catalog::{Catalog, Change};
+use super::kept_owners::KeptOwners;
 
 /// An idle world gets a checkpoint each time that it has been idle for this many more ticks: a minute.
 const IDLE_TICKS_PER_CHECKPOINT: Tick = 1_200;
@@ -53,8 +54,9 @@ impl Catalog {
     }
 
     pub(super) fn build_checkpoint(&self) -> Checkpoint {
-        let catalog = tagged::encode(&Self::default().with_checkpoint(self.clone())).into();
-        Checkpoint { version: self.get_version(), catalog }
+        let kept_owners = KeptOwners::new(self.kept.keys().map(|id| (*id, self.get_owners(*id))));
+        let catalog = Self { kept_owners, ..Self::default().with_checkpoint(self.clone()) };
+        Checkpoint { version: self.get_version(), catalog: tagged::encode(&catalog).into() }
     }
 }
 

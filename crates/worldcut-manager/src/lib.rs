@@ -59,6 +59,7 @@ mod handoff_links;
 mod health;
 mod histories;
 mod identity;
+mod kept_owners;
 mod lateness;
 mod leader;
 mod links;

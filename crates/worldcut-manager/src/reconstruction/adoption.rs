@@ -10,6 +10,7 @@ use worldcut_protocol::protocol::admin::SnapshotInfo;
 
 use crate::branches::{Branch, Branches};
 use crate::catalog::{Catalog, Completion, KeptSnapshot, RetentionReason};
+use crate::kept_owners::{KeptOwners, list_owners};
 use crate::result_expiry::skip_sequences;
 
 /// Returns the managers' `catalog` with the state of `chosen`, which placement `next` continues.
@@ -29,6 +30,8 @@ pub(super) fn build_catalog(
             result.kept.insert(id, kept);
         }
     }
+    let is_needed = |id| id == chosen.snapshot || result.kept.contains_key(&id);
+    result.kept_owners = collect_owners(catalog, branches, is_needed);
     if chosen.placement.generation == chosen.generation {
         result.completions.extend(Completion::new(&chosen.placement, chosen.snapshot));
     }
@@ -42,6 +45,24 @@ pub(super) fn build_catalog(
         }
     }
     result
+}
+
+/// Returns the owners in each snapshot for which `is_needed` holds. Later sources override earlier
+/// ones, since a branch's placement can be newer than its last snapshot.
+fn collect_owners(
+    catalog: &Catalog,
+    branches: &Branches,
+    is_needed: impl Fn(Epoch) -> bool,
+) -> KeptOwners {
+    let last_snapshots = branches.branches.iter();
+    let last_snapshots =
+        last_snapshots.map(|it| (it.snapshot, list_owners(&it.placement, it.snapshot)));
+    let saved = branches.catalogs.values().flat_map(|it| it.kept_owners.list_snapshots());
+    let known = catalog.kept.keys().chain([&catalog.newest.id]);
+    let known = known.map(|id| (*id, catalog.get_owners(*id).to_vec()));
+    let mut owners = BTreeMap::new();
+    owners.extend(last_snapshots.chain(saved).chain(known).filter(|(id, _)| is_needed(*id)));
+    KeptOwners::new(owners.iter().map(|(id, owners)| (*id, &owners[..])))
 }
 
 /// Returns the entries for the pins of `branch`. Stores have kept exactly those snapshots, but they

@@ -141,6 +141,37 @@ fn the_name_of_a_snapshot_outlives_every_catalog() -> Result {
     Ok(())
 }
 
+fn list_owners(simulation: &mut Simulation, id: Epoch) -> Result<Vec<NodeId>> {
+    let request = simulation.send_admin_request(AdminRequest::PinSnapshot { id: Some(id) });
+    let reply = simulation.wait_for_reply(request)?;
+    let AdminReply::Pinned { owners, .. } = reply else { panic!("unexpected {reply:?}") };
+    Ok(owners)
+}
+
+#[test]
+fn the_servers_of_a_retained_snapshot_outlive_every_catalog() -> Result {
+    let (mut simulation, mut snapshots) = (start_cluster(build_manual_plan())?, Vec::new());
+    for server in [SERVERS[0], SERVERS[1]] {
+        let id = retain_snapshot(&mut simulation, &format!("before-{server}"))?;
+        let owners = list_owners(&mut simulation, id)?;
+        assert!(owners.contains(&server));
+        snapshots.push((id, owners));
+        let request = simulation.send_admin_request(AdminRequest::DrainServer { server });
+        assert!(matches!(simulation.wait_for_reply(request)?, AdminReply::Done));
+    }
+    for _ in 0..2 {
+        pay_durably(&mut simulation, 0)?;
+        lose_catalog(&mut simulation, &[]);
+        assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+        wait_for_completion(&mut simulation)?;
+        for (id, expected) in &snapshots {
+            assert_eq!(list_owners(&mut simulation, *id)?, *expected, "snapshot {id}");
+        }
+        simulation.run_for(milliseconds(3_000))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_choice_holds_although_the_store_that_proved_the_fork_was_down() -> Result {
     let (mut simulation, [_, running]) = create_fork()?;
