@@ -233,7 +233,9 @@ impl Leader {
                 if let Some(grant) = self.logins.handle_status(self.term, from, &status, live) {
                     effects.send(from, Message::LoginGrant(grant));
                 }
-                if status.ban_version != catalog.bans.version
+                // A list that precedes the next directive would leave `may_lack_bans` set.
+                if (status.ban_version != catalog.bans.version
+                    || status.may_lack_bans && !status.has_leader_timed_out)
                     && self.observed.is_authoritative(catalog)
                 {
                     let position = (self.term, self.applied_index);

@@ -31,6 +31,8 @@ pub(super) struct Admission {
     pub bans: Arc<BanList>,
     /// That of the [`Message::Bans`](worldcut_protocol::protocol::Message::Bans) with `bans`.
     position: (u64, u64),
+    /// See [`GatewayStatus::may_lack_bans`](super::GatewayStatus::may_lack_bans).
+    pub may_lack_bans: bool,
     /// See [`Node::set_trust_hash`](worldcut_protocol::node::Node::set_trust_hash).
     pub trust_hash: u64,
     max_player_count: Option<u32>,
@@ -65,11 +67,10 @@ impl Admission {
         }
     }
 
-    /// Counts a connection with a player's token, and returns whether it needs a grant. Any `hello`
-    /// with a `resume` counts as a reconnect, since only the actor's server knows its session.
-    pub(super) fn add_player(&mut self, now: Time, socket: SocketId, has_resume: bool) -> bool {
+    /// Counts a connection with a player's token, and returns whether it needs a grant.
+    pub(super) fn add_player(&mut self, now: Time, socket: SocketId, is_reconnect: bool) -> bool {
         self.player_count += 1;
-        let needs_grant = self.max_player_count.is_some() && !has_resume;
+        let needs_grant = self.max_player_count.is_some() && !is_reconnect;
         if needs_grant {
             self.is_grant_requested &= !self.waiting_logins.is_empty();
             self.waiting_logins.insert(socket, now);
@@ -150,6 +151,7 @@ impl Gateway {
         let new_kicks = list.kicks.iter().filter(|kick| !self.admission.bans.kicks.contains(kick));
         let kicked_actors = BTreeSet::from_iter(new_kicks.map(|(_, actor)| *actor));
         (self.admission.bans, self.admission.position) = (list, position);
+        self.admission.may_lack_bans &= self.cluster.has_leader_timed_out();
         let refusals = self.connections.iter().filter_map(|(socket, connection)| {
             let actor = connection.get_player()?;
             let kick = kicked_actors.contains(&actor).then(|| {

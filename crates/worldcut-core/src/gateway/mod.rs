@@ -337,7 +337,6 @@ impl Gateway {
     fn handle_hello(&mut self, now: Time, socket: SocketId, identity: Identity, hello: Hello) {
         let capacity = self.affinity.check_capacity(&hello, self.get_connection_count());
         let admission = self.admission.check_identity(identity).and(capacity);
-        let has_resume = hello.resume.is_some();
         let Some(connection) = self.connections.get(&socket) else { return };
         // `remove_connection` counts the player out again, even if this `hello` closes the socket.
         let session = match (admission, &connection.session) {
@@ -346,9 +345,10 @@ impl Gateway {
                 admission.and_then(|()| Session::new(identity, hello, &self.cluster))
             }
         };
-        let needs_grant = session.is_ok()
-            && identity.principal == Principal::Player
-            && self.admission.add_player(now, socket, has_resume);
+        let needs_grant = session.as_ref().is_ok_and(|session| {
+            identity.principal == Principal::Player
+                && self.admission.add_player(now, socket, session.is_reconnect)
+        });
         self.update_connection(now, socket, |connection, context| {
             connection.needs_grant = needs_grant;
             connection.start_session(session?, context)
@@ -429,6 +429,7 @@ impl Gateway {
             durable_latencies: self.outbox.durable_latencies,
             players: self.admission.report_counts(&self.cluster),
             ban_version: self.admission.bans.version,
+            may_lack_bans: self.admission.may_lack_bans,
             trust_hash: self.admission.trust_hash,
             has_leader_timed_out: self.cluster.has_leader_timed_out(),
         };
@@ -446,6 +447,8 @@ impl Gateway {
             self.update_all_connections(now, |_, _| Err(error.clone()));
         }
         self.cluster.count_heartbeat();
+        self.admission.may_lack_bans |=
+            self.cluster.has_leader_timed_out() && self.admission.player_count > 0;
         self.send_status(effects);
         if self.cluster.has_leader_timed_out() {
             let message = "this gateway cannot reach the archive manager; use another one";
@@ -536,7 +539,7 @@ impl Gateway {
             });
         }
         self.send_feed_requests(now);
-        self.outbox.flush_requests(&self.cluster, effects);
+        self.outbox.flush_requests(&self.cluster, self.admission.may_lack_bans, effects);
     }
 }
 

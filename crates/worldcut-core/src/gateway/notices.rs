@@ -51,6 +51,7 @@ impl Session {
                 &encode_resume(resume, &cluster.list_ancestors()),
                 &self.losses,
                 None,
+                &self.signature,
             ),
             restored: Some(snapshot),
             revoked_seq: first_seq,

@@ -106,12 +106,24 @@ impl Outbox {
     }
 
     /// Sends the requests in one batch per server, or in several if they are large.
-    pub(super) fn flush_requests<E>(&mut self, cluster: &ClusterState, effects: &mut Effects<E>) {
+    pub(super) fn flush_requests<E>(
+        &mut self,
+        cluster: &ClusterState,
+        may_lack_bans: bool,
+        effects: &mut Effects<E>,
+    ) {
         let is_budget_low = self.is_budget_low(cluster.get_color());
         let mut send_batch = |server, requests| {
             let (generation, color) = (cluster.get_generation(), cluster.get_color());
             let history = cluster.get_history().unwrap_or_default();
-            let batch = SessionRequests { history, generation, color, is_budget_low, requests };
+            let batch = SessionRequests {
+                history,
+                generation,
+                color,
+                is_budget_low,
+                may_lack_bans,
+                requests,
+            };
             effects.send(server, Message::SessionRequests(batch));
         };
         let mut batches = BTreeMap::<NodeId, (Vec<SessionRequest>, usize)>::new();

@@ -1,9 +1,10 @@
-//! The text form of [`Resume`]. It needs no signature: a client that alters it affects only the
-//! sessions of its own actor.
+//! The text form of [`Resume`]. A client that alters it affects only the sessions of its own actor,
+//! so its signature proves only that the session was once admitted.
 
 mod losses;
 
-use worldcut_protocol::lineage::{MAX_ANCESTOR_COUNT, SnapshotRef};
+use worldcut_protocol::ids::ObjectId;
+use worldcut_protocol::lineage::{MAX_ANCESTOR_COUNT, SnapshotRef, WorldId};
 use worldcut_protocol::protocol::session::{ConnectionId, Resume};
 
 pub(super) use self::losses::Losses;
@@ -47,18 +48,28 @@ fn decode_ancestor(text: &str) -> Option<SnapshotRef> {
     })
 }
 
+/// Returns the end of each `resume` of one session. Its key is `world`, which is random, and which no
+/// player learns.
+pub(super) fn compute_signature(world: Option<WorldId>, actor: ObjectId, session: &str) -> String {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&world.map_or(0, |it| it.0).to_le_bytes()).update(&actor.0.to_le_bytes());
+    format!(":{}", &hasher.update(session.as_bytes()).finalize().to_hex()[..16])
+}
+
 /// Appends what only gateways read. `moved_from` is that of a move, which the next move takes over.
 pub(super) fn append_suffix(
     text: &str,
     losses: &Losses,
     moved_from: Option<ConnectionId>,
+    signature: &str,
 ) -> String {
     let order = moved_from.map(|id| format!("~{}.{}", id.term, id.counter)).unwrap_or_default();
-    format!("{text}{losses}{order}")
+    format!("{text}{losses}{order}{signature}")
 }
 
-/// Returns the arguments of [`append_suffix`].
+/// Returns the arguments of [`append_suffix`] but the signature, which earlier releases omit.
 pub(super) fn split_suffix(text: &str) -> Option<(&str, Losses, Option<ConnectionId>)> {
+    let text = text.split_once(':').map_or(text, |(text, _)| text);
     let (text, moved_from) = match text.split_once('~') {
         Some((text, order)) => (text, Some(decode_connection_id(order)?)),
         None => (text, None),

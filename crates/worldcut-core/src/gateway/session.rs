@@ -21,7 +21,9 @@ use super::affinity::HintTimer;
 use super::cluster_state::ClusterState;
 use super::context::Context;
 use super::inputs::PendingInput;
-use super::resume::{Losses, append_suffix, decode_resume, encode_resume, split_suffix};
+use super::resume::{
+    Losses, append_suffix, compute_signature, decode_resume, encode_resume, split_suffix,
+};
 use super::retry::RetryTimer;
 use super::subscriptions::Subscriptions;
 use super::view_relay::ViewRelay;
@@ -61,6 +63,10 @@ pub(super) const DESTINATION_ATTEMPT_COUNT: u8 = 4;
 pub(super) struct Session {
     pub identity: Identity,
     name: String,
+    /// See [`compute_signature`].
+    pub signature: String,
+    /// Its `hello` had a `resume` with `signature`.
+    pub is_reconnect: bool,
     /// The newest value that the client sent or was sent.
     pub resume: Option<Resume>,
     /// See [`RequestKind::Attach`]. It is `None` if there is a `resume`.
@@ -112,6 +118,9 @@ impl Session {
             let message = format!("`session` must have 1 to {MAX_SESSION_ID_BYTES} bytes");
             return Err(build_malformed_error(message));
         }
+        let world = cluster.get_placement().and_then(|placement| placement.world);
+        let signature = compute_signature(world, identity.actor, &hello.session);
+        let is_reconnect = hello.resume.as_ref().is_some_and(|text| text.ends_with(&signature));
         let is_expired = hello.resume.is_none();
         let field = if is_expired { "expired_resume" } else { "resume" };
         let resume = hello.resume.or(hello.expired_resume).map(|text| {
@@ -131,6 +140,8 @@ impl Session {
         Ok(Self {
             identity,
             name: hello.session,
+            signature,
+            is_reconnect,
             resume,
             expired_resume,
             durable_epoch: DurableEpoch {
@@ -373,6 +384,7 @@ impl Session {
                 &encode_resume(resume, &self.ancestors),
                 &self.losses,
                 self.moved_from,
+                &self.signature,
             ),
             restored: restored.map(|it| it.snapshot),
             revoked_seq: restored.and_then(|it| it.first_seq),

@@ -171,9 +171,10 @@ impl Server {
     pub(super) fn handle_requests(
         &mut self,
         gateway: NodeId,
-        SessionRequests { history, generation, color, is_budget_low, requests }: SessionRequests,
+        batch: SessionRequests,
         effects: &mut Effects,
     ) {
+        let SessionRequests { history, generation, color, is_budget_low, mut requests, .. } = batch;
         let current = (self.executor.lineage.get_current().id, self.executor.generation);
         if !self.run.is_member || (history, generation) != current {
             return;
@@ -184,6 +185,12 @@ impl Server {
         self.advance_epoch(color, effects);
         if is_budget_low && color == self.executor.epoch {
             self.executor.low_budget_epoch = Some(color);
+        }
+        // The gateway repeats those of the players that it keeps once it has the leader's bans.
+        if batch.may_lack_bans && self.reporter.has_recent_directive {
+            requests.retain(|it| {
+                !matches!(it.kind, RequestKind::Action { .. } | RequestKind::Input { .. })
+            });
         }
         let max_cost = self.config.settings.server.max_queue_bytes.max(MIN_QUEUE_COST);
         for request in requests {

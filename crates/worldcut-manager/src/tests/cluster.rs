@@ -392,7 +392,7 @@ impl Cluster {
             match &message {
                 Message::Directive(directive) => self.check_directive(from, *directive),
                 Message::Placement(placement) => self.check_placement(placement),
-                Message::AdminReply { .. } | Message::Tickets { .. } => {
+                Message::AdminReply { .. } | Message::Tickets { .. } | Message::Bans { .. } => {
                     self.replies.push(message.clone())
                 }
                 _ => {}

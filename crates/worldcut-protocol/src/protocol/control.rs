@@ -327,6 +327,9 @@ pub struct GatewayStatus {
     pub players: super::logins::PlayerCounts,
     /// See [`super::bans::BanList::version`].
     pub ban_version: u64,
+    /// It has had no list of bans since its leader timed out while it had players, so a ban may have
+    /// finished without it.
+    pub may_lack_bans: bool,
     /// See [`crate::node::Node::set_trust_hash`].
     pub trust_hash: u64,
     /// It has had no directive for the failure timeout, and so acts as a gateway that is cut off.

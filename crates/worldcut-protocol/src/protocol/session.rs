@@ -106,6 +106,9 @@ pub struct SessionRequests {
     pub color: Epoch,
     /// The gateway holds so many results of `color` that it needs an early snapshot.
     pub is_budget_low: bool,
+    /// See [`GatewayStatus::may_lack_bans`](super::control::GatewayStatus::may_lack_bans). A server
+    /// that hears a leader then drops the actions and inputs.
+    pub may_lack_bans: bool,
     pub requests: Vec<SessionRequest>,
 }
 

@@ -121,6 +121,27 @@ fn a_gateway_forwards_no_action_after_a_pause_for_which_the_leader_counts_it_as_
     }
 }
 
+#[test]
+fn actions_are_marked_from_a_timeout_of_the_leader_until_its_bans_arrive() {
+    let mut fixture = Fixture::with_actions(1);
+    let mut take_marks = |update: fn(&mut Fixture)| {
+        update(&mut fixture);
+        fixture.effects.sends.clear();
+        fixture.advance_time(1_500);
+        let marks = fixture.effects.sends.iter().filter_map(|(_, message)| match message {
+            Message::SessionRequests(batch) => Some(("requests", batch.may_lack_bans)),
+            Message::GatewayStatus(status) => Some(("status", status.may_lack_bans)),
+            _ => None,
+        });
+        Vec::from_iter(BTreeSet::from_iter(marks))
+    };
+    let build_marks = |is_marked| [("requests", is_marked), ("status", is_marked)];
+    assert_eq!(take_marks(|fixture| fixture.directive = None), build_marks(false));
+    assert_eq!(take_marks(|fixture| fixture.advance_time(1_000)), build_marks(true));
+    assert_eq!(take_marks(|fixture| fixture.announce_completion(1, 4)), build_marks(true));
+    assert_eq!(take_marks(|fixture| deliver_bans(fixture, &[])), build_marks(false));
+}
+
 /// Polls, and returns the counts of the last status.
 fn take_counts(fixture: &mut Fixture) -> Option<PlayerCounts> {
     fixture.gateway.poll(fixture.now, &mut fixture.effects);
@@ -179,5 +200,39 @@ fn a_login_is_refused_only_if_the_world_is_still_full_after_several_heartbeats()
         deliver_grant(&mut fixture, counts, last_login_count);
         assert_eq!(fixture.take_outputs(), expected);
         assert_eq!(fixture.gateway.admission.player_count, last_login_count);
+    }
+}
+
+#[test]
+fn only_a_resume_that_this_world_has_issued_to_the_actor_passes_the_limit() {
+    let start_world = |id| {
+        let mut fixture = Fixture::new();
+        let world = Some(worldcut_protocol::lineage::WorldId(id));
+        let placement = Placement { version: 2, world, ..fixture.build_placement(1, 4, 5) };
+        fixture.deliver_message(Message::Placement(placement.into()));
+        fixture
+    };
+    let mut fixture = start_world(1);
+    fixture.open_socket(None);
+    fixture.grant_ticket(CONNECTION, 5);
+    fixture.answer_attach(1, 1);
+    let output = fixture.gateway.drain_outputs().last();
+    let Some((_, Output::Frame(GatewayFrame::Sync(sync)))) = output else { panic!("{output:?}") };
+    for (world, actor_index, resume, expected_waiting_count) in [
+        (1, 0, &*sync.resume, 0),
+        (1, 1, &sync.resume, 1),
+        (2, 0, &sync.resume, 1),
+        (1, 0, "1.1.1.1.1", 1),
+        (1, 0, "1.1.1.1.1:0000000000000000", 1),
+    ] {
+        let mut fixture = start_world(world);
+        fixture.gateway.admission = Admission::new(Some(0), u64::MAX);
+        let actor = ObjectId::from_genesis(ShardId(0), actor_index);
+        let hello = Hello { session: "s".into(), resume: Some(resume.into()), ..Hello::default() };
+        fixture.deliver_input(Input::Opened);
+        fixture
+            .deliver_input(Input::Hello(Identity { actor, principal: Principal::Player }, hello));
+        let counts = take_counts(&mut fixture).unwrap();
+        assert_eq!(counts.waiting_count, expected_waiting_count, "{resume} in world {world}");
     }
 }

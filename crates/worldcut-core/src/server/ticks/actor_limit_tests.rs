@@ -32,6 +32,7 @@ struct Fixture {
     time_us: Arc<AtomicU64>,
     connection: ConnectionId,
     action_json: &'static str,
+    may_lack_bans: bool,
     /// The next handler takes this much longer, as if its thread were descheduled.
     pause_us: Arc<AtomicU64>,
     timer_count: Arc<AtomicU64>,
@@ -62,7 +63,15 @@ impl Fixture {
         server.set_clock(Arc::new(move || Duration::from_micros(clock_time_us.load(Relaxed))));
         let (connection, action_json) =
             (ConnectionId { term: 1, counter: 0 }, r#"{"kind":"compute"}"#);
-        Self { server, time_us, connection, action_json, pause_us, timer_count }
+        Self {
+            server,
+            time_us,
+            connection,
+            action_json,
+            may_lack_bans: false,
+            pause_us,
+            timer_count,
+        }
     }
 
     /// Starts a new session through the next of three gateways.
@@ -93,6 +102,7 @@ impl Fixture {
             generation: executor.generation,
             color: executor.epoch,
             is_budget_low: false,
+            may_lack_bans: self.may_lack_bans,
             requests: kinds.map(|kind| SessionRequest { shard, actor, connection, kind }).collect(),
         };
         let gateway = NodeId::new(Role::Gateway, (connection.counter % 3) as _);
@@ -211,4 +221,17 @@ fn actions_wait_until_a_loaded_shard_has_its_mirrors() {
     server.shards[0].shard.mirrors.expected_migrations.insert(ObjectId(1));
     fixture.connect_and_submit(Principal::Player, 2);
     assert_eq!([500, 2_000].map(|duration_ms| fixture.count_results(duration_ms)), [0, 2]);
+}
+
+#[test]
+fn a_gateway_that_may_lack_bans_has_its_actions_run_only_while_the_server_hears_no_leader() {
+    for (may_lack_bans, silence_ms, expected) in [(true, 100, 0), (true, 1_000, 2), (false, 100, 2)]
+    {
+        let mut fixture = Fixture { may_lack_bans, ..Fixture::new(0) };
+        let reporter = &mut fixture.server.reporter;
+        reporter.record_directive(Duration::ZERO);
+        reporter.update_leader_contact(Duration::from_millis(silence_ms), Duration::from_secs(2));
+        fixture.connect_and_submit(Principal::Player, 2);
+        assert_eq!(fixture.count_results(100), expected, "{may_lack_bans} after {silence_ms} ms");
+    }
 }
