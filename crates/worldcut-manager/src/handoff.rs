@@ -290,7 +290,7 @@ impl Handoffs {
         if backlog > MAX_BACKLOG_EPOCHS && progress.backlog.is_none_or(|last| 2 * backlog <= last) {
             (handoff.preload, progress.backlog) = (catalog.newest.id, Some(backlog));
         } else if self.links.verify_moves(context, MoveStep::LastCut, &handoff.targets) {
-            handoff.last_epoch = Some(rounds.cut + 1);
+            handoff.last_epoch = Some(rounds.choose_last_epoch());
             handoffs[..=index].rotate_right(1);
         } else {
             return None;

@@ -47,6 +47,10 @@ const LOW_BUDGET_INTERVAL: Duration = Duration::from_millis(250);
 /// A result causes no early cut while this many snapshots are open, since it would wait for them.
 const ON_DEMAND_OPEN_SNAPSHOTS: u64 = 2;
 
+/// Periodic cuts continue for this long while the targets of a handoff load. A load that takes longer
+/// may have failed, and [`super::lost_chains`] acts only once the cuts have stopped.
+const MAX_TARGET_LOAD_TIME: Duration = Duration::from_secs(1);
+
 /// Cuts pause after this long without a change. An epoch between two ticks often has none.
 const IDLE_DELAY: Duration = TICK_PERIOD.saturating_mul(2);
 
@@ -104,8 +108,11 @@ pub(super) struct Rounds {
     /// The owners and targets that do not know the handoff's last epoch.
     unnotified: BTreeSet<NodeId>,
     /// The owners that have not reported their shards as loaded since this leader took over the
-    /// generation, or since a handoff's last cut. Other cuts wait for no status.
+    /// generation. No cut precedes those reports.
     unloaded: BTreeSet<NodeId>,
+    /// The same for the targets of a handoff, since its last cut, and the time of that cut.
+    loading_targets: BTreeSet<NodeId>,
+    handoff_cut_time: Time,
     /// The servers that report [`ServerStatus::has_large_backlog`]. Every open snapshot would store
     /// its own copy of their messages or rows, so only an urgent cut adds a second one.
     backlogged: BTreeSet<NodeId>,
@@ -160,6 +167,8 @@ impl Rounds {
             unfenced: members.filter(|_| is_inherited).collect(),
             unnotified: BTreeSet::new(),
             unloaded: BTreeSet::new(),
+            loading_targets: BTreeSet::new(),
+            handoff_cut_time: Time::ZERO,
             backlogged: BTreeSet::new(),
             open: BTreeMap::new(),
             due_totals: Vec::new(),
@@ -189,6 +198,9 @@ impl Rounds {
         self.unnotified = members
             .filter(|it| self.get_last_epoch().is_some() && self.is_essential(*it))
             .collect();
+        if self.get_last_epoch().is_none() {
+            self.loading_targets.clear();
+        }
     }
 
     /// Adopts the newest complete snapshot, which supersedes the open ones before it.
@@ -250,6 +262,9 @@ impl Rounds {
         self.tick = self.tick.max(status.tick);
         if let Some(fault) = &status.fault {
             self.fault.get_or_insert_with(|| format!("{server} reported: {fault}"));
+        }
+        if status.is_loaded && self.get_last_epoch().is_none_or(|last| status.epoch > last) {
+            self.loading_targets.remove(&server);
         }
         if status.epoch == self.cut + 1 {
             self.handle_current_status(server, status);
@@ -390,7 +405,7 @@ impl Rounds {
         if let Some(oldest) = self.open.values().next() {
             return Some((oldest.cut_time, oldest.list_awaited_owners()));
         }
-        let servers = &self.unloaded | &self.unnotified;
+        let servers = &(&self.unloaded | &self.loading_targets) | &self.unnotified;
         let due_time = self.last_cut_time?.saturating_add(interval);
         (self.has_changes && !servers.is_empty()).then_some((due_time, servers))
     }
@@ -437,6 +452,7 @@ impl Rounds {
             false => 1,
         };
         let is_handoff = self.get_last_epoch() == Some(self.cut + 1);
+        let is_handoff_due = self.get_last_epoch().is_some_and(|last| last > self.cut);
         // A new world is cut before it runs: once for its bases, and then as its servers ask.
         let is_creation = self.placement.base == 0 && (self.last_cut_time.is_none() || is_urgent);
         let is_possible = (self.is_running || is_creation && !self.is_halted)
@@ -444,7 +460,8 @@ impl Rounds {
             && self.is_fenced()
             && self.unloaded.is_empty()
             && self.cut - self.complete < max_open_count
-            && (!is_handoff || self.unnotified.is_empty());
+            && (!is_handoff || self.unnotified.is_empty())
+            && (!is_urgent || self.loading_targets.is_empty());
         if !is_possible {
             return None;
         }
@@ -453,10 +470,12 @@ impl Rounds {
         let is_demanded =
             self.has_new_results && self.cut - self.complete < ON_DEMAND_OPEN_SNAPSHOTS;
         let interval = self.demand_interval.filter(|_| is_demanded).unwrap_or(interval);
-        match self.last_cut_time {
-            _ if is_urgent || is_handoff || requested_epoch > self.cut => Some(Time::ZERO),
+        let interval = if is_handoff_due { interval.min(TICK_PERIOD) } else { interval };
+        let is_requested = requested_epoch > self.cut && self.loading_targets.is_empty();
+        let time = match self.last_cut_time {
+            _ if is_urgent || is_requested => Some(Time::ZERO),
             None => Some(Time::ZERO),
-            Some(_) if self.is_paused && !self.has_changes => None,
+            Some(_) if self.is_paused && !self.has_changes && !is_handoff_due => None,
             Some(time) => {
                 let oldest_time = self.open.values().next().map_or(time, |oldest| oldest.cut_time);
                 let age = time.saturating_sub(oldest_time + self.get_lead_time(interval));
@@ -465,7 +484,15 @@ impl Rounds {
                 let slot = self.cut_slots.find_next_slot(time, interval);
                 Some(slot.unwrap_or(time.saturating_add(interval)))
             }
-        }
+        };
+        let max_time = self.handoff_cut_time + MAX_TARGET_LOAD_TIME;
+        time.filter(|time| self.loading_targets.is_empty() || *time <= max_time)
+    }
+
+    /// Returns the last epoch for a handoff. Its cut waits until every owner has confirmed it, which takes
+    /// less than a round, so as many cuts precede it as snapshots are open.
+    pub(super) fn choose_last_epoch(&self) -> Epoch {
+        self.cut + 1 + (self.cut - self.complete)
     }
 
     /// Returns how long before its time a cut is announced.
@@ -492,8 +519,11 @@ impl Rounds {
 
     fn open_snapshot(&mut self, now: Time) {
         self.cut += 1;
-        if self.get_last_epoch() == Some(self.cut) {
-            self.unloaded = self.get_owners(self.cut + 1).clone();
+        if let Some(handoff) = &self.placement.handoff
+            && handoff.last_epoch == Some(self.cut)
+        {
+            self.loading_targets = handoff.targets.values().copied().collect();
+            self.handoff_cut_time = now;
         }
         if self.has_changes {
             (self.is_paused, self.last_change_time) = (false, Some(now));

@@ -95,7 +95,8 @@ impl ReplicaGroup {
 /// 2. The manager commits `last_epoch`, an epoch that no server has cut, and announces that cut
 ///    only when every owner and target has this placement.
 /// 3. The source stops at that cut. When the snapshot is complete, the target loads the remaining
-///    layers and the in-flight messages. The manager announces no cut until it has.
+///    layers and the in-flight messages. Cuts continue meanwhile, and the target holds back
+///    its parts until it can add the shard to them, unchanged.
 /// 4. The manager commits the targets as owners and removes the handoff.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handoff {

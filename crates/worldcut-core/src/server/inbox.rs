@@ -94,13 +94,14 @@ impl Inbox {
         self.arrivals.get_byte_count() + postponed_count
     }
 
-    /// Returns the arrivals and the deferred and waiting messages in a list that shares their bytes.
+    /// Returns every message, in a list that shares the bytes of all but the held ones.
     pub(super) fn share_messages(&self) -> BatchList {
         let mut list = self.arrivals.clone();
         let deferred = self.deferred.list_backlogs().flat_map(|(_, messages)| messages);
         deferred.for_each(|message| list.push_shared(&message.batch));
         let waiting = self.waiting.values().filter(|_| !self.omits_waiting_messages);
         waiting.flatten().for_each(|batch| list.push_shared(batch));
+        list.push_batch(&self.held);
         list
     }
 
@@ -145,9 +146,8 @@ impl Inbox {
     /// Drops the messages for shards that `is_kept` rejects.
     pub(super) fn retain_shards(&mut self, is_kept: impl Fn(ShardId) -> bool) {
         let arrivals = self.share_messages().filter_messages(|it| is_kept(peek_shard(it)));
-        let (arrival_count, held) =
-            (arrivals.list_messages().count(), std::mem::take(&mut self.held));
-        *self = Self { arrivals, arrival_count, held, ..Self::default() };
+        let arrival_count = arrivals.list_messages().count();
+        *self = Self { arrivals, arrival_count, ..Self::default() };
     }
 
     /// Returns how long arrivals wait.

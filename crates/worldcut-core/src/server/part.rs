@@ -38,12 +38,15 @@ pub(super) struct ShardCut {
 }
 
 /// A server's share of a snapshot, before it is encoded.
+#[derive(Default)]
 pub(super) struct OpenPart {
     pub epoch: Epoch,
     /// Sorted by shard.
     pub shards: Vec<ShardCut>,
     /// The in-flight log: the inbox at the cut, and the late arrivals.
     pub in_flight: BatchList,
+    /// The shards that a handoff had yet to load at the cut. The part is not encoded without them.
+    pub unloaded_shards: Vec<ShardId>,
 }
 
 pub(super) struct EncodedPart {
@@ -55,6 +58,11 @@ pub(super) struct EncodedPart {
 }
 
 impl OpenPart {
+    /// Returns whether the part has all of its shards, and with `sealed` all of its messages.
+    pub(super) fn is_ready(&self, sealed: Epoch) -> bool {
+        self.epoch <= sealed && self.unloaded_shards.is_empty()
+    }
+
     /// A message costs as much as a change, and every part repeats the inbox's whole backlog. A tick
     /// thread that encoded those would have no time left to apply them (`journal/decisions/bursts.md`).
     /// Each layer also audits the ledger and the totals of its shard's tail in `parents`.
@@ -221,8 +229,7 @@ mod tests {
     #[test]
     fn a_backlog_of_small_messages_is_encoded_off_the_tick_thread() {
         let is_inline = |message_count| {
-            let mut part =
-                OpenPart { epoch: 1, shards: Vec::new(), in_flight: BatchList::default() };
+            let mut part = OpenPart { epoch: 1, ..OpenPart::default() };
             let mut batch = Vec::new();
             (0..message_count)
                 .for_each(|_| worldcut_protocol::envelope::push_message(&mut batch, &[0; 16]));
@@ -239,7 +246,7 @@ mod tests {
             let ledger = Arc::make_mut(&mut parent.summary.ledger);
             (0..currency_count)
                 .for_each(|id| ledger.record_mint(Holding::Amount(Currency(id), 1), 0));
-            let part = OpenPart { epoch: 1, shards: Vec::new(), in_flight: BatchList::default() };
+            let part = OpenPart { epoch: 1, ..OpenPart::default() };
             matches!(part.choose_job_class(&[Arc::new(parent)]), JobClass::Inline)
         };
         assert_eq!([10, 10_000].map(is_inline), [true, false]);
@@ -252,7 +259,7 @@ mod tests {
         (0..10_000).for_each(|id| ledger.record_mint(Holding::Amount(Currency(id), 1), 0));
         let (journal, summary, ledger_changes) = Default::default();
         let cut = ShardCut { shard: ShardId(0), parent: 1, journal, summary, ledger_changes };
-        let part = OpenPart { epoch: 2, shards: vec![cut], in_flight: BatchList::default() };
+        let part = OpenPart { epoch: 2, shards: vec![cut], ..OpenPart::default() };
         let byte_count = part.encode(&[Arc::new(parent)], &HotTags::default()).report.byte_count;
         assert!(byte_count < 1_000, "the layer repeats the ledger in {byte_count} bytes");
     }

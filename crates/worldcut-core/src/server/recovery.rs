@@ -192,6 +192,7 @@ impl Server {
     /// Starts running a shard that is at snapshot `epoch`, and injects that snapshot's in-flight
     /// messages. They stay counted as sent until they are applied.
     pub(super) fn activate_shard(&mut self, mut owned: OwnedShard, epoch: Epoch) {
+        self.add_to_open_parts(&mut owned, epoch);
         self.run.has_new_build |= owned.shard.record_build(&self.game) && epoch != 0;
         let tail = owned.get_tail(epoch).expect("the shard is at this snapshot");
         for message in &tail.in_flight {
@@ -214,7 +215,12 @@ impl Server {
 
     /// Returns whether every shard that this server owns in the current epoch is in memory.
     pub(super) fn is_loaded(&self) -> bool {
-        !self.loaders.keys().any(|shard| self.executor.owns_shard(*shard))
+        self.list_unloaded_shards().next().is_none()
+    }
+
+    /// Lists the shards that this server owns in the current epoch and is loading, in ascending order.
+    pub(super) fn list_unloaded_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.loaders.keys().copied().filter(|shard| self.executor.owns_shard(*shard))
     }
 }
 

@@ -339,6 +339,11 @@ impl Server {
 
     /// At a cut, starts the scans of the next queued shards and of those that have no base yet.
     pub(super) fn start_bases(&mut self, part: &OpenPart) {
+        // No snapshot completes before a handoff's last one, so a later base could replace no lost chain.
+        let last_epoch = self.placement.as_ref().and_then(|it| it.handoff.as_ref()?.last_epoch);
+        if last_epoch.is_some_and(|last| self.executor.complete < last && last < part.epoch) {
+            return;
+        }
         let mut ready_shards = self.run.rewrite.waiting.clone();
         let ignores_residency = self.config.defects.contains(Defect::RewriteNonresident);
         ready_shards.retain(|shard| ignores_residency || self.can_scan(*shard));

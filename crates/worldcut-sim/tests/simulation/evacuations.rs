@@ -92,6 +92,57 @@ fn a_later_drain_overtakes_one_whose_preload_is_slow_also_after_an_election() ->
     Ok(())
 }
 
+/// Hands the shards of server 2 to server 0 while payments to them are in flight, and keeps server 0 from
+/// loading the last epoch until three later ones have been cut.
+fn cut_past_a_loading_target(is_target_empty: bool) -> Result<Simulation> {
+    let mut plan = Plan { player_count: 3, credits_per_tick: 4, ..Plan::without_faults(3) };
+    (plan.settings.snapshot.interval_ms, plan.mean_action_gap) = (20, milliseconds(5));
+    let mut simulation = start_loaded_cluster(plan)?;
+    let [target, _, source] = SERVERS;
+    if is_target_empty {
+        simulation.send_admin_request(AdminRequest::DrainServer { server: target });
+        wait_until_empty(&mut simulation, target)?;
+    }
+    let (senders, receivers, delay) = (SERVERS.into(), vec![source], milliseconds(30));
+    let congestion = Congestion { senders, receivers, delay, ..Congestion::default() };
+    simulation.inject_fault(Fault::Congestion(congestion), milliseconds(800));
+    simulation.send_admin_request(match is_target_empty {
+        true => AdminRequest::UndrainServer { server: target },
+        false => AdminRequest::DrainServer { server: source },
+    });
+    let find_last_epoch = |it: &Simulation| it.get_placement().handoff.as_ref()?.last_epoch;
+    simulation.run_until("the last epoch is chosen", |it| find_last_epoch(it).is_some())?;
+    let last_epoch = find_last_epoch(&simulation).expect("the wait has ended");
+    simulation.hold_messages(move |_, to, it| to == target && matches!(it, Message::Fetched(_)));
+    simulation.run_until("cuts continue", |it| it.get_server_epoch(target) > last_epoch + 3)?;
+    simulation.run_for(milliseconds(100))?;
+    assert_eq!(simulation.get_newest_snapshot().epoch, last_epoch);
+    Ok(simulation)
+}
+
+#[test]
+fn a_target_adds_its_shard_to_the_epochs_that_were_cut_while_it_loaded() -> Result {
+    for is_target_empty in [false, true] {
+        let mut simulation = cut_past_a_loading_target(is_target_empty)?;
+        simulation.release_messages();
+        assert_eq!(simulation.finish()?.rollback_count, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn every_promise_holds_if_a_node_crashes_while_cuts_pass_a_loading_target() -> Result {
+    for node in SERVERS.into_iter().chain(MANAGERS) {
+        let mut simulation = cut_past_a_loading_target(false)?;
+        simulation.inject_fault(Fault::Stop(vec![node], StopMode::Crash), milliseconds(300));
+        simulation.run_for(milliseconds(600))?;
+        simulation.release_messages();
+        let expected_count = u64::from(node.role == Role::Server);
+        assert_eq!(simulation.finish()?.rollback_count, expected_count, "{node}");
+    }
+    Ok(())
+}
+
 #[test]
 fn every_promise_holds_while_many_handoffs_overlap() {
     use FaultKind::{Crash, Drain, Pause, Restore, SlowJobs, Snapshot};

@@ -464,3 +464,40 @@ fn stalls_that_move_among_many_machines_empty_none_and_do_not_hide_a_slow_one() 
     assert!(wait_for_empty_servers(&mut simulation, &servers)? < seconds(7));
     simulation.finish().map(drop)
 }
+
+/// Returns the longest times to `durable` of payments between fast servers, before and during the drain of
+/// a server whose links have `source_delay`. Those of a server that stays have 30 ms.
+fn measure_drain_latencies(seed: u64, source_delay: Duration) -> Result<[Duration; 2]> {
+    let mut plan = Plan { seed, player_count: 3, ..build_plan(5, 5) };
+    (plan.settings.snapshot.interval_ms, plan.settings.manager.balance) = (20, false);
+    let mut simulation = start_cluster(plan)?;
+    let [staying, server] = [3, 4].map(|index| NodeId::new(Role::Server, index));
+    for (slow, delay) in [(staying, milliseconds(30)), (server, source_delay)] {
+        let mut others = list_all_nodes(&simulation);
+        others.retain(|node| *node != staying && *node != server);
+        for (senders, receivers) in [(vec![slow], others.clone()), (others, vec![slow])] {
+            let congestion = Congestion { senders, receivers, delay, ..Congestion::default() };
+            simulation.inject_fault(Fault::Congestion(congestion), seconds(6));
+        }
+    }
+    simulation.run_for(seconds(1))?;
+    let before = measure_latencies(&mut simulation, seconds(1))?[0];
+    simulation.send_admin_request(AdminRequest::DrainServer { server });
+    let during = measure_latencies(&mut simulation, seconds(2))?[0];
+    assert_eq!(list_empty_servers(&simulation), [server]);
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok([before, during])
+}
+
+#[test]
+fn the_handoff_from_a_slow_server_delays_other_payments_by_under_60_ms() -> Result {
+    for source_delay in [30, 80].map(milliseconds) {
+        let mut total = Duration::ZERO;
+        for seed in 1..=5 {
+            let [before, during] = measure_drain_latencies(seed, source_delay)?;
+            total += during.saturating_sub(before);
+        }
+        assert!(total / 5 < milliseconds(60), "{:?} with {source_delay:?}", total / 5);
+    }
+    Ok(())
+}
