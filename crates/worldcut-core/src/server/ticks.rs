@@ -287,7 +287,7 @@ impl Server {
         run.grants.record_tick(now - due, self.transport_delay);
         let ticker = &mut run.ticker;
         let ready_time = due.max(ticker.last_end).max(run.scheduler.slow_handler_end);
-        let gap = ticker.last_start.replace(now).map(|start| now - start);
+        let gap = ticker.last_start.replace(now).map(|start| now.saturating_sub(start));
         if let Some(usage) = self.meter.record_tick(now, gap) {
             run.grants.record_thread_usage(usage);
         }

@@ -410,3 +410,13 @@ fn the_first_views_after_a_load_have_an_object_whose_migration_was_in_flight() {
         assert_eq!(*counts, vec![1; counts.len().max(16)], "from tick {first_tick} to ({x}, {y})");
     }
 }
+
+/// A step's time is ahead of the clock by the minimum costs of its handlers.
+#[test]
+fn a_late_tick_may_start_before_the_time_that_the_last_step_has_reached() {
+    let mut server = start_server(Game::new(Default::default()));
+    let (now, first_tick) = (Time::from_secs(1), server.executor.tick);
+    server.start_tick(now + Duration::from_nanos(250), Time::ZERO);
+    server.start_tick(now, server.run.ticker.get_due_time());
+    assert_eq!(server.executor.tick, first_tick + 2);
+}
