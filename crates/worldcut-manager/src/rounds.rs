@@ -490,9 +490,9 @@ impl Rounds {
     }
 
     /// Returns the last epoch for a handoff. Its cut waits until every owner has confirmed it, which takes
-    /// less than a round, so as many cuts precede it as snapshots are open.
+    /// about half a round, so the cuts of that time precede it.
     pub(super) fn choose_last_epoch(&self) -> Epoch {
-        self.cut + 1 + (self.cut - self.complete)
+        self.cut + 1 + (self.cut - self.complete) / 2
     }
 
     /// Returns how long before its time a cut is announced.

@@ -115,6 +115,7 @@ fn cut_past_a_loading_target(is_target_empty: bool) -> Result<Simulation> {
     let last_epoch = find_last_epoch(&simulation).expect("the wait has ended");
     simulation.hold_messages(move |_, to, it| to == target && matches!(it, Message::Fetched(_)));
     simulation.run_until("cuts continue", |it| it.get_server_epoch(target) > last_epoch + 3)?;
+    simulation.run_until("it is complete", |it| it.get_newest_snapshot().epoch >= last_epoch)?;
     simulation.run_for(milliseconds(100))?;
     assert_eq!(simulation.get_newest_snapshot().epoch, last_epoch);
     Ok(simulation)
