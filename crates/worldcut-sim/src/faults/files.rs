@@ -30,6 +30,15 @@ pub(super) fn find_marked_file(disk: &MemoryDisk, index: usize) -> Option<String
     Some(find_marker(disk, index)?.0.trim_end_matches(EXTENSION).to_owned())
 }
 
+/// Returns the index of the log's marker, counted from the newest.
+pub(super) fn tear_newest_log(disk: &MemoryDisk) -> usize {
+    let names = (0..).map_while(|index| find_marked_file(disk, index));
+    let (index, name) =
+        names.enumerate().find(|(_, name)| name.ends_with(".log")).expect("the store has a log");
+    _ = disk.append(&name, &[&[0; 512]]).and_then(|()| disk.sync_file(&name));
+    index
+}
+
 /// Returns the name of the file.
 pub(super) fn remove_marked_file(disk: &MemoryDisk, index: usize) -> Option<String> {
     let name = find_marked_file(disk, index)?;

@@ -105,6 +105,12 @@ pub enum Fault {
 }
 
 impl Simulation {
+    /// Ends the newest log of `store`, which is off, as a power loss during an append can: in a
+    /// sector of zeros. Returns the index of its marker for [`Fault::TruncateSyncMarker`].
+    pub fn tear_newest_log(&mut self, store: NodeId) -> usize {
+        files::tear_newest_log(self.cluster.get_disk(store))
+    }
+
     /// Applies `fault` now, and repairs it after `duration`.
     pub fn inject_fault(&mut self, fault: Fault, duration: Duration) {
         tracing::info!(?fault, ?duration, "injecting a fault");

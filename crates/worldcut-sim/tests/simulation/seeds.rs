@@ -59,13 +59,6 @@ fn layers_of_several_blocks_survive_the_faults() {
     assert!(run_seeds(0..6, build_plan).rollback_count > 0);
 }
 
-/// Two stores each have a torn frame and lose its sync marker, so neither can show that it lost nothing.
-#[test]
-#[should_panic(expected = "the cold start waits for store-0, store-4")]
-fn known_issue_a_cold_start_ends_although_two_torn_logs_lack_their_sync_markers() {
-    run_plan(Plan::from_seed(922_153)).unwrap();
-}
-
 /// Two of three disks return to an image and fork. A restore later continues the abandoned branch.
 #[test]
 fn the_transfer_log_keeps_the_abandoned_branch_of_a_fork() -> Result {

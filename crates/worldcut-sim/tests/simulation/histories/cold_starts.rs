@@ -316,6 +316,34 @@ fn known_issue_a_cold_start_from_old_disks_does_not_wait_for_the_current_store()
     assert!(!has_resumed, "the world has resumed from old disks");
 }
 
+/// The power fails during a write of stores 0 and 1. Without its sync marker, neither can show that its
+/// log has lost nothing.
+fn start_with_torn_logs(has_markers: bool) -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    pay_durably(&mut simulation, 0)?;
+    simulation.power_off(&simulation.list_nodes());
+    for node in [STORES[0], STORES[1]] {
+        let index = simulation.tear_newest_log(node);
+        if !has_markers {
+            let fault = Fault::TruncateSyncMarker { node, index, byte_count: u64::MAX };
+            simulation.inject_fault(fault, milliseconds(10));
+        }
+    }
+    start_without(&mut simulation, &[]);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_cold_start_ends_although_two_logs_are_torn() -> Result {
+    start_with_torn_logs(true)
+}
+
+#[test]
+#[should_panic(expected = "the cold start waits for store-0, store-1")]
+fn known_issue_a_cold_start_ends_although_two_torn_logs_lack_their_sync_markers() {
+    start_with_torn_logs(false).unwrap();
+}
+
 #[test]
 fn only_an_operator_gives_up_a_store_that_the_cold_start_needs() -> Result {
     let mut waiting = start_cluster(build_strict_plan())?;
