@@ -14,6 +14,7 @@ use worldcut_protocol::node::{NodeConfig, Time};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::storage::FetchReply;
+use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
 
 use super::appender::{Appender, Waiter};
@@ -45,6 +46,12 @@ enum Target {
 }
 
 impl Target {
+    fn is_missing(self, shard: ShardId, graph: &Graph, requirements: &Requirements) -> bool {
+        let first_pin = if let Self::Pin(pin) = self { pin } else { Epoch::MAX };
+        let mut targets = list_missing_targets(shard, graph, requirements, first_pin);
+        targets.find(|target| *target >= self) == Some(self)
+    }
+
     /// Returns whether a repair may stop at `epoch`. Garbage collection must keep that part of the
     /// path, or the repair would repeat without end.
     fn may_pass(self, epoch: Epoch, graph: &Graph, requirements: &Requirements) -> bool {
@@ -59,10 +66,12 @@ impl Target {
     }
 }
 
+/// The pins before `first_pin` are left out.
 fn list_missing_targets(
     shard: ShardId,
     graph: &Graph,
     requirements: &Requirements,
+    first_pin: Epoch,
 ) -> impl Iterator<Item = Target> {
     let lacks_head = requirements.find_head(graph).is_none()
         || requirements.find_late_source(shard, graph).is_some();
@@ -71,7 +80,8 @@ fn list_missing_targets(
         .find_missing_candidate(graph)
         .or_else(|| requirements.find_open_gap(graph))
         .map(Target::Open);
-    head.into_iter().chain(open_gap).chain(requirements.list_missing_pins(graph).map(Target::Pin))
+    let pins = requirements.list_missing_pins_from(graph, first_pin);
+    head.into_iter().chain(open_gap).chain(pins.map(Target::Pin))
 }
 
 /// Returns the source for the copy of `shard`, if its group has replaced a store. Every successor of
@@ -121,6 +131,10 @@ pub(super) struct Repairer {
     unavailable_pins: BTreeMap<(Epoch, ShardId), Vec<NodeId>>,
     /// For a target to which no one store has a path, the epoch at which the longest part ends.
     intermediate_epochs: BTreeMap<(Target, ShardId), Epoch>,
+    /// For each shard, the first pin that was missing. A refill schedules again after each layer, and
+    /// searches from there. The entries expire at `rescan_time`, in case the store loses an earlier pin.
+    first_missing_pins: BTreeMap<ShardId, Epoch>,
+    rescan_time: Time,
     pub fetched_bytes: u64,
     /// The next poll of the store calls [`Self::schedule_repairs`].
     pub is_schedule_due: bool,
@@ -139,6 +153,8 @@ impl Repairer {
             retry_times: BTreeMap::new(),
             unavailable_pins: BTreeMap::new(),
             intermediate_epochs: BTreeMap::new(),
+            first_missing_pins: BTreeMap::new(),
+            rescan_time: Time::ZERO,
             fetched_bytes: 0,
             is_schedule_due: false,
         }
@@ -208,11 +224,14 @@ impl Repairer {
             }
             fetch.is_unavailable()
                 || !requirements.assigned_shards.contains(shard)
-                || list_missing_targets(*shard, index.get_graph(*shard), requirements)
-                    .all(|t| t != *target)
+                || !target.is_missing(*shard, index.get_graph(*shard), requirements)
         });
         self.ended_fetches.extend(ended.map(|(_, repair)| repair.fetch));
         let is_trailing = has_slow_disk && now < requirements.last_completion + MAX_REPLICA_LAG;
+        if now >= self.rescan_time {
+            self.first_missing_pins.clear();
+            self.rescan_time = now + HEARTBEAT_PERIOD;
+        }
         let mut candidates = Vec::new();
         for shard in requirements.assigned_shards.iter().copied() {
             let graph = index.get_graph(shard);
@@ -222,7 +241,10 @@ impl Repairer {
             {
                 continue;
             }
-            for target in list_missing_targets(shard, graph, requirements) {
+            let first_pin = self.first_missing_pins.entry(shard).or_default();
+            *first_pin =
+                requirements.list_missing_pins_from(graph, *first_pin).next().unwrap_or(Epoch::MAX);
+            for target in list_missing_targets(shard, graph, requirements, *first_pin) {
                 let retry_time = match target {
                     // If the next delta only awaits this store's disk, another copy would not help.
                     Target::Head
@@ -247,6 +269,10 @@ impl Repairer {
                     && matches!(target, Target::Pin(pin) if Some(pin) < requirements.find_newest(graph));
                 let class = get_class(shard);
                 candidates.push((class, retry_time, !precedes_head, target, has_new_base, shard));
+                // A shard has one repair at a time, and no later pin would come before this one.
+                if matches!(target, Target::Pin(_)) && retry_time.is_zero() {
+                    break;
+                }
             }
         }
         // Those that have failed come last, so that an unavailable snapshot starves no other.

@@ -150,9 +150,18 @@ impl Requirements {
     }
 
     pub(super) fn list_missing_pins(&self, graph: &Graph) -> impl Iterator<Item = Epoch> {
+        self.list_missing_pins_from(graph, 0)
+    }
+
+    pub(super) fn list_missing_pins_from(
+        &self,
+        graph: &Graph,
+        first_pin: Epoch,
+    ) -> impl Iterator<Item = Epoch> {
         let is_checked = graph.checked_placement_version == Some(self.placement.version);
-        let pins = self.placement.pinned.iter().copied();
-        pins.filter(move |pin| !is_checked && !graph.is_reachable(*pin))
+        let pins =
+            self.placement.pinned.range(first_pin..).copied().take_while(move |_| !is_checked);
+        pins.filter(|pin| !graph.is_reachable(*pin))
     }
 
     /// Returns the last pin before `head` that `graph` lacks, or else 0.
