@@ -15,6 +15,9 @@ use super::links::Link;
 
 /// The most links of one candidate that are probed in one period.
 const MAX_PROBE_COUNT: usize = 64;
+/// Many candidates, as after a zone's return, share this many probes, but each gets at least the minimum.
+const SHARED_PROBE_COUNT: usize = 4_096;
+const MIN_PROBE_COUNT: usize = 8;
 
 struct Candidate {
     incarnation: Incarnation,
@@ -41,7 +44,9 @@ impl Admissions {
         health: &Health,
     ) -> Vec<(Link, ProbePath)> {
         let (clock, mut previous) = (health.clock, std::mem::take(&mut self.candidates));
-        let mut due = Vec::new();
+        let (candidates, mut due) = (Vec::from_iter(candidates), Vec::new());
+        let max_count =
+            (SHARED_PROBE_COUNT / candidates.len().max(1)).clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT);
         for (server, incarnation) in candidates {
             let known = previous.remove(&server).filter(|known| known.incarnation == incarnation);
             let mut candidate = known.unwrap_or_else(|| Candidate {
@@ -59,13 +64,13 @@ impl Admissions {
                 let (new, repeated): (Vec<&_>, _) = missing.iter().partition(is_new);
                 // Once every peer has had a probe, the period grows with the wait, so that a lasting
                 // partition costs few messages.
-                let period = match new.len() > MAX_PROBE_COUNT {
+                let period = match new.len() > max_count {
                     true => Duration::ZERO,
                     false => (clock - candidate.start_time) / 4,
                 };
                 candidate.next_send_time =
                     clock + period.clamp(health.get_probe_period(), health.timeout / 2);
-                let peers = new.into_iter().chain(repeated).take(MAX_PROBE_COUNT);
+                let peers = new.into_iter().chain(repeated).take(max_count);
                 candidate.probed.extend(peers.clone().map(|(peer, _)| peer));
                 due.extend(peers.map(|(peer, lane)| ((server, *peer), ProbePath::Link(*lane))));
             }
@@ -121,5 +126,17 @@ mod tests {
             health.clock += health.get_probe_period();
         }
         assert_eq!(links.len(), 1_000);
+    }
+
+    #[test]
+    fn the_servers_of_a_returned_zone_share_a_limit_on_probes() {
+        let (mut admissions, health) =
+            (Admissions::default(), Health::new(Time::ZERO, &Default::default()));
+        let list_servers =
+            |indices: std::ops::Range<u32>| indices.map(|it| NodeId::new(Role::Server, it));
+        let list_peers = |_| list_servers(0..667).map(|peer| (peer, Lane::World));
+        let probes =
+            admissions.reconcile(list_servers(667..1_000).map(|it| (it, 1)), list_peers, &health);
+        assert!((SHARED_PROBE_COUNT / 2..=SHARED_PROBE_COUNT).contains(&probes.len()));
     }
 }

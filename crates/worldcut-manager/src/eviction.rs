@@ -3,6 +3,7 @@
 //! After its ban a server must pass the probes of `admission`. A link that works now and then
 //! passes them too, so each further ban lasts twice as long.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -215,16 +216,17 @@ impl Evictions {
     fn reconcile_stalls(&mut self, context: LeaderContext, statuses: &Statuses) {
         let LeaderContext { placement, health, .. } = context;
         // A server is not evicted for waiting on a group that no server could use.
-        let has_quorum: Vec<_> = (0..placement.groups.len())
-            .map(|index| context.get_replicas().has_write_quorum(index as u32))
-            .collect();
-        let mut exempt_servers = BTreeSet::new();
-        for shard in placement.topology.map.list_shards() {
-            if !has_quorum[placement.shards[shard.to_index()].group as usize] {
-                exempt_servers
-                    .extend([0, Epoch::MAX].map(|epoch| placement.get_owner(shard, epoch)));
-            }
-        }
+        let exempt_servers = LazyCell::new(|| {
+            let groups = 0..placement.groups.len() as u32;
+            let has_quorum =
+                Vec::from_iter(groups.map(|it| context.get_replicas().has_write_quorum(it)));
+            let shards = placement.topology.map.list_shards();
+            let shards =
+                shards.filter(|it| !has_quorum[placement.shards[it.to_index()].group as usize]);
+            BTreeSet::from_iter(
+                shards.flat_map(|it| [0, Epoch::MAX].map(|epoch| placement.get_owner(it, epoch))),
+            )
+        });
         let stalls = statuses.iter().filter_map(|(server, status)| {
             let stall = find_stall(context, status)?;
             let is_exempt = self.sole_holders.contains(server)

@@ -157,7 +157,9 @@ fn list_lost_shards(context: LeaderContext) -> Vec<ShardId> {
     let Placement { groups, shards, topology, .. } = context.placement;
     let is_lost = Vec::from_iter((0..groups.len()).map(|index| is_chain_lost(context, index)));
     let get_group = |shard: &ShardId| shards[shard.to_index()].group as usize;
-    Vec::from_iter(topology.map.list_shards().filter(|shard| is_lost[get_group(shard)]))
+    let has_loss = is_lost.contains(&true);
+    let shards = topology.map.list_shards().take_while(|_| has_loss);
+    Vec::from_iter(shards.filter(|shard| is_lost[get_group(shard)]))
 }
 
 /// Lists the servers whose removal may free the only copy of a shard.

@@ -21,6 +21,11 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 /// A rollback waits for [`PROBE_TIMEOUT`] for each choice of servers, and this long for all of them.
 const MAX_ROLLBACK_DELAY: Duration = Duration::from_secs(1);
 
+/// The most links that are tested for one rollback, and whose probes one reconciliation sends. A further
+/// broken link costs a second rollback, but more probes would delay the first.
+const MAX_TEST_COUNT: usize = 1_024;
+const MAX_BATCH_SIZE: usize = 256;
+
 #[derive(Default)]
 pub(super) struct StoreLinks {
     start_time: Option<Duration>,
@@ -42,11 +47,11 @@ impl StoreLinks {
         lost: &BTreeSet<NodeId>,
         preloaded: &Targets,
     ) -> Vec<(Link, ProbePath)> {
-        let (placement, clock, mut due) = (context.placement, context.health.clock, Vec::new());
+        let (placement, clock) = (context.placement, context.health.clock);
         // If most members are lost, there is little choice.
         if lost.is_empty() || 2 * lost.len() >= placement.members.len() {
             *self = Self::default();
-            return due;
+            return Vec::new();
         }
         let end_time = *self.start_time.get_or_insert(clock) + MAX_ROLLBACK_DELAY;
         let failed = self.tests.iter().filter(|(link, (start_time, _))| {
@@ -59,29 +64,46 @@ impl StoreLinks {
         // The other servers of a machine are the next choices, and are likely to share its fault.
         let get_machine = |server: NodeId| placement.topology.get_machine(server);
         let machines = BTreeSet::from_iter(failed.iter().map(|it| (get_machine(it.0), it.1)));
-        for server in placement.members.keys().filter(|server| !lost.contains(server)) {
-            let machine = get_machine(*server);
-            for (_, group) in machines.range((machine, 0)..=(machine, u32::MAX)) {
-                self.tests.entry((*server, *group)).or_insert((clock, clock));
+        let neighbors = placement.members.keys().filter(|server| !lost.contains(server));
+        let neighbors = neighbors.flat_map(|&server| {
+            let machine = get_machine(server);
+            machines
+                .range((machine, 0)..=(machine, u32::MAX))
+                .map(move |(_, group)| (server, *group))
+        });
+        let targets = choose_targets(context, lost, preloaded, &self.avoided).into_iter();
+        let chosen = Vec::from_iter(
+            targets.map(|(shard, it)| (it, placement.shards[shard.to_index()].group)),
+        );
+        let max_count = MAX_TEST_COUNT.min(self.tests.len() + MAX_BATCH_SIZE);
+        for link in chosen.iter().copied().chain(neighbors) {
+            if self.tests.len() < max_count {
+                self.tests.entry(link).or_insert((clock, clock));
             }
         }
-        self.is_awaited = false;
-        for (shard, server) in choose_targets(context, lost, preloaded, &self.avoided) {
-            let link = (server, placement.shards[shard.to_index()].group);
-            let (start_time, _) = *self.tests.entry(link).or_insert((clock, clock));
-            self.is_awaited |=
-                clock < end_time.min(start_time + PROBE_TIMEOUT) && !self.has_passed(context, link);
+        self.is_awaited = clock < end_time
+            && chosen.into_iter().any(|link| match self.tests.get(&link) {
+                Some((start_time, _)) => {
+                    clock < *start_time + PROBE_TIMEOUT && !self.has_passed(context, link)
+                }
+                None => self.tests.len() < MAX_TEST_COUNT,
+            });
+        let mut pending = Vec::from_iter(self.tests.iter().map(|(link, times)| (*times, *link)));
+        pending.retain(|((_, send_time), link)| {
+            clock >= *send_time && !self.has_passed(context, *link)
+        });
+        // The tests that have just started come first, since their timeouts run.
+        pending.sort_by_key(|((start_time, send_time), _)| (*start_time != clock, *send_time));
+        let mut links = BTreeSet::new();
+        for ((start_time, _), link @ (server, group)) in pending.into_iter().take(MAX_BATCH_SIZE) {
+            let period = PROBE_TIMEOUT.max((clock - start_time) / 2);
+            self.tests.insert(link, (start_time, clock + period));
+            links.extend(list_stores(context, group).flat_map(|it| [(it, it), (server, it)]));
         }
-        for (link @ (server, group), (start_time, next_send_time)) in self.tests.clone() {
-            if clock >= next_send_time && !self.has_passed(context, link) {
-                let period = PROBE_TIMEOUT.max((clock - start_time) / 2);
-                self.tests.insert(link, (start_time, clock + period));
-                let stores = list_stores(context, group);
-                due.extend(stores.clone().map(|store| ((store, store), ProbePath::Echo)));
-                due.extend(stores.map(|store| ((server, store), ProbePath::Link(Lane::Archive))));
-            }
-        }
-        due
+        let get_path = |(from, to): Link| {
+            if from == to { ProbePath::Echo } else { ProbePath::Link(Lane::Archive) }
+        };
+        links.into_iter().map(|link| (link, get_path(link))).collect()
     }
 
     /// Returns whether `server` has reached a quorum of `group`, or every store that answers.
