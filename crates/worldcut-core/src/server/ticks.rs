@@ -420,6 +420,7 @@ mod tests {
 
     use worldcut_protocol::ids::{NodeId, Role};
     use worldcut_protocol::node::NodeConfig;
+    use worldcut_protocol::protocol::control::Directive;
     use worldcut_protocol::protocol::session::{Principal, RequestKind, SessionRequest};
     use worldcut_protocol::topology::{Machine, Topology, WorldMap};
 
@@ -448,6 +449,22 @@ mod tests {
         }
         server.run.is_running = true;
         server
+    }
+
+    #[test]
+    fn the_directive_of_a_new_leader_ends_the_wait_for_the_cuts_of_the_last() {
+        let (mut server, mut effects) =
+            (start_server(Game::new(Default::default())), Default::default());
+        let (leader, scheduled_time) = (NodeId::new(Role::Manager, 0), Time::from_secs(1));
+        let directive =
+            Directive { term: 1, scheduled_cut: 3, scheduled_time, ..Default::default() };
+        server.handle_directive(Time::ZERO, leader, directive, &mut effects);
+        server.follow_cuts(&directive, &mut effects);
+        assert_eq!(server.make_due_cuts(Time::ZERO, &mut effects), scheduled_time);
+        assert!(server.executor.epoch <= 1);
+        let directive = Directive { term: 2, ..Default::default() };
+        server.handle_directive(Time::ZERO, leader, directive, &mut effects);
+        assert_eq!(server.executor.epoch, 4);
     }
 
     /// Returns the gap of a tick of 40 steps of 1 ms under an unlimited backlog, if each poll takes

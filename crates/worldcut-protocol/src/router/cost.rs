@@ -18,6 +18,11 @@ const CORES_PER_TRANSPORT_CORE: u32 = 8;
 const MIN_STEP: Duration = Duration::from_micros(500);
 /// A snapshot passes twelve routers in series, and waits up to a step in each.
 const STEPS_PER_LINGER: u32 = 16;
+/// Among more hosts than one row holds, some host is nearly always short of CPU time, and every round
+/// waits for it. Lingers and cuts then take half of that share, but are at most this much longer for it
+/// (`journal/decisions/slow-host-rounds.md`).
+const MAX_LINGER_INCREASE: Duration = Duration::from_millis(4);
+const MAX_CUT_INTERVAL_INCREASE: Duration = Duration::from_millis(12);
 /// Packets queue on a link while one of its hosts lacks the CPU time for them, so its linger rises to
 /// that delay divided by this, and up to [`MAX_ADAPTED_LINGER`].
 const QUEUE_DELAYS_PER_LINGER: u32 = 2;
@@ -75,6 +80,16 @@ pub(super) fn compute_period(cost: Duration, core_count: usize) -> Duration {
     cost * CORES_PER_TRANSPORT_CORE / core_count.max(1) as u32
 }
 
+fn increase_period(period: Duration, max_increase: Duration, host_count: usize) -> Duration {
+    period
+        + if host_count > MAX_ROW_ROUTER_COUNT { period.min(max_increase) } else { Duration::ZERO }
+}
+
+/// Lengthens a cut `interval` from [`compute_period`] for a cluster of `host_count` hosts.
+pub(super) fn increase_cut_interval(interval: Duration, host_count: usize) -> Duration {
+    increase_period(interval, MAX_CUT_INTERVAL_INCREASE, host_count)
+}
+
 /// The shortest times between two writes of a router to one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Periods {
@@ -101,7 +116,9 @@ impl Periods {
         let compute_linger = |link_count: usize| {
             compute_period(WRITE_COST * link_count as u32, core_count).min(TICK_PERIOD)
         };
-        let mut remote = compute_linger(neighbors.filter(is_remote).count());
+        let linger = compute_linger(neighbors.filter(is_remote).count());
+        let mut remote =
+            increase_period(linger, MAX_LINGER_INCREASE, topology.count_hosts()).min(TICK_PERIOD);
         let mut server = compute_linger(local_nodes.len());
         if let Some(linger) = settings.linger_us.map(Duration::from_micros) {
             *(if topology.count_hosts() == 1 { &mut server } else { &mut remote }) = linger;

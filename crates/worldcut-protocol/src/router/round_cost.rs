@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::cost::{WRITE_COST, choose_grid_width, compute_period};
+use super::cost::{WRITE_COST, choose_grid_width, compute_period, increase_cut_interval};
 use crate::ids::{NodeId, Role};
 use crate::settings::Settings;
 use crate::topology::Topology;
@@ -28,7 +28,8 @@ pub fn compute_cut_interval(
     let write_count = count_remote_writes(server_count, topology.count_hosts(), settings);
     let cost = ROUND_COST * server_count as u32 + WRITE_COST * write_count as u32;
     let for_leader = LEADER_INTERVAL_PER_SERVER * topology.list_nodes(Role::Server).count() as u32;
-    compute_period(cost, core_count).max(for_leader).min(MAX_CUT_INTERVAL)
+    let for_host = increase_cut_interval(compute_period(cost, core_count), topology.count_hosts());
+    for_host.max(for_leader).min(MAX_CUT_INTERVAL)
 }
 
 /// Counts the markers, parts and audits that a host with `server_count` servers sends in a round.
@@ -51,13 +52,13 @@ mod tests {
     fn the_cut_interval_follows_the_servers_cores_and_links_of_a_host_and_the_leaders_load() {
         for (server_count, host_count, core_count, expected_ms) in [
             (8, 2, 4, 18),
-            (256, 64, 4, 21),
-            (256, 64, 2, 42),
+            (256, 64, 4, 33),
+            (256, 64, 2, 54),
             (250, 1, 32, 87),
             (1_000, 1, 32, 150),
             (1_000, 250, 4, 60),
-            (100, 100, 1, 52),
-            (1_000, 1_000, 1, 94),
+            (100, 100, 1, 64),
+            (1_000, 1_000, 1, 106),
         ] {
             let machines =
                 (0..host_count).map(|rack| Machine { host: format!("host-{rack}"), rack });

@@ -599,8 +599,8 @@ fn periods_and_router_counts_follow_each_hosts_cores_links_and_nodes() {
     };
     assert_eq!(describe(1, 4, 8, 32), None);
     assert_eq!(describe(1, 32, 250, 32), Some((6, 0, 9)));
-    assert_eq!(describe(64, 64, 250, 4), Some((64, 3, 1)));
-    assert_eq!(describe(250, 250, 250, 2), Some((250, 14, 1)));
+    assert_eq!(describe(64, 64, 250, 4), Some((64, 6, 1)));
+    assert_eq!(describe(250, 250, 250, 2), Some((250, 18, 1)));
 }
 
 /// The grid of 18 hosts has a short last row.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminRequest;
 use worldcut_sim::{CpuCosts, Fault, Plan, Simulation, StopMode};
 
@@ -42,6 +43,43 @@ fn a_result_causes_an_early_cut_in_a_small_idle_cluster() -> Result {
     let (periodic, on_demand) = (periodic?, on_demand?);
     assert!(on_demand + milliseconds(2) < periodic, "{on_demand:?} against {periodic:?}");
     Ok(())
+}
+
+/// Returns a cluster of three hosts that cuts every 25 ms.
+fn start_periodic_cluster() -> Result<Simulation> {
+    let plan = build_continuous_plan(3, CpuCosts::default());
+    let mut plan = Plan { load_duration: milliseconds(5_000), ..plan };
+    (plan.settings.snapshot.interval_ms, plan.mean_action_gap) = (25, milliseconds(3));
+    start_loaded_cluster(plan)
+}
+
+#[test]
+fn a_server_cuts_at_the_announced_times_while_nothing_reaches_it() -> Result {
+    let mut simulation = start_periodic_cluster()?;
+    simulation.hold_messages(|_, to, _| to == SERVERS[0]);
+    let mut epochs = vec![simulation.get_server_epoch(SERVERS[0])];
+    for _ in 0..2 {
+        simulation.run_for(milliseconds(25))?;
+        epochs.push(simulation.get_server_epoch(SERVERS[0]));
+    }
+    assert_eq!(epochs[1..], [epochs[0] + 1, epochs[0] + 2]);
+    simulation.release_messages();
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_ticket_is_sent_only_when_its_epoch_starts() -> Result {
+    let mut simulation = start_periodic_cluster()?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Tickets { .. }));
+    simulation.move_player(0, GATEWAYS[1]);
+    wait_for_held_message(&mut simulation)?;
+    let (_, _, Message::Tickets { first, .. }) = simulation.get_held_messages()[0] else {
+        panic!("expected tickets")
+    };
+    simulation.run_for(milliseconds(10))?;
+    assert_eq!(simulation.get_server_epoch(SERVERS[0]), first.epoch);
+    simulation.release_messages();
+    simulation.finish().map(drop)
 }
 
 #[test]

@@ -17,7 +17,8 @@ const MAX_NODES_PER_CORE: usize = 4;
 const CROWDED_SERVER_NICE_VALUE: i32 = 4;
 
 /// The leader of 1,000 servers needs a third of a core. At nice 0 it gets about a fifteenth of a
-/// saturated one, and misses its Raft heartbeats (`journal/decisions/overload.md`).
+/// saturated one, and misses its Raft heartbeats (`journal/decisions/overload.md`). In a cluster of
+/// several hosts, a failover or a patch can saturate any of them.
 const CROWDED_MANAGER_NICE_VALUE: i32 = -15;
 
 /// On a saturated host, a server's turn comes after a time that is proportional to its slice.
@@ -79,10 +80,10 @@ pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
         set_fair_policy(libc::SCHED_OTHER, CROWDED_SERVER_SLICE);
     }
     if id.role == Role::Manager
-        && is_crowded
+        && (is_crowded || topology.count_hosts() > 1)
         && let Err(error) = rustix::process::nice(CROWDED_MANAGER_NICE_VALUE)
     {
-        tracing::info!(%error, "the manager keeps its priority on a crowded host; see RLIMIT_NICE");
+        tracing::info!(%error, "the manager keeps its priority; see RLIMIT_NICE");
     }
     if id.role != Role::Server && !is_crowded {
         set_fair_policy(libc::SCHED_OTHER, FORWARDING_SLICE);
