@@ -12,7 +12,7 @@ use self::refill::RefillSources;
 use super::handoff_links::GroupLink;
 use super::observations::LeaderContext;
 use super::planner::shards::{MemoryPlan, ShardSizes};
-use super::probation::{list_contended_servers, list_spare_servers};
+use super::probation::{list_contended_machines, list_contended_servers, list_spare_servers};
 use super::reserved_machine::{MIN_TENURE, list_reserved_members};
 use super::residency::has_partial_shards;
 use super::starvation::list_starved_servers;
@@ -115,16 +115,22 @@ impl Balancer {
         let is_sample_due = health.clock >= self.next_sample_time;
         let reserved = list_reserved_members(context.leader, placement, &context.settings.manager);
         let spares = list_spare_servers(context);
+        let contended = list_contended_machines(context);
+        let is_contended = |it: &NodeId| {
+            placement.topology.get_machine(*it).is_some_and(|it| contended.contains(&it))
+        };
         let is_empty = |it: &NodeId| {
             catalog.is_assignable(*it)
                 && !rounds.is_essential(*it)
                 && !reserved.contains(it)
                 && !spares.contains(it)
+                && !is_contended(it)
         };
         if !is_sample_due && !placement.members.keys().any(is_empty) {
             return None;
         }
         let mut layout = self.build_layout(context, failed_links);
+        layout.servers.iter_mut().for_each(|(id, server)| server.is_target &= !is_contended(id));
         layout.reserve_servers(&(&reserved | &spares));
         if !reserved.is_empty() && context.settings.manager.balance && health.clock >= MIN_TENURE {
             layout.empty_leaving_servers();

@@ -17,8 +17,8 @@ use worldcut_protocol::topology::Topology;
 
 use self::recoveries::Recoveries;
 pub(super) use self::spares::list_spare_servers;
-use self::steal::list_contended_machines;
-pub(super) use self::steal::list_contended_servers;
+use self::steal::{find_less_contended_machine, list_evacuable_machines};
+pub(super) use self::steal::{list_contended_machines, list_contended_servers};
 use super::balancer::list_unevacuable_servers;
 use super::catalog::{Catalog, Change};
 use super::join_names;
@@ -131,50 +131,64 @@ impl Probations {
 
     fn evacuate_slow_machine(&mut self, context: LeaderContext) -> Vec<Change> {
         let is_allowed = |it: &Candidate| self.find_evacuation_blocker(context, it).is_none();
-        let Some(Candidate { servers, is_contended }) =
-            self.list_candidates(context).find(is_allowed)
-        else {
+        let Some(candidate) = self.list_candidates(context).find(is_allowed) else {
             return Vec::new();
         };
+        let released = self.choose_released_servers(context, &candidate).unwrap_or_default();
+        let Candidate { servers, is_contended } = candidate;
         let owners = context.placement.shards.iter().map(|shard| shard.server);
         let shards = context.placement.topology.map.list_shards().zip(owners);
         for (shard, source) in shards.filter(|(_, it)| !is_contended && servers.contains(it)) {
             self.suspects
                 .insert(shard, Suspect { source, owner: source, move_time: context.health.clock });
         }
-        let released = self.choose_released_servers(context, servers[0]).unwrap_or_default();
         let ends = released.into_iter().map(|server| end_probation(context, server));
         ends.chain(start_probations(context, &servers, Cause::Slowness)).collect()
     }
 
-    /// Returns the servers whose probations must end so that one of `server` keeps the limit on machines,
-    /// or `None` if none may. They are those of the machine that has been healthy for the longest, and for
-    /// at least as long as a first probation requires.
+    /// Returns the servers whose probations must end so that `candidate` keeps the limit on machines, or
+    /// `None` if none may. Their machine has been healthy for as long as a first probation requires, or else
+    /// it is on time and has far less steal time.
     fn choose_released_servers(
         &self,
-        LeaderContext { placement, catalog, .. }: LeaderContext,
-        server: NodeId,
+        context: LeaderContext,
+        candidate: &Candidate,
     ) -> Option<Vec<NodeId>> {
-        let topology = &placement.topology;
+        let topology = &context.placement.topology;
         let mut machines = BTreeMap::<_, Vec<NodeId>>::new();
-        for slow in list_slow_servers(catalog) {
-            machines.entry(topology.get_machine(slow)).or_default().push(slow);
+        for server in list_slow_servers(context.catalog) {
+            if let Some(machine) = topology.get_machine(server) {
+                machines.entry(machine).or_default().push(server);
+            }
         }
-        machines.remove(&topology.get_machine(server));
+        let own_machine = topology.get_machine(candidate.servers[0])?;
+        machines.remove(&own_machine);
         if machines.len() < topology.machines.len().div_ceil(MACHINES_PER_SLOW_MACHINE) {
             return Some(Vec::new());
         }
         let get_duration = |server: &NodeId| self.recoveries.get_duration(*server);
-        let durations = machines.into_values().map(|it| (it.iter().map(get_duration).min(), it));
+        let durations = machines.values().map(|it| (it.iter().map(get_duration).min(), it));
         let (duration, servers) = durations.min_by_key(|(duration, _)| Reverse(*duration))?;
-        (duration? >= FIRST_SLOWNESS_DURATION).then_some(servers)
+        if duration >= Some(FIRST_SLOWNESS_DURATION) {
+            return Some(servers.clone());
+        }
+        let time = context.health.clock.saturating_sub(LATENESS_DECAY_TIME);
+        machines.retain(|_, servers| {
+            candidate.is_contended
+                && !servers.iter().any(|it| self.lateness.was_late_after(*it, time))
+        });
+        machines.remove(&find_less_contended_machine(
+            context,
+            own_machine,
+            machines.keys().copied(),
+        )?)
     }
 
     /// Lists the contended machines, and then the other slow ones that have not just recovered.
     fn list_candidates(&self, context: LeaderContext) -> impl Iterator<Item = Candidate> {
         let LeaderContext { placement, catalog, health, .. } = context;
         let (contended, mut late) =
-            (list_contended_machines(context), self.lateness.list_slow_machines());
+            (list_evacuable_machines(context), self.lateness.list_slow_machines());
         late.retain(|machine| !contended.contains(machine));
         let contended = contended.into_iter().map(|machine| {
             let members = placement.members.keys().copied();
@@ -198,13 +212,13 @@ impl Probations {
     fn find_evacuation_blocker(
         &self,
         context: LeaderContext,
-        Candidate { servers, is_contended }: &Candidate,
+        candidate @ Candidate { servers, is_contended }: &Candidate,
     ) -> Option<&'static str> {
         let is_involved =
             |it: &Suspect| servers.contains(&it.source) || servers.contains(&it.owner);
         if !context.settings.manager.balance {
             Some("manager.balance is off")
-        } else if self.choose_released_servers(context, servers[0]).is_none() {
+        } else if self.choose_released_servers(context, candidate).is_none() {
             Some("the limit of machines on probation is reached")
         } else if context.health.is_timeout_extended()
             || !has_capacity_without(context, servers, Cause::Slowness, MAX_BUSY_FRACTION)

@@ -188,7 +188,11 @@ impl Leader {
             .plan_changes(context, &mut self.handoffs.links, effects)
             .or_else(|| is_steady.then(|| self.patches.plan_maintenance(context)).flatten())
             .or_else(|| is_activating.then(|| patches::cancel_moves(context.placement)).flatten())
-            .or_else(|| may_move.then(|| self.probations.plan_changes(context)).flatten())
+            .or_else(|| {
+                // The evacuation follows this entry without a wait for the next reconciliation.
+                let changes = may_move.then(|| self.probations.plan_changes(context)).flatten();
+                changes.inspect(|_| self.next_reconciliation_time = now)
+            })
             .or_else(|| may_move.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
             .or_else(|| is_steady.then(|| orders::finish_rewrite(context)).flatten())
             .or_else(|| {

@@ -4,7 +4,7 @@
 //! [`crate::lateness`] does. No shard can cause it (`journal/decisions/leaving-slow-hosts.md`).
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use worldcut_protocol::ids::NodeId;
 
@@ -13,15 +13,35 @@ use crate::lateness::find_median;
 use crate::observations::LeaderContext;
 
 /// A machine is contended while its steal time exceeds twice the median by this share of its cores.
-const TOLERANCE_PERCENT: u32 = 20;
+const TOLERANCE_PERCENT: u32 = 30;
+/// The same for the leader's machine, since a change of the leader stalls every snapshot.
+const LEADER_TOLERANCE_PERCENT: u32 = 40;
+/// A contended machine takes over the probation of one whose steal time is lower by this much.
+const EXCHANGE_MARGIN_PERCENT: u32 = 15;
+/// While shards lack cold rows, a probation needs this many more points of steal time for each percent of
+/// all shards that do, up to [`MAX_STREAM_PENALTY_PERCENT`].
+const STREAM_PENALTY_FACTOR: usize = 4;
+const MAX_STREAM_PENALTY_PERCENT: usize = 20;
 
 /// Lists the contended machines, the worst first.
-pub(super) fn list_contended_machines(context: LeaderContext) -> Vec<u32> {
-    // A change of the leader stalls every snapshot, so its machine has twice the tolerance.
+pub(crate) fn list_contended_machines(context: LeaderContext) -> Vec<u32> {
+    list_contended_with_penalty(context, 0)
+}
+
+/// Lists those that are worth the streams of their cold rows. The more streams are under way, the worse
+/// a machine must be, so a world with large shards leaves only the worst ones.
+pub(super) fn list_evacuable_machines(context: LeaderContext) -> Vec<u32> {
+    let statuses = context.health.list_member_statuses(context.placement);
+    let partial_count: usize = statuses.map(|(_, it)| it.residency.partial_shards.len()).sum();
+    let penalty = STREAM_PENALTY_FACTOR * 100 * partial_count / context.placement.shards.len();
+    list_contended_with_penalty(context, penalty.min(MAX_STREAM_PENALTY_PERCENT) as u32)
+}
+
+fn list_contended_with_penalty(context: LeaderContext, penalty_percent: u32) -> Vec<u32> {
     let leader_machine = context.placement.topology.get_machine(context.leader);
     list_machines_above(context, |machine| match Some(machine) == leader_machine {
-        true => 2 * TOLERANCE_PERCENT,
-        false => TOLERANCE_PERCENT,
+        true => LEADER_TOLERANCE_PERCENT,
+        false => TOLERANCE_PERCENT + penalty_percent,
     })
 }
 
@@ -35,16 +55,31 @@ pub(crate) fn list_contended_servers(context: LeaderContext) -> BTreeSet<NodeId>
         .collect()
 }
 
+/// Returns the one of `others` with the least steal time, if it has far less than `machine`.
+pub(super) fn find_less_contended_machine(
+    context: LeaderContext,
+    machine: u32,
+    others: impl Iterator<Item = u32>,
+) -> Option<u32> {
+    let percents = BTreeMap::from_iter(list_steal_percents(context));
+    let (percent, other) = others.filter_map(|it| Some((percents.get(&it)?, it))).min()?;
+    (percent + EXCHANGE_MARGIN_PERCENT <= *percents.get(&machine)?).then_some(other)
+}
+
+/// Lists each machine whose gateway is up, with its steal time.
+fn list_steal_percents(LeaderContext { placement, health, .. }: LeaderContext) -> Vec<(u32, u32)> {
+    let gateways = health.gateways.iter().filter(|(gateway, _)| health.is_up(**gateway));
+    Vec::from_iter(gateways.filter_map(|(gateway, status)| {
+        Some((placement.topology.get_machine(*gateway)?, status.steal_percent))
+    }))
+}
+
 fn list_machines_above(context: LeaderContext, get_tolerance: impl Fn(u32) -> u32) -> Vec<u32> {
-    let LeaderContext { placement, health, .. } = context;
     // A smaller cluster would give up more capacity than the hypervisor takes.
-    if placement.topology.machines.len() < MACHINES_PER_SLOW_MACHINE {
+    if context.placement.topology.machines.len() < MACHINES_PER_SLOW_MACHINE {
         return Vec::new();
     }
-    let gateways = health.gateways.iter().filter(|(gateway, _)| health.is_up(**gateway));
-    let mut machines = Vec::from_iter(gateways.filter_map(|(gateway, status)| {
-        Some((placement.topology.get_machine(*gateway)?, status.steal_percent))
-    }));
+    let mut machines = list_steal_percents(context);
     let median = find_median(machines.iter().map(|(_, percent)| *percent), Ord::cmp);
     machines.retain(|(machine, percent)| *percent > 2 * median + get_tolerance(*machine));
     machines.sort_by_key(|(_, percent)| Reverse(*percent));

@@ -99,11 +99,11 @@ fn list_empty_servers(cluster: &Cluster, server_count: u32) -> Vec<u32> {
 
 #[test]
 fn steal_time_empties_a_machine_at_once_unless_most_have_it_or_the_cluster_is_small() {
-    for (machine_count, usual_percent, expected) in [(8, 2, &[6][..]), (8, 9, &[]), (7, 2, &[])] {
+    for (machine_count, usual_percent, expected) in [(8, 2, &[6][..]), (8, 5, &[]), (7, 2, &[])] {
         let mut cluster = Cluster::launch(machine_count, machine_count);
         cluster.run_for(2 * SECOND);
         (0..machine_count).for_each(|it| set_steal_percent(&mut cluster, it, usual_percent));
-        set_steal_percent(&mut cluster, 6, 30);
+        set_steal_percent(&mut cluster, 6, 40);
         cluster.run_for(SECOND);
         assert_eq!(list_empty_servers(&cluster, machine_count), expected);
     }
@@ -113,12 +113,12 @@ fn steal_time_empties_a_machine_at_once_unless_most_have_it_or_the_cluster_is_sm
 fn an_evacuation_avoids_machines_with_steal_time_and_does_not_excuse_its_targets() {
     let mut cluster = Cluster::launch(16, 16);
     cluster.run_for(2 * SECOND);
-    (0..6).for_each(|machine| set_steal_percent(&mut cluster, machine, 15));
-    set_steal_percent(&mut cluster, 15, 30);
+    (0..6).for_each(|machine| set_steal_percent(&mut cluster, machine, 20));
+    set_steal_percent(&mut cluster, 15, 40);
     cluster.run_for(SECOND);
     let targets = Vec::from_iter((0..16).filter(|it| cluster.count_shards(to_server(*it)) > 4));
     assert_eq!(targets, [6, 7, 8, 9]);
-    set_steal_percent(&mut cluster, 6, 30);
+    set_steal_percent(&mut cluster, 6, 40);
     cluster.run_for(SECOND);
     assert_eq!(list_empty_servers(&cluster, 16), [6, 15]);
 }
@@ -128,12 +128,39 @@ fn a_repeated_probation_yields_to_a_slow_machine_after_the_duration_of_a_first_o
     let mut cluster = Cluster::launch(8, 8);
     run_probation(&mut cluster, 6);
     cluster.run_until(30 * SECOND, |cluster| list_empty_servers(cluster, 8).is_empty());
-    for (machine, percent) in [(6, 30), (6, 0), (7, 30)] {
+    for (machine, percent) in [(6, 40), (6, 27), (7, 40)] {
         set_steal_percent(&mut cluster, machine, percent);
         cluster.run_for(5 * SECOND);
         assert_eq!(list_empty_servers(&cluster, 8), [6]);
     }
     cluster.run_until(15 * SECOND, |cluster| list_empty_servers(cluster, 8) == [7]);
+}
+
+#[test]
+fn a_machine_with_far_more_steal_time_takes_over_a_probation_at_once() {
+    let mut cluster = Cluster::launch(8, 8);
+    cluster.run_for(2 * SECOND);
+    for (machine, percent, expected) in [(6, 40, &[6][..]), (7, 54, &[6]), (7, 55, &[6, 7])] {
+        set_steal_percent(&mut cluster, machine, percent);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(list_empty_servers(&cluster, 8), expected);
+    }
+    set_steal_percent(&mut cluster, 6, 0);
+    cluster.run_until(2 * SECOND, |cluster| list_empty_servers(cluster, 8) == [7]);
+}
+
+#[test]
+fn a_machine_needs_more_steal_time_for_a_probation_while_cold_rows_are_streamed() {
+    let mut cluster = Cluster::launch(8, 8);
+    cluster.edit_server_status(to_server(5), |status| {
+        status.residency.partial_shards = vec![ShardId(20)];
+    });
+    cluster.run_for(2 * SECOND);
+    for (percent, expected) in [(40, &[][..]), (45, &[6])] {
+        set_steal_percent(&mut cluster, 6, percent);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(list_empty_servers(&cluster, 8), expected);
+    }
 }
 
 #[test]
@@ -145,7 +172,7 @@ fn a_slow_server_is_emptied_before_it_has_its_cold_rows_but_a_drained_one_is_not
         });
         cluster.run_for(2 * SECOND);
         match is_slow {
-            true => set_steal_percent(&mut cluster, 6, 30),
+            true => set_steal_percent(&mut cluster, 6, 55),
             false => _ = cluster.ask_managers(1_000, &AdminRequest::DrainServer { server }),
         }
         cluster.run_for(2 * SECOND);
