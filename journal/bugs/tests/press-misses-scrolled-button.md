@@ -20,4 +20,6 @@ Puppeteer calls a scrolled-out element visible, so `pressElement` pressed the ma
 | A stall inside a tap makes it a long press. | Both touch events are sent together. |
 | Firefox's driver counts clicks with a timer of 640 ms, which a pause of 700 ms barely exceeds, and which a stall inside a double click exceeds. | The mouse moves before each click, which resets the count. In Firefox, the double click is two dispatched events. |
 
+**Measured.** All four variants then passed 10 times each, running together at load averages of 25 to 165. Two of those rounds were confined to 8 cores.
+
 **Cost.** None. Offers still expire after 30 s, so a test that stalls for that long with an open offer fails.
