@@ -224,7 +224,7 @@ The leader cuts at the longest of these intervals, and keeps at most 16 snapshot
 | Interval | Reason |
 |---|---|
 | `snapshot.interval_ms` | |
-| The interval at which rounds take an eighth of the most crowded host's cores; at most 150 ms | A round costs a fixed CPU time for each server and packet. That gives 21 ms on 64 hosts with 4 cores and 4 servers each, and 94 ms on 1,000 hosts with one of each. |
+| The interval at which rounds take an eighth of the most crowded host's cores; at most 150 ms | A round costs a fixed CPU time for each server and packet. More than twelve hosts [add up to 12 ms](slow-host-rounds.md). That gives 33 ms on 64 hosts with 4 cores and 4 servers each, and 106 ms on 1,000 hosts with one of each. |
 | 0.06 ms for each server of the cluster; at most 150 ms | The leader is one thread. |
 | Three times the queue delay to the median server and back, once it has lasted for a second; at most 300 ms | Rounds would add to the queues of a saturated cluster. A delay that a shorter interval does not increase stops counting after 10 s. |
 | A fifth of the age of the oldest open snapshot | Slow rounds get evenly spaced cuts. |

@@ -159,4 +159,4 @@ in this run, so most windows of 10 s had such a pause. That is unchanged.
 | A network thread that cuts during a system | Emulated earlier: 29; 60 ms, where aligned ticks gave 30; 51 | An action must wait for the system in any case. In the simulation of many hosts, aligned indivisible ticks are as fast as sliced ones. Every write of a system would need a second journal. |
 | One sync for each frame, into a prewritten file ([built later](prewritten-logs.md)) | Without the marker's sync: 5.6 / 5.1 / 5.1 ms for 5.7 / 5.4 / 5.5, and 0.03 to 0.1 cores for three stores at 270 cuts a second. The model of 125 hosts predicts 5 of 165 ms. | A torn frame would be one that still has sectors of a filler pattern. That replaces the rule which tells lost data from a torn write, and a power loss could no longer be emulated by truncation, as every outside test does. It is worth more on disks whose sync takes milliseconds. |
 | A list of a part's unchanged shards | 160 bytes for each idle shard and replica | Every reader of a layer takes the shard's tail from it. In the customer's world nearly every shard changes in every epoch. |
-| Cuts at times that the leader announces ahead | 4 to 10 of 165 ms, in the model | The slowest host must still receive its markers and send its part, so with one slow host it gains nothing. Tickets would have to wait for the announced cuts. |
+| Cuts at times that the leader announces ahead ([built later](slow-host-rounds.md#scheduled-cuts)) | 4 to 10 of 165 ms, in the model | The slowest host must still receive its markers and send its part, so with one slow host it gains nothing. Tickets would have to wait for the announced cuts. |
