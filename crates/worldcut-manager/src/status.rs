@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
 use worldcut_protocol::node::Time;
+use worldcut_protocol::patch::PatchStage;
 use worldcut_protocol::placement::ReplicaGroup;
 use worldcut_protocol::protocol::admin::{BlockedCause, ClusterState, ClusterStatus, NodeStatus};
 use worldcut_protocol::protocol::control::LoadFailure;
@@ -259,7 +260,9 @@ fn list_node_warnings(
             "the cluster has one machine, so one replica: use it for development only".into(),
         );
     }
-    let down = nodes.iter().filter(|(_, status)| !status.is_up && !status.is_switched_off);
+    let stage = observed.rounds.as_ref().and_then(|rounds| rounds.placement.get_patch_stage());
+    let has_retired = |it: &NodeStatus| it.standby.is_some() && stage == Some(PatchStage::Retiring);
+    let down = nodes.iter().filter(|(_, it)| !it.is_up && !it.is_switched_off && !has_retired(it));
     let down = Vec::from_iter(down.map(|(node, _)| node));
     if !down.is_empty() {
         warnings.push(format!("down or out of service: {}", join_names(down)));

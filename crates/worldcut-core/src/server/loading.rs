@@ -565,7 +565,9 @@ impl Server {
                 may_create &= !context.may_evict;
                 self.start_loading(&mut loader, shard, goal, placement, effects);
             }
-            fetch_count += usize::from(loader.download.is_some());
+            // The job that creates a shard has a copy of all owners, so thousands would stall this thread.
+            let is_creating = goal == 0 && loader.image.is_none();
+            fetch_count += usize::from(loader.download.is_some() || is_creating);
             let is_awaited = is_owned || self.run.is_paused;
             if let Some(Download { fetch, checked_objects, .. }) = &mut loader.download {
                 let is_listed = matches!(checked_objects, Some(ObjectSet::Listed(_)));

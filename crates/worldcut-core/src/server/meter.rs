@@ -126,7 +126,8 @@ impl Server {
         ServerLoad {
             generation: self.executor.generation,
             allows_splits: self.game.allows_splits(),
-            busy_fraction: shards.iter().map(|shard| shard.busy_fraction).sum(),
+            // The `sum` of no shards would be -0.0.
+            busy_fraction: shards.iter().fold(0.0, |sum, shard| sum + shard.busy_fraction),
             shards,
             tick_count: meter.tick_count,
             tick_time_us: meter.last_tick.as_micros() as u64,

@@ -147,6 +147,28 @@ fn an_activation_cancels_the_moves_that_only_balance() -> Result {
 }
 
 #[test]
+fn an_old_server_that_has_retired_before_the_others_causes_no_warning() -> Result {
+    let operator = Operator::start_cluster(Plan {
+        stream_delay: Some(Duration::from_secs(600)),
+        ..build_plan(0)
+    })?;
+    let server = SERVERS[2];
+    assert_eq!(operator.prepare_patch(Build::Extended)?, Ok(()));
+    operator.run_until_stage(Build::Extended, |stage| stage == PatchStage::Retiring)?;
+    operator.0.use_simulation(|simulation| {
+        simulation
+            .inject_fault(Fault::Stop(vec![server], StopMode::Crash), Duration::from_secs(60));
+        simulation.run_for(Duration::from_secs(3))?;
+        let status = simulation.get_status()?;
+        assert!(!status.nodes[&server].is_up);
+        assert!(status.warnings.iter().all(|it| !it.contains("down")), "{:?}", status.warnings);
+        let loads = status.nodes.values().filter_map(|node| node.server.as_ref());
+        assert!(loads.map(|load| load.busy_fraction).all(f32::is_sign_positive));
+        Ok(())
+    })
+}
+
+#[test]
 fn a_probation_passes_to_the_standby() -> Result {
     let operator =
         start_prepared_cluster(Plan { machine_count: 6, server_count: 6, ..build_plan(0) })?;
