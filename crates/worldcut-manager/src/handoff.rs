@@ -34,6 +34,9 @@ const BATCH_PAUSE: Duration = Duration::from_secs(5);
 /// first preload a newer snapshot, for as long as each such pass halves the backlog.
 const MAX_BACKLOG_EPOCHS: u64 = 16;
 
+/// No balancing handoff takes its last cut while an evacuation is younger than this.
+const EVACUATION_PRIORITY_TIME: Duration = Duration::from_secs(1);
+
 /// Each handoff pins a snapshot on every store.
 const MAX_HANDOFF_COUNT: usize = 16;
 
@@ -46,6 +49,13 @@ struct PreloadProgress {
     start_time: Duration,
     /// The epochs that the last pass had to catch up on, unless it was the first.
     backlog: Option<u64>,
+}
+
+impl PreloadProgress {
+    /// Returns whether the targets should catch up on `backlog` epochs before the last cut.
+    fn needs_pass(self, backlog: u64) -> bool {
+        backlog > MAX_BACKLOG_EPOCHS && self.backlog.is_none_or(|last| 2 * backlog <= last)
+    }
 }
 
 #[derive(Default)]
@@ -76,7 +86,7 @@ impl Handoffs {
         self.follow_placement(context);
         let change = match &context.placement.handoff {
             Some(handoff @ Handoff { last_epoch: Some(last), .. }) => {
-                finish_handoff(context, handoff, *last)
+                finish_handoff(context, handoff, *last).or_else(|| self.start_evacuation(context))
             }
             _ => (self.cancel_failed_moves(context))
                 .or_else(|| self.start_evacuation(context))
@@ -164,12 +174,14 @@ impl Handoffs {
         if !has_snapshot(context) || placement.list_handoffs().count() >= MAX_HANDOFF_COUNT {
             return None;
         }
-        if let Some(change) = self.separate_urgent_moves(context) {
+        // A handoff with a last epoch can no longer change.
+        let may_edit = placement.handoff.as_ref().is_none_or(|it| it.last_epoch.is_none());
+        if may_edit && let Some(change) = self.separate_urgent_moves(context) {
             return Some(change);
         }
         if self.evacuation.is_empty() {
             self.evacuation = self.balancer.plan_evacuation(context, self.links.get_failed_links());
-            if let Some(change) = self.free_memory_for_evacuation(context) {
+            if may_edit && let Some(change) = self.free_memory_for_evacuation(context) {
                 return Some(change);
             }
         }
@@ -266,7 +278,7 @@ impl Handoffs {
     }
 
     /// Advances the oldest handoff whose targets have preloaded, or whose snapshot is unavailable.
-    /// Evacuations go first.
+    /// Evacuations go first, and those that are ready together share one last cut.
     fn finish_preload(&mut self, context: LeaderContext) -> Option<Change> {
         let LeaderContext { placement, catalog, rounds, .. } = context;
         placement.handoff.as_ref()?;
@@ -279,23 +291,42 @@ impl Handoffs {
             tracing::warn!("cancelling a handoff, since no store can supply snapshot {preload}");
             return Some(edit_placement(placement, |next| next.set_handoffs(handoffs)));
         }
-        let preloaded = (0..handoffs.len()).filter(|it| is_preloaded(context, &handoffs[*it]));
+        // A last cut takes about two rounds, for which an evacuation that has just started would wait.
+        let is_evacuation_near = handoffs.iter().filter(|it| it.is_evacuation).any(|it| {
+            context.health.clock < self.get_progress(it).start_time + EVACUATION_PRIORITY_TIME
+        });
+        let is_ready =
+            |it: &Handoff| (it.is_evacuation || !is_evacuation_near) && is_preloaded(context, it);
+        let preloaded = (0..handoffs.len()).filter(|it| is_ready(&handoffs[*it]));
         let index = preloaded.min_by_key(|index| !handoffs[*index].is_evacuation)?;
         if !can_stop_shards(context) {
             return None;
         }
-        let handoff = &mut handoffs[index];
-        let backlog = catalog.newest.id - handoff.preload;
-        let progress = self.preloads.get_mut(handoff.targets.keys().next()?)?;
-        if backlog > MAX_BACKLOG_EPOCHS && progress.backlog.is_none_or(|last| 2 * backlog <= last) {
-            (handoff.preload, progress.backlog) = (catalog.newest.id, Some(backlog));
-        } else if self.links.verify_moves(context, MoveStep::LastCut, &handoff.targets) {
-            handoff.last_epoch = Some(rounds.choose_last_epoch());
-            handoffs[..=index].rotate_right(1);
+        let needs_pass =
+            |it: &Handoff| self.get_progress(it).needs_pass(catalog.newest.id - it.preload);
+        if needs_pass(&handoffs[index]) {
+            let handoff = &mut handoffs[index];
+            let progress = self.preloads.get_mut(handoff.targets.keys().next()?)?;
+            progress.backlog = Some(catalog.newest.id - handoff.preload);
+            handoff.preload = catalog.newest.id;
         } else {
-            return None;
+            let mut first = handoffs.remove(index);
+            for other in
+                handoffs.extract_if(.., |it| it.is_evacuation && is_ready(it) && !needs_pass(it))
+            {
+                first.targets.extend(other.targets);
+                first.preload = first.preload.max(other.preload);
+            }
+            if !self.links.verify_moves(context, MoveStep::LastCut, &first.targets) {
+                return None;
+            }
+            handoffs.insert(0, Handoff { last_epoch: Some(rounds.choose_last_epoch()), ..first });
         }
         Some(edit_placement(placement, |next| next.set_handoffs(handoffs)))
+    }
+
+    fn get_progress(&self, handoff: &Handoff) -> PreloadProgress {
+        self.preloads[handoff.targets.keys().next().expect("a handoff has a move")]
     }
 }
 

@@ -59,6 +59,9 @@ const IDLE_TICK_STEP: Tick = 20;
 
 pub(super) struct Rounds {
     pub placement: Arc<Placement>,
+    /// The first version of `placement` with its replica groups, and the first with its handoff's last epoch.
+    groups_version: u64,
+    last_epoch_version: u64,
     /// An index of `placement`: each node of its topology, with its membership.
     pub nodes: NodeTable<Option<Member>>,
     /// The servers that own shards up to the handoff's last epoch, and after it.
@@ -136,6 +139,8 @@ impl Rounds {
         let members = placement.members.keys().copied();
         let mut rounds = Self {
             placement: placement.clone(),
+            groups_version: placement.version,
+            last_epoch_version: placement.version,
             nodes: NodeTable::default(),
             owners: Default::default(),
             cut: start,
@@ -192,8 +197,16 @@ impl Rounds {
         let nodes = placement.topology.nodes.keys();
         self.nodes = nodes.map(|node| (*node, placement.members.get(node).copied())).collect();
         self.has_several_hosts = placement.topology.count_hosts() > 1;
-        self.placement = placement;
+        let previous = std::mem::replace(&mut self.placement, placement);
+        if !previous.has_same_groups(&self.placement) {
+            self.groups_version = self.placement.version;
+        }
         self.idle_ticks.clear();
+        if previous.version != self.placement.version && previous.handoff == self.placement.handoff
+        {
+            return;
+        }
+        self.last_epoch_version = self.placement.version;
         let members = self.placement.members.keys().copied();
         self.unnotified = members
             .filter(|it| self.get_last_epoch().is_some() && self.is_essential(*it))
@@ -256,7 +269,7 @@ impl Rounds {
         };
         self.pacer.record_host_interval(server, status.host_interval);
         self.cut_slots.record_tick_end(now, status.aligned_tick_end);
-        if status.placement_version >= self.placement.version {
+        if status.placement_version >= self.last_epoch_version {
             self.unnotified.remove(&server);
         }
         self.tick = self.tick.max(status.tick);
@@ -290,7 +303,11 @@ impl Rounds {
         defects: Defects,
     ) {
         let placement = self.placement.clone();
-        if report.placement != placement.get_id() {
+        // Each step of a handoff is a placement, and would otherwise void the reports that are under way.
+        let (history, version) = report.placement;
+        if history != placement.get_id().0
+            || !(self.groups_version..=placement.version).contains(&version)
+        {
             return;
         }
         for (epoch, index) in report.synced.iter().map(|(epoch, index)| (*epoch, *index as usize)) {

@@ -174,6 +174,13 @@ impl Placement {
         self.set_handoffs(handoffs);
     }
 
+    /// Returns whether every shard has the same group as in `other`, and every group the same stores.
+    pub fn has_same_groups(&self, other: &Self) -> bool {
+        let get_group = |shard: &ShardPlacement| shard.group;
+        self.groups == other.groups
+            && self.shards.iter().map(get_group).eq(other.shards.iter().map(get_group))
+    }
+
     pub fn get_group(&self, shard: ShardId) -> &ReplicaGroup {
         &self.groups[self.shards[shard.to_index()].group as usize]
     }

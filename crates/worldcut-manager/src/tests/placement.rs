@@ -177,6 +177,23 @@ fn the_last_epoch_is_cut_only_when_every_member_knows_it() {
 }
 
 #[test]
+fn evacuations_start_during_another_ones_last_cut_and_then_share_one() {
+    let mut cluster = Cluster::launch(8, 8);
+    start_handoff(&mut cluster, true);
+    let target = cluster.get_placement().list_moves().next().unwrap().1;
+    cluster.edit_server_status(target, |status| status.is_loaded = false);
+    for index in [6, 7] {
+        let count = cluster.get_placement().list_handoffs().count();
+        cluster.ask_managers(index.into(), &AdminRequest::DrainServer { server: to_server(index) });
+        cluster.run_until(SECOND, |it| it.get_placement().list_handoffs().count() > count);
+    }
+    cluster.status_edits.clear();
+    cluster.run_until(SECOND, |cluster| cluster.count_shards(to_server(0)) == 0);
+    cluster.run_until(SECOND, |cluster| cluster.count_shards(to_server(6)) < 4);
+    assert_eq!([6, 7].map(|index| cluster.count_shards(to_server(index))), [0, 0]);
+}
+
+#[test]
 fn losing_an_empty_target_cancels_its_handoff_without_a_rollback() {
     let mut cluster = Cluster::launch(3, 3);
     let server = to_server(0);

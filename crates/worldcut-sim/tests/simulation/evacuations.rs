@@ -179,3 +179,22 @@ fn probations_for_crashes_never_leave_the_world_on_under_half_of_the_servers() -
     }
     simulation.finish().map(drop)
 }
+
+#[test]
+fn a_store_report_counts_although_a_handoff_has_started_since_it_was_sent() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let (senders, receivers, delay) = (STORES.into(), MANAGERS.into(), milliseconds(400));
+    let congestion = Congestion { senders, receivers, delay, ..Congestion::default() };
+    simulation.hold_messages(|_, _, it| matches!(it, Message::Written(_) | Message::Fetched(_)));
+    simulation.inject_fault(Fault::Congestion(congestion), milliseconds(20));
+    let request = simulation.request_snapshot();
+    simulation.run_for(milliseconds(20))?;
+    simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[2] });
+    let epoch = simulation.get_newest_snapshot().epoch;
+    simulation.run_until("the drain starts", |it| it.get_placement().handoff.is_some())?;
+    assert_eq!(simulation.get_newest_snapshot().epoch, epoch);
+    assert!(has_progress(&mut simulation, delay)?);
+    wait_for_snapshot(&mut simulation, request)?;
+    simulation.release_messages();
+    simulation.finish().map(drop)
+}
