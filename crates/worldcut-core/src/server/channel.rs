@@ -5,7 +5,8 @@
 //! stand in for nearly all explicit acknowledgements.
 //!
 //! In a large cluster a batch has one or two messages, and each is for another peer. All peers
-//! therefore share one retransmission queue, and the state of a peer is one cache line.
+//! therefore share one retransmission queue, and the state of a peer is one cache line. The batches
+//! of an unreachable peer leave that queue, so a scan takes no longer as an outage goes on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -28,6 +29,10 @@ const CONGESTION_BACKOFF: u64 = 2;
 const TRANSPORT_BACKOFF: u64 = 4;
 /// A request for missing batches covers this many sequence numbers at most.
 const MAX_MISSING_SPAN: u64 = 64;
+/// Only this many batches, the oldest, are repeated to an unreachable peer.
+const MAX_PROBE_COUNT: usize = 64;
+/// One scan repeats about this many batches to the peers that are reachable again.
+const MAX_REPLAY_COUNT: usize = 4_096;
 
 type Sends = Vec<(NodeId, Message)>;
 
@@ -57,6 +62,35 @@ struct SentBatch {
     messages: Batch,
 }
 
+impl SentBatch {
+    /// Returns the peer and the payload of a retransmission.
+    fn to_copy(&self) -> (u32, Payload) {
+        let (sequence, color, messages) = (self.sequence, self.color, self.messages.clone());
+        (self.peer, Payload::Batch { sequence, color, is_retransmission: true, messages })
+    }
+}
+
+/// The unacknowledged batches for a peer that is or was unreachable.
+#[derive(Default)]
+struct Backlog {
+    /// By sequence number.
+    batches: BTreeMap<u64, SentBatch>,
+    byte_count: usize,
+}
+
+impl Backlog {
+    fn add_batch(&mut self, batch: SentBatch) {
+        self.byte_count += batch.messages.len();
+        self.batches.insert(batch.sequence, batch);
+    }
+
+    fn pop_first_if(&mut self, predicate: impl FnOnce(&SentBatch) -> bool) -> Option<SentBatch> {
+        let batch = self.batches.first_entry().filter(|entry| predicate(entry.get()))?.remove();
+        self.byte_count -= batch.messages.len();
+        Some(batch)
+    }
+}
+
 /// A server's channels to all the others, within one generation.
 #[derive(Default)]
 pub(super) struct Channels {
@@ -68,8 +102,10 @@ pub(super) struct Channels {
     /// The peers that may await an acknowledgement, and those that have sent a batch since this
     /// server came under pressure. A scan visits no others.
     recent_senders: Vec<u32>,
-    /// The batches that may not have arrived, oldest first.
-    sent: VecDeque<SentBatch>,
+    /// The batches that may not have arrived, unless they are in a backlog.
+    sent: Vec<SentBatch>,
+    backlogs: BTreeMap<u32, Backlog>,
+    /// The size of both.
     sent_bytes: usize,
     /// The peer and sequence number of each batch that has been reported missing since the last poll.
     missing: BTreeSet<(u32, u64)>,
@@ -112,6 +148,7 @@ impl Channels {
                 *channel = Channel { id, ..Channel::default() };
                 self.received_early.retain(|(peer, _)| *peer != index);
                 self.sent.retain(|batch| batch.peer != index);
+                self.backlogs.remove(&index);
                 self.recent_senders.retain(|peer| *peer != index);
             }
         }
@@ -153,7 +190,7 @@ impl Channels {
         let (peer, sequence, scan) = (to.index, channel.next_sequence, self.scan);
         channel.next_sequence += 1;
         self.sent_bytes += messages.len();
-        self.sent.push_back(SentBatch { peer, sequence, color, scan, messages: messages.clone() });
+        self.sent.push(SentBatch { peer, sequence, color, scan, messages: messages.clone() });
         self.send_payload(
             peer,
             Payload::Batch { sequence, color, is_retransmission: false, messages },
@@ -246,11 +283,10 @@ impl Channels {
         }
         let missing = std::mem::take(&mut self.missing);
         if !missing.is_empty() && !self.is_transport_congested {
-            for index in 0..self.sent.len() {
-                if missing.contains(&(self.sent[index].peer, self.sent[index].sequence)) {
-                    self.retransmit_batch(index, sends);
-                }
-            }
+            let recent = self.sent.iter().filter(|it| missing.contains(&(it.peer, it.sequence)));
+            let find_old = |(peer, sequence): &_| self.backlogs.get(peer)?.batches.get(sequence);
+            let copies = missing.iter().filter_map(find_old).chain(recent).map(SentBatch::to_copy);
+            self.send_copies(copies.collect(), sends);
         }
         // A running server wakes for its tick before this, so a scan needs no wake-up of its own.
         self.next_scan + SCAN_PERIOD
@@ -270,31 +306,59 @@ impl Channels {
     }
 
     fn retransmit_batches(&mut self, sealed: Epoch, sends: &mut Sends) {
-        self.sent.retain(|batch| {
-            batch.color > sealed
-                && batch.sequence >= self.channels[batch.peer as usize].acknowledged_below
+        let (mut sent, mut backlogs) =
+            (std::mem::take(&mut self.sent), std::mem::take(&mut self.backlogs));
+        let has_arrived = |batch: &SentBatch| {
+            batch.color <= sealed
+                || batch.sequence < self.channels[batch.peer as usize].acknowledged_below
+        };
+        sent.retain(|batch| !has_arrived(batch));
+        let overdue = sent.iter().filter(|batch| self.is_overdue(batch));
+        let mut unreachable = BTreeSet::from_iter(overdue.map(|batch| batch.peer));
+        for (peer, backlog) in &mut backlogs {
+            while backlog.pop_first_if(has_arrived).is_some() {}
+            unreachable.extend(self.has_overdue_batch(backlog).then_some(*peer));
+        }
+        for batch in sent.extract_if(.., |batch| unreachable.contains(&batch.peer)) {
+            backlogs.entry(batch.peer).or_default().add_batch(batch);
+        }
+        let (mut copies, recent_count) = (Vec::new(), sent.len());
+        let replay_count = MAX_REPLAY_COUNT.div_ceil(backlogs.len().max(1));
+        backlogs.retain(|peer, backlog| {
+            if unreachable.contains(peer) {
+                let probes = backlog.batches.values().take(MAX_PROBE_COUNT);
+                copies.extend(probes.filter(|it| self.is_copy_due(it)).map(SentBatch::to_copy));
+            } else {
+                sent.extend(
+                    std::iter::from_fn(|| backlog.pop_first_if(|_| true)).take(replay_count),
+                );
+            }
+            !backlog.batches.is_empty()
         });
-        self.sent_bytes = self.sent.iter().map(|batch| batch.messages.len()).sum();
-        for index in 0..self.sent.len() {
-            let batch = &self.sent[index];
-            let is_congested = self.congested.contains_key(&NodeId::new(Role::Server, batch.peer));
-            let backoff = match (self.is_transport_congested, is_congested) {
-                (true, _) => TRANSPORT_BACKOFF,
-                (false, true) => CONGESTION_BACKOFF,
-                (false, false) => 1,
-            };
-            let scan_count = if self.has_stopped_sending { 1 } else { RETRANSMISSION_SCANS };
-            if self.count_silent_scans(batch).is_multiple_of(scan_count * backoff) {
-                self.retransmit_batch(index, sends);
+        for (index, batch) in sent.iter().enumerate() {
+            if index >= recent_count && !self.is_transport_congested || self.is_copy_due(batch) {
+                copies.push(batch.to_copy());
             }
         }
+        self.sent_bytes = sent.iter().map(|batch| batch.messages.len()).sum::<usize>()
+            + backlogs.values().map(|backlog| backlog.byte_count).sum::<usize>();
+        (self.sent, self.backlogs) = (sent, backlogs);
+        self.send_copies(copies, sends);
     }
 
-    fn retransmit_batch(&mut self, index: usize, sends: &mut Sends) {
-        let SentBatch { peer, sequence, color, .. } = self.sent[index];
-        let messages = self.sent[index].messages.clone();
-        let payload = Payload::Batch { sequence, color, is_retransmission: true, messages };
-        self.send_payload(peer, payload, sends);
+    fn is_copy_due(&self, batch: &SentBatch) -> bool {
+        let is_congested = self.congested.contains_key(&NodeId::new(Role::Server, batch.peer));
+        let backoff = match (self.is_transport_congested, is_congested) {
+            (true, _) => TRANSPORT_BACKOFF,
+            (false, true) => CONGESTION_BACKOFF,
+            (false, false) => 1,
+        };
+        let scan_count = if self.has_stopped_sending { 1 } else { RETRANSMISSION_SCANS };
+        self.count_silent_scans(batch).is_multiple_of(scan_count * backoff)
+    }
+
+    fn send_copies(&mut self, copies: Vec<(u32, Payload)>, sends: &mut Sends) {
+        copies.into_iter().for_each(|(peer, payload)| self.send_payload(peer, payload, sends));
     }
 
     /// A gap shows a loss long before the sender's timeout does, and a mere delay causes none.
@@ -332,11 +396,17 @@ impl Channels {
 
     /// Lists the servers that have acknowledged nothing for the failure timeout.
     pub(super) fn list_unreachable(&self) -> Vec<NodeId> {
-        let limit = self.scan_periods.len() as u64;
-        let old = self.sent.iter().take_while(|batch| self.scan - batch.scan > limit);
-        let silent = old.filter(|batch| self.count_silent_scans(batch) > limit);
-        let peers: BTreeSet<_> = silent.map(|batch| batch.peer).collect();
-        peers.into_iter().map(|index| NodeId::new(Role::Server, index)).collect()
+        let silent = self.backlogs.iter().filter(|(_, backlog)| self.has_overdue_batch(backlog));
+        silent.map(|(peer, _)| NodeId::new(Role::Server, *peer)).collect()
+    }
+
+    fn has_overdue_batch(&self, backlog: &Backlog) -> bool {
+        backlog.batches.values().next().is_some_and(|batch| self.is_overdue(batch))
+    }
+
+    /// Returns whether the peer of `batch` has been silent for the failure timeout.
+    fn is_overdue(&self, batch: &SentBatch) -> bool {
+        self.count_silent_scans(batch) > self.scan_periods.len() as u64
     }
 
     /// Returns the scans since `batch` was sent, or since its peer last acknowledged an earlier one.
@@ -375,6 +445,42 @@ mod tests {
             );
             assert!(sends.len() > 1, "no retransmission at interval_ms = {interval_ms}");
         }
+    }
+
+    /// Passes `sends` to `channels`, and returns the number of new batches among them.
+    fn deliver_traffic(channels: &mut Channels, sends: Sends) -> usize {
+        let payloads = sends.into_iter().filter_map(|(_, message)| match message {
+            Message::Traffic(traffic) => channels.receive(PEER, traffic),
+            message => panic!("expected traffic, got {message:?}"),
+        });
+        payloads.filter(|payload| matches!(payload, Payload::Batch { .. })).count()
+    }
+
+    #[test]
+    fn a_scan_has_bounded_work_during_and_after_a_long_outage_and_every_batch_arrives() {
+        const SCAN_BATCH_COUNT: usize = 100;
+        let [mut sender, mut receiver] = [Duration::ZERO; 2].map(build_channels);
+        let (batch, mut received_count) = (Batch::encode(&0, &mut Vec::new()), 0);
+        for index in 0..1_050 {
+            let (now, is_cut_off, mut sends) = (SCAN_PERIOD * index, index < 1_000, Vec::new());
+            for _ in (0..SCAN_BATCH_COUNT).filter(|_| is_cut_off) {
+                sender.send_batch(PEER, 1, batch.clone(), &mut sends);
+            }
+            sender.poll(now, 0, &mut sends);
+            assert!(sends.len() < 2 * MAX_REPLAY_COUNT, "{} sends in scan {index}", sends.len());
+            if is_cut_off {
+                assert!(sender.sent.len() < 50 * SCAN_BATCH_COUNT, "scan {index}");
+                let sent_count = (index as usize + 1) * SCAN_BATCH_COUNT;
+                assert_eq!(sender.get_unacknowledged_bytes(), sent_count * batch.len());
+                assert!(index < 50 || sender.list_unreachable() == [PEER], "scan {index}");
+            } else {
+                received_count += deliver_traffic(&mut receiver, std::mem::take(&mut sends));
+                receiver.poll(now, 0, &mut sends);
+                deliver_traffic(&mut sender, sends);
+            }
+        }
+        assert_eq!(received_count, 1_000 * SCAN_BATCH_COUNT);
+        assert_eq!((sender.get_unacknowledged_bytes(), sender.list_unreachable()), (0, vec![]));
     }
 
     #[test]
