@@ -41,9 +41,14 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    /// `gap` is the time since the previous tick, unless a rollback lies between them. Returns the
-    /// thread's usage in that gap.
-    pub(super) fn record_tick(&mut self, now: Time, gap: Option<Duration>) -> Option<ThreadUsage> {
+    /// `gap` is the time since the previous tick, unless a rollback lies between them. `work_times`
+    /// are its shares in that tick and in queued work. Returns the thread's usage in that gap.
+    pub(super) fn record_tick(
+        &mut self,
+        now: Time,
+        gap: Option<Duration>,
+        work_times: [Duration; 2],
+    ) -> Option<ThreadUsage> {
         self.tick_count += 1;
         self.last_tick = now;
         let handler_time = std::mem::take(&mut self.handler_time);
@@ -53,7 +58,13 @@ impl Meter {
             if gap > 2 * TICK_PERIOD {
                 let long_gap = LongTickGap { gap_ms, handler_time, thread };
                 let gap_ms = gap.as_millis() as u64;
-                tracing::warn!(gap_ms, "a tick gap exceeded two periods ({long_gap})");
+                let [tick_work_ms, queued_work_ms] = work_times.map(|it| it.as_millis() as u64);
+                tracing::warn!(
+                    gap_ms,
+                    tick_work_ms,
+                    queued_work_ms,
+                    "a tick gap exceeded two periods ({long_gap})"
+                );
                 self.long_gaps.push_front((now, long_gap));
                 self.long_gaps.truncate(LONG_GAP_COUNT);
             }

@@ -49,6 +49,10 @@ const SHARDS_PER_MISS: usize = 128;
 /// The longest tick gap that the scheduler plans for. Estimates can be low, and the promise is 100 ms.
 const MAX_PLANNED_GAP: Duration = Duration::from_millis(75);
 
+/// This many ticks in a row may take over two periods, as on a host that loses CPU time, before the
+/// scheduler expects that of the next one and stops defending its gap.
+const MAX_STALLED_TICKS: u32 = 8;
+
 #[derive(Default)]
 pub(super) struct Ticker {
     /// The start of the last tick of this run, and when the next one is due.
@@ -57,6 +61,8 @@ pub(super) struct Ticker {
     last_end: Time,
     /// The shards that have yet to finish the current tick, last first.
     pending_shards: Vec<ShardId>,
+    /// The length of that list at the start of the tick.
+    shard_count: usize,
     progress: BTreeMap<ShardId, TickProgress>,
     /// The shards that run no game code until they have their mirrors.
     pub mirror_waits: BTreeSet<ShardId>,
@@ -67,7 +73,10 @@ pub(super) struct Ticker {
     /// The time that the current tick's steps have taken, and the part of it outside systems.
     work_time: Duration,
     handler_time: Duration,
+    /// The last tick's `work_time`, subject to [`MAX_STALLED_TICKS`].
     previous_work_time: Duration,
+    /// How many ticks in a row have had a `work_time` of over two periods.
+    stalled_tick_count: u32,
     /// How many tick handlers like the last ones fit in [`BATCH_TIME`].
     max_batch_length: u32,
     /// The time that queued work has taken since the tick started.
@@ -83,6 +92,16 @@ impl Ticker {
 
     pub(super) fn get_due_time(&self) -> Time {
         self.due.unwrap_or_default()
+    }
+
+    fn reset_work_time(&mut self) {
+        let work_time = std::mem::take(&mut self.work_time);
+        let is_stalled = work_time > 2 * TICK_PERIOD;
+        self.stalled_tick_count =
+            if is_stalled { self.stalled_tick_count.saturating_add(1) } else { 0 };
+        if !is_stalled || self.stalled_tick_count > MAX_STALLED_TICKS {
+            self.previous_work_time = work_time;
+        }
     }
 
     /// Returns the cost of the slowest handler that may start at `now`, between two ticks.
@@ -113,17 +132,31 @@ impl Ticker {
     /// Returns whether the current tick is expected to reach [`MAX_PLANNED_GAP`], and deferring other
     /// work could keep its gap within the promise.
     pub(super) fn is_gap_too_long(&self, now: Time) -> bool {
-        let Some(start) = self.last_start.filter(|_| self.is_in_tick()) else { return false };
-        let elapsed = now.saturating_sub(start);
+        self.is_in_tick() && self.compute_gap_deadline(now).is_some_and(|deadline| now >= deadline)
+    }
+
+    /// Returns the time from which the work that remains at `now` would end after [`MAX_PLANNED_GAP`].
+    fn compute_gap_deadline(&self, now: Time) -> Option<Time> {
+        let start = self.last_start.filter(|_| self.previous_work_time <= 2 * TICK_PERIOD)?;
+        // Each step is followed by a poll. The limit keeps one preemption from being extrapolated.
+        let overhead = now.saturating_sub(start + self.work_time + self.queued_work_time);
+        let overhead_ratio = overhead.div_duration_f32(self.work_time).min(1.0);
+        let remaining_time = self.estimate_remaining_work().mul_f32(1.0 + overhead_ratio);
+        Some((start + MAX_PLANNED_GAP).saturating_sub(remaining_time))
+    }
+
+    /// Expects the tick to take as long as the last one, or longer if its shards so far have been slow.
+    fn estimate_remaining_work(&self) -> Duration {
+        let Some(later_count) = self.pending_shards.len().checked_sub(1) else { return Time::ZERO };
         // The first tick of a run has the largest backlog, and no predecessor to predict it.
         let is_first = self.previous_work_time.is_zero();
         let expected_work = if is_first { TICK_PERIOD } else { self.previous_work_time };
-        let remaining_work = expected_work.saturating_sub(self.work_time);
-        // Each step is followed by a poll. The limit keeps one preemption from being extrapolated.
-        let overhead = elapsed.saturating_sub(self.work_time + self.queued_work_time);
-        let overhead_ratio = overhead.div_duration_f32(self.work_time).min(1.0);
-        self.previous_work_time <= 2 * TICK_PERIOD
-            && elapsed + remaining_work.mul_f32(1.0 + overhead_ratio) >= MAX_PLANNED_GAP
+        let started_count = self.shard_count.saturating_sub(later_count).max(1);
+        let extrapolated = match self.is_catching_up {
+            true => Duration::ZERO,
+            false => self.work_time * later_count as u32 / started_count as u32,
+        };
+        expected_work.saturating_sub(self.work_time).max(extrapolated)
     }
 }
 
@@ -135,6 +168,11 @@ impl Server {
             Some(due) => due + TICK_MARGIN,
             None => Time::MAX,
         }
+    }
+
+    /// Returns the time from which the thread needs a whole core to keep the current gap short.
+    pub fn get_gap_deadline(&self, now: Time) -> Time {
+        self.run.ticker.compute_gap_deadline(now).unwrap_or(Time::MAX)
     }
 
     /// Runs the remaining systems of a shard that has started them, just before a cut.
@@ -288,7 +326,8 @@ impl Server {
         let ticker = &mut run.ticker;
         let ready_time = due.max(ticker.last_end).max(run.scheduler.slow_handler_end);
         let gap = ticker.last_start.replace(now).map(|start| now.saturating_sub(start));
-        if let Some(usage) = self.meter.record_tick(now, gap) {
+        let work_times = [ticker.work_time, ticker.queued_work_time];
+        if let Some(usage) = self.meter.record_tick(now, gap, work_times) {
             run.grants.record_thread_usage(usage);
         }
         // A late tick shortens the next gap, which keeps the rate; a long delay is not made up.
@@ -297,7 +336,8 @@ impl Server {
             Some(self.tick_phase.schedule_next_tick(next_due, !self.reporter.is_host_crowded));
         ticker.pending_shards.extend(self.shards.keys().rev());
         ticker.progress.retain(|shard, _| self.shards.contains_key(shard));
-        ticker.previous_work_time = std::mem::take(&mut ticker.work_time);
+        ticker.shard_count = ticker.pending_shards.len();
+        ticker.reset_work_time();
         (ticker.handler_time, ticker.queued_work_time) = Default::default();
         run.requests.start_tick(now);
         run.inbox.deferred.decay_costs();
@@ -494,6 +534,32 @@ mod tests {
         }
         let gap = compute_gap(Duration::from_millis(40), Duration::ZERO);
         assert!(gap >= MAX_PLANNED_GAP, "the backlog got only {gap:?} - 40ms");
+    }
+
+    /// Returns a ticker that has run 2 of 8 shards in `work_ms`, after ticks of `previous_ms`.
+    fn build_ticker(previous_ms: &[u64], work_ms: u64) -> Ticker {
+        let (last_start, pending_shards) = (Some(Time::ZERO), vec![ShardId(0); 7]);
+        let mut ticker = Ticker { last_start, pending_shards, shard_count: 8, ..Ticker::default() };
+        for time_ms in previous_ms {
+            ticker.work_time = Duration::from_millis(*time_ms);
+            ticker.reset_work_time();
+        }
+        Ticker { work_time: Duration::from_millis(work_ms), ..ticker }
+    }
+
+    #[test]
+    fn a_tick_whose_first_shards_are_slow_expects_a_long_gap() {
+        let is_too_long = |ms| build_ticker(&[24], ms).is_gap_too_long(Time::from_millis(ms));
+        assert_eq!([6, 18, 20].map(is_too_long), [false, false, true]);
+    }
+
+    #[test]
+    fn gaps_are_defended_after_stalled_ticks_unless_every_tick_is_that_long() {
+        let is_defended = |previous_ms: &[u64]| {
+            build_ticker(previous_ms, 30).is_gap_too_long(Time::from_millis(30))
+        };
+        assert!(is_defended(&[24, 150, 150]));
+        assert!(!is_defended(&[150; MAX_STALLED_TICKS as usize + 1]));
     }
 
     #[test]

@@ -176,7 +176,8 @@ impl<N: Node> Driver<N> {
                 self.start.checked_add(next_poll).into_iter().chain(transport_deadline).min();
             let deadline = self.transport.prepare_wait(deadline);
             if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
-                timer.as_mut().reset(deadline);
+                // After `Sleep::reset` to a later time, the runtime would still wake at the earlier one.
+                timer.set(sleep_until(deadline));
             }
             tokio::select! {
                 biased;

@@ -30,8 +30,11 @@ const CHECK_PERIOD: Duration = Duration::from_millis(2);
 /// carry the host's packets can run on no other core, and every snapshot waits for those packets
 /// (`journal/decisions/round-latency.md`).
 const BOOST_BREAK: Duration = Duration::from_millis(1);
+/// While a tick gap is at risk of exceeding its limit, only one of this many checks has that break
+/// (`journal/decisions/slow-ticks.md`).
+const URGENT_CHECKS_PER_BREAK: u32 = 4;
 /// A server that cannot keep up is real-time for at most this many checks, and then normal for at
-/// least [`MIN_PAUSE`].
+/// least [`MIN_PAUSE`] unless its gap is at risk.
 const MAX_CHECK_COUNT: u32 = 20;
 const MIN_PAUSE: Duration = Duration::from_millis(5);
 /// The most of a host's processor time that all its servers together may take as real-time.
@@ -66,7 +69,7 @@ pub(crate) fn run_server(
         time.try_into().expect("monotonic time is not negative")
     }));
     server.set_core_count(super::count_cores());
-    let timer = Arc::new(MeasuredTimer::new());
+    let timer = Arc::new(MeasuredTimer::new()?);
     match StallMonitor::for_current_thread(timer.clone()) {
         Ok(mut monitor) => server.set_thread_sampler(move || monitor.take_usage()),
         Err(error) => tracing::info!(%error, "long tick gaps will lack scheduler statistics"),
@@ -79,6 +82,7 @@ pub(crate) fn run_server(
         booster.clone().spawn_thread(server_count, config.settings.server.boost_late_ticks)?;
         let mut huge_pages = HugePageSwitch::new();
         let after_poll = move |server: &mut Server| {
+            booster.set_gap_deadline(server.get_gap_deadline(booster.origin.elapsed()));
             booster.set_deadline(server.get_tick_deadline());
             huge_pages.set_rewriting(server.is_rewriting());
             if server.take_large_free() {
@@ -114,12 +118,14 @@ struct Booster {
     origin: Instant,
     /// The time since `origin` after which the tick thread is late.
     deadline_us: AtomicU64,
+    /// See [`Server::get_gap_deadline`].
+    gap_deadline_us: AtomicU64,
     timer: Arc<MeasuredTimer>,
 }
 
 impl Booster {
     fn new(origin: Instant, timer: Arc<MeasuredTimer>) -> Self {
-        Self { origin, deadline_us: AtomicU64::new(u64::MAX), timer }
+        Self { origin, deadline_us: u64::MAX.into(), gap_deadline_us: u64::MAX.into(), timer }
     }
 
     /// Call this on the tick thread. A thread that cannot boost only measures its timer's delays.
@@ -141,8 +147,23 @@ impl Booster {
         std::thread::Builder::new().name("booster".into()).spawn(run).map(drop)
     }
 
+    /// The booster sleeps until `deadline`, so a server that is on time never wakes it.
     fn set_deadline(&self, deadline: Time) {
-        self.deadline_us.store(deadline.as_micros().try_into().unwrap_or(u64::MAX), Relaxed);
+        let deadline_us = convert_to_us(deadline);
+        if self.deadline_us.load(Relaxed) != deadline_us {
+            self.timer.record_delay();
+            self.deadline_us.store(deadline_us, Relaxed);
+            let delay = (deadline != Time::MAX).then(|| self.get_slack(Duration::ZERO));
+            self.timer.set_alarm(delay).expect("the timer and its delay are valid");
+        }
+    }
+
+    fn set_gap_deadline(&self, deadline: Time) {
+        self.gap_deadline_us.store(convert_to_us(deadline), Relaxed);
+    }
+
+    fn is_gap_at_risk(&self) -> bool {
+        convert_to_us(self.origin.elapsed()) >= self.gap_deadline_us.load(Relaxed)
     }
 
     /// Returns the time until the tick thread is `delay` past its deadline.
@@ -158,9 +179,8 @@ impl Booster {
     ) -> io::Result<Infallible> {
         let (mut budget, mut crowding) = (CrowdedBudget::default(), (0.0, Time::ZERO));
         loop {
-            let slack = self.get_slack(Duration::ZERO);
-            if !slack.is_zero() {
-                self.timer.sleep(slack.min(TICK_PERIOD));
+            if !self.get_slack(Duration::ZERO).is_zero() {
+                self.timer.wait_for_alarm()?;
                 continue;
             }
             // With a budget for cores that the host has lost, boosts would starve its other nodes.
@@ -180,6 +200,7 @@ impl Booster {
             }
             let check_count =
                 self.boost_until_on_time(&set_priority, |time| self.timer.sleep(time))?;
+            let check_count = check_count.or(self.is_gap_at_risk().then_some(MAX_CHECK_COUNT));
             self.timer.sleep(compute_pause(check_count, servers_per_core));
         }
     }
@@ -193,6 +214,9 @@ impl Booster {
         for check_count in 1..=MAX_CHECK_COUNT {
             set_priority(1)?;
             sleep(CHECK_PERIOD);
+            if check_count % URGENT_CHECKS_PER_BREAK != 0 && self.is_gap_at_risk() {
+                continue;
+            }
             set_priority(0)?;
             sleep(BOOST_BREAK);
             if !self.get_slack(Duration::ZERO).is_zero() {
@@ -231,6 +255,10 @@ impl Booster {
     }
 }
 
+fn convert_to_us(time: Time) -> u64 {
+    time.as_micros().try_into().unwrap_or(u64::MAX)
+}
+
 /// Returns the pause after a boost that took `check_count` checks, or `None` if it ran out of them.
 fn compute_pause(check_count: Option<u32>, servers_per_core: f32) -> Duration {
     let boost = CHECK_PERIOD * check_count.unwrap_or(MAX_CHECK_COUNT);
@@ -263,27 +291,41 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_tick_that_stays_late_lets_the_kernel_threads_of_its_core_run_every_few_milliseconds() {
-        let booster = Booster::new(Instant::now(), Arc::new(MeasuredTimer::new()));
+    /// Returns each priority of a tick that stays late, and the time for which the thread had it.
+    fn list_boost_periods(gap_deadline: Time) -> Vec<(libc::c_int, Duration)> {
+        let booster = Booster::new(Instant::now(), Arc::new(MeasuredTimer::new().unwrap()));
         booster.set_deadline(Time::ZERO);
-        // Each priority, and the time for which the thread had it.
-        let periods = std::cell::RefCell::new(Vec::new());
+        booster.set_gap_deadline(gap_deadline);
+        let periods = std::cell::RefCell::new(Vec::<(libc::c_int, Duration)>::new());
         let set_priority = |priority| {
-            periods.borrow_mut().push((priority, Duration::ZERO));
+            let mut periods = periods.borrow_mut();
+            if periods.last().is_none_or(|(last, _)| *last != priority) {
+                periods.push((priority, Duration::ZERO));
+            }
             Ok(())
         };
         let sleep = |time| periods.borrow_mut().last_mut().unwrap().1 += time;
         assert_eq!(booster.boost_until_on_time(set_priority, sleep).unwrap(), None);
-        for pair in periods.take().chunks(2) {
+        periods.take()
+    }
+
+    #[test]
+    fn a_tick_that_stays_late_lets_the_kernel_threads_of_its_core_run_every_few_milliseconds() {
+        for pair in list_boost_periods(Time::MAX).chunks(2) {
             let [(1, boost), (0, pause)] = *pair else { panic!("unexpected periods {pair:?}") };
             assert!(boost <= Duration::from_millis(3) && 2 * pause >= boost, "{pair:?}");
         }
     }
 
     #[test]
+    fn a_tick_whose_gap_is_at_risk_has_fewer_breaks_and_its_boost_ends_with_one() {
+        let expected = [(1, Duration::from_millis(8)), (0, BOOST_BREAK)].repeat(5);
+        assert_eq!(list_boost_periods(Time::ZERO), expected);
+    }
+
+    #[test]
     fn a_late_tick_on_a_crowded_host_gets_a_boost_that_ends() {
-        let booster = Booster::new(Instant::now(), Arc::new(MeasuredTimer::new()));
+        let booster = Booster::new(Instant::now(), Arc::new(MeasuredTimer::new().unwrap()));
         booster.set_deadline(Time::ZERO);
         let (sender, receiver) = std::sync::mpsc::channel();
         let set_priority = move |priority| sender.send(priority).map_err(io::Error::other);
