@@ -113,6 +113,13 @@ fn cut_past_a_loading_target(is_target_empty: bool) -> Result<Simulation> {
     let find_last_epoch = |it: &Simulation| it.get_placement().handoff.as_ref()?.last_epoch;
     simulation.run_until("the last epoch is chosen", |it| find_last_epoch(it).is_some())?;
     let last_epoch = find_last_epoch(&simulation).expect("the wait has ended");
+    if is_target_empty {
+        // The target then learns of several cuts at once.
+        simulation
+            .hold_messages(move |_, to, it| to == target && !matches!(it, Message::Placement(_)));
+        simulation.run_until("it lags", |it| it.get_server_epoch(SERVERS[1]) > last_epoch + 2)?;
+        simulation.discard_messages();
+    }
     simulation.hold_messages(move |_, to, it| to == target && matches!(it, Message::Fetched(_)));
     simulation.run_until("cuts continue", |it| it.get_server_epoch(target) > last_epoch + 3)?;
     simulation.run_until("it is complete", |it| it.get_newest_snapshot().epoch >= last_epoch)?;
