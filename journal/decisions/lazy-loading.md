@@ -29,6 +29,7 @@ was loaded, and three things follow.
 | When is that copy freed? | A field of the directive; a message for each holder | The message. A directive that changes goes to every server at once, and one slow shard would hold all copies. |
 
 A handoff's last cut waits until its source is resident. Otherwise the rows could be spread over three servers.
+A source on probation is [exempt](../bugs/servers-and-transport/evacuation-waits-for-cold-rows.md).
 
 ## Results
 

@@ -6,6 +6,8 @@ A cut waits for every server that has shards. On 64 machines, one host that sent
 0.9 to 1.6 s for as long as it lasted, and one that lost 15% of its packets at 1.2 to 3.4 s. A server that crashed whenever it
 had shards was refilled a second after each restart: 10 rollbacks in 40 s.
 
+[Steal time](leaving-slow-hosts.md) was added later as a quicker signal, and changed which machine yields at the limit.
+
 ## The signal
 
 | Option | Result |
