@@ -13,6 +13,7 @@ mod move_tests;
 mod resume_tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{ShardId, Tick};
@@ -48,6 +49,9 @@ const SHARDS_PER_MISS: usize = 128;
 
 /// The longest tick gap that the scheduler plans for. Estimates can be low, and the promise is 100 ms.
 const MAX_PLANNED_GAP: Duration = Duration::from_millis(75);
+
+/// A gap is at risk if it is expected to exceed [`MAX_PLANNED_GAP`] by this much.
+const URGENCY_MARGIN: Duration = Duration::from_millis(10);
 
 /// This many ticks in a row may take over two periods, as on a host that loses CPU time, before the
 /// scheduler expects that of the next one and stops defending its gap.
@@ -170,9 +174,14 @@ impl Server {
         }
     }
 
-    /// Returns the time from which the thread needs a whole core to keep the current gap short.
-    pub fn get_gap_deadline(&self, now: Time) -> Time {
-        self.run.ticker.compute_gap_deadline(now).unwrap_or(Time::MAX)
+    /// Returns the period in which the thread needs a whole core to keep the current gap within the
+    /// promise. It ends when that is broken.
+    pub fn get_urgent_period(&self, now: Time) -> Range<Time> {
+        let ticker = &self.run.ticker;
+        let times = ticker.compute_gap_deadline(now).zip(ticker.last_start);
+        times.map_or(Time::ZERO..Time::ZERO, |(deadline, start)| {
+            deadline + URGENCY_MARGIN..start + 2 * TICK_PERIOD
+        })
     }
 
     /// Runs the remaining systems of a shard that has started them, just before a cut.

@@ -8,6 +8,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -82,7 +83,7 @@ pub(crate) fn run_server(
         booster.clone().spawn_thread(server_count, config.settings.server.boost_late_ticks)?;
         let mut huge_pages = HugePageSwitch::new();
         let after_poll = move |server: &mut Server| {
-            booster.set_gap_deadline(server.get_gap_deadline(booster.origin.elapsed()));
+            booster.set_urgent_period(server.get_urgent_period(booster.origin.elapsed()));
             booster.set_deadline(server.get_tick_deadline());
             huge_pages.set_rewriting(server.is_rewriting());
             if server.take_large_free() {
@@ -118,14 +119,14 @@ struct Booster {
     origin: Instant,
     /// The time since `origin` after which the tick thread is late.
     deadline_us: AtomicU64,
-    /// See [`Server::get_gap_deadline`].
-    gap_deadline_us: AtomicU64,
+    /// The start and the end of [`Server::get_urgent_period`].
+    urgent_period_us: [AtomicU64; 2],
     timer: Arc<MeasuredTimer>,
 }
 
 impl Booster {
     fn new(origin: Instant, timer: Arc<MeasuredTimer>) -> Self {
-        Self { origin, deadline_us: u64::MAX.into(), gap_deadline_us: u64::MAX.into(), timer }
+        Self { origin, deadline_us: u64::MAX.into(), urgent_period_us: Default::default(), timer }
     }
 
     /// Call this on the tick thread. A thread that cannot boost only measures its timer's delays.
@@ -158,12 +159,15 @@ impl Booster {
         }
     }
 
-    fn set_gap_deadline(&self, deadline: Time) {
-        self.gap_deadline_us.store(convert_to_us(deadline), Relaxed);
+    fn set_urgent_period(&self, period: Range<Time>) {
+        let [start_us, end_us] = &self.urgent_period_us;
+        start_us.store(convert_to_us(period.start), Relaxed);
+        end_us.store(convert_to_us(period.end), Relaxed);
     }
 
     fn is_gap_at_risk(&self) -> bool {
-        convert_to_us(self.origin.elapsed()) >= self.gap_deadline_us.load(Relaxed)
+        let [start_us, end_us] = self.urgent_period_us.each_ref().map(|it| it.load(Relaxed));
+        (start_us..end_us).contains(&convert_to_us(self.origin.elapsed()))
     }
 
     /// Returns the time until the tick thread is `delay` past its deadline.
@@ -292,10 +296,10 @@ mod tests {
     }
 
     /// Returns each priority of a tick that stays late, and the time for which the thread had it.
-    fn list_boost_periods(gap_deadline: Time) -> Vec<(libc::c_int, Duration)> {
+    fn list_boost_periods(urgent_period: Range<Time>) -> Vec<(libc::c_int, Duration)> {
         let booster = Booster::new(Instant::now(), Arc::new(MeasuredTimer::new().unwrap()));
         booster.set_deadline(Time::ZERO);
-        booster.set_gap_deadline(gap_deadline);
+        booster.set_urgent_period(urgent_period);
         let periods = std::cell::RefCell::new(Vec::<(libc::c_int, Duration)>::new());
         let set_priority = |priority| {
             let mut periods = periods.borrow_mut();
@@ -311,7 +315,7 @@ mod tests {
 
     #[test]
     fn a_tick_that_stays_late_lets_the_kernel_threads_of_its_core_run_every_few_milliseconds() {
-        for pair in list_boost_periods(Time::MAX).chunks(2) {
+        for pair in list_boost_periods(Time::ZERO..Time::ZERO).chunks(2) {
             let [(1, boost), (0, pause)] = *pair else { panic!("unexpected periods {pair:?}") };
             assert!(boost <= Duration::from_millis(3) && 2 * pause >= boost, "{pair:?}");
         }
@@ -320,7 +324,7 @@ mod tests {
     #[test]
     fn a_tick_whose_gap_is_at_risk_has_fewer_breaks_and_its_boost_ends_with_one() {
         let expected = [(1, Duration::from_millis(8)), (0, BOOST_BREAK)].repeat(5);
-        assert_eq!(list_boost_periods(Time::ZERO), expected);
+        assert_eq!(list_boost_periods(Time::ZERO..Time::MAX), expected);
     }
 
     #[test]
