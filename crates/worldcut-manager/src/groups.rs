@@ -23,14 +23,10 @@ pub(super) const REPLICA_COUNT: usize = 3;
 /// than waiting for a restart.
 pub(super) const REPLACEMENT_TIMEOUTS: u32 = 5;
 
-/// The search for replicas to balance visits every group several times, and is rarely urgent.
-const BALANCING_PERIOD_PER_GROUP: Duration = Duration::from_millis(2);
-
 #[derive(Default)]
 pub(super) struct GroupMaintenance {
     last_change_time: Duration,
     next_reconciliation_time: Duration,
-    next_balancing_time: Duration,
     history: StoreHistory,
     /// No later snapshot can have counted a store that the last change retired.
     last_affected_epoch: Option<Epoch>,
@@ -63,9 +59,7 @@ impl GroupMaintenance {
                 shrink_group(&mut planner, index, last_affected_epoch, links);
             }
         }
-        if is_settled && health.clock >= self.next_balancing_time {
-            self.next_balancing_time =
-                health.clock + BALANCING_PERIOD_PER_GROUP * planner.groups.len() as u32;
+        if is_settled {
             planner.balance_stores();
         }
         let mut plans = planner.build_repair_plans();

@@ -22,7 +22,11 @@ the longest step was 52 ms, of which 26 ms were real CPU time and the rest the m
 The leader stayed. The run of the loss alone had the default packet cost of 60 us, and was not repeated.
 
 **Where the leader's time goes** with 125 machines and 250 servers on one host, at nine snapshots a second: 12% of a core. Of that, 39% received and recorded messages, 12% planned
-replica groups and 11% looked for failures. The search for replicas to balance now runs a quarter as often at that size, and the check of write quorums only while a server is stalled. Their gain was not measured.
+replica groups and 11% looked for failures. With 64 machines at 17 snapshots a second it was 9%, and no function had over 4% of that. Write quorums are now checked only while a server is stalled; that gain was not measured.
+
+**Tried and undone.** Two changes of the replica planner each made a run of `zones/large_cluster.rs` miss its limit of 90 s for balanced groups: a search for
+replicas to balance only every 2 ms for each group, and a retirement that waits only for its own group's last change. Without them the three runs end at 80, 84 and 97 s
+of simulated time, against 85, 98 and 112 s before this work. Each variant ran once, and the order of moves is chaotic, so the cause is not certain.
 
 **Tests.** `the_servers_of_a_returned_zone_share_a_limit_on_probes`. Only time shows the other causes, so they have the tester's script and the command above.
 
