@@ -66,6 +66,7 @@ The second row was my first guess, and showed no gain. The last is within the no
 
 A tick that is 10 ms late in starting, or still running 10 ms before the next is due, gets the real-time
 class `SCHED_RR` until it has caught up. It leaves that class for 1 ms in every 3, so that the kernel's network threads on its core can run.
+While its gap is expected to exceed 85 ms and is still below 100, it does so for [1 ms in every 9](slow-ticks.md).
 Servers take at most half of a host's processor time that way.
 
 | Condition | Detail |
