@@ -23,7 +23,7 @@ steal time. A host is empty one second after its verdict, and at most 16 are. Th
 | Steal above 1.4 cores | 5.1 | 173; 136 | 0.39% |
 
 Quick rules on round trips do about as well as steal time. But they cannot tell a contended host from a single pause, from a burst of noise, or from a heavy shard, which is why the
-old rule is slow. **So gateways report their host's steal time, and the old rule stays for everything else.** Each sample of 250 ms counts for 60% at most, so one pause adds 15 points.
+old rule is slow. **So gateways report their host's steal time, and the old rule stays for everything else.** Each sample of 250 ms counts for 80% at most, so one pause adds 20 points.
 The limit is relative to twice the median, so machines that share a host never differ by it. No shard causes steal, so the excuse for a slow server's targets does not apply.
 
 ## The limit of an eighth decides
@@ -42,6 +42,9 @@ traces had hidden that, since their slow hosts stayed slow. A second model repla
 | 40 | The same | 4.8 | 23%; 3.6% |
 
 Evacuations avoid targets that are halfway to the limit, and refills those above it. The leader's machine needs 40 points, since an election stalls everyone.
+
+On a third set of 64 hosts, that rule and the changes to the cuts below had a main number of 312 ms against 482, and 74 tick gaps against 417, in one run each.
+Its longest rounds had three or four *emptied* hosts above 2 cores. I suspect two slow stores in one group, and did not trace it.
 
 ## Cuts during a handoff
 
@@ -73,7 +76,18 @@ ready ones share the next, and a refill yields for a second. The leader also kee
 ## Cold rows
 
 An evacuation at full size streams 4 GB, and the refill as much again. Streams now ask the stores of emptied machines last. The limit for steal time rises by 4 points for each percent of
-the shards that lack cold rows, up to 20. A world of small shards is thus unaffected, and a large one leaves only its worst hosts. Neither has run at full size.
+the shards that lack cold rows, up to 12. A world of small shards is thus unaffected, and a large one leaves only its worst hosts.
+
+The first run at full size had hosts with five times the steal time of the recorded run. It led to these changes, whose gains are not measured:
+
+| Finding | Change |
+|---|---|
+| A new leader's machine kept its shards for minutes, since only the balancer emptied it, after a minute. | It is evacuated after 5 s. A leader that resigns prefers a voter with little steal time. |
+| The world's creation put 16 machines on probation. | Steal time counts only from 1.5 s after a generation runs. |
+| Released hosts got a shard or two, and relapsed at once. | A host whose mean of 30 s is high gets none. |
+| With samples of at most 60% and a penalty of 20 points, the worst hosts took up to 2 s to reach the limit. | The two are now 80% and 12 points. |
+
+One evacuation still took 2.9 s, from a host that lost 2.7 cores and was silent for long enough to start a failover's preload. Its last cut needs that host.
 
 **Not built: leaving the rows on the source.** The source could keep its table, and get the shards back with only the deltas since. Logs are merged after 15 to 30 s, so that needs a pinned
 snapshot for each evacuation. The smallest design is a return handoff that starts at once and waits for the probation's end, while the owner streams nothing. It has three costs:

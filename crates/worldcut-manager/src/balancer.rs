@@ -12,8 +12,8 @@ use self::refill::RefillSources;
 use super::handoff_links::GroupLink;
 use super::observations::LeaderContext;
 use super::planner::shards::{MemoryPlan, ShardSizes};
-use super::probation::{list_contended_machines, list_contended_servers, list_spare_servers};
-use super::reserved_machine::{MIN_TENURE, list_reserved_members};
+use super::probation::{list_avoided_nodes, list_contended_nodes, list_spare_servers};
+use super::reserved_machine::{list_evacuated_members, list_reserved_members};
 use super::residency::has_partial_shards;
 use super::starvation::list_starved_servers;
 
@@ -79,14 +79,21 @@ impl Balancer {
         failed_links: &BTreeSet<GroupLink>,
     ) -> BTreeMap<ShardId, NodeId> {
         let LeaderContext { catalog, placement, rounds, .. } = context;
-        let is_leaving = |it: &NodeId| !catalog.is_assignable(*it) && rounds.is_essential(*it);
+        let evacuated = list_evacuated_members(context);
+        let is_leaving = |it: &NodeId| {
+            (!catalog.is_assignable(*it) || evacuated.contains(it)) && rounds.is_essential(*it)
+        };
         if failed_links.is_empty() && !placement.members.keys().any(is_leaving) {
             return BTreeMap::new();
         }
         let mut layout = self.build_layout(context, failed_links);
         let reserved = list_reserved_members(context.leader, placement, &context.settings.manager);
-        let slow = &list_spare_servers(context) | &list_contended_servers(context);
+        let slow = &list_spare_servers(context) | &list_avoided_nodes(context);
         layout.plan_evacuation_avoiding(&(&reserved | &slow));
+        if !evacuated.is_empty() {
+            layout.reserve_servers(&evacuated);
+            layout.plan_evacuation_avoiding(&slow);
+        }
         layout.moves
     }
 
@@ -115,26 +122,23 @@ impl Balancer {
         let is_sample_due = health.clock >= self.next_sample_time;
         let reserved = list_reserved_members(context.leader, placement, &context.settings.manager);
         let spares = list_spare_servers(context);
-        let contended = list_contended_machines(context);
-        let is_contended = |it: &NodeId| {
-            placement.topology.get_machine(*it).is_some_and(|it| contended.contains(&it))
-        };
+        let contended = list_contended_nodes(context);
         let is_empty = |it: &NodeId| {
             catalog.is_assignable(*it)
                 && !rounds.is_essential(*it)
                 && !reserved.contains(it)
                 && !spares.contains(it)
-                && !is_contended(it)
+                && !contended.contains(it)
         };
         if !is_sample_due && !placement.members.keys().any(is_empty) {
             return None;
         }
         let mut layout = self.build_layout(context, failed_links);
-        layout.servers.iter_mut().for_each(|(id, server)| server.is_target &= !is_contended(id));
+        layout
+            .servers
+            .iter_mut()
+            .for_each(|(id, server)| server.is_target &= !contended.contains(id));
         layout.reserve_servers(&(&reserved | &spares));
-        if !reserved.is_empty() && context.settings.manager.balance && health.clock >= MIN_TENURE {
-            layout.empty_leaving_servers();
-        }
         layout.fill_servers();
         if is_sample_due {
             self.next_sample_time = health.clock + SAMPLE_PERIOD;
@@ -195,7 +199,7 @@ struct Server {
     shard_count: usize,
     weights: Weights,
     is_leaving: bool,
-    /// It is on probation, or its machine is stopping.
+    /// It is on probation or reserved, or its machine is stopping.
     is_urgent: bool,
     is_target: bool,
 }
@@ -320,7 +324,7 @@ impl<'a> Layout<'a> {
     fn reserve_servers(&mut self, reserved: &BTreeSet<NodeId>) {
         if self.list_targets().any(|(id, _)| !reserved.contains(&id)) {
             for (_, server) in self.servers.iter_mut().filter(|(id, _)| reserved.contains(id)) {
-                (server.is_leaving, server.is_target) = (true, false);
+                (server.is_leaving, server.is_urgent, server.is_target) = (true, true, false);
             }
         }
     }

@@ -5,6 +5,7 @@
 //! is in progress.
 //! Handoffs preload concurrently, and take their last cuts in the order in which they become ready.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use super::handoff_links::{HandoffLinks, MoveStep};
 use super::join_names;
 use super::observations::LeaderContext;
 use super::planner::shards::MemoryPlan;
+use super::reserved_machine::list_evacuated_members;
 use super::residency::find_resident_owner;
 
 /// A preload that takes this many failure timeouts is cancelled, so that others can proceed.
@@ -123,7 +125,11 @@ impl Handoffs {
                     && !self.links.has_failed(context, *shard, *target)
             });
         }
-        self.evacuation.retain(|shard, _| self.links.must_move(context, *shard));
+        let evacuated = LazyCell::new(|| list_evacuated_members(context));
+        self.evacuation.retain(|shard, _| {
+            self.links.must_move(context, *shard)
+                || evacuated.contains(&placement.shards[shard.to_index()].server)
+        });
         if placement.handoff.is_some() {
             self.active_time = health.clock;
         }

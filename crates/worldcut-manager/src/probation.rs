@@ -17,8 +17,8 @@ use worldcut_protocol::topology::Topology;
 
 use self::recoveries::Recoveries;
 pub(super) use self::spares::list_spare_servers;
-use self::steal::{find_less_contended_machine, list_evacuable_machines};
-pub(super) use self::steal::{list_contended_machines, list_contended_servers};
+use self::steal::{find_less_contended_machine, list_contended_machines, list_evacuable_machines};
+pub(super) use self::steal::{list_avoided_nodes, list_contended_nodes};
 use super::balancer::list_unevacuable_servers;
 use super::catalog::{Catalog, Change};
 use super::join_names;
@@ -43,6 +43,8 @@ const SATURATED_BUSY_FRACTION: f32 = 0.95;
 const SETTLING_TIME: Duration = Duration::from_secs(15);
 /// A server's lateness outlasts its cause by this long at most.
 const LATENESS_DECAY_TIME: Duration = Duration::from_secs(1);
+/// The same for a gateway's average of its steal time.
+const STEAL_DECAY_TIME: Duration = Duration::from_millis(1_500);
 
 /// A shard that has left a slow server, and whose load may have been the cause.
 struct Suspect {
@@ -65,6 +67,8 @@ pub(super) struct Probations {
     pub self_test: SelfTest,
     recoveries: Recoveries,
     suspects: BTreeMap<ShardId, Suspect>,
+    /// Until then, steal time may be from the creation or the load of the world.
+    steal_start_time: Duration,
 }
 
 impl Probations {
@@ -77,6 +81,7 @@ impl Probations {
     ) {
         // Servers that create or load shards may be late, and the world waits for them in any case.
         if !context.rounds.is_running {
+            self.steal_start_time = context.health.clock + STEAL_DECAY_TIME;
             return;
         }
         let is_owner = |server| context.rounds.is_essential(server);
@@ -187,8 +192,9 @@ impl Probations {
     /// Lists the contended machines, and then the other slow ones that have not just recovered.
     fn list_candidates(&self, context: LeaderContext) -> impl Iterator<Item = Candidate> {
         let LeaderContext { placement, catalog, health, .. } = context;
-        let (contended, mut late) =
+        let (mut contended, mut late) =
             (list_evacuable_machines(context), self.lateness.list_slow_machines());
+        contended.retain(|_| health.clock >= self.steal_start_time);
         late.retain(|machine| !contended.contains(machine));
         let contended = contended.into_iter().map(|machine| {
             let members = placement.members.keys().copied();

@@ -12,14 +12,16 @@ use worldcut_protocol::placement::Placement;
 use worldcut_protocol::settings::ManagerSettings;
 use worldcut_protocol::topology::Topology;
 
+use super::observations::LeaderContext;
+
 /// By default a machine is reserved from this many hosts on, where that costs at most 3% of the capacity.
 const MIN_HOST_COUNT: usize = 32;
 /// With fewer shards for each server, one more would be a large part of a server's load.
 const MIN_SHARDS_PER_SERVER: usize = 8;
 
-/// A leader empties its machine only after it has led for this long, so that frequent elections
-/// move nothing.
-pub(super) const MIN_TENURE: Duration = Duration::from_secs(60);
+/// A leader empties its machine only after it has led for this long, so that a series of elections
+/// moves nothing.
+const MIN_TENURE: Duration = Duration::from_secs(5);
 
 /// Lists the servers that should own no shard while `leader` leads. At least one server remains.
 pub(super) fn list_reserved_servers(
@@ -49,6 +51,15 @@ pub(super) fn list_reserved_members(
         topology.to_mut().nodes.retain(|node, _| !placement.is_standby(*node));
     }
     list_reserved_servers(leader, &topology, settings)
+}
+
+/// Lists the reserved members that must now lose their shards.
+pub(super) fn list_evacuated_members(context: LeaderContext) -> BTreeSet<NodeId> {
+    let LeaderContext { leader, placement, settings, health, .. } = context;
+    match settings.manager.balance && health.clock >= MIN_TENURE {
+        true => list_reserved_members(leader, placement, &settings.manager),
+        false => BTreeSet::new(),
+    }
 }
 
 /// Gives the shards that `owners` assigns to `reserved` servers to the others, at even distances.

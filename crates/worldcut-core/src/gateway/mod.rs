@@ -168,6 +168,7 @@ pub struct Gateway {
     pub retransmission_percent: u32,
     /// The driver sets it. See [`GatewayStatus::steal_percent`].
     pub steal_percent: u32,
+    pub long_steal_percent: u32,
     /// The driver sets it. See [`GatewayStatus::available_memory_bytes`].
     pub available_memory_bytes: Option<u64>,
 }
@@ -181,6 +182,7 @@ impl Gateway {
             hint_cursor: 0,
             retransmission_percent: 0,
             steal_percent: 0,
+            long_steal_percent: 0,
             available_memory_bytes: None,
             affinity: Affinity::new(&config),
             admission: Admission::new(config.settings.gateway.max_players, config.incarnation),
@@ -425,6 +427,7 @@ impl Gateway {
             connection_count: self.get_connection_count(),
             retransmission_percent: self.retransmission_percent,
             steal_percent: self.steal_percent,
+            long_steal_percent: self.long_steal_percent,
             available_memory_bytes: self.available_memory_bytes,
             durable_latencies: self.outbox.durable_latencies,
             players: self.admission.report_counts(&self.cluster),

@@ -1,6 +1,6 @@
 //! A running Raft node: drives the library's `RawNode`, writes its log, applies the catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,6 +55,8 @@ pub(crate) struct RaftNode {
     applied_change_term: Option<u64>,
     /// The term in which this manager, as the leader, has found its catalog stale.
     pub stale_term: Option<u64>,
+    /// The nodes whose hosts had much steal time when this manager last resigned.
+    pub avoided_nodes: BTreeSet<NodeId>,
     /// The same, if its quorum has lost entries. See [`super::newer_log`].
     pub outdated_term: Option<u64>,
     /// The manager whose log this leader has last accepted, and when.
@@ -118,6 +120,7 @@ impl RaftNode {
             node: RawNode::new(&config, image, &logger).expect("the configuration is valid"),
             applied_change_term: None,
             stale_term: None,
+            avoided_nodes: BTreeSet::new(),
             outdated_term: None,
             accepted_offer: None,
             recovery_deadline: now + forced_quorum::TIMEOUT,
@@ -275,6 +278,7 @@ impl RaftNode {
                 self.catalog.is_stopping(*peer),
                 is_on_slow_machine(&self.catalog, *peer),
                 is_behind,
+                self.avoided_nodes.contains(peer),
                 id < self.node.raft.id,
             )
         };

@@ -11,7 +11,7 @@ use super::Leader;
 use crate::catalog::{Catalog, Change, record_fork};
 use crate::consensus::RaftNode;
 use crate::drains::departures::Votes;
-use crate::probation::is_on_slow_machine;
+use crate::probation::{is_on_slow_machine, list_avoided_nodes};
 use crate::retention::{self};
 use crate::splitter::{self};
 use crate::{Event, builds, orders, patches, topology_change};
@@ -110,6 +110,8 @@ impl Leader {
             && raft_node.list_voters().into_iter().any(is_better)
         {
             self.next_resignation_time = now + RESIGNATION_RETRY_DELAY;
+            let context = self.observed.get_context(&raft_node.catalog);
+            raft_node.avoided_nodes = context.map(list_avoided_nodes).unwrap_or_default();
             return raft_node.resign(now);
         }
         let managers = self.observed.get_topology().list_nodes(Role::Manager);

@@ -164,6 +164,37 @@ fn a_machine_needs_more_steal_time_for_a_probation_while_cold_rows_are_streamed(
 }
 
 #[test]
+fn a_machine_with_a_high_long_average_of_steal_time_gets_no_shards() {
+    let (mut cluster, server) = (Cluster::launch(8, 8), to_server(5));
+    cluster.run_request(AdminRequest::DrainServer { server });
+    let edit = |message: &mut Message| {
+        if let Message::GatewayStatus(status) = message {
+            status.long_steal_percent = 25;
+        }
+    };
+    cluster.status_edits.insert(NodeId::new(Role::Gateway, 5), Box::new(edit));
+    cluster.run_for(2 * SECOND);
+    cluster.run_request(AdminRequest::UndrainServer { server });
+    set_steal_percent(&mut cluster, 6, 40);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(list_empty_servers(&cluster, 8), [5, 6]);
+}
+
+#[test]
+fn steal_time_starts_no_probation_before_the_world_runs() {
+    let mut cluster = Cluster::launch(8, 8);
+    cluster.run_for(2 * SECOND);
+    cluster.edit_server_status(to_server(0), |status| status.is_loaded &= status.generation == 1);
+    cluster.kill_node(to_server(7));
+    cluster.run_until(5 * SECOND, |cluster| cluster.get_placement().generation > 1);
+    set_steal_percent(&mut cluster, 6, 40);
+    cluster.run_for(2 * SECOND);
+    cluster.status_edits.clear();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(list_empty_servers(&cluster, 8), [7]);
+}
+
+#[test]
 fn a_slow_server_is_emptied_before_it_has_its_cold_rows_but_a_drained_one_is_not() {
     for (is_slow, expected_count) in [(true, 0), (false, 4)] {
         let (mut cluster, server) = (Cluster::launch(8, 8), to_server(6));

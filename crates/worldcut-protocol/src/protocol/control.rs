@@ -320,6 +320,8 @@ pub struct GatewayStatus {
     pub retransmission_percent: u32,
     /// The share of that host's CPU time that its hypervisor has withheld in about the last second.
     pub steal_percent: u32,
+    /// The same in about the last 30 s.
+    pub long_steal_percent: u32,
     /// How much more memory the processes of that host can use, if it is known.
     pub available_memory_bytes: Option<u64>,
     /// The times from the arrival of an action until its `durable` notice.

@@ -159,6 +159,6 @@ fn the_leaders_machine_owns_no_shard_also_after_a_drain_a_failure_and_an_electio
     let leader = simulation.get_status()?.leader;
     let owner = simulation.get_placement().shards[0].server;
     simulation.inject_fault(Fault::Stop(vec![leader, owner], StopMode::Crash), milliseconds(5_000));
-    assert_ne!(expect_reserved_machine(&mut simulation, 75_000)?, first_machine);
+    assert_ne!(expect_reserved_machine(&mut simulation, 15_000)?, first_machine);
     simulation.finish().map(drop)
 }

@@ -89,7 +89,7 @@ pub(crate) fn run_gateway(
         let mut outputs = Vec::new();
         let deliver_outputs = move |gateway: &mut Gateway| {
             gateway.retransmission_percent = retransmissions.measure_percent();
-            gateway.steal_percent = steal.measure_percent();
+            [gateway.steal_percent, gateway.long_steal_percent] = steal.measure_percents();
             gateway.available_memory_bytes = memory.measure_available_bytes();
             shared.is_ready.set(gateway.is_ready());
             shared.mailboxes.set_ready(gateway.is_ready());

@@ -4,10 +4,10 @@ use std::io::{BufRead, BufReader};
 use std::time::{Duration, Instant};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(250);
-/// The weight of a sample in the moving average, which so covers about a second.
-const SAMPLE_WEIGHT: f64 = 0.25;
-/// A sample counts for this share at most, so that a single pause of the host adds only 15%.
-const MAX_SAMPLE_SHARE: f64 = 0.6;
+/// The weights of a sample in the two moving averages, which so cover about 1 s and 30 s.
+const SAMPLE_WEIGHTS: [f64; 2] = [1.0 / 4.0, 1.0 / 120.0];
+/// A sample counts for this share at most, so that a single pause of the host adds only 20%.
+const MAX_SAMPLE_SHARE: f64 = 0.8;
 
 /// The sums over all cores since the host's start, in the kernel's clock ticks.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,24 +20,26 @@ struct CpuTimes {
 pub(crate) struct StealMeter {
     sample_time: Option<Instant>,
     times: Option<CpuTimes>,
-    mean_share: f64,
+    mean_shares: [f64; 2],
 }
 
 impl StealMeter {
-    /// Returns 0 where the operating system reports no steal time.
-    pub(crate) fn measure_percent(&mut self) -> u32 {
+    /// Returns the short and the long average. Both are 0 where the operating system reports no steal time.
+    pub(crate) fn measure_percents(&mut self) -> [u32; 2] {
         if self.sample_time.is_none_or(|time| time.elapsed() >= SAMPLE_PERIOD) {
             self.sample_time = Some(Instant::now());
             read_cpu_times().into_iter().for_each(|times| self.add_sample(times));
         }
-        (100.0 * self.mean_share) as u32
+        self.mean_shares.map(|share| (100.0 * share) as u32)
     }
 
     fn add_sample(&mut self, times: CpuTimes) {
         if let Some(last) = self.times.replace(times).filter(|last| last.total < times.total) {
             let steal = times.steal.saturating_sub(last.steal);
             let share = (steal as f64 / (times.total - last.total) as f64).min(MAX_SAMPLE_SHARE);
-            self.mean_share += (share - self.mean_share) * SAMPLE_WEIGHT;
+            for (mean, weight) in self.mean_shares.iter_mut().zip(SAMPLE_WEIGHTS) {
+                *mean += (share - *mean) * weight;
+            }
         }
     }
 }
@@ -70,9 +72,9 @@ mod tests {
         let measure_percent = |samples: &[(u64, u64)]| {
             let mut meter = StealMeter::default();
             samples.iter().for_each(|&(steal, total)| meter.add_sample(CpuTimes { steal, total }));
-            (100.0 * meter.mean_share).round()
+            (100.0 * meter.mean_shares[0]).round()
         };
-        assert_eq!(measure_percent(&[(0, 0), (800, 800)]), 15.0);
+        assert_eq!(measure_percent(&[(0, 0), (800, 800)]), 20.0);
         assert_eq!(measure_percent(&[(0, 0), (40, 100), (80, 200), (120, 300), (160, 400)]), 27.0);
     }
 }
