@@ -664,6 +664,17 @@ fn a_marker_crosses_only_the_outgoing_links_of_a_slow_owner() {
     assert_eq!(delivery_counts[1], 32);
 }
 
+/// Hosts 1 and 7 are the only forwarders between hosts 2 and 6, and all three slow hosts have shards.
+#[test]
+fn no_batch_between_healthy_hosts_passes_a_slow_one() {
+    let (mut network, hosts) = (Network::new(23), [1, 7, 13]);
+    network.vacate_hosts(&[]);
+    let is_slow = move |ends| hosts.iter().any(|host| is_between_routers(ends, *host));
+    network.get_delay = Box::new(move |ends| Some(if is_slow(ends) { 40 * STEP } else { STEP }));
+    network.run_for(SECOND);
+    network.assert_connected((0..23).filter(|index| !hosts.contains(index)));
+}
+
 fn is_between_routers(ends: [Endpoint; 2], host: u32) -> bool {
     ends.contains(&to_router(host)) && ends.iter().all(|end| matches!(end, Endpoint::Router(_)))
 }
