@@ -17,6 +17,6 @@ The leader now also replaces a preload that the stores have lost, for which the 
 **Rejected.** Leaving a moved shard with its first standby needs no load at all, but would activate it on the slow machine that it had just left.
 Counting the follow period from the end of a pass only makes `ready` last for 5 s in each cycle.
 
-**Tests.** The simulator's `patches::moves`. No test covers the lost preload.
+**Tests.** The simulator's `patches::moves`. Only a tester's script on real processes covers the lost preload.
 
 **Cost.** A prepared patch pins a second snapshot. A slow machine keeps its shards for as long as an activation waits.
