@@ -10,12 +10,14 @@
 use std::os::fd::OwnedFd;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use worldcut_protocol::settings::HEARTBEAT_PERIOD;
 
 /// A sample goes on until it has this many segments.
 const MIN_SEGMENT_COUNT: u32 = 200;
+/// Its result expires after this time. A process whose links are local may never finish another.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// The data segments that all links have sent, and the retransmissions among them. Both wrap around.
 static TOTALS: [AtomicU32; 2] = [const { AtomicU32::new(0) }; 2];
@@ -82,12 +84,26 @@ pub(crate) struct RetransmissionMeter {
     /// At the start of the current sample.
     totals: [u32; 2],
     percent: u32,
+    /// When the last sample ended.
+    sample_time: Option<Instant>,
 }
 
 impl RetransmissionMeter {
-    /// Returns the percentage in the last sample, or 0 if the kernel has no such counters.
+    /// Returns the percentage in the last sample, or 0 if that has expired or the kernel has no such counters.
     pub(crate) fn measure_percent(&mut self) -> u32 {
-        self.update_percent(TOTALS.each_ref().map(|total| total.load(Relaxed)))
+        self.update_recent_percent(
+            Instant::now(),
+            TOTALS.each_ref().map(|total| total.load(Relaxed)),
+        )
+    }
+
+    fn update_recent_percent(&mut self, now: Instant, totals: [u32; 2]) -> u32 {
+        let old_totals = self.totals;
+        let percent = self.update_percent(totals);
+        if self.totals != old_totals {
+            self.sample_time = Some(now);
+        }
+        if self.sample_time.is_some_and(|time| now < time + SAMPLE_LIFETIME) { percent } else { 0 }
     }
 
     fn update_percent(&mut self, totals: [u32; 2]) -> u32 {
@@ -132,6 +148,16 @@ mod tests {
         let mut meter = RetransmissionMeter::default();
         let totals = [[20, 10], [1_000, 150], [1_010, 160], [3_000, 160]];
         assert_eq!(totals.map(|totals| meter.update_percent(totals)), [0, 15, 15, 0]);
+    }
+
+    #[test]
+    fn a_sample_expires_if_too_few_segments_follow() {
+        let (mut meter, start) = (RetransmissionMeter::default(), Instant::now());
+        let readings = [(0, [1_000, 150]), (4, [1_010, 150]), (5, [1_020, 150]), (6, [2_000, 250])];
+        let percents = readings.map(|(seconds, totals)| {
+            meter.update_recent_percent(start + Duration::from_secs(seconds), totals)
+        });
+        assert_eq!(percents, [15, 15, 0, 10]);
     }
 
     #[test]
