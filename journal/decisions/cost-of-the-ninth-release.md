@@ -17,4 +17,4 @@
 \* The machine's processors waited over 1,000 s in all for their host during that pair of workloads. They waited 141 s during the first pair of `07010da1`, and at most 65 s during the others.
 
 The quietest pair has the same main number, and 1.5% more CPU time. A resume takes about 30 ms longer, probably because a loaded shard now waits for its mirrors.
-The longest gap of `customer-slice` grew in both valid runs, which is not traced. The lower priority of misses shows neither a gain nor a cost here.
+The longest gap of `customer-slice` grew in both valid runs, which [quieter runs](server-cost.md#the-ninth-release) did not repeat. The lower priority of misses shows neither a gain nor a cost here.

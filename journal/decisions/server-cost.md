@@ -122,6 +122,35 @@ A round's figure is the sum of the trace's mean steps, which include the world's
 One whole run of the defaults, with 0.3 to 2.3 cores of steal time, was **invalid**. Five windows before the crash had 386 to 442 ms, and one 1,294. From the crash on they had 10,248, 3,228 and 3,555, and the longest tick gap was 999 ms.
 Only 2 to 5 cores were idle then. So the 509 ms above does not hold when the host withholds two cores. I did not separate that from later changes of the stores.
 
+## The ninth release
+
+A quarter of `local-250`, with its read period and a similar interval, was profiled on a busy machine. Its servers woke 133 times a second, and no function of the engine had over 5%.
+
+| Change | Its upper bound, from that profile |
+|---|---|
+| The booster waits on a `timerfd` that the tick thread moves, and so wakes only for a late tick | 2.2% of the servers' samples |
+| The driver creates a timer for each deadline, since tokio still wakes at the earlier time after a reset to a later one | Not measured alone |
+
+Two quiet machines alternated `051e3d73` with builds that have both, and all other changes of the release so far. `local-250` had 600,000 objects and no crash, for 12 or 15 s.
+`customer-slice` had objects of 8 kB, for 17 s with its crash.
+
+| | `051e3d73` | With the changes |
+|---|---|---|
+| `local-250` on the first machine: cores | 17.7* / 16.5 / 16.2 | 15.5 / 15.7 / 16.9* |
+| On the second | 14.7 / 15.9 / 16.0 | 17.1* / 15.5 / 14.9 |
+| Its main number there, ms | 152 / 154 / 155 | 163* / 153 / 152 |
+| `customer-slice` on the second: main number, ms | 33 / 36 / 32 | 32 / 32 / 32 |
+| Longest tick gap, ms | 58 / 54 / 61 | 52 / 61 / 73 |
+| Resume, ms | 128 / 183 / 168 | 106 / 123 / 191 |
+| Cores | 6.2 / 6.5 / 6.3 | 6.4 / 6.3 / 6.4 |
+
+\* The run in which that machine's processors waited longest for their host, among those of its build. The first one was invalid.
+
+The median of `local-250` fell from 16.1 to 15.6 cores, **but the ranges overlap.** In such short runs the stores take 1.3 cores, for 2.0 in longer ones, so they do not show that a whole run meets 15.8.
+
+What remains is spread thinly. The servers spend 57% in handlers and their scheduling, a quarter of that in the benchmark's own simulation, and 12% in sleeping and waking. Nearly half of the gateways' time is `sendto` to clients.
+By my estimates a `timerfd` for the driver, and no yield after a write to a ring, would each gain under 0.1 cores, so neither was built.
+
 ## Not built
 
 | Option | Why not |

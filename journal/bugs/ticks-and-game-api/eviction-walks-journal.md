@@ -11,6 +11,6 @@ of a server that is below its limit.
 
 **Test.** `each_journal_entry_is_visited_once_for_its_cold_change`.
 
-**Not timed on a quiet host.** At a load average near 90 the longest gap was 286 and 181 ms, and 180 ms without a limit.
+**Measured.** At a load average near 25 the longest gap was 53 / 53 / 51 ms. Near 90 it had been 286 and 181 ms, and 180 ms without a limit.
 
 **Cost.** A comparison for each shard in each poll.
