@@ -202,6 +202,8 @@ struct Server {
     /// It is on probation or reserved, or its machine is stopping.
     is_urgent: bool,
     is_target: bool,
+    /// `weights` lacks a shard, such as one that has just arrived.
+    has_unmeasured_shard: bool,
 }
 
 impl Server {
@@ -271,10 +273,10 @@ impl<'a> Layout<'a> {
         };
         let targets = BTreeMap::from_iter(placement.list_moves());
         for (shard, placed) in map.list_shards().zip(&placement.shards) {
-            match targets.get(&shard) {
-                Some(target) => _ = layout.add_shard(*target, shard),
-                None => layout.add_shard(placed.server, shard).shards.push(shard),
-            }
+            let target = targets.get(&shard).copied();
+            let server = layout.add_shard(target.unwrap_or(placed.server), shard);
+            server.shards.extend(target.is_none().then_some(shard));
+            server.has_unmeasured_shard |= measured[shard.to_index()].is_none();
         }
         layout.medians = [0, 1].map(|index| {
             // Empty servers would pull the median to 0, and every other one would seem overloaded.
@@ -389,7 +391,7 @@ impl<'a> Layout<'a> {
         let is_light =
             |index: usize| server.weights[index] <= self.medians[index] * UNDERFILL_RATIO;
         server.shard_count == 0
-            || self.is_measured
+            || !server.has_unmeasured_shard
                 && (server.shard_count as f64) < mean_count * UNDERFILL_RATIO
                 && is_light(0)
                 && is_light(1)

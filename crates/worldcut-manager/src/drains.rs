@@ -68,7 +68,8 @@ pub(super) fn describe_unfinished_drain(context: LeaderContext) -> Option<String
     let groups = context.placement.groups.iter();
     let groups = groups.filter(|group| drained.lacks_quorum(group, group.stores.iter().copied()));
     let stores = groups.flat_map(|group| &group.stores).filter(|store| drained.contains(**store));
-    let stores = BTreeSet::from_iter(stores);
+    // A stopping machine keeps its disk, and its stop reports what it waits for.
+    let stores = BTreeSet::from_iter(stores.filter(|store| !context.catalog.is_stopping(**store)));
     (!stores.is_empty()).then(|| {
         format!(
             "the machines of {} are drained, but no other store has taken their replicas; keep \

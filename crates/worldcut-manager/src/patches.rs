@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{Epoch, NodeId, ShardId};
+use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::patch::{PATCH_ACTIVATED, Patch, PatchStage, StandbyState};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::control::LoadFailure;
@@ -44,6 +45,8 @@ pub(super) struct Patches {
     start_time: Duration,
     /// When `preload` last changed.
     follow_time: Duration,
+    /// The shards that some standby has checked at a preload, even if they have moved since.
+    checked_shards: Option<(SnapshotRef, BTreeSet<ShardId>)>,
     /// While `Pausing`, the first epoch that is cut after every owner has paused.
     pub final_epoch: Option<Epoch>,
 }
@@ -60,6 +63,7 @@ impl Patches {
         if previous != stage && stage != Some(PatchStage::Checking) || previous.is_none() {
             self.start_time = health.clock;
         }
+        self.checked_shards.take_if(|_| stage != Some(PatchStage::Preparing));
         self.final_epoch.take_if(|_| stage != Some(PatchStage::Pausing));
         let has_paused = |owner: &NodeId| {
             let status = health.get_member_status(placement, *owner);
@@ -140,6 +144,23 @@ impl Patches {
         Some(changes)
     }
 
+    /// Returns whether every shard has been checked at the preload of `patch`.
+    fn record_checks(&mut self, context: LeaderContext, patch: &Patch) -> bool {
+        let LeaderContext { placement, health, .. } = context;
+        let preload = placement.lineage.locate(patch.preload);
+        self.checked_shards.take_if(|(snapshot, _)| *snapshot != preload);
+        let (_, checked) = self.checked_shards.get_or_insert((preload, BTreeSet::new()));
+        for (server, standby) in placement.list_standbys() {
+            let status = health.servers.get(&standby).map(|record| &record.status).filter(|it| {
+                (it.generation, it.placement_version) == (placement.generation, placement.version)
+                    && it.program_hash == Some(patch.program_hash)
+            });
+            let shards = status.into_iter().flat_map(|status| &status.preloaded_shards);
+            checked.extend(shards.filter(|it| placement.shards[it.to_index()].server == server));
+        }
+        checked.len() == placement.shards.len()
+    }
+
     /// Plans the steps for which no player waits.
     pub(super) fn plan_maintenance(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
         let LeaderContext { catalog, placement, health, .. } = context;
@@ -156,22 +177,25 @@ impl Patches {
         {
             self.start_time = health.clock;
         }
+        let is_checked = patch.stage == PatchStage::Preparing && self.record_checks(context, patch);
         let has_newer_snapshot = catalog.newest.id > patch.preload;
         match patch.stage {
             PatchStage::Preparing
                 if has_newer_snapshot && health.clock >= self.follow_time + FOLLOW_PERIOD =>
             {
-                // A new `preload` would restart every unfinished or refused load.
+                // A new `preload` restarts every unfinished or refused load. That costs little if the
+                // shard was checked before it moved, and frequent moves would otherwise hold it for good.
                 let is_unfinished = |state: &StandbyState| {
                     state.is_loading() || matches!(state, StandbyState::Refused(_))
                 };
-                if list_standby_states(context).iter().any(|(.., state)| is_unfinished(state))
+                if !is_checked
+                    && list_standby_states(context).iter().any(|(.., state)| is_unfinished(state))
                     && !has_lost_snapshot(context, patch)
                 {
                     return None;
                 }
                 self.follow_time = health.clock;
-                Some(vec![advance_preload(context)])
+                Some(vec![advance_preload(context, is_checked)])
             }
             PatchStage::Starting { .. } if has_newer_snapshot => {
                 tracing::info!("the patch is active, since snapshot {}", catalog.newest.id);
@@ -196,12 +220,9 @@ pub(super) fn edit_patch(placement: &Placement, edit: impl FnOnce(&mut Patch)) -
     edit_placement(placement, |next| edit(next.patch.as_mut().expect("a patch is in progress")))
 }
 
-pub(super) fn advance_preload(context: LeaderContext) -> Change {
+/// `is_checked` says that every shard has been checked at the present preload.
+pub(super) fn advance_preload(context: LeaderContext, is_checked: bool) -> Change {
     let placement = context.placement;
-    let states = list_standby_states(context).into_iter();
-    let ready = states.filter(|(.., state)| *state == StandbyState::Ready);
-    let servers = BTreeSet::from_iter(ready.map(|(server, ..)| server));
-    let is_checked = placement.shards.iter().all(|shard| servers.contains(&shard.server));
     let unavailable = context.get_replicas().list_unavailable_snapshots();
     edit_patch(placement, |patch| {
         let checked = if is_checked { Some(patch.preload) } else { patch.checked_snapshot };

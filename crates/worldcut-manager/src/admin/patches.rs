@@ -186,7 +186,7 @@ impl<'a> Evaluator<'a> {
         if patch.preload < *min_preload.get_or_insert(catalog.newest.id)
             && patch.preload < catalog.newest.id
         {
-            return Ok(Step::Propose(vec![advance_preload(context)]));
+            return Ok(Step::Propose(vec![advance_preload(context, false)]));
         }
         for (.., state) in states {
             if let StandbyState::Refused(cause) = state {

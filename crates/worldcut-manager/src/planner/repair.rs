@@ -112,16 +112,14 @@ impl ReplicaPlanner<'_> {
         });
         unfinished.sort_by_key(|store| get_missing_bytes(*store));
         let surplus_count = (group.stores.len() + 1).saturating_sub(self.group_size);
-        // A further member has its own purpose, which only a lacking rack outweighs.
-        let is_useful = match surplus_count {
-            0 => false,
-            1 => !unfinished.is_empty(),
-            _ => !unfinished.is_empty() && !self.shares_rack(returned, &group.stores),
+        let rack_copy = unfinished.iter().rfind(|store| self.shares_rack(returned, &[**store]));
+        // A further member has its own purpose. Only a lacking rack, or a store of its own rack, replaces it.
+        let replaced = match surplus_count > 1 && self.shares_rack(returned, &group.stores) {
+            true => rack_copy.map_or(&[][..], std::slice::from_ref),
+            false => &unfinished[unfinished.len().saturating_sub(surplus_count)..],
         };
-        if is_useful {
-            for store in unfinished.into_iter().rev().take(surplus_count) {
-                self.retire_store(index, store);
-            }
+        if !replaced.is_empty() {
+            replaced.iter().rev().for_each(|store| self.retire_store(index, *store));
             self.add_store(index, returned, self.get_next_class(index));
         }
     }

@@ -125,6 +125,25 @@ fn a_server_is_refilled_with_large_shards_in_batches() {
 }
 
 #[test]
+fn a_refill_continues_while_another_server_has_unmeasured_shards() {
+    let mut cluster = Cluster::launch(3, 6);
+    for index in 0..6 {
+        cluster.edit_server_status(to_server(index), move |status| {
+            for load in status.load.iter_mut() {
+                load.shards.iter_mut().for_each(|shard| shard.live_bytes = 400 << 20);
+                load.shards.retain(|_| index != 5);
+            }
+        });
+    }
+    cluster.start_node(to_server(0));
+    cluster.run_until(SECOND, |cluster| cluster.count_shards(to_server(0)) == 0);
+    cluster.run_until(5 * SECOND, |cluster| cluster.count_shards(to_server(0)) == 1);
+    // The new leader has no queue of moves, as after an evacuation.
+    cluster.start_node(cluster.get_leader());
+    cluster.run_until(20 * SECOND, |cluster| cluster.count_shards(to_server(0)) == 4);
+}
+
+#[test]
 fn a_drained_server_can_restart_without_a_rollback_and_take_shards_again() {
     let mut cluster = Cluster::launch(3, 4);
     let (server, before) = (to_server(2), cluster.get_placement());

@@ -66,6 +66,23 @@ fn a_returned_rack_is_reinstated_in_a_group_with_a_further_member() {
 }
 
 #[test]
+fn a_returned_store_replaces_the_copy_in_its_rack_in_a_group_with_a_further_member() {
+    let mut cluster = launch_racks(4);
+    let stores = cluster.get_placement().groups[0].stores.clone();
+    let (departing, stopped) = (stores[1].index, stores[2]);
+    let expected = cluster.get_placement().topology.clone();
+    let mut topology = (*expected).clone();
+    topology.machines.remove(&departing);
+    topology.nodes.retain(|_, address| address.machine != departing);
+    cluster.ask_managers(1, &AdminRequest::SetTopology { expected, topology: topology.into() });
+    cluster.kill_node(stopped);
+    cluster.run_until(15 * SECOND, |it| it.get_placement().groups[0].retiring == [stopped]);
+    assert_eq!(cluster.get_placement().groups[0].stores.len(), 4);
+    cluster.start_node(stopped);
+    cluster.run_until(2 * SECOND, |it| it.get_placement().groups[0].stores.contains(&stopped));
+}
+
+#[test]
 fn the_third_replicas_of_a_lost_rack_wait_for_the_cold_rows_for_a_limited_time() {
     for is_loading_endless in [false, true] {
         let mut cluster = launch_racks(3);

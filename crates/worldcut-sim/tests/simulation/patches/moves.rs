@@ -100,6 +100,32 @@ fn a_standby_checks_what_a_moved_shard_has_written_since_the_last_check() -> Res
 }
 
 #[test]
+fn the_unfinished_load_of_a_moved_shard_does_not_hold_the_preload() -> Result {
+    let operator =
+        Operator::start_cluster(Plan { stream_delay: Some(Duration::ZERO), ..build_plan(0) })?;
+    operator.0.use_simulation(|simulation| simulation.run_for(Duration::from_secs(6)))?;
+    assert_eq!(operator.prepare_patch(Build::Extended)?, Ok(()));
+    operator.0.use_simulation(|simulation| {
+        simulation.run_for(Duration::from_secs(1))?;
+        let placement = simulation.get_placement().clone();
+        let preload = placement.patch.as_ref().unwrap().preload;
+        simulation.hold_messages(move |_, to, message| {
+            matches!(message, Message::Fetched(_)) && placement.is_standby(to)
+        });
+        let request =
+            simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[2] });
+        simulation.wait_for_reply(request)?;
+        simulation.run_for(Duration::from_secs(6))?;
+        let patch = simulation.get_placement().patch.as_ref().unwrap();
+        assert!(patch.preload > preload && patch.checked_snapshot == Some(preload), "{patch:?}");
+        simulation.release_messages();
+        Ok(())
+    })?;
+    assert_eq!(operator.activate_patch(Build::Extended)?, Ok(()));
+    operator.finish_simulation().map(drop)
+}
+
+#[test]
 fn a_rollback_restarts_no_load_of_a_standby() -> Result {
     let operator = start_prepared_cluster(build_plan(0))?;
     let drain = AdminRequest::DrainServer { server: SERVERS[2] };
