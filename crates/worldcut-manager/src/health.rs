@@ -304,6 +304,12 @@ impl Health {
             .filter(move |(gateway, status)| !status.is_some_and(|it| is_cut_off(*gateway, it)))
     }
 
+    /// Returns whether every serving gateway has reported `version` of the list of bans.
+    pub(super) fn are_bans_applied(&self, topology: &Topology, version: u64) -> bool {
+        let mut gateways = self.list_serving_gateways(topology);
+        gateways.all(|(_, status)| status.is_some_and(|it| it.ban_version == version))
+    }
+
     /// Returns whether some gateway is up, and none of those has a connection.
     pub(super) fn has_no_clients(&self) -> bool {
         let mut connected = self.gateways.iter().filter(|(_, status)| status.connection_count > 0);

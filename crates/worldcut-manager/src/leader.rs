@@ -233,9 +233,7 @@ impl Leader {
                 if let Some(grant) = self.logins.handle_status(self.term, from, &status, live) {
                     effects.send(from, Message::LoginGrant(grant));
                 }
-                // A list that precedes the next directive would leave `may_lack_bans` set.
-                if (status.ban_version != catalog.bans.version
-                    || status.may_lack_bans && !status.has_leader_timed_out)
+                if status.ban_version != catalog.bans.version
                     && self.observed.is_authoritative(catalog)
                 {
                     let position = (self.term, self.applied_index);
@@ -396,7 +394,9 @@ impl Leader {
             self.is_blocked = matches!(state, ClusterState::Blocked { .. });
             self.next_state_time = now + STATE_PERIOD;
         }
-        let directive = Directive { is_blocked: self.is_blocked, ..directive };
+        let enforced_bans = context
+            .map(|it| self.tickets.update_enforced_bans(it, (self.term, raft_node.applied_index)));
+        let directive = Directive { is_blocked: self.is_blocked, enforced_bans, ..directive };
         let placement = rounds.map(|rounds| &rounds.placement);
         if let Some(placement) = placement {
             let health = &self.observed.health;
@@ -481,6 +481,7 @@ fn build_directive(
         rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
         is_evacuating: is_evacuating(context),
         has_no_clients: context.health.has_no_clients(),
+        enforced_bans: None,
         send_time,
     }
 }

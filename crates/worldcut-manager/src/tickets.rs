@@ -11,14 +11,14 @@ use std::time::Duration;
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::node::{Effects, Time};
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::bans::BanList;
+use worldcut_protocol::protocol::bans::{BanList, BanRevision};
 use worldcut_protocol::protocol::session::{ConnectionId, Ticket};
 
 use super::Event;
 use super::confirmations::ConfirmationQueue;
 use super::consensus::RaftNode;
 use super::health::Health;
-use super::observations::Observations;
+use super::observations::{LeaderContext, Observations};
 use super::rounds::Rounds;
 
 /// A long list can take several heartbeats to arrive.
@@ -38,6 +38,7 @@ pub(super) struct Tickets {
     replies: VecDeque<(Time, NodeId, Message)>,
     /// The version of the bans that each gateway was last sent, and when.
     sent_bans: BTreeMap<NodeId, (u64, Time)>,
+    enforced_bans: Option<BanRevision>,
 }
 
 impl Tickets {
@@ -65,6 +66,24 @@ impl Tickets {
             self.sent_bans.insert(gateway, (list.version, now));
             effects.send(gateway, Message::Bans { position, list: list.clone() });
         }
+    }
+
+    /// Returns the value of `Directive::enforced_bans`. A change is enforced only once the serving
+    /// gateways have it, so that it delays none of their actions. A new leader starts with its
+    /// catalog's list, for which its predecessor may have answered a command.
+    pub(super) fn update_enforced_bans(
+        &mut self,
+        LeaderContext { catalog, placement, health, .. }: LeaderContext,
+        position: (u64, u64),
+    ) -> BanRevision {
+        let newest = BanRevision { version: catalog.bans.version, position };
+        let enforced = self.enforced_bans.get_or_insert(newest);
+        if enforced.version != newest.version
+            && health.are_bans_applied(&placement.topology, newest.version)
+        {
+            *enforced = newest;
+        }
+        *enforced
     }
 
     pub(super) fn serve_requests(

@@ -415,7 +415,7 @@ impl Simulation {
             generation: placement.generation,
             color: earlier_epoch.max(placement.first_epoch),
             is_budget_low: false,
-            may_lack_bans: false,
+            bans: None,
             requests: vec![request],
         };
         let server = placement.shards[shard.to_index()].server;

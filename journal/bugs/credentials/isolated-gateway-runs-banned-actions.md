@@ -10,6 +10,8 @@ on real processes in network namespaces, and in 0 of 5 with the fix. That needs 
 **Fix.** From its leader's timeout until the next list of bans, a gateway marks its batches and its status. A server that hears a leader drops the actions and inputs of
 such a batch, and the leader answers such a status with the list. The gateway then closes the banned players' connections, and repeats the others' actions.
 
+This fix was incomplete. [Another](one-way-partition-runs-banned-actions.md) has replaced it and its tests.
+
 **Rejected.** Holding actions in the gateway would stop play during every outage of the managers. Sending the bans to the servers would cost the leader a list for each server.
 
 **Tests.** `actions_are_marked_from_a_timeout_of_the_leader_until_its_bans_arrive`, `a_gateway_that_may_lack_bans_has_its_actions_run_only_while_the_server_hears_no_leader`,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use worldcut_client::protocol::{ErrorCode, GatewayError};
 use worldcut_protocol::ids::{Incarnation, ObjectId};
 use worldcut_protocol::node::Time;
-use worldcut_protocol::protocol::bans::BanList;
+use worldcut_protocol::protocol::bans::{BanList, BanRevision};
 use worldcut_protocol::protocol::logins::{LoginGrant, PlayerCounts};
 use worldcut_protocol::protocol::session::{Principal, Ticket};
 
@@ -31,8 +31,6 @@ pub(super) struct Admission {
     pub bans: Arc<BanList>,
     /// That of the [`Message::Bans`](worldcut_protocol::protocol::Message::Bans) with `bans`.
     position: (u64, u64),
-    /// See [`GatewayStatus::may_lack_bans`](super::GatewayStatus::may_lack_bans).
-    pub may_lack_bans: bool,
     /// See [`Node::set_trust_hash`](worldcut_protocol::node::Node::set_trust_hash).
     pub trust_hash: u64,
     max_player_count: Option<u32>,
@@ -52,12 +50,15 @@ impl Admission {
         Self { max_player_count, grant_number: incarnation, ..Self::default() }
     }
 
+    pub(super) fn get_ban_revision(&self) -> BanRevision {
+        BanRevision { version: self.bans.version, position: self.position }
+    }
+
     /// Returns whether the gateway knows every ban and revocation that precedes `ticket`.
     pub(super) fn can_use_ticket(&self, ticket: &Ticket) -> bool {
-        let (term, index) = self.position;
-        let has_bans = ticket.ban_version == self.bans.version
-            || term == ticket.term && index >= ticket.applied_index;
-        has_bans && ticket.trust_hash == self.trust_hash
+        let position = (ticket.term, ticket.applied_index);
+        self.get_ban_revision().is_at_least(BanRevision { version: ticket.ban_version, position })
+            && ticket.trust_hash == self.trust_hash
     }
 
     pub(super) fn check_identity(&self, identity: Identity) -> Result<(), GatewayError> {
@@ -151,7 +152,6 @@ impl Gateway {
         let new_kicks = list.kicks.iter().filter(|kick| !self.admission.bans.kicks.contains(kick));
         let kicked_actors = BTreeSet::from_iter(new_kicks.map(|(_, actor)| *actor));
         (self.admission.bans, self.admission.position) = (list, position);
-        self.admission.may_lack_bans &= self.cluster.has_leader_timed_out();
         let refusals = self.connections.iter().filter_map(|(socket, connection)| {
             let actor = connection.get_player()?;
             let kick = kicked_actors.contains(&actor).then(|| {

@@ -432,7 +432,6 @@ impl Gateway {
             durable_latencies: self.outbox.durable_latencies,
             players: self.admission.report_counts(&self.cluster),
             ban_version: self.admission.bans.version,
-            may_lack_bans: self.admission.may_lack_bans,
             trust_hash: self.admission.trust_hash,
             has_leader_timed_out: self.cluster.has_leader_timed_out(),
         };
@@ -450,8 +449,6 @@ impl Gateway {
             self.update_all_connections(now, |_, _| Err(error.clone()));
         }
         self.cluster.count_heartbeat();
-        self.admission.may_lack_bans |=
-            self.cluster.has_leader_timed_out() && self.admission.player_count > 0;
         self.send_status(effects);
         if self.cluster.has_leader_timed_out() {
             let message = "this gateway cannot reach the archive manager; use another one";
@@ -542,7 +539,7 @@ impl Gateway {
             });
         }
         self.send_feed_requests(now);
-        self.outbox.flush_requests(&self.cluster, self.admission.may_lack_bans, effects);
+        self.outbox.flush_requests(&self.cluster, self.admission.get_ban_revision(), effects);
     }
 }
 

@@ -6,6 +6,7 @@ use worldcut_client::protocol::{Durable, GatewayFrame};
 use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::node::Effects;
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::bans::BanRevision;
 use worldcut_protocol::protocol::latency::LatencyHistogram;
 use worldcut_protocol::protocol::session::{RequestKind, SessionRequest, SessionRequests};
 
@@ -109,7 +110,7 @@ impl Outbox {
     pub(super) fn flush_requests<E>(
         &mut self,
         cluster: &ClusterState,
-        may_lack_bans: bool,
+        bans: BanRevision,
         effects: &mut Effects<E>,
     ) {
         let is_budget_low = self.is_budget_low(cluster.get_color());
@@ -121,7 +122,7 @@ impl Outbox {
                 generation,
                 color,
                 is_budget_low,
-                may_lack_bans,
+                bans: Some(bans),
                 requests,
             };
             effects.send(server, Message::SessionRequests(batch));

@@ -33,8 +33,7 @@ impl Evaluator<'_> {
     pub(super) fn report_sanction(&mut self, waiting: &mut WaitingRequest) -> StepResult {
         let (health, version) = (self.context.health, self.context.catalog.bans.version);
         let is_saved = self.poll_checkpoint_sync(waiting)?;
-        let mut gateways = health.list_serving_gateways(&self.context.placement.topology);
-        let is_applied = gateways.all(|(_, it)| it.is_some_and(|it| it.ban_version == version));
+        let is_applied = health.are_bans_applied(&self.context.placement.topology, version);
         Ok(if is_saved && is_applied { Step::Reply(AdminReply::Done) } else { NOT_STARTED })
     }
 }

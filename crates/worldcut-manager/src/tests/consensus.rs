@@ -17,7 +17,6 @@ use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_protocol::protocol::control::GatewayStatus;
 use worldcut_protocol::topology::Topology;
 
 use super::{Cluster, SECOND, to_manager, to_server};
@@ -423,18 +422,6 @@ fn one_survivor_recovers_the_quorum_and_others_join_it() {
     cluster.run_for(SECOND);
     cluster.kill_node(survivor);
     cluster.expect_progress(SECOND);
-}
-
-#[test]
-fn a_gateway_that_may_lack_bans_gets_them_although_it_has_their_version() {
-    let mut cluster = Cluster::launch(3, 3);
-    let (gateway, leader) = (NodeId::new(Role::Gateway, 0), cluster.get_leader());
-    for may_lack_bans in [false, true] {
-        let status = GatewayStatus { may_lack_bans, ..GatewayStatus::default() };
-        cluster.send_message(gateway, leader, Message::GatewayStatus(status));
-        cluster.run_for(SECOND / 20);
-        assert_eq!(matches!(cluster.replies.pop(), Some(Message::Bans { .. })), may_lack_bans);
-    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod addresses;
 mod admin;
+mod bans;
 mod builds;
 mod cluster;
 mod consensus;

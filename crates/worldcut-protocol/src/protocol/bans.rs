@@ -30,6 +30,24 @@ pub struct BanList {
     pub kicks: VecDeque<(u64, ObjectId)>,
 }
 
+/// Identifies a [`BanList`] that a leader had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BanRevision {
+    /// See [`BanList::version`].
+    pub version: u64,
+    /// The leader's term, and an applied index at which its catalog had that list.
+    pub position: (u64, u64),
+}
+
+impl BanRevision {
+    /// Returns whether this list is known to be `other` or a later one. A recovery from older disks
+    /// can lower the term, so positions compare only within one.
+    pub fn is_at_least(self, other: Self) -> bool {
+        self.version == other.version
+            || self.position.0 == other.position.0 && self.position.1 >= other.position.1
+    }
+}
+
 impl BanList {
     pub fn apply_sanction(&mut self, actor: ObjectId, sanction: Sanction, version: u64) {
         self.version = version;

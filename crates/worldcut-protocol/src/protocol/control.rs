@@ -76,6 +76,9 @@ pub struct Directive {
     pub is_evacuating: bool,
     /// No running gateway has a connection, so bulk work may add longer delays.
     pub has_no_clients: bool,
+    /// The newest list for which a command may have returned. Servers drop the actions and inputs of
+    /// a gateway with an older one.
+    pub enforced_bans: Option<super::bans::BanRevision>,
     /// On the leader's clock.
     pub send_time: Time,
 }
@@ -329,9 +332,6 @@ pub struct GatewayStatus {
     pub players: super::logins::PlayerCounts,
     /// See [`super::bans::BanList::version`].
     pub ban_version: u64,
-    /// It has had no list of bans since its leader timed out while it had players, so a ban may have
-    /// finished without it.
-    pub may_lack_bans: bool,
     /// See [`crate::node::Node::set_trust_hash`].
     pub trust_hash: u64,
     /// It has had no directive for the failure timeout, and so acts as a gateway that is cut off.

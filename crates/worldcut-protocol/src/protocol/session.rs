@@ -106,9 +106,9 @@ pub struct SessionRequests {
     pub color: Epoch,
     /// The gateway holds so many results of `color` that it needs an early snapshot.
     pub is_budget_low: bool,
-    /// See [`GatewayStatus::may_lack_bans`](super::control::GatewayStatus::may_lack_bans). A server
-    /// that hears a leader then drops the actions and inputs.
-    pub may_lack_bans: bool,
+    /// The sender's list, or `None` for a command, which has no players. See
+    /// [`Directive::enforced_bans`](super::control::Directive::enforced_bans).
+    pub bans: Option<super::bans::BanRevision>,
     pub requests: Vec<SessionRequest>,
 }
 

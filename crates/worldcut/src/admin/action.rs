@@ -74,7 +74,7 @@ impl AdminClient {
                         generation: placement.generation,
                         color: status.newest_complete_snapshot.max(placement.first_epoch),
                         is_budget_low: false,
-                        may_lack_bans: false,
+                        bans: None,
                         requests: vec![request.clone()],
                     };
                     let server = placement.shards[request.shard.to_index()].server;

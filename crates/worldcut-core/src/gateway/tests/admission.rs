@@ -122,24 +122,23 @@ fn a_gateway_forwards_no_action_after_a_pause_for_which_the_leader_counts_it_as_
 }
 
 #[test]
-fn actions_are_marked_from_a_timeout_of_the_leader_until_its_bans_arrive() {
+fn each_batch_names_the_last_list_of_bans_that_has_arrived() {
     let mut fixture = Fixture::with_actions(1);
-    let mut take_marks = |update: fn(&mut Fixture)| {
+    let mut take_revisions = |update: fn(&mut Fixture)| {
         update(&mut fixture);
         fixture.effects.sends.clear();
         fixture.advance_time(1_500);
-        let marks = fixture.effects.sends.iter().filter_map(|(_, message)| match message {
-            Message::SessionRequests(batch) => Some(("requests", batch.may_lack_bans)),
-            Message::GatewayStatus(status) => Some(("status", status.may_lack_bans)),
+        let revisions = fixture.effects.sends.iter().filter_map(|(_, message)| match message {
+            Message::SessionRequests(batch) => Some(batch.bans.map(|it| (it.version, it.position))),
             _ => None,
         });
-        Vec::from_iter(BTreeSet::from_iter(marks))
+        Vec::from_iter(BTreeSet::from_iter(revisions))
     };
-    let build_marks = |is_marked| [("requests", is_marked), ("status", is_marked)];
-    assert_eq!(take_marks(|fixture| fixture.directive = None), build_marks(false));
-    assert_eq!(take_marks(|fixture| fixture.advance_time(1_000)), build_marks(true));
-    assert_eq!(take_marks(|fixture| fixture.announce_completion(1, 4)), build_marks(true));
-    assert_eq!(take_marks(|fixture| deliver_bans(fixture, &[])), build_marks(false));
+    let initial = [Some((0, (0, 0)))];
+    assert_eq!(take_revisions(|fixture| fixture.directive = None), initial);
+    assert_eq!(take_revisions(|fixture| fixture.advance_time(1_000)), initial);
+    assert_eq!(take_revisions(|fixture| fixture.announce_completion(1, 4)), initial);
+    assert_eq!(take_revisions(|it| deliver_bans(it, &[Sanction::Unban])), [Some((1, (1, 1)))]);
 }
 
 /// Polls, and returns the counts of the last status.

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::ids::{NodeId, ObjectId, Role, ShardId};
+use worldcut_protocol::protocol::bans::BanRevision;
+use worldcut_protocol::protocol::control::Directive;
 use worldcut_protocol::protocol::session::{
     ConnectionId, EventKind, Principal, RequestKind, SessionRequest, SessionRequests,
 };
@@ -32,7 +34,7 @@ struct Fixture {
     time_us: Arc<AtomicU64>,
     connection: ConnectionId,
     action_json: &'static str,
-    may_lack_bans: bool,
+    bans: Option<BanRevision>,
     /// The next handler takes this much longer, as if its thread were descheduled.
     pause_us: Arc<AtomicU64>,
     timer_count: Arc<AtomicU64>,
@@ -63,15 +65,7 @@ impl Fixture {
         server.set_clock(Arc::new(move || Duration::from_micros(clock_time_us.load(Relaxed))));
         let (connection, action_json) =
             (ConnectionId { term: 1, counter: 0 }, r#"{"kind":"compute"}"#);
-        Self {
-            server,
-            time_us,
-            connection,
-            action_json,
-            may_lack_bans: false,
-            pause_us,
-            timer_count,
-        }
+        Self { server, time_us, connection, action_json, bans: None, pause_us, timer_count }
     }
 
     /// Starts a new session through the next of three gateways.
@@ -102,7 +96,7 @@ impl Fixture {
             generation: executor.generation,
             color: executor.epoch,
             is_budget_low: false,
-            may_lack_bans: self.may_lack_bans,
+            bans: self.bans,
             requests: kinds.map(|kind| SessionRequest { shard, actor, connection, kind }).collect(),
         };
         let gateway = NodeId::new(Role::Gateway, (connection.counter % 3) as _);
@@ -224,14 +218,24 @@ fn actions_wait_until_a_loaded_shard_has_its_mirrors() {
 }
 
 #[test]
-fn a_gateway_that_may_lack_bans_has_its_actions_run_only_while_the_server_hears_no_leader() {
-    for (may_lack_bans, silence_ms, expected) in [(true, 100, 0), (true, 1_000, 2), (false, 100, 2)]
-    {
-        let mut fixture = Fixture { may_lack_bans, ..Fixture::new(0) };
+fn a_gateway_that_lacks_an_enforced_ban_has_its_actions_run_only_while_the_server_hears_no_leader()
+{
+    let build_revision = |version, position| Some(BanRevision { version, position });
+    let directive = Directive { enforced_bans: build_revision(7, (2, 20)), ..Default::default() };
+    for (bans, silence_ms, expected) in [
+        (build_revision(9, (2, 19)), 100, 0),
+        (build_revision(9, (1, 30)), 100, 0),
+        (build_revision(9, (2, 19)), 1_000, 2),
+        (build_revision(7, (1, 10)), 100, 2),
+        (build_revision(3, (2, 21)), 100, 2),
+        (None, 100, 2),
+    ] {
+        let mut fixture = Fixture { bans, ..Fixture::new(0) };
+        fixture.server.directive = Some((NodeId::new(Role::Manager, 0), directive));
         let reporter = &mut fixture.server.reporter;
         reporter.record_directive(Duration::ZERO);
         reporter.update_leader_contact(Duration::from_millis(silence_ms), Duration::from_secs(2));
         fixture.connect_and_submit(Principal::Player, 2);
-        assert_eq!(fixture.count_results(100), expected, "{may_lack_bans} after {silence_ms} ms");
+        assert_eq!(fixture.count_results(100), expected, "{bans:?} after {silence_ms} ms");
     }
 }
