@@ -28,16 +28,6 @@ impl ServerSet {
         shards.map(|shard| placement.get_owner(shard, epoch).index).collect()
     }
 
-    /// Adds `other` and returns true, unless the two have a server in common.
-    pub fn add_disjoint(&mut self, other: &Self) -> bool {
-        let is_disjoint = self.0.iter().zip(&other.0).all(|(own, other)| own & other == 0);
-        if is_disjoint {
-            self.0.resize(self.0.len().max(other.0.len()), 0);
-            self.0.iter_mut().zip(&other.0).for_each(|(own, other)| *own |= other);
-        }
-        is_disjoint
-    }
-
     pub fn count_servers(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
@@ -61,18 +51,15 @@ pub struct Marker {
 impl Marker {
     /// Adds `other` if it has other senders and the same receivers. So a repeat changes nothing.
     pub fn add_marker(&mut self, other: &Self) {
-        if self.has_same_receivers(other) && self.senders.add_disjoint(&other.senders) {
-            self.counts.iter_mut().zip(&other.counts).for_each(|(own, other)| own.1 += other.1);
+        let words = &mut self.senders.0;
+        let is_disjoint = words.iter().zip(&other.senders.0).all(|(own, other)| own & other == 0);
+        if !is_disjoint || !self.counts.iter().map(|it| it.0).eq(other.counts.iter().map(|it| it.0))
+        {
+            return;
         }
-    }
-
-    pub fn has_same_receivers(&self, other: &Self) -> bool {
-        self.counts.iter().map(|it| it.0).eq(other.counts.iter().map(|it| it.0))
-    }
-
-    /// Returns a marker that only names the senders.
-    pub fn select_no_receivers(&self) -> Self {
-        Self { senders: self.senders.clone(), counts: Vec::new(), ..*self }
+        words.resize(words.len().max(other.senders.0.len()), 0);
+        words.iter_mut().zip(&other.senders.0).for_each(|(own, other)| *own |= other);
+        self.counts.iter_mut().zip(&other.counts).for_each(|(own, other)| own.1 += other.1);
     }
 
     /// Returns the share of `receivers`, unless there are none or the marker omits one.

@@ -2,16 +2,16 @@
 //!
 //! A router sums the counts of its host, and sends each column's share along its row. There the
 //! row's shares are summed and sent along the column, where the sum of all rows goes to the servers.
-//! A receiver whose batches take another route, as around a slow host, gets its share unsummed.
+//! If the row has no owner in that column, each receiver's share goes there unsummed, column first.
 //! Either way a marker follows the route of its sender's batches, which therefore wait for no linger.
 //! Every step is optional: if a sum never completes, the servers get their totals from the leader.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Serialize};
 
 use super::grid::{Grid, RouterIndex};
-use super::routes::Routes;
 use crate::defect::{Defect, Defects};
 use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::placement::Placement;
@@ -22,8 +22,7 @@ use crate::protocol::marker::{Marker, ServerSet};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Stage {
     Host,
-    /// Those of this router's row. The receivers are those of one column that the sender reaches
-    /// through this router, and may be none.
+    /// Those of this router's row. The receivers are those of one column.
     Row {
         column: usize,
     },
@@ -58,35 +57,13 @@ impl Owners {
     }
 }
 
-/// The markers of one epoch and stage that have arrived.
-#[derive(Default)]
-struct Sums {
-    senders: ServerSet,
-    /// One for each list of receivers.
-    markers: Vec<Marker>,
-}
-
-impl Sums {
-    fn add_marker(&mut self, marker: Marker) {
-        if !self.senders.add_disjoint(&marker.senders) {
-            return;
-        }
-        match self.markers.iter_mut().find(|sum| sum.has_same_receivers(&marker)) {
-            Some(sum) => sum.add_marker(&marker),
-            None => self.markers.push(marker),
-        }
-    }
-}
-
 pub(super) struct Combiner {
     own_index: RouterIndex,
     generation: Generation,
     /// The owners up to `last_epoch` of a handoff, and after it.
     owners: [Owners; 2],
     last_epoch: Epoch,
-    sums: BTreeMap<(Epoch, Stage), Sums>,
-    /// Most of the row avoided this router in the last epoch, so its own shares wait for no sum.
-    is_bypassed: bool,
+    sums: BTreeMap<(Epoch, Stage), Marker>,
 }
 
 impl Combiner {
@@ -104,7 +81,6 @@ impl Combiner {
             generation: placement.generation,
             owners: [0, Epoch::MAX].map(|epoch| Owners::new(grid, placement, epoch)),
             last_epoch: handoff.and_then(|handoff| handoff.last_epoch).unwrap_or(Epoch::MAX),
-            is_bypassed: previous.as_ref().is_some_and(|previous| previous.is_bypassed),
             sums: previous.map(|previous| previous.sums).unwrap_or_default(),
         }
     }
@@ -139,7 +115,7 @@ impl Combiner {
     /// Adds `marker` to its sum, and returns the shares of that sum if it is now complete.
     pub(super) fn add_marker(
         &mut self,
-        (grid, routes): (&Grid, &Routes),
+        grid: &Grid,
         stage: Stage,
         marker: Marker,
         defects: Defects,
@@ -153,9 +129,13 @@ impl Combiner {
         {
             oldest.remove();
         }
-        let sums = self.sums.entry((epoch, stage)).or_default();
-        sums.add_marker(marker);
-        let sender_count = sums.senders.count_servers();
+        let sender_count = match self.sums.entry((epoch, stage)) {
+            Entry::Vacant(entry) => entry.insert(marker).senders.count_servers(),
+            Entry::Occupied(mut entry) => {
+                entry.get_mut().add_marker(&marker);
+                entry.get().senders.count_servers()
+            }
+        };
         let owners = self.get_owners(epoch);
         let expected_count = match stage {
             Stage::Host => owners.0[own_index].len(),
@@ -166,45 +146,32 @@ impl Combiner {
         if sender_count < expected_count {
             return Vec::new();
         }
-        let sums = self.sums.remove(&(epoch, stage)).expect("it was just updated").markers;
-        if let Stage::Row { .. } = stage {
-            let empty_sum = sums.iter().find(|sum| sum.counts.is_empty());
-            let bypassing_count = empty_sum.map_or(0, |sum| sum.senders.count_servers());
-            self.is_bypassed = 2 * bypassing_count > sender_count;
-        }
-        sums.iter().flat_map(|sum| self.divide_sum((grid, routes), stage, sum)).collect()
+        let sum = self.sums.remove(&(epoch, stage)).expect("it was just updated");
+        self.divide_sum(grid, stage, &sum)
     }
 
-    fn divide_sum(
-        &self,
-        (grid, routes): (&Grid, &Routes),
-        stage: Stage,
-        sum: &Marker,
-    ) -> Vec<Output> {
+    fn divide_sum(&self, grid: &Grid, stage: Stage, sum: &Marker) -> Vec<Output> {
         let owners = self.get_owners(sum.epoch);
-        let select_share = |router: RouterIndex| {
-            let share = sum.select_receivers(owners.0[router].iter().copied())?;
-            Some(Output::Router(router, Stage::Grid, share))
+        let has_owners = |router: &RouterIndex| !owners.0[*router].is_empty();
+        let divide_column = |column| {
+            Vec::from_iter(grid.list_column(column).filter_map(|router| {
+                let share = sum.select_receivers(owners.0[router].iter().copied())?;
+                Some(Output::Router(router, Stage::Grid, share))
+            }))
         };
         match stage {
             Stage::Host => Vec::from_iter((0..grid.get_width()).flat_map(|column| {
                 // A host without shards may be slow or gone, so the round must not depend on it.
-                let crossing = grid.find_crossing(self.own_index, column);
-                let crossing = crossing.filter(|router| !owners.0[*router].is_empty());
-                let (summed, unsummed): (Vec<_>, Vec<_>) =
-                    grid.list_column(column).partition(|router| match crossing {
-                        Some(crossing) if crossing == *router => false,
-                        Some(crossing) if crossing == self.own_index => !self.is_bypassed,
-                        _ => crossing.is_some() && routes.find_next_hop(*router, 0) == crossing,
-                    });
-                let row_share = crossing.map(|crossing| {
-                    let share = sum.select_receivers(owners.list_servers(summed.into_iter()));
-                    let share = share.unwrap_or_else(|| sum.select_no_receivers());
-                    Output::Router(crossing, Stage::Row { column }, share)
-                });
-                unsummed.into_iter().filter_map(select_share).chain(row_share)
+                let Some(router) = grid.find_crossing(self.own_index, column).filter(has_owners)
+                else {
+                    return divide_column(column);
+                };
+                let share = sum.select_receivers(owners.list_servers(grid.list_column(column)));
+                Vec::from_iter(
+                    share.map(|share| Output::Router(router, Stage::Row { column }, share)),
+                )
             })),
-            Stage::Row { column } => grid.list_column(column).filter_map(select_share).collect(),
+            Stage::Row { column } => divide_column(column),
             Stage::Grid => Vec::from_iter(owners.0[self.own_index].iter().filter_map(|index| {
                 let server = NodeId::new(Role::Server, *index);
                 Some(Output::Server(server, sum.select_receivers([*index].into_iter())?))

@@ -254,7 +254,7 @@ impl Router {
 
     fn combine_marker(&mut self, stage: Stage, marker: Marker) {
         let Some(combiner) = &mut self.combiner else { return };
-        for output in combiner.add_marker((&self.grid, &self.routes), stage, marker, self.defects) {
+        for output in combiner.add_marker(&self.grid, stage, marker, self.defects) {
             let (kind, to, payload) = match output {
                 Output::Router(router, stage, marker) if router == self.own_index => {
                     self.combine_marker(stage, marker);

@@ -22,17 +22,11 @@ const SWITCH_FACTOR: u32 = 2;
 /// batches on another route, so one needless switch among all pairs of hosts delays every snapshot.
 const SWITCH_LINGER_COUNT: u32 = 2;
 
-/// A host is slow while the round trips to it exceed twice the median link's by this much, and by
-/// [`SWITCH_LINGER_COUNT`] lingers.
-const SLOW_HOST_TOLERANCE: Duration = Duration::from_millis(10);
-
 #[derive(Clone, Default)]
 struct Link {
     is_neighbor: bool,
     /// No server of the peer owns a shard, so no snapshot has to wait for it.
     is_vacant: bool,
-    /// See [`SLOW_HOST_TOLERANCE`].
-    is_slow: bool,
     /// The periods since the last pong. Only neighbors are pinged.
     silent_period_count: u32,
     /// The peer's [`Pong::has_recent_stall`].
@@ -50,11 +44,6 @@ struct Link {
 }
 
 impl Link {
-    /// Returns whether the peer forwards only what has no other route.
-    fn is_avoided(&self) -> bool {
-        self.is_vacant || self.is_slow
-    }
-
     /// Returns `None` if the link is down.
     fn get_round_trip(&self) -> Option<Duration> {
         let wait = HEARTBEAT_PERIOD * self.silent_period_count.saturating_sub(1);
@@ -201,10 +190,10 @@ impl Routes {
                 && link.onward_round_trips_us.is_some()
                 && link.onward_unreachable.binary_search(&gateway_index).is_err()
         });
-        neighbors.min_by_key(|it| (self.links[*it].is_avoided(), (it + target) % self.links.len()))
+        neighbors.min_by_key(|it| (self.links[*it].is_vacant, (it + target) % self.links.len()))
     }
 
-    /// Returns the first of three links to `target` that pass no avoided host. Any two such hosts
+    /// Returns the first of three links to `target` that pass only hosts with shards. Any two vacant hosts
     /// are the only forwarders of some pair, whose batches every snapshot would wait for.
     fn find_occupied_detour(&self, grid: &Grid, target: RouterIndex) -> Option<RouterIndex> {
         let gateway_index = grid.list_routers()[target].index;
@@ -212,10 +201,10 @@ impl Routes {
             let (link, forwarders) =
                 (&self.links[neighbor], grid.list_forwarders(neighbor, target));
             let is_usable = |forwarder: RouterIndex| {
-                !self.links[forwarder].is_avoided()
+                !self.links[forwarder].is_vacant
                     && self.measure_route(grid, neighbor, forwarder).is_some()
             };
-            !link.is_avoided()
+            !link.is_vacant
                 && !grid.are_neighbors(neighbor, target)
                 && link.onward_unreachable.binary_search(&gateway_index).is_err()
                 && forwarders.into_iter().any(is_usable)
@@ -227,46 +216,11 @@ impl Routes {
         self.links[router].get_round_trip().is_some()
     }
 
-    /// Returns the round trip to `target` from this router, or else from a forwarder that is not slow.
-    fn estimate_host_delay(&self, grid: &Grid, target: RouterIndex) -> Option<Duration> {
-        if self.links[target].is_neighbor {
-            return self.links[target].get_round_trip();
-        }
-        let gateway_index = grid.list_routers()[target].index;
-        let forwarders = [
-            grid.find_crossing(self.own_index, target),
-            grid.find_crossing(target, self.own_index),
-        ];
-        let links = forwarders.into_iter().flatten().map(|forwarder| &self.links[forwarder]);
-        let round_trips_us = links
-            .filter(|link| !link.is_slow)
-            .filter_map(|link| link.onward_round_trips_us.as_ref()?.get(&gateway_index));
-        round_trips_us.min().map(|time_us| Duration::from_micros((*time_us).into()))
-    }
-
-    fn mark_slow_hosts(&mut self, grid: &Grid) {
-        let mut round_trips = Vec::from_iter(self.links.iter().filter_map(Link::get_round_trip));
-        round_trips.sort_unstable();
-        let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
-        let limit = 2 * median + SLOW_HOST_TOLERANCE + self.linger * SWITCH_LINGER_COUNT;
-        // The neighbors come first, since the others are judged by those that are not slow.
-        for is_neighbor in [true, false] {
-            for target in 0..self.links.len() {
-                if self.links[target].is_neighbor == is_neighbor {
-                    let delay = self.estimate_host_delay(grid, target).unwrap_or_default();
-                    self.links[target].is_slow = delay > limit;
-                }
-            }
-        }
-    }
-
     fn choose_next_hops(&mut self, grid: &Grid) {
-        self.mark_slow_hosts(grid);
         let may_bypass_grid = cost::is_bypass_affordable(self.links.len());
         self.unreachable.clear();
         for target in (0..self.links.len()).filter(|target| *target != self.own_index) {
-            let is_avoided =
-                |router: RouterIndex| router != target && self.links[router].is_avoided();
+            let is_avoided = |router: RouterIndex| router != target && self.links[router].is_vacant;
             let mut forwarders = grid.list_forwarders(self.own_index, target);
             forwarders.sort_by_key(|router| is_avoided(*router));
             let direct = self.links[target].get_round_trip().map(|delay| (target, delay));

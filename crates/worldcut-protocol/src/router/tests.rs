@@ -641,40 +641,6 @@ fn the_batches_of_an_epoch_arrive_with_its_markers_on_every_route() {
     assert_eq!(network.deliveries.len(), 0, "messages have waited for a linger");
 }
 
-/// Host 5 is the preferred forwarder from its row to its column, and has shards.
-#[test]
-fn a_marker_crosses_only_the_outgoing_links_of_a_slow_owner() {
-    let mut network = Network::new(16);
-    let owners = network.vacate_hosts(&[]);
-    network.get_delay =
-        Box::new(|ends| Some(if is_between_routers(ends, 5) { 40 * STEP } else { STEP }));
-    network.run_for(SECOND);
-    let delivery_counts = [1, 2].map(|epoch| {
-        network.deliveries.clear();
-        for sender in owners.list_indices() {
-            let port = network.ports.get_mut(&to_server(sender)).unwrap();
-            port.send_counts(network.now, &(1, BatchCounts::new(epoch, &[1; 32])));
-        }
-        network.run_for(60 * STEP);
-        let delivery_count = network.deliveries.len();
-        network.run_for(SECOND);
-        assert_eq!(network.deliveries.len(), 32, "epoch {epoch}");
-        delivery_count
-    });
-    assert_eq!(delivery_counts[1], 32);
-}
-
-/// Hosts 1 and 7 are the only forwarders between hosts 2 and 6, and all three slow hosts have shards.
-#[test]
-fn no_batch_between_healthy_hosts_passes_a_slow_one() {
-    let (mut network, hosts) = (Network::new(23), [1, 7, 13]);
-    network.vacate_hosts(&[]);
-    let is_slow = move |ends| hosts.iter().any(|host| is_between_routers(ends, *host));
-    network.get_delay = Box::new(move |ends| Some(if is_slow(ends) { 40 * STEP } else { STEP }));
-    network.run_for(SECOND);
-    network.assert_connected((0..23).filter(|index| !hosts.contains(index)));
-}
-
 fn is_between_routers(ends: [Endpoint; 2], host: u32) -> bool {
     ends.contains(&to_router(host)) && ends.iter().all(|end| matches!(end, Endpoint::Router(_)))
 }
