@@ -45,6 +45,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Keyed objects](decisions/keyed-objects.md)
 - [Operations on large objects](decisions/large-objects.md)
 - [Running a shard before its cold rows have loaded](decisions/lazy-loading.md)
+- [Leaving a slow host within a second](decisions/leaving-slow-hosts.md)
 - [Live patches](decisions/live-patches.md)
 - [Links inside a host](decisions/local-links.md)
 - [A reconnect displaces no later login](decisions/login-order.md)
@@ -88,7 +89,9 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Histories in the simulator](decisions/simulated-histories.md)
 - [Routers in the simulator](decisions/simulated-routers.md)
 - [The simulator](decisions/simulator.md)
+- [Rounds on hosts that lose CPU time](decisions/slow-host-rounds.md)
 - [Leaving a slow machine](decisions/slow-machines.md)
+- [Tick gaps on a host that loses CPU time](decisions/slow-ticks.md)
 - [What grows in a long run](decisions/soak.md)
 - [Spaces](decisions/spaces.md)
 - [The spatial index, walkers and the cost of a transfer](decisions/spatial-index.md)
@@ -107,6 +110,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Recording the layouts of stored types](decisions/type-layouts.md)
 - [A budget for the searches of a view refresh](decisions/view-budget.md)
 - [Views and replicas across borders](decisions/views.md)
+- [Where the time goes at full size](decisions/where-the-time-goes.md)
 - [The customer's whole world on separate machines](decisions/whole-world-runs.md)
 - [A world's identity](decisions/world-identity.md)
 - [Splitting a crowded zone](decisions/zone-splitting.md)
@@ -178,6 +182,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`manager recover` from an outdated catalog deleted `before-restore-of-ID`](bugs/catalog-reconstruction/recover-drops-replaced-world.md)
 - [A recovery dropped retained snapshots, or their names](bugs/catalog-reconstruction/recover-drops-retained-snapshots.md)
 - [`manager recover` forgot drains that only the lost catalogs had](bugs/catalog-reconstruction/recover-forgets-drains.md)
+- [After a recovery, a retained snapshot named other servers](bugs/catalog-reconstruction/recover-forgets-owners.md)
 - [`manager recover` did not wait for unread `recovery` files](bugs/catalog-reconstruction/recover-ignores-unread-record.md)
 - [`manager recover` lost an idle world's time (partly open)](bugs/catalog-reconstruction/recover-loses-idle-time.md)
 - [`manager recover` trusted outdated replica groups](bugs/catalog-reconstruction/recover-outdated-groups.md)
@@ -273,6 +278,8 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Voters gathered on one machine or in one rack](bugs/consensus/concentrated-voters.md)
 - [After one disk stall, the loss of one machine blocked the world](bugs/consensus/disk-stall-concentrates-voters.md)
 - [Two disks that were lost in turn could elect two leaders](bugs/consensus/election-two-lost-disks.md)
+- [Each change of the leader restarted every probation](bugs/consensus/leader-change-restarts-probation.md)
+- [Plans and probes held the leader's thread for seconds in large worlds](bugs/consensus/long-steps-of-the-leader.md)
 - [Managers kept the wall clock of their start](bugs/consensus/manager-wall-clock.md)
 - [A removal waited for a successor of its voter, which the leader never added](bugs/consensus/removal-waits-for-voter.md)
 - [A departing leader chose a successor with a slow disk](bugs/consensus/removed-leader-chooses-slow-voter.md)
@@ -286,9 +293,11 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A manager that was down during a revocation kept an older admin token](bugs/credentials/absent-manager-keeps-admin-token.md)
 - [An authority that no manager has seen survives `revoke` and `retire`](bugs/credentials/authority-unknown-to-managers.md)
 - [One broken link to the leader kept revoked rights alive](bugs/credentials/broken-leader-link-keeps-rights.md)
+- [An isolated gateway ran a banned player's actions when it returned](bugs/credentials/isolated-gateway-runs-banned-actions.md)
 - [`credentials issue` failed for a restored cluster while the old one ran](bugs/credentials/issue-refused-beside-old-cluster.md)
 - [A removed machine could sign an operator's token](bugs/credentials/machine-signs-operator-token.md)
 - [A new host accepts a `token.secret` that was replaced before it was issued](bugs/credentials/new-host-accepts-replaced-secret.md)
+- [A gateway that could not send ran a banned player's actions when it could again](bugs/credentials/one-way-partition-runs-banned-actions.md)
 - [An operator's certificate expired without a warning](bugs/credentials/operator-certificate-expiry.md)
 - [A renewal from an outdated directory made a replaced admin token valid again](bugs/credentials/outdated-directory-reinstalls-admin-token.md)
 - [A compromised server can replace its shards in recent snapshots (open)](bugs/credentials/owner-replaces-recent-snapshot.md)
@@ -315,6 +324,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [An eviction hid the actions that old disks had lost](bugs/gateway-and-sessions/eviction-hides-lost-actions.md)
 - [A full gateway answered no health check](bugs/gateway-and-sessions/full-gateway-answers-no-health-check.md)
 - [A gateway was ready while the world was blocked](bugs/gateway-and-sessions/gateway-ready-while-blocked.md)
+- [An invented `resume` passed `gateway.max_players`](bugs/gateway-and-sessions/invented-resume-passes-limit.md)
 - [Large replies exhausted a server](bugs/gateway-and-sessions/large-replies.md)
 - [A session that old disks had lost was reported as evicted](bugs/gateway-and-sessions/lost-session-reported-as-evicted.md)
 - [A player that disconnected while it migrated stayed online](bugs/gateway-and-sessions/migrating-player-stays-online.md)
@@ -349,6 +359,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A saved offer turned provisional again on the play page](bugs/monitoring/saved-offer-turns-provisional.md)
 - [`status` calls a running world blocked in a directory that lacks the new authority](bugs/monitoring/status-for-refused-directory.md)
 - [`status` listed a voter whose demotion was under way](bugs/monitoring/status-lists-demoted-voter.md)
+- [`status` printed `-0% busy`, and called retired servers down](bugs/monitoring/status-of-empty-and-retired-servers.md)
 - [A leader without a quorum answered tools from its catalog](bugs/monitoring/unconfirmed-status.md)
 
 ## Bugs: pages
@@ -358,10 +369,12 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 ## Bugs: patches
 
+- [Standbys were never all ready, and an activation waited for a minute](bugs/patches/activation-waits-for-moves.md)
 - [After a rolling patch, an added server ran the old binary](bugs/patches/added-server-old-binary.md)
 - [A system that a patch added never ran in occupied spaces, and a continent could not be paused](bugs/patches/added-system-skips-spaces.md)
 - [New engine messages changed the stored type hash](bugs/patches/engine-types-change-type-hash.md)
 - [The first write of a value could stall its server until a rollback](bugs/patches/first-write-traces-slowly.md)
+- [Frequent evacuations held a patch's preload and a zone's refill](bugs/patches/frequent-evacuations-starve-operations.md)
 - [In an idle world, an outdated store's pin still skipped the check before an upgrade](bugs/patches/idle-outdated-pin-skips-upgrade-check.md)
 - [A server that could not read an arriving shard held up drains](bugs/patches/incompatible-owner-blocks-drain.md)
 - [The check of a patch missed keys, and values after a validated one](bugs/patches/layout-gaps.md)
@@ -400,6 +413,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A store that stayed over 500 ms behind was not replaced](bugs/replica-groups/lagging-store-never-replaced.md)
 - [A slow store was never replaced if some of its writes exceeded the failure timeout](bugs/replica-groups/latency-spike-keeps-slow-store.md)
 - [Two lost disks during a handoff stopped saving for good](bugs/replica-groups/lost-disks-during-handoff.md)
+- [Probations caused needless copies, which kept a returned zone out of its groups](bugs/replica-groups/probations-move-replicas.md)
 - [Saving stopped once the cuts for a rewrite were used up](bugs/replica-groups/repair-cuts-used-up.md)
 - [Lost shards were not rewritten before the next periodic cut](bugs/replica-groups/rewrite-waits-for-periodic-cut.md)
 - [A server that had been silent freed the only copy of its shards](bugs/replica-groups/silent-server-frees-only-copy.md)
@@ -425,6 +439,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A failed `repair move --escrow` released the escrow](bugs/restores-and-admin/repair-move-checks-old-snapshot.md)
 - [A second `object restore` destroyed an item for good](bugs/restores-and-admin/repeated-restore-destroys-item.md)
 - [Frequent requested snapshots shortened the retained day](bugs/restores-and-admin/requested-cuts-shorten-retention.md)
+- [A plan that reset an item could leave it destroyed (partly open)](bugs/restores-and-admin/reset-leaves-item-destroyed.md)
 - [`object restore` mints gold that another object holds, and omitted item data (partly fixed)](bugs/restores-and-admin/restoration-mints-currency.md)
 - [A restore during the rewrite of lost shards destroyed the only copy of the world](bugs/restores-and-admin/restore-during-rewrite.md)
 - [A restore could free shards that only the servers had](bugs/restores-and-admin/restore-frees-only-copy.md)
@@ -478,11 +493,13 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A broken link between racks cost several rollbacks](bugs/servers-and-transport/broken-rack-link.md)
 - [Budgets waited for the periodic snapshot](bugs/servers-and-transport/budgets-wait-for-periodic-cut.md)
 - [Large replies could keep deferred messages waiting without bound](bugs/servers-and-transport/deferred-messages-starve.md)
+- [A stop overloaded three machines, which then could not be emptied](bugs/servers-and-transport/evacuation-waits-for-cold-rows.md)
 - [Evacuations kept the balancer from finishing any move](bugs/servers-and-transport/evacuations-starve-balancer.md)
 - [A replaced client missed its error, and displaced the newer login](bugs/servers-and-transport/fragment-pings-hide-replaced.md)
 - [A disk that another program filled stopped the manager on it](bugs/servers-and-transport/full-disk-stops-manager.md)
 - [250 servers on one host have tick gaps when a machine crashes](bugs/servers-and-transport/gaps-at-a-crash-of-250-servers.md)
 - ["Idle, all saved" was shown with an action unsaved](bugs/servers-and-transport/idle-while-unsaved.md)
+- [A server that was cut off scanned every unacknowledged batch](bugs/servers-and-transport/isolated-server-scans-every-batch.md)
 - [Loading a 12 MB world took 2.7 GB](bugs/servers-and-transport/load-decodes-every-backlog.md)
 - [Each read of a local socket zeroed the rest of its frame's buffer](bugs/servers-and-transport/local-read-zeroes-frame.md)
 - [Over 1 GiB of messages in flight to one shard stopped saving](bugs/servers-and-transport/messages-in-flight-exceed-frame.md)
@@ -492,6 +509,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A handler's panic waited for a blocked log](bugs/servers-and-transport/panic-blocks-on-log.md)
 - [A paused or isolated survivor continued an unfinished `manager recover`](bugs/servers-and-transport/paused-survivor.md)
 - [Probation could exhaust the other machines' memory](bugs/servers-and-transport/probation-ignores-memory.md)
+- [A healthy machine stayed slow until its gateway restarted](bugs/servers-and-transport/retransmission-sample-never-expires.md)
 - [Lost durable actions looked like an eviction](bugs/servers-and-transport/revocation-reported-as-eviction.md)
 - [A rollback gave a shard to a server that could not reach its stores](bugs/servers-and-transport/rollback-ignores-store-links.md)
 - [No snapshot completed while a server was cut off from its host's only router](bugs/servers-and-transport/server-cut-from-only-router.md)
@@ -534,6 +552,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [An empty frame hid that every delta failed](bugs/store/probe-hides-failing-writes.md)
 - [Transient read errors in an oversized file fill a store](bugs/store/read-errors-fill-low-store.md)
 - [A store with slow reads never removed its eight newest files](bugs/store/read-probe-keeps-files.md)
+- [A store's refill was quadratic in the retained snapshots](bugs/store/refill-quadratic-in-snapshots.md)
 - [A slow store held a new world's bases twice](bugs/store/repair-duplicates-first-bases.md)
 - [Repair ignored its rate limit between infrequent snapshots](bugs/store/repair-ignores-rate-limit.md)
 - [Returned disks deleted a named snapshot's last copies](bugs/store/returned-disk-deletes-snapshot.md)
@@ -576,6 +595,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Three stored formats had no committed archive](bugs/tests/formats-without-archive.md)
 - [A patch test could not remove its cluster directory](bugs/tests/patch-test-cannot-remove-directory.md)
 - [A test of `up` stopped the world before its types were fixed](bugs/tests/patch-test-precedes-first-snapshot.md)
+- [A browser test pressed beside a button that was scrolled out of sight](bugs/tests/press-misses-scrolled-button.md)
 - [An old client's move to another gateway displaced a newer login](bugs/tests/replaced-client-test-race.md)
 - [Three replaced tests no longer covered their symptoms](bugs/tests/replaced-tests-missed-symptoms.md)
 - [A test of `backup push` assumed that the leader stays](bugs/tests/resume-test-assumes-one-leader.md)
@@ -622,6 +642,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The migration of a large object stalls the tick thread](bugs/ticks-and-game-api/large-migration-stalls-ticks.md)
 - [A large ledger stalled ticks at each snapshot](bugs/ticks-and-game-api/ledger-stalls-ticks.md)
 - [A fatal handler on a new object was never quarantined](bugs/ticks-and-game-api/new-objects-escape-quarantine.md)
+- [A continuation whose first run was overloaded stranded its escrow](bugs/ticks-and-game-api/overloaded-continuation-strands-escrow.md)
 - [A game's own `ClientDisconnected` timer held back the real ones](bugs/ticks-and-game-api/own-presence-timer-delays-reports.md)
 - [A continuation that panicked stranded its escrow](bugs/ticks-and-game-api/panicking-continuation.md)
 - [A quarantine took tick time, and blocked other jobs](bugs/ticks-and-game-api/quarantine-delays-other-handlers.md)
@@ -642,6 +663,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`TestWorld` called a destroyed actor's durable actions lost](bugs/ticks-and-game-api/test-world-loses-durable-actions.md)
 - [An object's tick decreased when it migrated to a zone that was behind](bugs/ticks-and-game-api/tick-decreases-in-migration.md)
 - [An object's tick went back after a pause](bugs/ticks-and-game-api/tick-goes-backward.md)
+- [A server panicked at a late tick](bugs/ticks-and-game-api/tick-starts-before-the-last.md)
 - [A timer waited for itself after a rollback](bugs/ticks-and-game-api/timer-waits-for-itself.md)
 - [An unpredicted handler stretches a tick gap](bugs/ticks-and-game-api/unpredicted-handler.md)
 
@@ -655,6 +677,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [After a fork the transfer log lacked the abandoned branch](bugs/transfer-log/fork-drops-abandoned-records.md)
 - [Stores that missed 33 rollbacks dropped the records of complete epochs](bugs/transfer-log/generation-ends-trimmed-by-count.md)
 - [`transfers list` reported a false gap and a false `unrecorded` amount](bugs/transfer-log/list-invents-gaps-and-amounts.md)
+- [`transfers list` took a slow search for a gap](bugs/transfer-log/slow-search-reported-as-gap.md)
 - [A stalled transfer log dropped durable records](bugs/transfer-log/stalled-log-drops-sections.md)
 - [Timeouts and low space deleted files that had the only copy of records](bugs/transfer-log/timeouts-delete-unread-records.md)
 - [`item trace` named a former holder](bugs/transfer-log/trace-ordered-by-time.md)

@@ -95,3 +95,41 @@ worldcut bench workloads/customer-slice.toml --set transport.mode=relay --set wo
 | Those of the stores | 0.40 / 0.38 / 0.39 | 0.40 / 0.43 / 0.41 | |
 | Median time to `durable`, in ms | 22.0 / 22.4 / 22.0 | 22.1 / 22.5 / 21.9 | |
 | Main number, in ms | 32.8 / 36.4 / 34.4 | 34.6 / 35.4 / 32.9 | No loss |
+
+## 64 hosts against the sixth release
+
+`customer.toml` with 128 servers and their share of every rate, 512,000 objects of 2 kB and no event, for 40 s after 12 s of warm-up. The commits alternated on the
+same hosts, of which the worst three lost 1.2 to 2.4 cores each to the hypervisor. Thirty-one load hosts ran the 20,480 players.
+
+| | `732a84c0` | `7758c1f5` | Target |
+|---|---|---|---|
+| Main number, ms | **727 / 577 / 720** | 1,044 / 1,222 / 830 | 150 |
+| Median to `durable`, ms | 262 / 246 / 201 | 316 / 331 / 368 | |
+| Median to the result, ms | 35 / 36 / 32 | 33 / 31 / 34 | |
+| Tick gaps above 100 ms | **191 / 187 / 117** | 105 / 97 / 124 | 0 |
+| Cores of the median host, tunnel included | 2.44 / 2.50 / 2.42 | 2.35 / 2.37 / 2.31 | |
+
+A host that loses two cores has no idle time left, and each round waits for it. No setting that was [tried](whole-world-runs.md) changed that.
+
+## The customer's world at 5153c45f
+
+All 330 s of `customer.toml`: 250 servers, 30 million objects of 17 kB, 40,000 players with 10 view updates/s each, 80,000 actions/s,
+2 million cross-server messages/s, and 20 ms of sliced game logic a tick. All 27.7 million actions became durable. Eighty load hosts ran the players.
+A tenth of the hosts lost half a core or more to the hypervisor, and the worst 1.8. A quarter also ran the [control](../../docs/benchmark.md#control).
+
+| | Figure | Target |
+|---|---|---|
+| p99 to `durable` before the faults, ms | **529–1,537** | 150 |
+| The same after a machine's loss | **356–1,071** | 250 |
+| The same during a full snapshot | **553–1,605** | 250 |
+| Median to `durable`, and to the result, ms | 340, 36 | |
+| Resume after the loss, s | 2.34 | 2.5 |
+| Three replicas again, s | 48 | 60 |
+| The full snapshot, s | **Unfinished after 570** | 300 |
+| Cold restart, s | **8.4** | 8 |
+| Tick gaps above 100 ms | **599** | 0 |
+
+- A round waits for the slowest host: [the journal](whole-world-runs.md) has its steps.
+- The report names the load generator as a limit too: in the worst case, a load host sent 1% of its actions over 302 ms late.
+- For the cold restart every node was killed, and each page cache dropped. The time runs from the first `up` until the leader logged that the world runs,
+  without players. The hypervisor's cache may have held data.

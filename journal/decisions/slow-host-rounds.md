@@ -40,7 +40,7 @@ Each cell is a change in percent: first on the hosts as they were (157 windows),
 |---|---|---|---|---|---|
 | *Standard error* | *2; 2* | *4; 5* | *2; 3* | *under 1* | |
 | Cuts announced up to 80 ms ahead | −3; −5 | −1; +2 | **−7; −10** | 0; +1 | yes |
-| Markers around a slow forwarder | +1; +1 | +3; +2 | +1; +2 | 0; +1 | yes, see below |
+| Markers around a slow forwarder | +1; +1 | +3; +2 | +1; +2 | 0; +1 | no, see below |
 | A linger of half the link's queue delay | −2; −5 | −2; −9 | −2; −5 | 0; 0 | yes |
 | A linger of all of it | +1; −2 | +2; +2 | +1; −2 | −1; −1 | no |
 | A linger of 7 or 8 ms, for 3.4 | 0; −1 | +3; +2 | −4; −5 | **−6; −6** | yes |
@@ -59,9 +59,27 @@ Each cell is a change in percent: first on the hosts as they were (157 windows),
 - **I expected fewer packets to be the largest gain,** since a host that has lost two cores needs more than two. It is a small one. Hosts with 0.8 cores of steal time or more still had
   0.8 idle. A packet passes five threads on each host, and each waits while the hypervisor runs something else on its virtual core, whether or not another is idle.
 - The longer linger and interval save an eighth of a host's CPU time, and cost about nothing where hosts are slow. A result takes 2 to 5 ms longer. Up to twelve hosts keep the shorter periods.
-- **Markers around a slow forwarder gained nothing that these runs could show.** They stay because a host with a constant delay then costs one crossing of its links and not two,
-  which `a_marker_crosses_only_the_outgoing_links_of_a_slow_owner` shows, and because batches on a detour no longer wait for a linger.
 - The last row outweighs all others together. So the rest of the work went into leaving such hosts.
+
+## Detours that gained nothing
+
+Batches already leave a forwarder whose route is twice as slow as the other. I added two more detours, and each passed a router test with a host that is 40 ms late:
+
+- `4c6f7a6b` sends markers along the batches' route, unsummed, so that a slow owner is crossed once and not twice.
+- `1d115f7e` avoids slow hosts as it does vacant ones, over three links if both forwarders of a pair are slow. I built it after the full-size run, in which healthy hosts had late seals.
+
+Two more runs of the same kind had probation on (121 windows), and then six hosts under a real-time load without it (87 windows). Standard errors are 2 to 3, and about 10 for the gaps.
+
+| Change, in percent | Median to `durable` | A window's p99 | Median round | Tick gaps |
+|---|---|---|---|---|
+| Markers around a slow forwarder | +1; +1 | −1; **+7** | 0; +1 | +2; 0 |
+| Three links around slow hosts | +3; 0 | +5; +2 | +4; −1 | +21; +7 |
+| Reports every 1.5 ms, for 4 | −1 | 0 | −3 | +1 |
+| The benchmark's game logic reads its clock a tenth as often | +1 | +1 | +1 | 0 |
+| *Without* the [boost's omitted breaks](slow-ticks.md) | +3; +4 | +5; +3 | +3; +4 | +12; **+44** |
+
+`18182be4` removes both detours. I do not know why they fail. My guess is that a host's stalls last for tens of milliseconds, while a ping sees one sample in 100 ms, so a route changes after the stall.
+The boost stays as it is: I had suspected it of starving the network, and it does no measurable harm.
 
 ## Scheduled cuts
 
@@ -85,3 +103,28 @@ only a pair of servers knows whether a batch was in flight. I found two designs 
 |---|---|
 | A slow receiver applies a color only some cuts later, and its senders log the colors in between. | Each message to that host then waits as long as the seal did. Over 1% of the actions touch a slow host, some twice, so the p99 would not fall. |
 | A healthy router carries all batches to a slow host, keeps them, and finishes and writes that host's part. | It needs the same quick detection as moving the shards, a store would have to accept a layer from another machine than its owner, and the slow host's ticks would still be late. |
+
+## All changes together
+
+[The manual](../../docs/performance-cluster.md#against-the-eighth-release) has the three pairs. By their medians, against the targets:
+
+| | Of `051e3d73` | Target | |
+|---|---|---|---|
+| Main number | 0.62 | 0.5 | Missed |
+| Median to `durable` | 0.78 | 0.67 | Missed |
+| Tick gaps | 0.06 | 0.25 | Met, but no run is valid |
+| Busy cores of the median host | 2.12, for 2.22 | 1.8 | Missed |
+
+The first pair's old build had the mildest hosts of the six runs, and nearly tied. Two single pairs of earlier builds, on other hosts, had 377 against 303 ms and 312 against 482.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| An evacuation needs a verdict, and then the slow host's last cut. | The worst owner's mean steal time fell from 1.8 to only 1.1 cores. At full size, and in the run of 121 windows, the worst round had an owner that had just reached 2.7. |
+| An emptied host's store stays in its groups, and two slow stores of one group delay its quorum. | The last write followed the last audit by 7 and 9 ms where one host at a time lost 2 cores, and by 22 where three did. The worst rounds of the three pairs had such hosts. That their stores are the cause is inferred. |
+| Evacuations return most of the CPU time that the longer periods save. | The median host runs an eighth more shards, and writes to more groups: 48,000 segments a second, where the same periods without probation had 37,000. |
+| Clients' packets | They are half of all, and the workload's ten views a second fix most of them. |
+| Cold rows | At full size each evacuation and its refill move 8 GB, so only the worst hosts are left. |
+
+The clusters took 622 core-hours: 333 on 64 hosts, and 289 on 125.

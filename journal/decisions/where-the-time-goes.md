@@ -42,3 +42,46 @@ Of the median server's 74 ms, 49 are a wait for the slowest host's counts, 15 th
 
 **The last hosts were last because the hypervisor slowed them.** A host had 0.8 cores of steal time or more for 3% of its time. Such hosts ended half of all rounds, and had 89% of
 the owners' tick gaps. A round waits first for one slow host's counts, and then for the part of another: the two were the same in only 26% of the rounds.
+
+## `7198be44`
+
+One run, with [scheduled cuts and fewer packets](slow-host-rounds.md), and [quick evacuations](leaving-slow-hosts.md). Every action became durable, and the history check passed.
+**These were other hosts, with four times as much heavy steal time:** 13% of their time had 0.8 cores or more, and 5% had 1.6. The old build did not run on them, so the two tables do not show what the changes gain.
+
+| | Measured | Target | Limit |
+|---|---|---|---|
+| Main number | **2,077 ms**; the next windows had 1,231 and 820, and none met the target | 250 | |
+| Time to `durable`: median; p99 | 234; 1,348 ms, with the rollback | | About 33 on idle hosts |
+| A round: median; p99 | 153; 570 ms | | 19 on idle hosts; 72; 325 on these |
+| Tick gaps above 100 ms | **655**, so the run is invalid | 0 | |
+| Resume after the loss | 4.0 s; 2.0 at the median | 2.5 | 2.0 |
+| The full snapshot | 314 s | 300 | |
+
+The steps are those of the first 67 s, and now count from the time of the cut. So the first row has only the way from a server to the leader, and the limit has only that way too.
+
+| Step, in ms: median round; p99 | Half of the servers | 90% | The last |
+|---|---|---|---|
+| A server's lateness at the cut, and its way to the leader | 14; 81 | 22; 94 | 43; 283 |
+| From a server's cut until it has its total | 33; 183 | 51; 288 | 71; 343 |
+| Until the leader has the audit | 53; 220 | 75; 306 | 110; 504 |
+| Until two stores have synced the part | 82; 252 | 101; 378 | 130; 504 |
+| Until the commit | | | 136; 526 |
+
+Of the median server's 82 ms, 33 are the wait for the counts, 14 the network, and 29 the write. The write was 9 before. Evacuations give a group several owners, and a store reports a group only when it has
+the part of each, so much of that is probably another server's seal.
+
+| Mean cores of a host's 4 | All hosts | The host that was last in the first step |
+|---|---|---|
+| Tick threads | 0.99 | 1.07 |
+| Router; gateway; store | 0.13; 0.08; 0.11 | 0.12; 0.08; 0.13 |
+| The tunnel and the kernel's network, for 57,000 TCP segments a second | 0.74 | 0.56 |
+| Steal time | 0.41 | **0.94** |
+| Idle | 1.48 | 1.03 |
+
+**The last hosts were again the slow ones.** In the first 180 s, a round above 300 ms spent 140 ms on the first step, 216 more until the last audit, 36 on the write and 31 on the commit. Beside that:
+
+- The limit of 16 emptied machines was full from the world's creation on. About 84 evacuations in 330 s caused 374,000 misses of cold rows, for 40,000 before.
+- The leader changed before the load began, and its new machine kept its shards. That host was saturated, and in one sample its router waited for a core 60% of the time.
+- The worst window had a host with 2.7 cores of steal time, which took 1.1 s to report a cut while it was being emptied.
+
+[Later commits](leaving-slow-hosts.md#cold-rows) address the creation and the leader's machine, and have not run at this size. Whether quick evacuations gain or lose with 2 GB on each server is open: only an alternation at full size can say.

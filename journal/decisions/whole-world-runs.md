@@ -22,7 +22,7 @@ So the features work between hosts. The full snapshot took about 270 s although 
 
 ## 125 hosts (`5153c45f`)
 
-The main number was 1,605 ms, twice the 822 of the last measurement, which had other hosts. [The manual](../../docs/performance-cluster.md#the-customers-world) has the figures.
+The main number was 1,605 ms, twice the 822 of the last measurement, which had other hosts. [Another entry](earlier-figures.md#the-customers-world-at-5153c45f) has the figures.
 
 | A round at the median server, ms | Cut | Seal | Write | Commit |
 |---|---|---|---|---|
@@ -78,7 +78,7 @@ Only alternating both builds on the same hosts can answer it, and the same runs 
 About one host in thirty is very slow at a time, and a round passes two of them in turn, so 64 hosts are the fewest that show the effect: half of the customer's
 servers and rates, with small objects, and 31 load hosts.
 
-**It is faster, with more tick gaps.** [The manual](../../docs/performance-cluster.md#against-the-sixth-release) has the three pairs. A fourth run of the old build has no report,
+**It is faster, with more tick gaps.** [Another entry](earlier-figures.md#64-hosts-against-the-sixth-release) has the three pairs. A fourth run of the old build has no report,
 because its merge outlasted my timeout. The variants of `732a84c0` ran between them, for 40 s each:
 
 | Variant | Main number, ms | Median, ms | Median to the result, ms | Gaps above 100 ms | Cores and TCP segments/s of the median host |

@@ -52,6 +52,16 @@ fn build_placement(topology: &Arc<Topology>) -> Placement {
     }
 }
 
+fn build_events() -> SessionEvents {
+    SessionEvents {
+        history: Default::default(),
+        has_leader: false,
+        generation: 1,
+        color: 1,
+        events: Vec::new(),
+    }
+}
+
 fn to_router(index: u32) -> Endpoint {
     Endpoint::Router(NodeId::new(Role::Gateway, index))
 }
@@ -185,13 +195,7 @@ impl Network {
     #[track_caller]
     fn assert_connected(&mut self, servers: impl IntoIterator<Item = u32>) {
         let servers = Vec::from_iter(servers.into_iter().map(to_server));
-        let message = Message::SessionEvents(SessionEvents {
-            history: Default::default(),
-            has_leader: false,
-            generation: 1,
-            color: 1,
-            events: Vec::new(),
-        });
+        let message = Message::SessionEvents(build_events());
         for from in &servers {
             let mut sends = Vec::from_iter(servers.iter().map(|to| (*to, message.clone())));
             self.ports.get_mut(from).unwrap().route_messages(self.now, &mut sends);
@@ -544,13 +548,7 @@ fn failovers_back_off_until_a_router_answers() {
 
 #[test]
 fn a_mesh_replaces_silent_routers_unless_a_host_would_have_too_many_sockets() {
-    let message = Message::SessionEvents(SessionEvents {
-        history: Default::default(),
-        has_leader: false,
-        generation: 1,
-        color: 1,
-        events: Vec::new(),
-    });
+    let message = Message::SessionEvents(build_events());
     let direct_counts =
         [(1, 250), (1, 1_000), (4, 1_000), (50, 1_000)].map(|(host_count, server_count)| {
             let topology = build_topology(host_count, host_count, server_count);
@@ -613,13 +611,7 @@ fn the_batches_of_an_epoch_arrive_with_its_markers_on_every_route() {
     }
     let owners = network.vacate_host(1);
     let servers = Vec::from_iter(owners.list_indices().map(to_server));
-    let events = SessionEvents {
-        history: Default::default(),
-        has_leader: false,
-        generation: 1,
-        color: 1,
-        events: Vec::new(),
-    };
+    let events = build_events();
     // The first messages and the pings start each link's linger.
     for is_cut in [false, true] {
         network.deliveries.clear();
@@ -654,13 +646,7 @@ fn a_link_with_queue_delay_gets_fewer_packets_and_a_long_one_does_not() {
                 Box::new(move |ends| Some(if is_between_routers(ends, 1) { delay } else { STEP }));
             network.run_for(SECOND);
         }
-        let events = SessionEvents {
-            history: Default::default(),
-            has_leader: false,
-            generation: 1,
-            color: 1,
-            events: Vec::new(),
-        };
+        let events = build_events();
         for _ in 0..100 {
             let message = Message::SessionEvents(events.clone());
             network.route_messages(to_server(0), vec![(to_server(1), message)]);
