@@ -301,6 +301,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [An operator's certificate expired without a warning](bugs/credentials/operator-certificate-expiry.md)
 - [A renewal from an outdated directory made a replaced admin token valid again](bugs/credentials/outdated-directory-reinstalls-admin-token.md)
 - [A compromised server can replace its shards in recent snapshots (open)](bugs/credentials/owner-replaces-recent-snapshot.md)
+- [A paused server ran a banned player's actions](bugs/credentials/paused-server-runs-banned-actions.md)
 - [A PEM file with a byte order mark was refused with the wrong cause](bugs/credentials/pem-byte-order-mark.md)
 - [A removed machine kept its certificate, and its names were used again](bugs/credentials/removed-machine-keeps-rights.md)
 - [No renewal repaired a damaged `trust.json`](bugs/credentials/renewal-copies-damaged-trust.md)

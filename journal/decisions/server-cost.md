@@ -151,6 +151,18 @@ The median of `local-250` fell from 16.1 to 15.6 cores, **but the ranges overlap
 What remains is spread thinly. The servers spend 57% in handlers and their scheduling, a quarter of that in the benchmark's own simulation, and 12% in sleeping and waking. Nearly half of the gateways' time is `sendto` to clients.
 By my estimates a `timerfd` for the driver, and no yield after a write to a ring, would each gain under 0.1 cores, so neither was built.
 
+Whole runs of `056b121e` then alternated with `051e3d73` on a quiet machine, `local-250` as in the manual. All twelve were valid. The first run of the new build waited 25 s for the host's cores, and no other over 5.
+
+| | `051e3d73` | `056b121e` |
+|---|---|---|
+| `local-250`: cores, for a target of 15.8 | 16.4 / 16.4 / 17.1 | **18.2 / 16.6 / 17.2** |
+| Its main number, ms | 154 / 155 / 156 | 168 / 158 / 158 |
+| `customer-slice`: main number, ms | 31 / 36 / 31 | 32 / 47 / 31 |
+| Its longest tick gap, ms | 55 / 63 / 60 | 58 / 73 / 71 |
+| Its cores | 7.05 / 7.03 / 6.90 | 7.14 / 7.17 / 6.89 |
+
+So the gain of the short runs is not confirmed, and the target is missed. `local-250` is 2 to 3 ms slower, and the longer gaps of `customer-slice` are not traced.
+
 ## Not built
 
 | Option | Why not |

@@ -20,4 +20,4 @@ This fix was incomplete. [Another](one-way-partition-runs-banned-actions.md) has
 **Cost.** A flag in two messages. After an outage of the leader of over the failure timeout, each gateway with players gets the whole list, and actions wait for that and for their repeat.
 
 **Limits.** The banned player stays connected during the partition. An action that the gateway sent before its timeout, and so before the command returned, can still arrive late.
-So can any action at a server that hears no leader itself.
+So can any action at a server that has had no directive since the ban.

@@ -8,7 +8,7 @@
 The gateway's timeout thus came a whole failure timeout after the command could return.
 
 **Fix.** The servers decide, without a timeout of the gateway. Each batch names its gateway's list, and each directive names the newest list for which a command may have returned.
-A server that hears the leader drops the actions and inputs of a batch with an older list. The leader advances that list on the condition that also lets the command return,
+A server drops the actions and inputs of a batch with an older list. The leader advances that list on the condition that also lets the command return,
 so a ban delays no gateway that is in contact. A new leader starts with its catalog's list. The flag `may_lack_bans` is gone.
 
 **Rejected**, without building them.
@@ -23,4 +23,4 @@ so a ban delays no gateway that is in contact. A new leader starts with its cata
 **Cost.** Three integers in each directive and batch, and one more directive to the servers for each change. Gateways no longer get the whole list after each long election.
 
 **Limits.** The directive leaves with the command's reply, and no server acknowledges it. One that misses it enforces the ban from the next, at most a heartbeat later.
-A server that hears no leader runs every action.
+A server that has had no directive since the ban runs every action.

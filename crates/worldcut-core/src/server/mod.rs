@@ -52,6 +52,7 @@ use worldcut_protocol::node::{JobClass, Node, NodeConfig, Time};
 use worldcut_protocol::origin::OriginReader;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::bans::BanRevision;
 use worldcut_protocol::protocol::control::{Directive, Preload};
 use worldcut_protocol::protocol::telemetry::HandlerUsage;
 use worldcut_protocol::quarantine::{HandlerId, HandlerTracker};
@@ -104,6 +105,8 @@ pub struct Server {
     game: Arc<Game>,
     /// The newest directive, and the leader that sent it.
     directive: Option<(NodeId, Directive)>,
+    /// The last [`Directive::enforced_bans`] that had a value.
+    enforced_bans: Option<BanRevision>,
     follower: Follower,
     placement: Option<Arc<Placement>>,
     /// Sorted by id. Every message looks one up.
@@ -175,6 +178,7 @@ impl Server {
             config,
             game,
             directive: None,
+            enforced_bans: None,
             follower: Follower::default(),
             placement: None,
             shards: IndexMap::default(),
@@ -274,6 +278,7 @@ impl Server {
             self.reporter.request_status();
         }
         self.directive = Some((leader, directive));
+        self.enforced_bans = directive.enforced_bans.or(self.enforced_bans);
         self.reporter.record_directive(now);
         self.tick_phase.record_directive(now, &directive);
         self.release_spare_copies(directive.complete, effects);

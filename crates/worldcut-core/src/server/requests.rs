@@ -187,8 +187,7 @@ impl Server {
             self.executor.low_budget_epoch = Some(color);
         }
         // The gateway repeats those of the players that it keeps once it has the leader's bans.
-        if self.reporter.has_recent_directive
-            && let Some(enforced) = self.directive.and_then(|(_, it)| it.enforced_bans)
+        if let Some(enforced) = self.enforced_bans
             && batch.bans.is_some_and(|bans| !bans.is_at_least(enforced))
         {
             requests.retain(|it| {

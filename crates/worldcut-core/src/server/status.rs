@@ -37,8 +37,6 @@ pub(super) struct Reporter {
     pub last_directive: Time,
     /// The first directive since the last gap of [`CONTACT_TIMEOUT`].
     contact_start: Time,
-    /// The last directive is at most [`CONTACT_TIMEOUT`] old.
-    pub has_recent_directive: bool,
     /// Directives have arrived throughout the last failure timeout.
     pub has_leader: bool,
     due: Time,
@@ -60,8 +58,8 @@ impl Reporter {
     }
 
     pub(super) fn update_leader_contact(&mut self, now: Time, failure_timeout: Duration) {
-        self.has_recent_directive = now <= self.last_directive + CONTACT_TIMEOUT;
-        self.has_leader = self.has_recent_directive && now >= self.contact_start + failure_timeout;
+        self.has_leader = now <= self.last_directive + CONTACT_TIMEOUT
+            && now >= self.contact_start + failure_timeout;
     }
 
     pub(super) fn request_status(&mut self) {

@@ -218,22 +218,23 @@ fn actions_wait_until_a_loaded_shard_has_its_mirrors() {
 }
 
 #[test]
-fn a_gateway_that_lacks_an_enforced_ban_has_its_actions_run_only_while_the_server_hears_no_leader()
-{
+fn a_gateway_that_lacks_an_enforced_ban_has_no_action_run_even_after_a_silence_or_an_election() {
     let build_revision = |version, position| Some(BanRevision { version, position });
     let directive = Directive { enforced_bans: build_revision(7, (2, 20)), ..Default::default() };
     for (bans, silence_ms, expected) in [
         (build_revision(9, (2, 19)), 100, 0),
         (build_revision(9, (1, 30)), 100, 0),
-        (build_revision(9, (2, 19)), 1_000, 2),
+        (build_revision(9, (2, 19)), 1_000, 0),
         (build_revision(7, (1, 10)), 100, 2),
         (build_revision(3, (2, 21)), 100, 2),
         (None, 100, 2),
     ] {
         let mut fixture = Fixture { bans, ..Fixture::new(0) };
-        fixture.server.directive = Some((NodeId::new(Role::Manager, 0), directive));
+        for directive in [directive, Directive { term: 1, ..Default::default() }] {
+            let (leader, effects) = (NodeId::new(Role::Manager, 0), &mut Default::default());
+            fixture.server.handle_directive(Duration::ZERO, leader, directive, effects);
+        }
         let reporter = &mut fixture.server.reporter;
-        reporter.record_directive(Duration::ZERO);
         reporter.update_leader_contact(Duration::from_millis(silence_ms), Duration::from_secs(2));
         fixture.connect_and_submit(Principal::Player, 2);
         assert_eq!(fixture.count_results(100), expected, "{bans:?} after {silence_ms} ms");
