@@ -532,6 +532,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A store that is low on space deletes intact layers after long misreads at its start](bugs/store/cold-start-misread-deletes-layers.md)
 - [Past corruption of every first frame stopped saving until the log rotated](bugs/store/corrupt-first-frames-stop-saving.md)
 - [A corrupt last write counted as a torn one](bugs/store/corrupt-last-write.md)
+- [A damaged segment of the transfer log can stay unrepaired (open)](bugs/store/damaged-segment-is-not-repaired.md)
 - [Stores that started on each other's volumes erased the world](bugs/store/exchanged-volumes-are-erased.md)
 - [One fast clock expired the whole transfer log](bugs/store/fast-clock-expired-transfer-log.md)
 - [An export never finished while one store's reads failed](bugs/store/fetch-stays-with-unreadable-store.md)
