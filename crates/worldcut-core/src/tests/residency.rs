@@ -27,6 +27,13 @@ struct Append(u64);
 #[worldcut(crate = crate::api, tag = 4)]
 struct Paint(u8);
 
+/// Sends an [`Append`] to `to`.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(crate = crate::api, tag = 20)]
+struct Forward {
+    to: ObjectId,
+}
+
 struct Canvas;
 
 impl Blob for Canvas {
@@ -135,6 +142,36 @@ fn only_the_messages_of_a_hot_handler_do_not_wait() {
     let awaited =
         world.in_flight.iter().map(|it| world.shards[0].find_awaited_object(&world.game, it));
     assert!(awaited.eq([Some(object), None]));
+}
+
+#[test]
+fn the_miss_of_a_message_has_the_priority_of_its_cause() {
+    let mut world = TestWorld::new(|game| {
+        game.add_handler("mule", |context, Append(_)| context.reply(()));
+        let forward = |context: &mut Context, Forward { to }| {
+            context.send(to, Append(1), &[])?;
+            context.reply(())
+        };
+        game.add_handler("mule", forward);
+        game.add_action("forward", forward);
+    });
+    let sender = world.create_object(ShardId(1), "mule", |_| Ok(()));
+    let [by_system, by_timer, by_action] =
+        [(); 3].map(|()| world.create_object(SHARD, "mule", |_| Ok(())));
+    world.run_handler(sender, |cx| Ok(cx.start_timer(1, Forward { to: by_timer }))).unwrap();
+    world.shards[0].mark_nonresident(1, Default::default());
+    world.run_tick();
+    world.run_handler(sender, |context| context.send(by_system, Append(1), &[])).unwrap();
+    world.submit_action(sender, serde_json::json!({"kind": "forward", "to": by_action}));
+    for message in &world.in_flight {
+        assert!(world.shards[0].find_awaited_object(&world.game, message).is_some());
+    }
+    let expected = [
+        (by_system, LoadPriority::Tick),
+        (by_timer, LoadPriority::Tick),
+        (by_action, LoadPriority::Request),
+    ];
+    assert_eq!(world.shards[0].residency.take_misses(), expected.into());
 }
 
 #[test]

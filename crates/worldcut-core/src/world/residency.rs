@@ -16,6 +16,7 @@ use worldcut_protocol::codec;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
 use worldcut_protocol::rows::{Body, Envelope, RowKey};
+use worldcut_protocol::transfers::Cause;
 
 use self::history::TableHistory;
 use self::resident_set::ResidentSet;
@@ -28,10 +29,18 @@ const PREFETCHED_TICK_COUNT: Tick = 40;
 /// The urgency of a request for an object's cold rows, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum LoadPriority {
-    /// A message, an action or a client waits.
+    /// An action, a client, or a message that no tick has caused waits.
     Request,
-    /// A timer, a tick handler or a system waits. Thousands can start to wait in one tick.
+    /// A timer, a tick handler, a system, or a message that one of them has caused waits. Thousands can
+    /// start to wait in one tick.
     Tick,
+}
+
+impl LoadPriority {
+    /// Returns the priority of a message with `cause`.
+    fn from_cause(cause: Cause) -> Self {
+        if matches!(cause, Cause::Tick | Cause::Timer) { Self::Tick } else { Self::Request }
+    }
 }
 
 /// What is known of the cold rows that an object lacks.
@@ -284,14 +293,16 @@ impl Shard {
         if self.residency.is_complete() && self.residency.resident_set.is_none() {
             return None;
         }
-        let Envelope { to, body, .. } =
+        let Envelope { to, body, trace, .. } =
             codec::decode(message).expect("only the engine writes envelopes");
         let handler_tag = match body {
             Body::Request { message, .. } | Body::KeyedRequest { message, .. } => message.tag,
             Body::Reply { call_id, .. } => self.find_continuation_tag(to, call_id)?,
             _ => return None,
         };
-        (!game.is_hot_handler(handler_tag) && !self.request_residency(to)).then_some(to)
+        let priority = LoadPriority::from_cause(trace.get_cause());
+        (!game.is_hot_handler(handler_tag) && !self.residency.request_object(to, priority))
+            .then_some(to)
     }
 
     /// Returns whether the tick handler of `object` may run for `tick`. An object that becomes resident
