@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use worldcut_protocol::ids::{Currency, Epoch, ItemId, NodeId, ObjectId};
+use worldcut_protocol::ids::{Currency, Epoch, ItemId, NodeId, ObjectId, Role};
 use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::protocol::transfers::{KeyFilter, TransferReplyBody};
 use worldcut_protocol::transfers::{
@@ -17,6 +17,8 @@ use crate::simulation::Simulation;
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longer than a store takes to open a segment again, once the read errors of its start have ended.
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(12);
+/// How long a store may keep an unreadable file of the log, if other stores have every record.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_STEP: Duration = Duration::from_millis(2);
 
 /// What a reader has found in the transfer log.
@@ -152,6 +154,9 @@ impl Simulation {
             // A backup omits the log.
             let origin = self.cluster.origin.as_ref().map(|(origin, _)| origin.restore.first_epoch);
             let gaps = log.missing.clip(origin.unwrap_or(0)..=Epoch::MAX);
+            if gaps.is_empty() {
+                return self.check_transfer_repairs();
+            }
             let gaps = self.checker.transfer_losses.list_unexcused_gaps(gaps, &log.expired_epochs);
             if gaps.is_empty() {
                 return Ok(());
@@ -159,6 +164,24 @@ impl Simulation {
             ensure!(self.get_time() < deadline, TransferLog, "the log lacks {gaps:?}");
             self.run_for(REOPEN_TIMEOUT / 4)?;
         }
+    }
+
+    /// Checks that each store replaces its unreadable files. The log must have no gap.
+    fn check_transfer_repairs(&mut self) -> Result<(), Violation> {
+        let deadline = self.get_time() + REPAIR_TIMEOUT;
+        for store in Vec::from_iter(self.get_placement().topology.list_nodes(Role::Store)) {
+            loop {
+                let log = self.read_transfers(Some(Key::Object(ObjectId(0))), Some(store))?;
+                let has_answered = log.expired_epochs.contains_key(&store);
+                if !has_answered || !log.possible_sources.contains(&store) {
+                    break;
+                }
+                let is_in_time = self.get_time() < deadline;
+                ensure!(is_in_time, TransferLog, "{store} does not repair an unreadable file");
+                self.run_for(REOPEN_TIMEOUT / 4)?;
+            }
+        }
+        Ok(())
     }
 
     fn check_difference(

@@ -1,5 +1,6 @@
 //! No section of a complete delta is given up before a synced segment has it.
 
+use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, Role};
 use worldcut_protocol::node::JobClass;
 use worldcut_protocol::protocol::Message;
@@ -9,7 +10,7 @@ use worldcut_protocol::protocol::transfers::{
 use worldcut_protocol::transfers::{Coverage, Key, Reader, list_complete_spans};
 
 use super::SECOND;
-use super::cluster::{Cluster, SHARDS};
+use super::cluster::{Cluster, SHARDS, get_store_id};
 
 fn start_cluster() -> Cluster {
     let mut cluster = Cluster::new(1);
@@ -190,4 +191,20 @@ fn search_slow_store(hang_s: u32) -> (bool, bool) {
 #[test]
 fn a_slow_search_is_awaited_and_is_never_taken_for_a_gap() {
     assert_eq!([15, 100].map(search_slow_store), [(false, false), (true, true)]);
+}
+
+#[test]
+fn an_unreadable_segment_is_repaired_for_the_shards_of_a_group_that_the_store_has_left() {
+    let mut cluster = start_cluster();
+    cluster.change_placement(|placement| placement.groups[0].stores[0] = get_store_id(3));
+    cluster.complete_snapshots(3);
+    cluster.run_for(20 * SECOND);
+    let names = cluster.list_file_names(0).into_iter();
+    let name = names.filter(|name| name.ends_with(".entries")).max().unwrap();
+    cluster.disks[0].append(&name, &[&[7; 30]]).unwrap();
+    cluster.start_store(0);
+    cluster.run_for(30 * SECOND);
+    let status = &cluster.get_status(0).transfer_log;
+    assert_eq!((status.damaged_segment_count, &status.unreadable_files), (0, &Vec::new()));
+    assert_eq!(query_store(&mut cluster).1.unreadable, Coverage::default());
 }

@@ -461,7 +461,7 @@ impl TransferLog {
         archive: &Archive,
         requirements: &Requirements,
     ) {
-        let Self { progress, contents, repair, held_files, .. } = self;
+        let Self { progress, contents, repair, held_files, hidden_epochs, .. } = self;
         let placement = &requirements.placement;
         let assigned_epoch = progress.find_assigned_epoch();
         let complete = self.extracted_epoch.unwrap_or(0).max(assigned_epoch);
@@ -480,9 +480,13 @@ impl TransferLog {
         self.is_repaired = gaps.subtract(&unavailable).is_empty();
         let gaps = gaps.clip(0..=held_files.find_first_deferred_epoch() - 1);
         let gaps = gaps.list_spans().filter(|span| has_snapshot(span.shard));
-        // A damaged segment or archive file can also have shards that the store no longer holds.
+        // An unreadable file can also have shards that the store no longer holds, and is kept and reported
+        // until the log has those too.
         let damaged = contents.list_damaged_epochs().map(|(_, epochs)| epochs);
-        let gaps = Vec::from_iter(damaged.chain([held_files.list_missing(true), gaps.collect()]));
+        let hidden =
+            hidden_epochs.list_spans().filter(|it| !progress.shards.contains_key(&it.shard));
+        let others = [hidden.collect(), held_files.list_missing(true), gaps.collect()];
+        let gaps = Vec::from_iter(damaged.chain(others));
         repair.start_attempt(now, Coverage::from_union(&gaps), placement);
         if progress.is_copying() {
             self.extraction_time = self.extraction_time.min(now + COPY_CHECK_PERIOD);
