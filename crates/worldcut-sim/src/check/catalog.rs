@@ -182,7 +182,11 @@ impl Catalog {
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|it| self.list_pins(it));
         let pinned = pinned.filter(|pin| !self.released_pins.epochs.contains(pin));
-        let newest = self.snapshots.keys().next_back().max(self.recovered_cuts.last()).copied();
+        // A second recovery may abandon the cut of one whose generation never ran.
+        let recovered_cut = self.recovered_cuts.iter().rfind(|epoch| {
+            self.get_placement().is_none_or(|it| it.lineage.contains(it.lineage.locate(**epoch)))
+        });
+        let newest = self.snapshots.keys().next_back().max(recovered_cut).copied();
         let head = newest.map(|newest| match self.find_given_up_epochs() {
             Some(given_up) if given_up.contains(&newest) => given_up.start - 1,
             _ => newest,

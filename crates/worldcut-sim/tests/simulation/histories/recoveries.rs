@@ -514,3 +514,26 @@ fn two_recoveries_from_one_store_each_continue_from_the_epoch_that_the_first_ado
     assert_eq!(simulation.get_placement().base, first_epoch);
     simulation.finish().map(drop)
 }
+
+/// From seed 7400646. One of two stores cannot save, so the first recovery's generation never runs.
+#[test]
+fn a_second_recovery_may_abandon_a_cut_that_only_the_first_has_adopted() -> Result {
+    let mut plan = Plan { machine_count: 2, ..build_manual_plan() };
+    (plan.settings.store.segment_age_ms, plan.settings.store.merge_delay_ms) = (200, 0);
+    let mut simulation = start_cluster(plan)?;
+    pay_durably(&mut simulation, 0)?;
+    let complete = simulation.get_newest_snapshot().epoch;
+    simulation.power_off(&STORES[..1]);
+    simulation.request_snapshot();
+    simulation.run_for(milliseconds(300))?;
+    for (off_store, expected_base) in [(STORES[0], complete + 1), (STORES[1], complete)] {
+        let history = simulation.get_history();
+        lose_catalog(&mut simulation, &[off_store]);
+        assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+        simulation.run_until("a history begins", |it| it.get_history() != history)?;
+        assert_eq!(simulation.get_placement().base, expected_base);
+    }
+    simulation.power_on(&STORES[1..2], Duration::ZERO);
+    simulation.run_for(milliseconds(10_000))?;
+    simulation.finish().map(drop)
+}
