@@ -1,7 +1,10 @@
 //! No section of a complete delta is given up before a synced segment has it.
 
-use worldcut_protocol::disk::Disk;
+use std::sync::Arc;
+
+use worldcut_protocol::disk::{Disk, MemoryDisk};
 use worldcut_protocol::ids::{Epoch, NodeId, ObjectId, Role};
+use worldcut_protocol::lineage::{Cause, HistoryId};
 use worldcut_protocol::node::JobClass;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::transfers::{
@@ -23,7 +26,10 @@ fn start_cluster() -> Cluster {
 /// Asks store 0 for every complete epoch. Returns those that it does not supply, and its reply.
 fn query_store(cluster: &mut Cluster) -> (Coverage, Excerpt) {
     let ranges = list_complete_spans(&cluster.placement.lineage, cluster.complete);
-    let epochs = Coverage::from_ranges(ranges, SHARDS.into_iter());
+    query_epochs(cluster, Coverage::from_ranges(ranges, SHARDS.into_iter()))
+}
+
+fn query_epochs(cluster: &mut Cluster, epochs: Coverage) -> (Coverage, Excerpt) {
     let (min_epoch, query) = (cluster.complete, Query::Epochs(epochs.clone()));
     let request = TransferRequest { reader_id: 1, sequence: 1, min_epoch, query };
     cluster.post_message(0, Message::TransferRequest(request.into()));
@@ -207,4 +213,29 @@ fn an_unreadable_segment_is_repaired_for_the_shards_of_a_group_that_the_store_ha
     let status = &cluster.get_status(0).transfer_log;
     assert_eq!((status.damaged_segment_count, &status.unreadable_files), (0, &Vec::new()));
     assert_eq!(query_store(&mut cluster).1.unreadable, Coverage::default());
+}
+
+#[test]
+fn a_new_member_copies_the_records_of_the_branch_that_a_fork_has_abandoned() {
+    let mut cluster = start_cluster();
+    let base = cluster.pin_snapshot();
+    cluster.start_history(HistoryId(1));
+    cluster.complete_snapshots(3);
+    let epochs = (HistoryId(1), cluster.placement.first_epoch..=cluster.complete);
+    let abandoned = Coverage::from_ranges([epochs], SHARDS.into_iter());
+    cluster.run_for(10 * SECOND);
+    cluster.start_history_at(HistoryId(2), base);
+    cluster.change_placement(|placement| {
+        let mut histories = placement.lineage.list_histories().to_vec();
+        (histories[1].end, histories[2].cause) = (None, Cause::Fork);
+        placement.lineage = histories.try_into().unwrap();
+    });
+    cluster.complete_snapshots(3);
+    cluster.disks[0] = Arc::new(MemoryDisk::new(0));
+    cluster.start_store(0);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(query_epochs(&mut cluster, abandoned).0, Coverage::default());
+    let status = cluster.get_status(0);
+    assert_eq!(status.transfer_log.unavailable_epochs, None);
+    assert!(!status.replicas[&0].transfers.is_copying);
 }

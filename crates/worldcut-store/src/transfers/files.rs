@@ -14,6 +14,7 @@ use super::page::PagedFile;
 use super::segment::{
     Segment, format_entries_name, format_index_name, parse_segment_number, remove_segment_files,
 };
+use super::uptime::UptimeSamples;
 
 /// A segment ends at either limit. A query reads one page of each, and a start reads the whole last one.
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
@@ -83,6 +84,8 @@ impl Contents {
 pub(super) struct Limits {
     pub max_bytes: u64,
     pub max_age_ms: u64,
+    /// No later epoch expires by age.
+    pub max_aged_epoch: Epoch,
     /// Without it the unsaved entries stay in memory.
     pub can_append: bool,
 }
@@ -115,6 +118,7 @@ pub(super) struct LogFiles {
     pub may_hide_gap: bool,
     /// No archive file has an unsaved section up to this epoch. It bounds what an unreadable one may have.
     pub saved_marker: Marker,
+    pub uptime: UptimeSamples,
 }
 
 impl LogFiles {
@@ -147,6 +151,7 @@ impl LogFiles {
             space_marker,
             may_hide_gap: false,
             saved_marker,
+            uptime: UptimeSamples::parse(lengths.keys()),
         };
         files.open_segments();
         files.update_coverage();
@@ -245,6 +250,9 @@ impl LogFiles {
             false => Err(io::ErrorKind::StorageFull.into()),
         };
         self.update_coverage();
+        if !self.contents.segments.is_empty() {
+            self.uptime.save(&*self.disk);
+        }
         result.and(self.remove_superseded_segments())
     }
 
@@ -326,7 +334,8 @@ impl LogFiles {
     fn expire_segments(&mut self, limits: Limits) -> io::Result<()> {
         let mut segments = self.contents.segments.clone();
         segments.sort_by_cached_key(|segment| segment.coverage.find_last_epoch());
-        let ages = compute_ages(&segments).into_iter();
+        let may_be_old = |it: &Arc<Segment>| it.coverage.find_last_epoch() <= limits.max_aged_epoch;
+        let ages = compute_ages(&segments).into_iter().take(segments.partition_point(may_be_old));
         let is_old = |age: &Option<u64>| age.is_none_or(|age| age > limits.max_age_ms);
         let ages = Vec::from_iter(ages.take_while(is_old));
         let old_count = ages.iter().rposition(Option::is_some).map_or(0, |index| index + 1);

@@ -17,6 +17,7 @@ mod scrub;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod uptime;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -39,7 +40,7 @@ use worldcut_protocol::protocol::store_status::{TransferLogStatus, TransferRepli
 use worldcut_protocol::protocol::transfers::{
     Excerpt, Query, TransferReply, TransferReplyBody, TransferRequest,
 };
-use worldcut_protocol::transfers::{Coverage, list_complete_spans};
+use worldcut_protocol::transfers::{Coverage, list_complete_spans, list_possible_spans};
 
 use self::extraction::{Completions, Piece};
 use self::files::Contents;
@@ -465,12 +466,16 @@ impl TransferLog {
         let placement = &requirements.placement;
         let assigned_epoch = progress.find_assigned_epoch();
         let complete = self.extracted_epoch.unwrap_or(0).max(assigned_epoch);
-        let ranges = list_complete_spans(&placement.lineage, complete);
-        let expected = Coverage::from_ranges(ranges, progress.shards.keys().copied());
-        let gaps = expected.clip(contents.floor_epoch + 1..=complete).subtract(&contents.coverage);
+        let shards = || progress.shards.keys().copied();
+        let possible =
+            Coverage::from_ranges(list_possible_spans(&placement.lineage, complete), shards());
+        let gaps = possible.clip(contents.floor_epoch + 1..=complete).subtract(&contents.coverage);
         let unavailable = gaps.intersect(repair.get_unavailable());
         let unsaved = Coverage::from_union([&gaps.subtract(&unavailable), &self.unsaved_repairs]);
-        progress.record_gaps(now, complete, &unsaved, &unavailable);
+        // The end of a branch that a fork has abandoned is unknown, so a gap there is no sign of a loss.
+        let expected =
+            Coverage::from_ranges(list_complete_spans(&placement.lineage, complete), shards());
+        progress.record_gaps(now, complete, &unsaved, &unavailable.intersect(&expected));
         progress.answered_sources.clone_from(&repair.answered_sources);
         if self.has_failed {
             return;
@@ -600,6 +605,7 @@ impl TransferLog {
             self.pending_bytes = if worker.is_full() { MAX_PENDING_BYTES } else { 0 };
         }
         let task = Task {
+            now,
             placement: placement.clone(),
             complete,
             completions: self.completions.clone(),

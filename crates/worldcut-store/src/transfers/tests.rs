@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -21,7 +22,12 @@ use super::segment::Segment;
 
 const HISTORY: HistoryId = HistoryId(1);
 const SHARD: ShardId = ShardId(0);
-const UNLIMITED: Limits = Limits { max_bytes: u64::MAX, max_age_ms: u64::MAX, can_append: true };
+const UNLIMITED: Limits = Limits {
+    max_bytes: u64::MAX,
+    max_age_ms: u64::MAX,
+    max_aged_epoch: Epoch::MAX,
+    can_append: true,
+};
 const EPOCH_MS: u64 = 1_000;
 
 fn build_coverage(first: Epoch, last: Epoch) -> Coverage {
@@ -263,6 +269,35 @@ fn a_step_of_a_clock_expires_no_record_before_its_retention_period() {
         (0..2).for_each(|_| files.save(limits).unwrap());
         assert_eq!(files.contents.expired_epoch, 0, "epoch {epoch}");
     }
+}
+
+/// The store restarts after each hour, and the wall clock then steps forward by two days.
+#[test]
+fn repeated_steps_of_a_clock_expire_records_only_after_their_retention_period() {
+    const DAY_COUNT: u64 = 2;
+    let (disk, step_epoch_count) = (Arc::new(MemoryDisk::new(1)), 2 * DAY_MS / EPOCH_MS);
+    for hour in 0..24 * 8 {
+        let (mut files, epoch) = (LogFiles::open(disk.clone()).unwrap(), hour * step_epoch_count);
+        for (uptime_s, complete) in [(0, epoch), (3_600, epoch + 1)] {
+            let now = Duration::from_secs(uptime_s);
+            let max_aged_epoch = files.uptime.advance_time(now, complete, DAY_COUNT);
+            let max_age_ms = compute_max_age_ms(DAY_COUNT);
+            files.add_batch(&build_batch(epoch + 1, 10, 30));
+            files.save(Limits { max_age_ms, max_aged_epoch, ..UNLIMITED }).unwrap();
+        }
+        let expired_hour_count = files.contents.expired_epoch.div_ceil(step_epoch_count);
+        let expected = (hour + 1).saturating_sub(24 * DAY_COUNT) / 24 * 24;
+        assert_eq!(expired_hour_count, expected, "hour {hour}");
+        let names = disk.list_files().unwrap().into_iter();
+        assert!(names.filter(|it| it.0.contains("uptime")).count() as u64 <= DAY_COUNT + 2);
+    }
+}
+
+#[test]
+fn records_that_precede_a_disk_expire_by_their_own_times() {
+    let mut files = LogFiles::open(Arc::new(MemoryDisk::new(1))).unwrap();
+    assert_eq!(files.uptime.advance_time(Duration::ZERO, 700, 90), 700);
+    assert_eq!(files.uptime.advance_time(Duration::from_hours(48), 900, 90), 700);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::settings::RetentionSettings;
 use worldcut_protocol::transfers::Batch;
@@ -23,6 +24,7 @@ const SAVES_PER_MARKER: u64 = 12;
 
 /// The input of one job.
 pub(super) struct Task {
+    pub now: Time,
     pub placement: Arc<Placement>,
     pub complete: Epoch,
     pub completions: Completions,
@@ -184,8 +186,10 @@ impl Worker {
             } else if max_bytes == 0 {
                 files.evict_epochs(task.complete, max_bytes);
             }
-            let max_age_ms = compute_max_age_ms(self.settings.transfer_days);
-            let result = files.save(Limits { max_bytes, max_age_ms, can_append });
+            let day_count = self.settings.transfer_days;
+            let max_age_ms = compute_max_age_ms(day_count);
+            let max_aged_epoch = files.uptime.advance_time(task.now, task.complete, day_count);
+            let result = files.save(Limits { max_bytes, max_age_ms, max_aged_epoch, can_append });
             if let (Err(error), false) = (&result, self.has_failed) {
                 tracing::warn!(%error, "cannot write the transfer log");
             }
