@@ -46,7 +46,7 @@ The simulator passed 600 seeds of only storage faults, and 400 with a storage ou
 ## Limits
 
 - A file without `FILE.synced` that reads as zeros looks like a torn first write. It stays and is verified again, but gives no `read_error`.
-- While any group lacks a quorum for a retained snapshot, no store deletes a damaged file.
+- While any group lacks a quorum for a retained snapshot, no store deletes a damaged file [that it may need](../bugs/store/lost-pin-keeps-damaged-files.md).
 - Repair does not join the blocks of one layer.
 
 ## The handling of a damaged file

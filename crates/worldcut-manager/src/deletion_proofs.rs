@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use worldcut_protocol::ids::{Epoch, Generation, Incarnation, NodeId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::store_status::{DeletionProof, DeletionRequest};
-use worldcut_protocol::replicas::Requirement;
+use worldcut_protocol::replicas::StoreStatuses;
 
 use super::observations::LeaderContext;
 
@@ -66,21 +66,27 @@ impl PendingRequest {
             let (term, send_time) = health.stores[store].status.directive_echo;
             term == context.leader_id.term && send_time > self.arrival_time
         };
-        let has_quorum = |index: &u32| {
-            placement.groups.get(*index as usize).is_some_and(|group| {
-                let replicas = context.get_replicas();
-                let witnesses = replicas.list_replicas(*index, Requirement::AllSince(epoch));
-                witnesses.filter(has_reported_since).count() >= group.get_quorum()
-            })
+        let find_last_unproven_pin = |index: u32| {
+            let group = placement.groups.get(index as usize)?;
+            let mut pins = Vec::from_iter(group.list_holders().filter_map(|store| {
+                let status = health.get_store_status(store).filter(|_| has_reported_since(&store));
+                status?.find_last_missing_pin(placement, index, epoch)
+            }));
+            pins.sort_unstable();
+            Some((index, *pins.get(group.get_quorum() - 1)?))
         };
-        let groups = BTreeSet::from_iter(self.request.groups.iter().copied().filter(has_quorum));
-        (!groups.is_empty()).then(|| DeletionProof {
+        let pins = self.request.groups.iter().copied().filter_map(find_last_unproven_pin);
+        let mut last_unproven_pins = BTreeMap::from_iter(pins);
+        let proven = last_unproven_pins.extract_if(.., |_, pin| *pin == 0);
+        let groups = BTreeSet::from_iter(proven.map(|(index, _)| index));
+        (!groups.is_empty() || !last_unproven_pins.is_empty()).then(|| DeletionProof {
             incarnation: self.incarnation,
             request_time: self.request.time,
             placement: placement.get_id(),
             epoch,
             has_open_epochs: cut > epoch && cut >= placement.first_epoch,
             groups,
+            last_unproven_pins,
         })
     }
 }

@@ -44,6 +44,19 @@ impl StoreStatus {
         }
     }
 
+    /// Returns the last pin that the store lacks of `group`, or 0, if it would otherwise meet
+    /// [`Requirement::AllSince`] for `epoch`.
+    pub fn find_last_missing_pin(
+        &self,
+        placement: &Placement,
+        group: u32,
+        epoch: Epoch,
+    ) -> Option<Epoch> {
+        let state = self.replicas.get(&group)?;
+        (self.placement_version == placement.version && state.newest_epoch >= Some(epoch))
+            .then(|| state.missing_pins.last().copied().unwrap_or(0))
+    }
+
     /// Lists the groups of `placement` for which the store meets [`Requirement::InSync`].
     pub fn list_in_sync_groups(&self, placement: &Placement) -> Vec<u32> {
         let groups = self.replicas.keys().copied();

@@ -45,10 +45,27 @@ struct DamagedFile {
     /// `Time::MAX` while a verification runs that started after the last anomaly.
     next_verification: Time,
     verification_delay: Duration,
+    /// The end of the delay after the last verification. A further failed read does not shorten it,
+    /// since a block can pass each verification and fail each fetch.
+    backoff_end_time: Time,
     /// The last scan has found no fault but [`ReadFault::Torn`], and no read has failed since.
     is_only_torn: bool,
     /// The last verification has found another fault, and has created `FILE.damaged`.
     is_confirmed: bool,
+}
+
+/// For each shard that has one, the last pin for which the store must keep its unindexed data.
+pub(super) struct NeededPins(pub BTreeMap<ShardId, Epoch>);
+
+impl NeededPins {
+    fn may_need_layer(&self, layer: LayerId) -> bool {
+        self.0.get(&layer.shard).is_some_and(|pin| layer.to <= *pin)
+    }
+
+    fn may_need_file(&self, damaged: &DamagedFile) -> bool {
+        damaged.unread_frames.is_some() && !self.0.is_empty()
+            || damaged.bad_blocks.values().any(|(entry, _)| self.may_need_layer(entry.key.id))
+    }
 }
 
 #[derive(Default)]
@@ -154,7 +171,7 @@ impl Damage {
         })
     }
 
-    /// Marks `file` as damaged, with nothing verified, and makes its verification due.
+    /// Marks `file` as damaged, with nothing verified, and schedules its verification.
     fn mark_file(&mut self, file: &Arc<File>, index: &mut Index) -> &mut DamagedFile {
         self.superseding_epoch = None;
         if file.verified_length.swap(0, Relaxed) > 0 && file.has_live_blocks() {
@@ -167,10 +184,14 @@ impl Damage {
             bad_blocks: BadBlocks::new(),
             next_verification: Time::ZERO,
             verification_delay: Duration::ZERO,
+            backoff_end_time: Time::ZERO,
             is_only_torn: false,
             is_confirmed: false,
         });
-        (damaged.next_verification, damaged.is_only_torn) = (Time::ZERO, false);
+        if std::mem::take(&mut damaged.is_only_torn) {
+            damaged.backoff_end_time = Time::ZERO;
+        }
+        damaged.next_verification = damaged.backoff_end_time;
         damaged
     }
 
@@ -300,15 +321,22 @@ impl Damage {
         }
     }
 
-    /// Gives up the unindexed data: torn frames, and the files that have no live block. The caller must
-    /// have the leader's proof for every group.
-    pub(super) fn release_files(&mut self, index: &mut Index) {
-        index.protect_partial_layers(false);
-        for (_, damaged) in self.files.extract_if(.., |_, damaged| damaged.is_only_torn) {
+    pub(super) fn has_unneeded_file(&self, pins: &NeededPins) -> bool {
+        self.files.values().any(|damaged| !pins.may_need_file(damaged))
+    }
+
+    /// Gives up the unindexed data that `pins` do not need: torn frames, and the files that have no live
+    /// block. The caller must have the leader's proof for all other snapshots of every group.
+    pub(super) fn release_files(&mut self, index: &mut Index, pins: &NeededPins) {
+        index.release_partial_layers(|layer| pins.may_need_layer(layer));
+        let torn = self.files.extract_if(.., |_, it| it.is_only_torn && !pins.may_need_file(it));
+        for (_, damaged) in torn {
             damaged.file.verified_length.store(File::INTACT, Relaxed);
             index.update_verification();
         }
-        self.files.retain(|_, it| it.file.has_live_blocks() || it.file.is_open.load(Relaxed));
+        self.files.retain(|_, it| {
+            it.file.has_live_blocks() || it.file.is_open.load(Relaxed) || pins.may_need_file(it)
+        });
     }
 }
 
@@ -337,7 +365,8 @@ impl DamagedFile {
         self.unread_frames = unread_offset.zip(scan.frame_fault.take());
         self.verification_delay =
             (self.verification_delay * 2).clamp(MIN_VERIFICATION_DELAY, MAX_VERIFICATION_DELAY);
-        self.next_verification = now + self.verification_delay;
+        self.backoff_end_time = now + self.verification_delay;
+        self.next_verification = self.backoff_end_time;
         loss_count
     }
 }

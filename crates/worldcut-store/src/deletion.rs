@@ -5,11 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::ids::{Epoch, ShardId};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::store_status::{DeletionProof, DeletionRequest};
 
-use super::damage::Damage;
+use super::damage::{Damage, NeededPins};
 use super::index::{Graph, Index};
 use super::requirements::Requirements;
 
@@ -52,17 +52,40 @@ fn find_shard_deletion(
     needs_space.then_some((group_index, Deletion::StaleLayers))
 }
 
-/// Returns whether the store no longer needs what its damaged files have of `shard`.
+/// Returns the last pin for which the store still needs what its damaged files have of `shard`, or 0.
+/// Returns `None` if it needs all of that.
 ///
 /// A proof does not show damage that the other stores have yet to find, and a repair from them does.
 /// So the store first repairs the shard, unless it may need the files' space for that. A retiring
 /// store repairs nothing.
-fn is_damage_replaced(requirements: &Requirements, shard: ShardId, index: &Index) -> bool {
-    let group = requirements.placement.get_group(shard);
-    match group.stores.contains(&requirements.id) {
-        true => requirements.is_low_on_space || requirements.is_in_sync(index.get_graph(shard)),
-        false => !group.retiring.contains(&requirements.id),
+fn find_last_unrepaired_pin(
+    requirements: &Requirements,
+    shard: ShardId,
+    index: &Index,
+) -> Option<Epoch> {
+    let (group, graph) = (requirements.placement.get_group(shard), index.get_graph(shard));
+    if !group.stores.contains(&requirements.id) {
+        return (!group.retiring.contains(&requirements.id)).then_some(0);
     }
+    if requirements.is_low_on_space {
+        return Some(0);
+    }
+    requirements.find_head(graph).filter(|head| graph.is_verified(*head))?;
+    let mut pins = requirements.placement.pinned.iter().copied();
+    Some(pins.rfind(|pin| !graph.is_verified(*pin)).unwrap_or(0))
+}
+
+/// `find_unproven_pin` returns the last pin of a group that no quorum has, or 0.
+fn find_needed_pins(
+    requirements: &Requirements,
+    index: &Index,
+    find_unproven_pin: impl Fn(u32) -> Option<Epoch>,
+) -> Option<NeededPins> {
+    let pins = requirements.placement.topology.map.list_shards().map(|shard| {
+        let unproven_pin = find_unproven_pin(get_group_index(requirements, shard)?)?;
+        Some((shard, unproven_pin.max(find_last_unrepaired_pin(requirements, shard, index)?)))
+    });
+    pins.filter(|pin| pin.is_none_or(|(_, epoch)| epoch > 0)).collect::<Option<_>>().map(NeededPins)
 }
 
 fn list_deletions(
@@ -74,8 +97,10 @@ fn list_deletions(
     let mut deletions = BTreeSet::new();
     deletions
         .extend(graphs.filter_map(|(id, graph)| find_shard_deletion(requirements, *id, graph)));
-    let list_shards = || requirements.placement.topology.map.list_shards();
-    if !damage.is_empty() && list_shards().all(|it| is_damage_replaced(requirements, it, index)) {
+    if !damage.is_empty()
+        && find_needed_pins(requirements, index, |_| Some(0))
+            .is_some_and(|pins| damage.has_unneeded_file(&pins))
+    {
         let shards = requirements.placement.shards.iter();
         deletions.extend(shards.map(|shard| (shard.group, Deletion::DamagedFiles)));
     }
@@ -130,13 +155,16 @@ impl Deletions {
             }
             !matches!(deletion, Some((_, Deletion::ReleasedShards)))
         });
-        let mut groups = self.pending.iter().filter(|it| it.1 == Deletion::DamagedFiles).peekable();
+        let find_unproven_pin = |group| match proof.groups.contains(&group) {
+            true => Some(0),
+            false => proof.last_unproven_pins.get(&group).copied(),
+        };
         // A damaged file may hide a snapshot that the store has acknowledged and that is still open.
         if !proof.has_open_epochs
-            && groups.peek().is_some()
-            && groups.all(|(group, _)| proof.groups.contains(group))
+            && self.pending.iter().any(|it| it.1 == Deletion::DamagedFiles)
+            && let Some(pins) = find_needed_pins(requirements, index, find_unproven_pin)
         {
-            damage.release_files(index);
+            damage.release_files(index, &pins);
         }
         self.withdraw_request();
     }

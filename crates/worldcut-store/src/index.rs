@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
+use worldcut_protocol::archive::LayerId;
 use worldcut_protocol::ids::{Epoch, ShardId};
 use worldcut_protocol::node::Time;
 
@@ -436,6 +437,12 @@ impl Index {
     pub(super) fn protect_partial_layers(&mut self, is_protected: bool) {
         let layers = self.graphs.values_mut().flat_map(|graph| graph.partial_layers.values_mut());
         layers.for_each(|layer| layer.is_protected = is_protected);
+    }
+
+    /// Lets garbage collection drop the partial layers that fail `is_needed`.
+    pub(super) fn release_partial_layers(&mut self, is_needed: impl Fn(LayerId) -> bool) {
+        let layers = self.graphs.values_mut().flat_map(|graph| &mut graph.partial_layers);
+        layers.for_each(|(key, layer)| layer.is_protected &= is_needed(key.id));
     }
 
     /// Removes the layers that `void` contains, and ignores later insertions of their blocks.

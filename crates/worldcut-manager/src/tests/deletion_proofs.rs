@@ -53,6 +53,20 @@ fn a_proof_omits_only_the_group_of_which_a_witness_lacks_data() {
 }
 
 #[test]
+fn a_proof_names_the_last_pin_of_a_group_that_no_quorum_has() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.edit_store_status(to_store(0), request_deletion);
+    for (index, pins) in [(1, [1, 2]), (2, [1, 5])] {
+        cluster.edit_store_status(to_store(index), move |status| {
+            status.replicas.entry(0).or_default().missing_pins = pins.into();
+        });
+    }
+    cluster.run_for(3 * SECOND);
+    let proof = &get_proofs(&cluster, 0)[0];
+    assert_eq!((&proof.groups, &proof.last_unproven_pins), (&[1].into(), &[(0, 5)].into()));
+}
+
+#[test]
 fn a_status_from_before_the_request_is_no_witness() {
     let edits: [fn(&mut StoreStatus); 2] =
         [|status| status.directive_echo.1 = Duration::ZERO, |status| status.directive_echo.0 -= 1];

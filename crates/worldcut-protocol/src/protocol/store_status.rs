@@ -164,4 +164,7 @@ pub struct DeletionProof {
     /// store then keeps those layers, and every file whose epochs it does not know.
     pub has_open_epochs: bool,
     pub groups: BTreeSet<u32>,
+    /// The other groups of the request for which that held except for some pins, with the last such pin.
+    /// No layer that ends after it is part of those snapshots.
+    pub last_unproven_pins: BTreeMap<u32, Epoch>,
 }

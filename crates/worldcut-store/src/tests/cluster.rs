@@ -198,7 +198,11 @@ impl Cluster {
     }
 
     pub(super) fn get_status(&self, index: usize) -> StoreStatus {
-        self.processes[index].as_ref().expect("the store runs").store.build_status()
+        self.get_store(index).build_status()
+    }
+
+    pub(super) fn get_store(&self, index: usize) -> &Store {
+        &self.processes[index].as_ref().expect("the store runs").store
     }
 
     pub(super) fn list_assigned_stores(&self) -> Vec<usize> {
@@ -309,27 +313,27 @@ impl Cluster {
         }
     }
 
-    /// Returns the answer to the deletion request of `store`, if a quorum has every snapshot.
+    /// Returns the answer to the deletion request of `store`, if a quorum has the newest snapshot.
     pub(super) fn build_proof(&self, store: usize) -> Option<Box<DeletionProof>> {
         let status = self.processes[store].as_ref()?.store.build_status();
         let request = status.deletion_request?;
-        let witnesses = self.processes.iter().flatten().filter(|process| {
-            let status = process.store.build_status();
-            status.placement_version == self.placement.version
-                && status.replicas.get(&0).is_some_and(|replica| {
-                    replica.newest_epoch == Some(self.complete) && replica.missing_pins.is_empty()
-                })
-        });
-        (witnesses.count() >= 2).then(|| {
-            Box::new(DeletionProof {
-                incarnation: status.incarnation,
-                request_time: request.time,
-                placement: self.placement.get_id(),
-                epoch: self.complete,
-                has_open_epochs: false,
-                groups: request.groups,
-            })
-        })
+        let mut pins = Vec::from_iter(self.processes.iter().flatten().filter_map(|process| {
+            process.store.build_status().find_last_missing_pin(&self.placement, 0, self.complete)
+        }));
+        pins.sort_unstable();
+        let (groups, last_unproven_pins) = match *pins.get(1)? {
+            0 => (request.groups, BTreeMap::new()),
+            pin => (BTreeSet::new(), [(0, pin)].into()),
+        };
+        Some(Box::new(DeletionProof {
+            incarnation: status.incarnation,
+            request_time: request.time,
+            placement: self.placement.get_id(),
+            epoch: self.complete,
+            has_open_epochs: false,
+            groups,
+            last_unproven_pins,
+        }))
     }
 
     fn broadcast_catalog(&mut self) {

@@ -133,20 +133,36 @@ fn the_file_of_a_pin_that_no_store_can_repair_stays_while_the_stores_keep_saving
     assert_eq!(count_files(&cluster), 0);
 }
 
-#[test]
-#[should_panic(expected = "an unrelated pin keeps the repaired file")]
-fn known_issue_a_repaired_file_is_deleted_although_no_store_can_repair_an_older_pin() {
+/// Damages an older pin on every store, and then calls `damage_file`, which returns a file of store 0.
+fn check_deletion_beside_lost_pin(damage_file: fn(&mut Cluster) -> String) {
     let mut cluster = build_cluster_without_merges();
     cluster.pin_snapshot();
     cluster.complete_snapshot(true);
-    GROUP.into_iter().for_each(|store| _ = corrupt_layer(&cluster, store, 5));
+    let needed_names = GROUP.map(|store| corrupt_layer(&cluster, store, 5));
     cluster.run_for(10 * SECOND);
-    let name = corrupt_layer(&cluster, 0, cluster.complete);
+    let name = damage_file(&mut cluster);
     cluster.run_for(60 * SECOND);
     cluster.complete_snapshots(5);
     cluster.run_for(SECOND);
     assert!(cluster.can_restore(&[0], cluster.complete));
+    assert!(GROUP.into_iter().all(|store| has_file(&cluster, store, &needed_names[store])));
     assert!(!has_file(&cluster, 0, &name), "an unrelated pin keeps the repaired file");
+}
+
+#[test]
+fn a_repaired_file_is_deleted_although_no_store_can_repair_an_older_pin() {
+    check_deletion_beside_lost_pin(|cluster| corrupt_layer(cluster, 0, cluster.complete));
+}
+
+#[test]
+#[should_panic(expected = "an unrelated pin keeps the repaired file")]
+fn known_issue_a_file_with_an_unreadable_frame_is_deleted_although_an_older_pin_is_lost() {
+    check_deletion_beside_lost_pin(|cluster| {
+        let name = corrupt_layer(cluster, 0, cluster.complete);
+        cluster.disks[0].corrupt_byte(&name, 0);
+        cluster.start_store(0);
+        name
+    });
 }
 
 #[test]
@@ -230,11 +246,12 @@ fn build_cluster_with_repaired_file() -> (Cluster, String) {
 
 #[test]
 fn a_repaired_file_is_deleted_after_no_timeout_and_only_with_a_proof_that_covers_it() {
-    let edits: [fn(&mut DeletionProof); 5] = [
+    let edits: [fn(&mut DeletionProof); 6] = [
         |proof| proof.incarnation ^= 1,
         |proof| proof.request_time -= SECOND / 1000,
         |proof| proof.placement.1 += 1,
         |proof| proof.groups = [1].into(),
+        |proof| (proof.groups, proof.last_unproven_pins) = ([].into(), [(0, proof.epoch)].into()),
         |proof| proof.has_open_epochs = true,
     ];
     let (mut cluster, name) = build_cluster_with_repaired_file();

@@ -7,6 +7,8 @@ use worldcut_protocol::disk::{Disk, MemoryDisk};
 use super::SECOND;
 use super::cluster::Cluster;
 use super::read_errors::{assert_store_resumes, build_cluster_with_last_copy};
+use crate::space::SHARED_RESERVE_BYTES;
+use crate::startup_scan::StartupScan;
 
 fn find_newest_file(cluster: &Cluster, suffix: &str) -> (String, u64) {
     let files = cluster.disks[0].list_files().unwrap();
@@ -118,4 +120,22 @@ fn a_store_reports_damaged_data_until_its_misreads_end() {
             "must_restart = {must_restart}"
         );
     }
+}
+
+/// A read of a whole frame has only one wrong byte, so its later blocks pass each verification.
+#[test]
+fn a_block_that_passes_its_verification_and_fails_each_fetch_is_retried_with_backoff() {
+    let mut cluster = build_cluster_with_last_copy();
+    cluster.disks[1] = Arc::new(MemoryDisk::new(0));
+    let index = StartupScan::read(cluster.disks[0].clone()).unwrap().index;
+    let first_block = index.list_blocks().find(|it| it.entry.key.id.from == 0).unwrap();
+    cluster.disks[0].set_misread_bytes(&first_block.file.name, first_block.offset..u64::MAX);
+    // Compaction would move the blocks.
+    cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES);
+    (0..2).for_each(|store| cluster.start_store(store));
+    cluster.run_for(10 * SECOND);
+    let old_count = cluster.get_status(0).corrupt_block_count;
+    cluster.run_for(20 * SECOND);
+    let count = cluster.get_status(0).corrupt_block_count - old_count;
+    assert!((1..=20).contains(&count), "count = {count}");
 }
