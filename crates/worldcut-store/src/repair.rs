@@ -136,6 +136,9 @@ pub(super) struct Repairer {
     first_missing_pins: BTreeMap<ShardId, Epoch>,
     rescan_time: Time,
     pub fetched_bytes: u64,
+    /// The most targets that one call of [`Self::schedule_repairs`] has listed and sorted.
+    #[cfg(test)]
+    pub max_candidate_count: usize,
     /// The next poll of the store calls [`Self::schedule_repairs`].
     pub is_schedule_due: bool,
 }
@@ -156,6 +159,8 @@ impl Repairer {
             first_missing_pins: BTreeMap::new(),
             rescan_time: Time::ZERO,
             fetched_bytes: 0,
+            #[cfg(test)]
+            max_candidate_count: 0,
             is_schedule_due: false,
         }
     }
@@ -274,6 +279,10 @@ impl Repairer {
                     break;
                 }
             }
+        }
+        #[cfg(test)]
+        {
+            self.max_candidate_count = self.max_candidate_count.max(candidates.len());
         }
         // Those that have failed come last, so that an unavailable snapshot starves no other.
         candidates.sort_unstable();

@@ -20,6 +20,17 @@ which is when it matters.
 cases. A lazy load does not see which objects a merged layer changed, so the third store must have that layer's end, which is at least `store.merge_delay_ms`
 older than the load. And a table remembers its last 64 rollbacks.
 
+The same holds for a full snapshot. To do better, a server must prove that an object is equal in two snapshots, of which one is gone:
+
+| Evidence | Why it fails |
+|---|---|
+| The object ranges in a merged layer's page table | A page spans many objects that it did not change. A base has every object. |
+| The checksums of the pages that the load skipped | One changed object changes its page, and shifts all later ones. |
+| The number and size of an object's rows | A lazy load does not know them, and they can be equal after a change. |
+| An epoch or a digest for each object in each base and merged layer | It works, but needs a new archive format, and a lazy load would read it for every object. Not built. |
+
+`known_issue_a_store_that_has_lagged_since_before_a_full_snapshot_supplies_unchanged_rows` shows it.
+
 **Tests.** `lagging_replicas.rs`. Its random test loses two disks of a group after any seed, with a limit or in the middle of a lazy load.
 
 **Cost.** One hash insertion for each skipped change during a lazy load, and a longer query. No stored format changes.

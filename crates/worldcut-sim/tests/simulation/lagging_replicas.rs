@@ -87,6 +87,27 @@ fn a_store_that_has_lagged_since_before_a_crash_supplies_the_new_owner() -> Resu
 }
 
 #[test]
+#[should_panic(expected = "the unchanged rows of the third store are not used")]
+fn known_issue_a_store_that_has_lagged_since_before_a_full_snapshot_supplies_unchanged_rows() {
+    let run_scenario = || {
+        let stream_delay = Some(Duration::from_secs(600));
+        let mut simulation =
+            start_cluster(Plan { stream_delay, has_views: false, ..build_manual_plan() })?;
+        save_and_evict(&mut simulation)?;
+        simulation.power_off(&[STORES[2]]);
+        let request = request_retained_snapshot(&mut simulation, true);
+        wait_for_snapshot(&mut simulation, request)?;
+        force_rollback(&mut simulation, SERVERS[1])?;
+        take_snapshot(&mut simulation)?;
+        pay_player(&mut simulation, 1)?;
+        lose_current_disks(&mut simulation, STORES[2])?;
+        simulation.request_snapshot();
+        has_progress(&mut simulation, Duration::from_secs(30))
+    };
+    assert!(run_scenario().unwrap(), "the unchanged rows of the third store are not used");
+}
+
+#[test]
 fn a_lagging_store_supplies_no_object_whose_last_change_it_lacks() -> Result {
     for is_reloaded in [false, true] {
         let mut simulation = start_evicting_cluster()?;

@@ -3,7 +3,7 @@
 use worldcut_protocol::archive::{FetchEvent, LayerId};
 use worldcut_protocol::disk::Disk;
 
-use super::cluster::{Cluster, SHARDS};
+use super::cluster::{Cluster, SHARDS, get_store_id};
 use super::{SECOND, build_cluster};
 use crate::file::parse_file_name;
 use crate::space::SHARED_RESERVE_BYTES;
@@ -205,4 +205,19 @@ fn a_store_without_the_newest_snapshot_reports_the_pins_that_it_has() {
     let state = &cluster.get_status(0).replicas[&0];
     assert_eq!(state.missing_pins, [missed_pin].into());
     assert!(state.newest_epoch < Some(cluster.complete), "{state:?}");
+}
+
+/// A refill schedules again after each layer, so a longer list would make it quadratic.
+#[test]
+fn a_refill_schedules_one_pin_of_each_shard_at_a_time() {
+    let mut cluster = Cluster::new(1);
+    for _ in 0..40 {
+        cluster.complete_snapshots(1);
+        cluster.pin_snapshot();
+    }
+    cluster.run_for(2 * SECOND);
+    cluster.change_placement(|placement| placement.groups[0].stores[0] = get_store_id(3));
+    cluster.assert_replicas_converge();
+    let count = cluster.get_store(3).repairer.max_candidate_count;
+    assert!((1..=2 * SHARDS.len()).contains(&count), "max_candidate_count = {count}");
 }
