@@ -48,6 +48,10 @@ const MAX_NAME_BYTES: usize = 256;
 /// A request that is not repeated within this time is no longer evaluated.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The failure timeouts for which a drain waits until some store has the space for a replica. The drain
+/// then stays in effect, and only its request fails.
+const DRAIN_STALL_TIMEOUTS: u32 = 10;
+
 const NOT_STARTED: Step = Step::Wait { finished_steps: 0, total_steps: 1 };
 
 enum Step {
@@ -83,6 +87,8 @@ struct WaitingRequest {
     first_rewrite_id: Option<u64>,
     /// For a patch's activation, the snapshot that the standbys load before the pause.
     min_preload: Option<Epoch>,
+    /// For a drain, since when the machine has had a replica that no other store takes.
+    stall_time: Option<Duration>,
 }
 
 /// For each zone, the generation and base version of the last order that a request has sent.
@@ -140,6 +146,7 @@ impl Admin {
             retention_sync: None,
             first_rewrite_id: None,
             min_preload: None,
+            stall_time: None,
         });
         self.needs_evaluation = true;
         None
@@ -324,7 +331,13 @@ impl<'a> Evaluator<'a> {
                     ))
                 })
             }
-            AdminRequest::DrainServer { server } => self.drain_server(*server, false),
+            &AdminRequest::DrainServer { server } => {
+                let step = self.drain_server(server, false)?;
+                if matches!(step, Step::Wait { .. }) {
+                    self.check_drain_progress(server, &mut waiting.stall_time)?;
+                }
+                Ok(step)
+            }
             AdminRequest::DrainForRestart { server } => self.drain_server(*server, true),
             &AdminRequest::UndrainAfterRestart { server } => {
                 match catalog.restart_drains.contains(&server) {
@@ -619,6 +632,28 @@ impl<'a> Evaluator<'a> {
             true => self.wait_for_copies(finished_steps, total_steps),
             false => Step::Reply(AdminReply::Done),
         })
+    }
+
+    /// Fails once no store has taken some replica of the machine of `server` for [`DRAIN_STALL_TIMEOUTS`].
+    fn check_drain_progress(
+        &self,
+        server: NodeId,
+        stall_time: &mut Option<Duration>,
+    ) -> Result<(), String> {
+        let LeaderContext { placement, health, .. } = self.context;
+        let machine = placement.topology.get_machine(server);
+        let mut stores = super::drains::list_unreplaced_stores(self.context).into_iter();
+        let store = stores.find(|store| placement.topology.get_machine(*store) == machine);
+        *stall_time = store.and(stall_time.or(Some(health.clock)));
+        match store.zip(*stall_time) {
+            Some((store, time)) if health.clock > time + health.timeout * DRAIN_STALL_TIMEOUTS => {
+                Err(format!(
+                    "no other store can take the replicas of {store}; its machine stays drained, but \
+                     keep its disk. Add a machine or disk space and repeat the drain, or undrain it"
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn undrain_server(&self, server: NodeId) -> StepResult {

@@ -63,13 +63,18 @@ pub(super) fn list_drain_obstacles(
         .list_obstacles(Departure { kind: DepartureKind::Drain, machines, absent_machines }, None)
 }
 
-pub(super) fn describe_unfinished_drain(context: LeaderContext) -> Option<String> {
+/// Lists the drained stores with a replica that another store should take, and that none is copying.
+pub(super) fn list_unreplaced_stores(context: LeaderContext) -> BTreeSet<NodeId> {
     let drained = DrainedStores::new(context);
     let groups = context.placement.groups.iter();
     let groups = groups.filter(|group| drained.lacks_quorum(group, group.stores.iter().copied()));
     let stores = groups.flat_map(|group| &group.stores).filter(|store| drained.contains(**store));
     // A stopping machine keeps its disk, and its stop reports what it waits for.
-    let stores = BTreeSet::from_iter(stores.filter(|store| !context.catalog.is_stopping(**store)));
+    stores.copied().filter(|store| !context.catalog.is_stopping(*store)).collect()
+}
+
+pub(super) fn describe_unfinished_drain(context: LeaderContext) -> Option<String> {
+    let stores = list_unreplaced_stores(context);
     (!stores.is_empty()).then(|| {
         format!(
             "the machines of {} are drained, but no other store has taken their replicas; keep \

@@ -1,9 +1,11 @@
 //! Advances the snapshots that operators have ordered: the rewrite, the cut and the reply.
 
-use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::protocol::admin::SnapshotInfo;
+use worldcut_protocol::replicas::StoreStatuses;
 
 use super::catalog::{Catalog, Change, KeptSnapshot, Operation, RequestStage, SnapshotRequest};
+use super::join_names;
 use super::observations::LeaderContext;
 
 /// Returns the number of owners that have finished a rewrite, and the number of owners.
@@ -14,6 +16,31 @@ pub(super) fn count_rewrites(context: LeaderContext, rewrite_id: u64) -> (u64, u
         .filter_map(|owner| context.health.get_member_status(context.placement, *owner));
     let finished = statuses.filter(|status| status.finished_rewrite_id == rewrite_id);
     (finished.count() as u64, owners.len() as u64)
+}
+
+/// Fails the orders of the running rewrite, if the stores with space for it are no quorum of some group.
+pub(super) fn fail_refused_rewrite(context: LeaderContext) -> Option<Vec<Change>> {
+    let LeaderContext { catalog, placement, health, .. } = context;
+    let rewrite_id = catalog.get_rewrite_id()?;
+    let has_refused = |store: &&NodeId| {
+        health.get_store_status(**store).is_some_and(|it| it.refused_rewrite_id == rewrite_id)
+    };
+    let stores = placement.groups.iter().find_map(|group| {
+        let stores = Vec::from_iter(group.stores.iter().filter(has_refused));
+        let lacks_quorum = group.stores.len() - stores.len() < group.get_quorum();
+        (lacks_quorum && !stores.is_empty()).then_some(stores)
+    })?;
+    let message = format!(
+        "the full snapshot does not fit on the disks of {}; delete retained snapshots, or add disk space",
+        join_names(stores)
+    );
+    let stage = RequestStage::Rewriting { rewrite_id };
+    let orders = catalog.list_snapshot_requests().filter(|(_, order)| order.stage == stage);
+    Some(
+        orders
+            .map(|(key, _)| Change::SetOperation(key, Operation::Failed(message.clone())))
+            .collect(),
+    )
 }
 
 /// Orders the snapshot that follows a rewrite, once every base is durable.

@@ -12,6 +12,7 @@ use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::node::{Effects, NodeConfig, Time};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::storage::{Write, Written};
+use worldcut_protocol::timeouts::MAX_WRITE_TIMEOUT;
 
 use super::StoreEvent;
 use super::appender::{Appender, Commit, Waiter};
@@ -31,6 +32,10 @@ use super::void_epochs::VoidEpochs;
 /// How long the log is idle before it gets an empty frame.
 const EMPTY_FRAME_DELAY: Duration = Duration::from_millis(500);
 
+/// The time in which retention and compaction may free space for a full snapshot. It is below the timeout
+/// of a partial layer, whose removal would let the same base start again.
+const BASE_REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
+
 pub(super) struct Writer {
     config: NodeConfig,
     pub pending_writes: PendingWrites,
@@ -43,6 +48,8 @@ pub(super) struct Writer {
     pub health: DiskHealth,
     /// The last `rewrite_id` of the leader, and the newest complete snapshot when it arrived.
     rewrite: (u64, Epoch),
+    /// The times of the first and the last base write that were refused since one was accepted.
+    base_refusal_times: Option<(Time, Time)>,
     /// The blocks that a scan has found and whose sync may have failed, until the log has them again.
     pub unconfirmed: Vec<Record>,
     /// The earlier copies of `unconfirmed` blocks. They keep their files until then.
@@ -69,6 +76,7 @@ impl Writer {
             reports: Reports::default(),
             health: DiskHealth::default(),
             rewrite: (0, 0),
+            base_refusal_times: None,
             unconfirmed: Vec::new(),
             displaced_blocks: Vec::new(),
             synced_watermark,
@@ -98,8 +106,10 @@ impl Writer {
     pub(super) fn run_heartbeat(&mut self, now: Time, view: &ClusterView) {
         self.pending_writes.expire_writes(now);
         if let Some(directive) = view.get_directive().filter(|it| it.rewrite_id != self.rewrite.0) {
-            self.rewrite = (directive.rewrite_id, directive.complete);
+            (self.rewrite, self.base_refusal_times) =
+                ((directive.rewrite_id, directive.complete), None);
         }
+        self.base_refusal_times.take_if(|(_, last_time)| now > *last_time + 2 * MAX_WRITE_TIMEOUT);
         self.immutable_epochs.advance_time(now, view.watermark);
         // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
         let needs_frame = self.synced_watermark.0 < view.watermark
@@ -157,8 +167,11 @@ impl Writer {
         if !placement.is_some_and(|placement| is_authorized(placement, node, &write)) {
             return self.pending_writes.push_write(now, node, write);
         }
-        if is_bulk && !self.has_space_for_base(&write.blocks, archive, view) {
-            return;
+        if is_bulk {
+            let first_time = self.base_refusal_times.take().map_or(now, |(time, _)| time);
+            if !self.has_space_for_base(&write.blocks, archive, view) {
+                return self.base_refusal_times = Some((first_time, now));
+            }
         }
         let Write { history, generation, write_id, mut blocks, .. } = write;
         let is_invalid = |b: &&Block| b.layer.from >= b.layer.to || b.verify().is_err();
@@ -193,7 +206,7 @@ impl Writer {
     }
 
     /// A base of a shard whose deltas already extend a chain is optional, so it leaves space for deltas.
-    /// Its server repeats the write until there is space.
+    /// Its server repeats the write until there is space, or the leader ends the full snapshot.
     fn has_space_for_base(&self, blocks: &[Block], archive: &Archive, view: &ClusterView) -> bool {
         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
         let graph = archive.index.get_graph(blocks[0].layer.shard);
@@ -205,6 +218,14 @@ impl Writer {
         };
         head.is_none_or(|epoch| epoch == 0)
             || archive.files.space.request_base(byte_count as u64, estimate_remaining_bytes)
+    }
+
+    /// See [`worldcut_protocol::protocol::store_status::StoreStatus::refused_rewrite_id`].
+    pub(super) fn get_refused_rewrite_id(&self) -> u64 {
+        let times = self.base_refusal_times;
+        times
+            .filter(|(first, last)| *last >= *first + BASE_REFUSAL_TIMEOUT)
+            .map_or(0, |_| self.rewrite.0)
     }
 
     /// Indexes the blocks of a frame. Returns its waiters, or `None` if the write has failed.

@@ -230,6 +230,23 @@ impl Server {
             rewrite.bases.clear();
             rewrite.waiting = self.shards.keys().copied().collect();
             self.reporter.request_status();
+        } else if rewrite_id == 0 && rewrite.finished_id != rewrite.requested_id {
+            self.cancel_rewrite();
+        }
+    }
+
+    /// Drops the bases of a full snapshot that has failed, unless a new world or a lost chain needs any.
+    fn cancel_rewrite(&mut self) {
+        let rewrite = &mut self.run.rewrite;
+        if rewrite.is_awaited || !rewrite.lost_groups.1.is_empty() || self.executor.complete == 0 {
+            return;
+        }
+        rewrite.requested_id = rewrite.finished_id;
+        rewrite.waiting.clear();
+        for base in rewrite.bases.drain(..) {
+            if let Some(owned) = self.shards.get_mut(&base.layer.shard) {
+                owned.shard.table.cancel_scan();
+            }
         }
     }
 

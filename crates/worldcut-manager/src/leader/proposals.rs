@@ -197,6 +197,7 @@ impl Leader {
             })
             .or_else(|| may_move.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
             .or_else(|| is_steady.then(|| orders::finish_rewrite(context)).flatten())
+            .or_else(|| orders::fail_refused_rewrite(context))
             .or_else(|| {
                 topology_change::finish_topology_change(context, &raft_node.list_members(), effects)
             })

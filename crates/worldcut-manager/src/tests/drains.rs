@@ -208,8 +208,7 @@ fn a_drain_uses_stores_that_were_full_a_moment_ago() {
 }
 
 #[test]
-#[should_panic(expected = "has no final reply")]
-fn known_issue_a_drain_whose_replicas_do_not_fit_is_refused() {
+fn a_drain_whose_replicas_do_not_fit_is_refused() {
     let mut cluster = Cluster::launch(4, 4);
     for store in (0..4).map(to_store) {
         cluster.edit_store_status(store, |status| {
@@ -218,5 +217,8 @@ fn known_issue_a_drain_whose_replicas_do_not_fit_is_refused() {
     }
     drain_machine(&mut cluster, 1);
     let reply = cluster.run_request(AdminRequest::DrainServer { server: to_server(2) });
-    assert!(!matches!(reply, AdminReply::Done));
+    let expected = "no other store can take the replicas of store-2";
+    assert!(matches!(&reply, AdminReply::Failed(it) if it.starts_with(expected)), "{reply:?}");
+    cluster.status_edits.clear();
+    drain_machine(&mut cluster, 2);
 }

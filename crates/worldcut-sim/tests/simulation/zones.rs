@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use worldcut_protocol::capacity::SHARED_RESERVE_BYTES;
 use worldcut_protocol::ids::{NodeId, Role};
-use worldcut_protocol::protocol::admin::{ClusterStatus, ZoneLossForecast};
+use worldcut_protocol::protocol::Message;
+use worldcut_protocol::protocol::admin::{AdminReply, ClusterStatus, ZoneLossForecast};
 use worldcut_sim::{Fault, OperationKind, Plan, Simulation, StopMode};
 
 use crate::support::*;
@@ -272,13 +273,37 @@ fn a_slow_store_does_not_copy_the_bases_that_their_servers_are_sending_it() -> R
 
 /// A retained snapshot keeps the old bases, and the new ones would take 65% of each disk too.
 #[test]
-#[should_panic(expected = "a full snapshot that does not fit gets no reply")]
-fn known_issue_a_full_snapshot_that_does_not_fit_is_refused() {
-    let mut scenario = Scenario::start(14, 65).unwrap();
+fn a_full_snapshot_that_does_not_fit_is_refused() -> Result {
+    let mut scenario = Scenario::start(14, 65)?;
     let request = request_retained_snapshot(&mut scenario.simulation, false);
-    wait_for_snapshot(&mut scenario.simulation, request).unwrap();
+    wait_for_snapshot(&mut scenario.simulation, request)?;
     let request = request_retained_snapshot(&mut scenario.simulation, true);
-    scenario.expect_saving(10 * SECOND).unwrap();
-    let reply = scenario.simulation.wait_for_reply(request);
-    assert!(reply.is_ok(), "a full snapshot that does not fit gets no reply");
+    scenario.expect_saving(10 * SECOND)?;
+    let reply = scenario.simulation.wait_for_reply(request)?;
+    assert!(matches!(&reply, AdminReply::Failed(it) if it.contains("does not fit")), "{reply:?}");
+
+    scenario.expect_saving(SECOND)?;
+    scenario.simulation.hold_messages(|_, _, it| matches!(it, Message::Write(it) if it.is_bulk()));
+    scenario.expect_saving(3 * SECOND)?;
+    assert!(scenario.simulation.get_held_messages().is_empty(), "a server still writes a base");
+    scenario.simulation.release_messages();
+
+    (0..MACHINE_COUNT).for_each(|machine| scenario.resize_disk(machine, 20));
+    let request = request_retained_snapshot(&mut scenario.simulation, true);
+    wait_for_snapshot(&mut scenario.simulation, request).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "saving waits for the copy")]
+fn known_issue_saving_continues_after_a_second_loss_during_a_repair() {
+    let mut simulation = Scenario::start(15, 30).unwrap().simulation;
+    let stores = simulation.get_placement().groups[0].stores.clone();
+    simulation
+        .hold_messages(|_, to, it| to.role == Role::Store && matches!(it, Message::Fetched(_)));
+    simulation.inject_fault(Fault::Destroy(vec![stores[0]]), Duration::ZERO);
+    simulation.run_for(12 * SECOND).unwrap();
+    assert!(has_progress(&mut simulation, SECOND).unwrap());
+    simulation.inject_fault(Fault::Destroy(vec![stores[1]]), Duration::ZERO);
+    simulation.run_for(SECOND).unwrap();
+    assert!(has_progress(&mut simulation, 10 * SECOND).unwrap(), "saving waits for the copy");
 }
