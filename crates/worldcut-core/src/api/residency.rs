@@ -67,6 +67,7 @@ impl Context<'_> {
         handler: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         let staging = &mut self.executor.staging;
+        staging.has_run_hot_handler = true;
         let was_restricted = std::mem::replace(&mut staging.is_hot_only, true);
         // The initializer of a keyed object has used the same buffer, and may have staged a migration.
         let earlier_target = staging.migration_target;

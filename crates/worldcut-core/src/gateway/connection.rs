@@ -141,7 +141,7 @@ impl Connection {
     /// Returns whether it has made an `Attach` due; see [`Session::is_unconfirmed`].
     pub(super) fn confirm_attachment(&mut self, now: Time) -> bool {
         let session = self.session.as_mut().filter(|session| session.is_unconfirmed(now));
-        session.map(|session| session.is_attach_due = true).is_some()
+        session.map(Session::start_confirmation).is_some()
     }
 
     pub(super) fn require_keyframe(&mut self) {

@@ -84,6 +84,8 @@ pub(super) struct Session {
     /// What remains of [`DESTINATION_ATTEMPT_COUNT`].
     pub destination_attempt_count: u8,
     pub is_attach_due: bool,
+    /// The actor may be gone, so each repeat includes `Attach` until a server has accepted one.
+    pub is_confirming: bool,
     /// Present once `sync` has been sent in the current generation.
     pub window: Option<Window>,
     /// The unacknowledged durable results of the last window, until the next `sync`. Nearly every
@@ -155,6 +157,7 @@ impl Session {
             shard: hinted_shard.unwrap_or(shard),
             destination_attempt_count: 0,
             is_attach_due: false,
+            is_confirming: false,
             window: None,
             durable_results: Vec::new(),
             unflushed_byte_count: 0,
@@ -206,6 +209,10 @@ impl Session {
             && now > self.last_event_time + MAX_EVENT_INTERVAL
     }
 
+    pub(super) fn start_confirmation(&mut self) {
+        (self.is_attach_due, self.is_confirming) = (true, true);
+    }
+
     pub(super) fn repeat_requests(&mut self, context: &Context) -> Result<(), GatewayError> {
         if self.timer.postpone(context.now, context.estimate_answer_delay()) {
             return Ok(());
@@ -223,8 +230,9 @@ impl Session {
             let message = "this gateway cannot reach the actor's server; use another one";
             return Err(GatewayError::new(ErrorCode::Overloaded, message));
         }
-        self.is_attach_due =
-            self.window.is_none() || self.timer.get_timeout_count() >= PROBE_TIMEOUT_COUNT;
+        self.is_attach_due = self.window.is_none()
+            || self.is_confirming
+            || self.timer.get_timeout_count() >= PROBE_TIMEOUT_COUNT;
         self.window.as_mut().map(Window::rewind);
         Ok(())
     }
@@ -284,6 +292,7 @@ impl Session {
     ) -> Result<(), GatewayError> {
         self.last_event_time = context.now;
         let is_new_shard = self.update_shard(&event);
+        self.is_confirming &= !matches!(event.kind, EventKind::Attached { .. });
         match event.kind {
             // An action has destroyed the actor. The error is final, so `durable` must precede it.
             EventKind::Refused(Refusal::UnknownActor | Refusal::Destroyed { .. })
@@ -302,6 +311,7 @@ impl Session {
                 return Err(build_refusal_error(refusal, self.identity));
             }
             EventKind::Refused(refusal) => return Err(build_refusal_error(refusal, self.identity)),
+            EventKind::Destroyed => self.start_confirmation(),
             EventKind::Departed => {
                 self.window.as_mut().map(Window::halve_limit);
                 self.timer.redirect(context.now, is_new_shard);

@@ -116,9 +116,10 @@ pub(super) struct ResidencyMeter {
 }
 
 impl ColdLoader {
-    fn new(shard: &Shard, prefetches: bool) -> Self {
+    fn new(shard: &Shard, prefetches: bool, unix_time: Duration) -> Self {
         let mut loader = Self { load_epoch: shard.residency.load_epoch, ..Self::default() };
-        loader.add_prefetches(shard.list_prefetched_objects(true).filter(|_| prefetches));
+        loader
+            .add_prefetches(shard.list_prefetched_objects(true, unix_time).filter(|_| prefetches));
         loader
     }
 
@@ -312,11 +313,12 @@ impl Server {
 
     /// Starts to fetch the cold rows that the table of `shard` lacks, if any.
     pub(super) fn start_cold_loading(&mut self, shard: ShardId) {
-        let prefetches = self.stream_delay.is_zero();
+        let (prefetches, unix_time) =
+            (self.stream_delay.is_zero(), self.executor.process.unix_time);
         if !self.run.cold.loaders.contains_key(&shard)
             && let Some((table, _)) = self.find_partial_table(shard)
         {
-            let loader = ColdLoader::new(table, prefetches);
+            let loader = ColdLoader::new(table, prefetches, unix_time);
             self.run.cold.loaders.insert(shard, loader);
         }
     }
@@ -326,7 +328,9 @@ impl Server {
         for (shard, owned) in &self.shards {
             let loader = self.run.cold.loaders.get_mut(shard);
             if let Some(loader) = loader.filter(|_| self.stream_delay.is_zero()) {
-                loader.add_prefetches(owned.shard.list_prefetched_objects(false));
+                loader.add_prefetches(
+                    owned.shard.list_prefetched_objects(false, self.executor.process.unix_time),
+                );
             }
         }
     }
@@ -367,6 +371,7 @@ impl Server {
         // No handler waits for a stream, and the poll that ends the tick advances it in any case.
         let are_streams_deferred = self.may_run_handlers() && self.run.ticker.is_gap_too_long(now);
         let (max_awaited_bytes, is_full) = (self.get_max_awaited_bytes(), self.run.evictor.is_full);
+        let unix_time = self.executor.process.unix_time;
         for (index, kind) in READ_KINDS.into_iter().enumerate() {
             if kind == ReadKind::Stream && are_streams_deferred {
                 continue;
@@ -374,7 +379,8 @@ impl Server {
             for (&shard, loader) in &mut loaders {
                 let Some((table, newest)) = self.find_partial_table(shard) else { continue };
                 if table.residency.load_epoch != loader.load_epoch {
-                    std::mem::replace(loader, ColdLoader::new(table, true)).cancel_reads(effects);
+                    std::mem::replace(loader, ColdLoader::new(table, true, unix_time))
+                        .cancel_reads(effects);
                 }
                 loader.take_misses(now, table, &mut meter);
                 if kind == ReadKind::Urgent(LoadPriority::Tick) {

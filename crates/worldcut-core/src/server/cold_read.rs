@@ -178,7 +178,7 @@ mod tests {
             let mut read = ColdRead::new(1, fetch, 1..=1, objects, Time::ZERO);
             deliver_rows(&mut read, &mut shard, &ids[..2]);
             deliver_rows(&mut read, &mut shard, &ids[2..3]);
-            assert_eq!(shard.visit_resident_object(0, 1), 1);
+            assert_eq!(shard.visit_resident_object(0, 1, Time::ZERO), 1);
             deliver_rows(&mut read, &mut shard, &ids[3..]);
             assert_eq!(ids.map(|id| shard.residency.is_resident(id)), [true, false, true, true]);
         }

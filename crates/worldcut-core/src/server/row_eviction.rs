@@ -121,7 +121,7 @@ impl Server {
 
     /// Continues the pass until it has freed `byte_count` bytes, has used the step, or has ended.
     fn evict_objects(&mut self, mut byte_count: usize) {
-        let mut cost = 0;
+        let (mut cost, unix_time) = (0, self.executor.process.unix_time);
         let mut position = self.run.evictor.position.or_else(|| self.find_next_position(None));
         while let Some((id, mut entry_count)) =
             position.filter(|_| byte_count > 0 && cost < STEP_COST)
@@ -132,7 +132,8 @@ impl Server {
                     while entry_count > 0 && byte_count > 0 && cost < STEP_COST {
                         let old_bytes = shard.table.get_byte_count();
                         (entry_count, cost) = (entry_count - 1, cost + 1);
-                        let row_count = shard.visit_resident_object(entry_count, saved_epoch);
+                        let row_count =
+                            shard.visit_resident_object(entry_count, saved_epoch, unix_time);
                         if row_count > 0 {
                             byte_count =
                                 byte_count.saturating_sub(old_bytes - shard.table.get_byte_count());

@@ -226,7 +226,10 @@ impl Client {
                 let update = self.view.convert_to_update(&frame).expect("no frame is lost");
                 self.updates.push(parse(&update));
             }
-            EventKind::CheckConnection { .. } | EventKind::Moved | EventKind::Departed => {}
+            EventKind::CheckConnection { .. }
+            | EventKind::Moved
+            | EventKind::Departed
+            | EventKind::Destroyed => {}
             event => panic!("a test client got {event:?}"),
         }
     }

@@ -1,11 +1,13 @@
 //! What a game sees of nonresident objects.
 
+use std::time::{Duration, SystemTime};
+
 use serde::{Deserialize, Serialize};
 use worldcut_derive::{Component, Message};
 use worldcut_protocol::rows::{RowKey, tag};
 
 use super::*;
-use crate::api::{Blob, Error};
+use crate::api::{Blob, Error, MAX_OBJECT_BYTES};
 use crate::world::{LoadPriority, Value};
 
 const SHARD: ShardId = ShardId(0);
@@ -274,7 +276,8 @@ fn rows_from_before_an_eviction_are_not_installed() {
     let new_rows = vec![(key, shard.table.get_row(object, key).unwrap().clone())];
     shard.record_cold_changes(5);
     shard.summary.tick += 100;
-    let evicted_counts = [4, 4, 5].map(|saved_epoch| shard.visit_resident_object(0, saved_epoch));
+    let evicted_counts =
+        [4, 4, 5].map(|saved_epoch| shard.visit_resident_object(0, saved_epoch, Duration::ZERO));
     assert_eq!(evicted_counts, [0, 0, 1]);
     shard.install_cold_rows(object, old_rows, 4).unwrap();
     assert!(!shard.residency.is_resident(object));
@@ -290,7 +293,7 @@ fn an_evicted_object_accepts_only_rows_of_the_size_that_it_had() {
     shard.build_resident_set(1, world.game.get_hot_tags(), Default::default());
     shard.install_cold_rows(object, rows.clone(), 1).unwrap();
     shard.summary.tick += 100;
-    assert_eq!(shard.visit_resident_object(0, 1), 1);
+    assert_eq!(shard.visit_resident_object(0, 1, Duration::ZERO), 1);
     let longer_row = (rows[0].0, Value::from(&[0; 100][..]));
     let empty_row = (RowKey::new(rows[0].0.tag, 1), Value::EMPTY);
     for wrong_rows in [Vec::new(), vec![longer_row], vec![rows[0].clone(), empty_row]] {
@@ -313,7 +316,10 @@ fn each_journal_entry_is_visited_once_for_its_cold_change() {
     shard.record_cold_changes(5);
     // A second visit would record this epoch.
     shard.record_cold_changes(6);
-    assert_eq!([4, 5].map(|saved_epoch| shard.visit_resident_object(0, saved_epoch)), [0, 1]);
+    assert_eq!(
+        [4, 5].map(|saved_epoch| shard.visit_resident_object(0, saved_epoch, Duration::ZERO)),
+        [0, 1]
+    );
 }
 
 #[test]
@@ -336,7 +342,7 @@ fn only_a_limited_size_of_missed_objects_is_protected_from_eviction() {
     shard.summary.tick += 10;
     assert!(shard.limit_awaited_bytes(max_bytes));
     for index in (0..shard.count_resident_entries()).rev() {
-        shard.visit_resident_object(index, 1);
+        shard.visit_resident_object(index, 1, Duration::ZERO);
     }
     assert_eq!(objects.map(|it| shard.residency.is_resident(it)), [false, false, true, true]);
 }
@@ -359,4 +365,83 @@ fn only_the_misses_of_ticks_throttle_the_reads_for_ticks() {
             shard.summary.tick += 10;
         }
     }
+}
+
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(crate = crate::api, tag = 6, visible, key = u64)]
+struct Banner(String);
+
+const BANNER_BYTES: usize = 512 << 10;
+
+/// Returns a world whose object is evictable, and has space for only one [`Banner`].
+fn create_full_object() -> (TestWorld, ObjectId) {
+    let mut world = TestWorld::new(|game| {
+        game.add_component::<Banner>();
+        game.add_blob::<Canvas>();
+    });
+    let object = world.create_object(SHARD, "mule", |context| {
+        let keys = 0..(MAX_OBJECT_BYTES / BANNER_BYTES - 2) as u64;
+        keys.for_each(|key| context.set_blob::<Canvas>(key, &[0; BANNER_BYTES]));
+        Ok(())
+    });
+    world.take_snapshot();
+    world.shards[0].build_resident_set(1, world.game.get_hot_tags(), Default::default());
+    (world, object)
+}
+
+fn set_banner(world: &mut TestWorld, object: ObjectId, key: u64, length: usize) -> Result<()> {
+    let handler = |context: &mut Context| {
+        context.set(key, Banner("x".repeat(length)));
+        Ok(())
+    };
+    world.run_system(SHARD, |zone| zone.run_hot_handler(object, handler))
+}
+
+#[test]
+fn the_evicted_rows_of_an_object_count_towards_its_size_limit() {
+    let (mut world, object) = create_full_object();
+    assert!(world.shards[0].visit_resident_object(0, 1, Duration::ZERO) > 0);
+    set_banner(&mut world, object, 0, BANNER_BYTES).unwrap();
+    let error = set_banner(&mut world, object, 1, BANNER_BYTES).unwrap_err();
+    assert_eq!(error.code, Error::LIMIT_EXCEEDED);
+    assert!(world.shards[0].residency.take_misses().is_empty());
+}
+
+/// Returns a world like that of [`create_full_object`], after a lazy load.
+fn load_full_object() -> (TestWorld, ObjectId) {
+    let (mut world, object) = create_full_object();
+    world.shards[0].visit_resident_object(0, 1, Duration::ZERO);
+    world.shards[0].mark_nonresident(1, Default::default());
+    (world, object)
+}
+
+#[test]
+fn only_large_growth_fetches_cold_rows_of_unknown_size() {
+    let (mut world, object) = load_full_object();
+    for (length, expected_count) in [(100, 0), (BANNER_BYTES, 1), (BANNER_BYTES, 0)] {
+        set_banner(&mut world, object, 0, length).unwrap();
+        assert_eq!(world.shards[0].residency.take_misses().len(), expected_count);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the object has exceeded its limit")]
+fn known_issue_cold_rows_that_have_never_loaded_count_towards_the_size_limit() {
+    let (mut world, object) = load_full_object();
+    set_banner(&mut world, object, 0, BANNER_BYTES).unwrap();
+    let result = set_banner(&mut world, object, 1, BANNER_BYTES);
+    assert!(result.is_err(), "the object has exceeded its limit");
+}
+
+#[test]
+fn a_wall_clock_timer_needs_its_object_from_2_s_before_it_is_due() {
+    let (mut world, object) = create_world();
+    let due_time = SystemTime::UNIX_EPOCH + Duration::from_secs(100);
+    world.run_handler(object, |context| Ok(context.start_timer_at(due_time, Append(1)))).unwrap();
+    world.take_snapshot();
+    let shard = &mut world.shards[0];
+    shard.build_resident_set(1, world.game.get_hot_tags(), Default::default());
+    let unix_times = [98_000, 97_999].map(Duration::from_millis);
+    assert_eq!(unix_times.map(|time| shard.visit_resident_object(0, 1, time)), [0, 1]);
+    assert_eq!(unix_times.map(|time| shard.list_prefetched_objects(false, time).count()), [1, 0]);
 }

@@ -284,6 +284,21 @@ fn a_destroyed_actor_is_refused_only_once_no_rollback_can_bring_it_back() {
     }
 }
 
+#[test]
+fn the_gateway_of_an_idle_actor_learns_of_its_destruction() {
+    let mut fixture = Fixture::new();
+    fixture.attach("a", 0, None).unwrap();
+    let actor = fixture.actor;
+    let events = fixture.world.run_system(HOME, |zone| {
+        zone.run_handler(actor, |cx| cx.destroy_object()).unwrap();
+        std::mem::take(&mut zone.dispatcher.executor.events)
+    });
+    assert!(
+        matches!(&events[..], [(_, it)] if matches!(it.kind, EventKind::Destroyed)),
+        "{events:?}"
+    );
+}
+
 /// Returns a session whose actor was destroyed in `shard` after two actions, and its `resume`.
 fn destroy_actor(shard: ShardId) -> (Fixture, Option<Resume>) {
     let mut fixture = Fixture::new();

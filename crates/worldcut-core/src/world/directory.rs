@@ -134,6 +134,7 @@ impl Dispatcher<'_> {
         }
         let tombstone = self.encode_tombstone(slot);
         self.send_last_frames(id);
+        self.announce_destruction(id);
         self.take_object_rows(id);
         self.executor.destructions.add_object(id, self.executor.epoch);
         self.report_destruction(id, space);

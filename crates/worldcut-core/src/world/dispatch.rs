@@ -475,7 +475,8 @@ pub(super) fn check_object_limits(context: &Context) -> Result<()> {
     // Credits cannot be refused, so an object can be above the limit. It may shrink, but not move.
     let may_stay_large = staging.migration_target.is_none();
     let current_bytes = if may_stay_large { context.object.get_byte_count() } else { 0 };
-    let limit = MAX_OBJECT_BYTES.max(current_bytes);
+    let missing_bytes = if staging.has_run_hot_handler { context.count_missing_bytes() } else { 0 };
+    let limit = MAX_OBJECT_BYTES.saturating_sub(missing_bytes).max(current_bytes);
     match staging.rows.find_excess_size(context.object, limit) {
         None => Ok(()),
         Some(_) if staging.is_exempt_from_limits => Ok(()),
@@ -485,9 +486,10 @@ pub(super) fn check_object_limits(context: &Context) -> Result<()> {
         {
             Ok(())
         }
-        Some(size) => Err(Error::new(
-            Error::LIMIT_EXCEEDED,
-            format!("object {} would have {size} bytes, above {MAX_OBJECT_BYTES}", context.id),
-        )),
+        Some(size) => {
+            let (id, size) = (context.id, size + missing_bytes);
+            let message = format!("object {id} would have {size} bytes, above {MAX_OBJECT_BYTES}");
+            Err(Error::new(Error::LIMIT_EXCEEDED, message))
+        }
     }
 }

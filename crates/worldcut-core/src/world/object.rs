@@ -10,7 +10,7 @@ use super::prefetch::prefetch_value;
 use super::sorted_list::{Keyed, NEAR_COUNT, SortedList};
 
 /// The size of a row's object id, tag and key.
-const ROW_KEY_BYTES: usize = 20;
+pub(super) const ROW_KEY_BYTES: usize = 20;
 
 /// What an action's row counts for beside its bytes. It bounds the number of such rows.
 const RESULT_ROW_COST: usize = 1 << 10;

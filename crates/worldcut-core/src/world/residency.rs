@@ -10,21 +10,27 @@ mod resident_set;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use worldcut_protocol::archive::{BlockError, ColdSize, HotTags, ObjectSet, RowFilter, RowQuery};
 use worldcut_protocol::codec;
 use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
 use worldcut_protocol::rows::{Body, Envelope, RowKey};
+use worldcut_protocol::settings::TICK_PERIOD;
 use worldcut_protocol::transfers::Cause;
 
 use self::history::TableHistory;
 use self::resident_set::ResidentSet;
+use super::object::ROW_KEY_BYTES;
 use super::{Dispatcher, Shard, Value};
-use crate::api::{Error, Game, Result};
+use crate::api::{Context, Error, FIRST_WALL_CLOCK_DUE, Game, Result, get_wall_clock_due};
 
 /// The objects whose timers are due within this many ticks are loaded ahead of the stream.
 const PREFETCHED_TICK_COUNT: Tick = 40;
+/// A hot handler that grows the hot rows beyond this causes a miss, if the size of the cold ones is unknown.
+const MAX_UNCHECKED_HOT_BYTES: usize = 64 << 10;
 
 /// The urgency of a request for an object's cold rows, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -265,13 +271,26 @@ impl Shard {
         Ok(())
     }
 
+    /// Returns the values of `due` for which a timer needs its object soon: in ticks, and in wall-clock time.
+    fn compute_prefetched_dues(&self, unix_time: Duration) -> [RangeInclusive<Tick>; 2] {
+        let last_time = unix_time + TICK_PERIOD * PREFETCHED_TICK_COUNT as u32;
+        [
+            0..=self.summary.tick + PREFETCHED_TICK_COUNT,
+            FIRST_WALL_CLOCK_DUE..=get_wall_clock_due(last_time),
+        ]
+    }
+
     /// Lists the nonresident objects that work will soon need. The last entry of each one counts.
     pub(crate) fn list_prefetched_objects(
         &self,
         includes_ticking: bool,
+        unix_time: Duration,
     ) -> impl Iterator<Item = (ObjectId, LoadPriority)> {
-        let (indexes, last_tick) = (&self.table.indexes, self.summary.tick + PREFETCHED_TICK_COUNT);
-        let timers = indexes.timers.iter().take_while(move |(due, ..)| *due <= last_tick);
+        let indexes = &self.table.indexes;
+        let timers = self.compute_prefetched_dues(unix_time).into_iter().flat_map(|dues| {
+            let timers = indexes.timers.range((*dues.start(), ObjectId(0), 0)..);
+            timers.take_while(move |(due, ..)| dues.contains(due))
+        });
         let ticking =
             self.table.list_ticking().take_while(move |_| includes_ticking).map(|(id, _)| id);
         let objects =
@@ -354,5 +373,22 @@ impl Dispatcher<'_> {
         }
         residency.refusal_count.update(|count| count + 1);
         Err(Error::new(Error::NOT_RESIDENT, format!("object {object} is still being loaded")))
+    }
+}
+
+impl Context<'_> {
+    /// Returns what the object's cold rows add to its size if they have been evicted, and otherwise 0.
+    pub(super) fn count_missing_bytes(&self) -> usize {
+        let residency = &self.shard.residency;
+        let Some(missing) = residency.nonresident_objects.get(&self.id) else { return 0 };
+        let Some(size) = missing.size else {
+            // Only a load shows the size, and later handlers are then checked against it.
+            let limit = MAX_UNCHECKED_HOT_BYTES.max(self.object.get_byte_count());
+            if self.executor.staging.rows.find_excess_size(self.object, limit).is_some() {
+                residency.request_object(self.id, LoadPriority::Tick);
+            }
+            return 0;
+        };
+        size.get_byte_count() + size.get_row_count() * ROW_KEY_BYTES
     }
 }

@@ -21,6 +21,8 @@ pub(crate) struct Staging {
     pub is_new_work: bool,
     /// The running game code has declared that it uses no cold rows.
     pub is_hot_only: bool,
+    /// Some game code has, so the object may be nonresident.
+    pub has_run_hot_handler: bool,
     pub progress: Progress,
     pub rows: StagedRows,
     pub transfers: StagedTransfers,
@@ -75,7 +77,7 @@ impl Staging {
     #[inline]
     pub(crate) fn reset(&mut self, counters: IdCounters, is_new_work: bool) {
         self.is_new_work = is_new_work;
-        self.is_hot_only = false;
+        (self.is_hot_only, self.has_run_hot_handler) = (false, false);
         self.progress = Progress::FirstStep;
         self.rows.clear();
         self.message_bytes.clear();

@@ -63,6 +63,10 @@ impl ColdSize {
         Some(Self { row_count: NonZeroU32::new(row_count)?, byte_count: byte_count as u32 })
     }
 
+    pub fn get_row_count(self) -> usize {
+        self.row_count.get() as usize
+    }
+
     pub fn get_byte_count(self) -> usize {
         self.byte_count as usize
     }

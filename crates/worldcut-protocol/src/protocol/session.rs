@@ -226,6 +226,9 @@ pub enum EventKind {
         number: u64,
     },
     Feed(Box<feed::FeedFrame>),
+    /// The actor has just been destroyed, which a rollback can undo. The gateway repeats `Attach`
+    /// until it has an answer.
+    Destroyed,
 }
 
 /// The actions of a client that the world no longer has.

@@ -99,6 +99,21 @@ fn an_idle_connection_that_its_server_no_longer_checks_attaches_again() {
 }
 
 #[test]
+fn an_idle_connection_asks_for_its_destroyed_actor_until_that_is_refused() {
+    let mut fixture = Fixture::with_actions(0);
+    fixture.deliver_event(1, 5, 0, EventKind::Destroyed);
+    // This is the answer until a snapshot has the destruction.
+    for _ in 0..5 {
+        assert_eq!(fixture.take_requests(), ["0@5 attach ack 0"]);
+        fixture.deliver_event(1, 5, 0, EventKind::Moved);
+        fixture.advance_time(50);
+    }
+    assert_eq!(fixture.take_outputs(), NOTHING);
+    fixture.deliver_event(1, 5, 0, EventKind::Refused(Refusal::UnknownActor));
+    assert_eq!(fixture.take_outputs(), ["Unauthorized"]);
+}
+
+#[test]
 fn a_gateway_full_of_results_closes_the_connection_that_has_left_them_for_longest() {
     let (mut fixture, socket_count) = (Fixture::new(), 130);
     fixture.attach_sockets(socket_count, ShardId(0), false);

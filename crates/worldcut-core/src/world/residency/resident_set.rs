@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
@@ -15,7 +16,7 @@ use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::ids::{Epoch, ObjectId, Tick};
 use worldcut_protocol::rows::{RowKey, tag};
 
-use super::{LoadPriority, PREFETCHED_TICK_COUNT};
+use super::LoadPriority;
 use crate::world::{Object, Shard, Value};
 
 /// The most passes that an object survives without a use.
@@ -160,7 +161,12 @@ impl Shard {
 
     /// Takes one step of a pass, which visits the indexes in descending order. The stores have snapshot
     /// `saved_epoch`, and no rollback returns the shard to an earlier one. Returns the number of evicted rows.
-    pub(crate) fn visit_resident_object(&mut self, index: usize, saved_epoch: Epoch) -> usize {
+    pub(crate) fn visit_resident_object(
+        &mut self,
+        index: usize,
+        saved_epoch: Epoch,
+        unix_time: Duration,
+    ) -> usize {
         let (defects, tick) = (self.residency.defects, self.summary.tick);
         let entries = self.residency.resident_set.as_mut().map(|set| &mut set.entries);
         let Some((&id, entry)) = entries.and_then(|it| it.get_index_mut(index)) else {
@@ -176,7 +182,11 @@ impl Shard {
         }
         let is_new = tick < entry.protection_end.get();
         let min_epoch = entry.min_epoch;
-        if entry.credit_count > 0 || min_epoch > saved_epoch || is_new || self.is_pinned(id) {
+        if entry.credit_count > 0
+            || min_epoch > saved_epoch
+            || is_new
+            || self.is_pinned(id, unix_time)
+        {
             return 0;
         }
         let set = self.residency.resident_set.as_mut().expect("it has had the entry");
@@ -203,13 +213,14 @@ impl Shard {
 
     /// Returns whether `id` has a connection, a subscriber, a tick handler or a timer that is nearly
     /// due, or is a space. Frames of views and feeds read their object without a check of residency.
-    fn is_pinned(&self, id: ObjectId) -> bool {
-        let (indexes, last_tick) = (&self.table.indexes, self.summary.tick + PREFETCHED_TICK_COUNT);
+    fn is_pinned(&self, id: ObjectId, unix_time: Duration) -> bool {
+        let (indexes, dues) = (&self.table.indexes, self.compute_prefetched_dues(unix_time));
         let has_due_timer = |object: &Object| {
             let rows = object.list_rows(RowKey::new(tag::TIMER, 0));
             let mut timers = rows.take_while(|(key, _)| key.tag == tag::TIMER);
             timers.any(|(_, row)| {
-                codec::decode_next(&mut &row[..]).is_ok_and(|due: Tick| due <= last_tick)
+                codec::decode_next(&mut &row[..])
+                    .is_ok_and(|due: Tick| dues.iter().any(|it| it.contains(&due)))
             })
         };
         indexes.connections.contains_key(&id)

@@ -79,6 +79,14 @@ impl Dispatcher<'_> {
         self.shard.missed_detaches.0.insert(connection, self.shard.summary.tick);
     }
 
+    /// Tells the gateway of `actor`, whose client may send no further request.
+    pub(in crate::world) fn announce_destruction(&mut self, actor: ObjectId) {
+        if let Some(connection) = self.shard.table.indexes.connections.get(&actor) {
+            let event = connection.build_event(self.executor, self.shard.id, EventKind::Destroyed);
+            self.executor.events.extend(event);
+        }
+    }
+
     /// Prepares the connection of an `actor` that is about to migrate to `target`.
     pub(in crate::world) fn redirect_connection(&mut self, actor: ObjectId, target: ShardId) {
         if let Some(connection) = self.shard.table.indexes.connections.get(&actor)
