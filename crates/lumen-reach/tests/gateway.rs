@@ -14,6 +14,7 @@ use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 use worldcut::cluster::{Cluster, Config};
 use worldcut::token::TokenKey;
 use worldcut_protocol::ids::{NodeId, ObjectId, Role, ShardId};
+use worldcut_protocol::protocol::bans::Sanction;
 use worldcut_protocol::protocol::session::Principal;
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_worldcut");
@@ -272,6 +273,24 @@ async fn a_late_hello_on_an_older_socket_never_replaces_a_newer_one() {
 
     world.log_in(get_character(0)).await;
     newer.expect_error("replaced", "newer connection").await;
+}
+
+#[tokio::test]
+async fn a_kicked_client_reads_its_error_behind_output_that_was_unread_for_seconds() {
+    let (world, actor) = (World::start().await, get_character(0));
+    let mut socket = world.log_in(actor).await;
+    for _ in 0..1_000 {
+        socket.submit_action(json!({"kind": "inspect"})).await;
+    }
+    // The results fill the receive buffer meanwhile.
+    world.log_in(get_character(2)).await.inspect_gold().await;
+    let admin = world.cluster.connect_admin().await.unwrap();
+    admin.apply_sanction(actor, Sanction::Kick).await.unwrap();
+    // This exceeds the time after which the gateway closes a socket with any other error.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    // A closed socket would answer this with a reset, and discard its unsent bytes.
+    socket.send_frame(json!({"type": "ping"})).await;
+    socket.expect_error("unauthorized", "").await;
 }
 
 #[tokio::test]

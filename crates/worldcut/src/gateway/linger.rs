@@ -1,6 +1,6 @@
-//! Keeps the socket of a replaced client open until that has read its error.
+//! Keeps the socket of a replaced or kicked client open until that has read its error.
 //!
-//! A client that misses `replaced` reconnects, and plays again if the newer login has ended.
+//! A client that misses the error reconnects, and plays again unless a newer login is connected.
 
 use std::time::Duration;
 

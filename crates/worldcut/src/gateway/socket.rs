@@ -59,7 +59,9 @@ pub(super) async fn serve_socket(
     _ = shared.inputs.send((socket, Input::Closed)).await;
     if let Closure::Error(error) = closure {
         let (code, mut ending) = (error.code, Box::pin(close_with_error(mailbox, error)));
-        if timeout(CLOSE_TIMEOUT, &mut ending).await.is_err() && code == ErrorCode::Replaced {
+        let is_final = matches!(code, ErrorCode::Replaced | ErrorCode::Unauthorized)
+            && mailbox.input.borrow().is_authenticated;
+        if timeout(CLOSE_TIMEOUT, &mut ending).await.is_err() && is_final {
             let byte_count = mailbox.count_unsent_bytes();
             Box::pin(shared.linger_budget.run_ending(byte_count, permit, ending)).await;
         }
