@@ -1,6 +1,7 @@
 //! Keeps a player's text from starting a line of the log, and from controlling a terminal.
 
 use std::backtrace::{Backtrace, BacktraceStatus};
+use std::cell::Cell;
 use std::fmt::{self, Display, Write as _};
 use std::io::{self, Write as _};
 use std::panic::{self, PanicHookInfo};
@@ -52,6 +53,10 @@ impl<'a> FormatFields<'a> for EscapedFields {
     }
 }
 
+thread_local! {
+    static DEFERS_BACKTRACES: Cell<bool> = const { Cell::new(false) };
+}
+
 /// Replaces the standard panic hook, which prints a message as it is and on a line of its own.
 ///
 /// A hook that the game has set stays. It may call the standard one, so it gets a message that has
@@ -76,16 +81,51 @@ pub(crate) fn escape_panic_messages() {
 fn print_panic(info: &PanicHookInfo) {
     let (thread, backtrace) = (thread::current(), Backtrace::capture());
     let name = thread.name().unwrap_or("<unnamed>");
-    let mut text = escape_text(format_args!("thread '{name}' {info}"), false) + "\n";
-    if backtrace.status() == BacktraceStatus::Captured {
-        _ = write!(text, "stack backtrace:\n{backtrace}");
-    }
+    let text = escape_text(format_args!("thread '{name}' {info}"), false) + "\n";
     _ = io::stderr().write_all(text.as_bytes());
+    if backtrace.status() == BacktraceStatus::Captured {
+        print_backtrace(backtrace);
+    }
+}
+
+/// Runs `hook` for a panic that the process survives, and whose thread must not wait for a backtrace.
+pub(super) fn defer_backtraces(hook: impl FnOnce()) {
+    DEFERS_BACKTRACES.set(true);
+    hook();
+    DEFERS_BACKTRACES.set(false);
+}
+
+/// Formatting resolves the symbols, which takes about 150 ms the first time.
+fn print_backtrace(backtrace: impl fmt::Display + Send + 'static) {
+    let print =
+        move || _ = io::stderr().write_all(format!("stack backtrace:\n{backtrace}").as_bytes());
+    match DEFERS_BACKTRACES.get() {
+        true => _ = thread::Builder::new().name("backtrace".into()).spawn(print),
+        false => print(),
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Sends the id of the thread that formats it.
+    struct FakeBacktrace(std::sync::mpsc::Sender<thread::ThreadId>);
+
+    impl fmt::Display for FakeBacktrace {
+        fn fmt(&self, _: &mut fmt::Formatter<'_>) -> fmt::Result {
+            self.0.send(thread::current().id()).map_err(|_| fmt::Error)
+        }
+    }
+
+    #[test]
+    fn only_a_deferred_backtrace_is_resolved_on_another_thread() {
+        let (sender, thread_ids) = std::sync::mpsc::channel();
+        defer_backtraces(|| print_backtrace(FakeBacktrace(sender.clone())));
+        assert_ne!(thread_ids.recv().unwrap(), thread::current().id());
+        print_backtrace(FakeBacktrace(sender));
+        assert_eq!(thread_ids.try_recv().unwrap(), thread::current().id());
+    }
 
     #[test]
     fn escaped_output_keeps_its_layout_and_the_value_of_its_json() {

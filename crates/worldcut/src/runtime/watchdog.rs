@@ -16,6 +16,7 @@ use worldcut_core::api::get_running_job;
 use worldcut_core::compatibility::is_tracing_layout;
 use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerTracker};
 
+use super::escaping::defer_backtraces;
 use super::fatal_report::{FatalReporter, read_saved_handler};
 use super::log_writer::wait_for_log;
 use super::thread_monitor::{ThreadMonitor, ThreadState};
@@ -134,6 +135,7 @@ fn limit_panic_messages(tracker: Arc<HandlerTracker>) {
             if !wait_for_log(PANIC_LOG_TIMEOUT) {
                 return tracing::error!("{handler} {info}");
             }
+            return defer_backtraces(|| print_panic(info));
         }
         print_panic(info);
     }));
