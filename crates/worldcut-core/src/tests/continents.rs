@@ -255,7 +255,7 @@ fn a_crowded_cell_is_split_at_a_limited_pace_and_hides_no_member_meanwhile() {
 }
 
 /// Returns the share of the members that the first cell has, after 400 have arrived in each of 40 seconds.
-fn measure_first_cell_percent(ticks_per_s: usize) -> usize {
+fn measure_first_cell_percent(ticks_per_s: usize, skipped_count: u64) -> usize {
     let mut world = create_world(0, |_| {});
     let continent = create_continent(&mut world, 1, 500);
     let (first_cell, mut members) = (world.find_shard(continent), Vec::new());
@@ -264,16 +264,28 @@ fn measure_first_cell_percent(ticks_per_s: usize) -> usize {
             let point = draw_point(&mut world, 0.0..SIZE);
             members.push(create_member(&mut world, continent, point));
         }
+        world.executor.tick += skipped_count;
+        for shard in &mut world.shards {
+            shard.summary.tick += skipped_count;
+            shard.skipped_tick_count = skipped_count;
+        }
         world.run_ticks(1);
     }
     100 * members.iter().filter(|id| world.find_shard(**id) == first_cell).count() / members.len()
 }
 
-/// Splits and migrations advance by ticks, and arrivals do not.
+/// A late server skips the ticks that any other server has run.
+#[test]
+fn splits_relieve_a_cell_that_skips_ticks() {
+    let percent = measure_first_cell_percent(2, 9);
+    assert!(percent < 25, "the first cell has {percent}% of the members");
+}
+
+/// Splits and migrations advance by ticks, and arrivals do not. Here every server is late.
 #[test]
 #[should_panic(expected = "the late cell stays crowded")]
 fn known_issue_splits_relieve_a_cell_whose_ticks_are_late() {
-    let [on_time_percent, late_percent] = [20, 2].map(measure_first_cell_percent);
+    let [on_time_percent, late_percent] = [20, 2].map(|rate| measure_first_cell_percent(rate, 0));
     assert!(on_time_percent < 25, "{on_time_percent}%");
     assert!(late_percent < 25, "the late cell stays crowded, with {late_percent}% of the members");
 }

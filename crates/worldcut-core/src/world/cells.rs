@@ -19,6 +19,8 @@ const SEARCH_PERIOD_TICKS: Tick = 10;
 /// bytes. That is well under a millisecond on each side.
 const TICK_MIGRATION_COUNT: usize = 32;
 const TICK_MIGRATION_BYTES: usize = 256 << 10;
+/// An overloaded shard skips ticks, and its next one migrates for up to this many in all.
+const MAX_PACED_TICK_COUNT: u64 = 16;
 
 /// The number of positions from which a cell's median is estimated.
 const SAMPLE_COUNT: usize = 128;
@@ -168,8 +170,9 @@ impl Dispatcher<'_> {
             self.shard.misplaced = self.list_misplaced_objects();
         }
         let (mut object_count, mut byte_count) = (0, 0);
-        while object_count < TICK_MIGRATION_COUNT
-            && byte_count < TICK_MIGRATION_BYTES
+        let tick_count = (self.shard.skipped_tick_count + 1).min(MAX_PACED_TICK_COUNT) as usize;
+        while object_count < tick_count * TICK_MIGRATION_COUNT
+            && byte_count < tick_count * TICK_MIGRATION_BYTES
             && let Some(object) = self.shard.misplaced.pop()
         {
             object_count += 1;
