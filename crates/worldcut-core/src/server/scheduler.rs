@@ -63,10 +63,21 @@ pub(super) struct Scheduler {
     has_stalled: bool,
     /// Neither does any poll before this time.
     resume_time: Time,
+    /// The time of such steps since the last pause or heartbeat.
+    pub unreported_time: Duration,
     /// The current poll runs no handler for either reason.
     is_pausing: bool,
     /// When the last handler that was expected to be slow ended.
     pub slow_handler_end: Time,
+}
+
+impl Scheduler {
+    pub(super) fn record_step(&mut self, duration: Duration) {
+        if duration > TICK_PERIOD {
+            self.has_stalled = true;
+            self.unreported_time += duration;
+        }
+    }
 }
 
 impl Server {
@@ -80,6 +91,7 @@ impl Server {
         scheduler.is_pausing =
             std::mem::take(&mut scheduler.has_stalled) || now < scheduler.resume_time;
         if scheduler.is_pausing {
+            scheduler.unreported_time = Duration::ZERO;
             return;
         }
         let mut step = Step::new(self.clock.clone(), now);
@@ -92,7 +104,7 @@ impl Server {
         }
         self.defer_late_arrivals();
         let (scheduler, duration) = (&mut self.run.scheduler, step.now - now);
-        scheduler.has_stalled = duration > TICK_PERIOD;
+        scheduler.record_step(duration);
         if let Some(excess) = duration.checked_sub(2 * TICK_PERIOD) {
             scheduler.resume_time = step.now + excess / PAUSE_DIVISOR;
             scheduler.slow_handler_end = scheduler.resume_time;

@@ -107,6 +107,7 @@ impl Server {
             self.reporter.has_reported =
                 (status.has_changes, status.needs_cut, status.has_large_backlog);
             self.reporter.due = now + period;
+            self.run.scheduler.unreported_time = Duration::ZERO;
             effects.send(leader, Message::ServerStatus(Box::new(status)));
         }
         self.reporter.due + slack

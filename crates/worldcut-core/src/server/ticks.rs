@@ -188,6 +188,7 @@ impl Server {
     ///
     /// After [`MAX_PLANNED_GAP`] the server should serve the network again, and the snapshot names the
     /// rest. A patch cannot tell systems with one name apart, so those get a quarter of the failure timeout.
+    /// No system starts after that time, which includes a long step that no heartbeat has followed.
     pub(super) fn finish_systems(&mut self) {
         let shard = self.run.ticker.pending_shards.last().copied();
         let shard = shard.filter(|shard| !self.run.ticker.mirror_waits.contains(shard));
@@ -195,14 +196,15 @@ impl Server {
         let mut step = Step::new(self.clock.clone(), Time::ZERO);
         let max_time = Duration::from_millis(self.config.settings.failure.timeout_ms) / 4;
         while let Some(progress) = self.run.ticker.progress.get_mut(&shard)
-            && (step.now < MAX_PLANNED_GAP
-                || step.now < max_time && progress.is_between_namesakes(&self.game))
+            && self.run.scheduler.unreported_time + step.now < max_time
+            && (step.now < MAX_PLANNED_GAP || progress.is_between_namesakes(&self.game))
             && let Some(task) = progress.take_remaining_system()
         {
             let cost = self.run_tick_work(shard, &mut step, |it| it.run_tick_task(task));
             self.tick_phase.record_system(cost);
         }
         self.run.ticker.work_time += step.now;
+        self.run.scheduler.record_step(step.now);
     }
 
     /// Writes the rest of each shard's tick into the shard, just before a cut.

@@ -420,3 +420,28 @@ fn a_late_tick_may_start_before_the_time_that_the_last_step_has_reached() {
     server.start_tick(now, server.run.ticker.get_due_time());
     assert_eq!(server.executor.tick, first_tick + 2);
 }
+
+#[test]
+fn a_heartbeat_separates_two_long_systems_although_a_cut_is_due() {
+    // The first system is long, or else the cut runs the first long one.
+    for first_cost_us in [1_200_000, 2_000] {
+        let (mut game, recorder) = (Game::new(Default::default()), Arc::new(Recorder::default()));
+        for cost_us in [first_cost_us, 1_200_000, 1_200_000] {
+            let recorder = recorder.clone();
+            game.add_system(move |zone| {
+                recorder.record_run("system".into(), zone.get_tick(), cost_us)
+            });
+        }
+        let mut server = recorder.start_server(game);
+        let count_runs = || recorder.ticks.lock().unwrap().get("system").map_or(0, Vec::len);
+        while count_runs() == 0 {
+            recorder.run_step(&mut server);
+        }
+        server.advance_epoch(server.executor.epoch + 2, &mut Effects::default());
+        recorder.run_step(&mut server);
+        let time_us = recorder.time_us.load(Relaxed);
+        assert!(time_us < 1_500_000, "the server has been silent for {time_us} µs");
+        (0..100).take_while(|_| count_runs() < 3).for_each(|_| recorder.run_step(&mut server));
+        assert_eq!(recorder.ticks.lock().unwrap()["system"], [1; 3]);
+    }
+}
