@@ -14,7 +14,7 @@ one refresh outlasted the watchdog: the server ended, and that zone's views stay
 | Send frames to some players in each refresh | Not built. Everyone would see the world once in 7 s. |
 | **Search for some players in each refresh, and check the current objects of the others** | Chosen. Only an object's entry is late. |
 
-The budget counts candidates and not time, because the world has no clock and a seed must replay. A policy of over about 10 µs can therefore still reach the watchdog.
+The budget counts candidates and not time, because the world has no clock and a seed must replay. A slow policy later got [limits in time](../bugs/views/slow-policy-reaches-watchdog.md) as well.
 
 ## Result
 

@@ -206,6 +206,7 @@ impl Server {
 
     /// Sets the clock that times handlers. Without one, they all count as equally cheap.
     pub fn set_clock(&mut self, clock: Clock) {
+        self.executor.process.clock = clock.clone();
         self.clock = clock;
     }
 

@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -115,4 +117,29 @@ fn the_players_of_a_crowd_take_turns_and_only_entering_objects_wait_for_one() {
     assert!(groups.iter().all(|members| take_view(&mut world, members[0])[&members[9]] == 55.0));
     run_rounds(&mut world, CYCLE_ROUNDS - 1);
     check_all_views(&mut world, &groups);
+}
+
+#[test]
+fn a_slow_policy_stays_far_below_the_watchdog_and_every_player_gets_its_turn() {
+    // The second one is too slow even to check the objects that the players already see.
+    for call_time in [15, 100].map(Duration::from_micros) {
+        let (mut world, mut groups) = create_crowd();
+        run_rounds(&mut world, CYCLE_ROUNDS);
+        check_all_views(&mut world, &groups);
+        for (group, members) in groups.iter_mut().enumerate() {
+            members.push(world.create_object(ShardId(0), "member", |cx| join_group(cx, group)));
+        }
+        let read_clock = move || call_time * POLICY_CALL_COUNT.get() as u32;
+        world.run_system(ShardId(0), |zone| {
+            zone.dispatcher.executor.process.clock = Arc::new(read_clock)
+        });
+        let search_time = call_time * (GROUP_COUNT * GROUP_SIZE) as u32;
+        let searches_per_round = (250 / search_time.as_millis() as usize).max(1);
+        for _ in 0..GROUP_COUNT * PLAYERS_PER_GROUP / searches_per_round {
+            world.run_ticks(2);
+            let round_time = call_time * POLICY_CALL_COUNT.take() as u32;
+            assert!(round_time < Duration::from_millis(750), "a round has taken {round_time:?}");
+        }
+        check_all_views(&mut world, &groups);
+    }
 }

@@ -9,6 +9,7 @@ mod creation;
 mod crowds;
 mod discarded_errors;
 mod exchanges;
+mod feeds;
 mod indexes;
 mod jobs;
 mod keys;

@@ -25,6 +25,7 @@ use super::staging::Staging;
 use super::watched_task::WatchedTask;
 use super::{BorderSet, Shard};
 use crate::api::{CounterValues, Error, Game, Result};
+use crate::server::Clock;
 
 /// Counters since the start of the process.
 #[derive(Clone, Copy, Default)]
@@ -49,6 +50,8 @@ pub(crate) struct ProcessState {
     /// The wall-clock time at the start of the current step.
     pub unix_time: Duration,
     pub game_counters: CounterValues,
+    /// See [`crate::server::Server::set_clock`]. Only the budgets of unsaved work may read it.
+    pub clock: Clock,
 }
 
 /// A rollback resets every field but `process`, `server` and `map`.
@@ -97,6 +100,8 @@ pub(crate) struct Executor {
     pub send_allowance: Option<u32>,
     /// The last tick in which an index was built, and the number of rows that it has visited for that.
     pub index_build_usage: (Tick, usize),
+    /// The last tick in which a shard had feeds, and the time that it has taken for their changes.
+    pub feed_usage: (Tick, Duration),
     pub staging: Staging,
     pub scratch: Vec<u8>,
     pub request_buffer: Vec<u8>,
@@ -126,6 +131,7 @@ impl Executor {
             has_views: false,
             unix_time: Duration::ZERO,
             game_counters: CounterValues::new(),
+            clock: Arc::new(|| Duration::ZERO),
         };
         Self {
             process,
@@ -155,6 +161,7 @@ impl Executor {
             large_reply_tick: None,
             send_allowance: None,
             index_build_usage: (0, 0),
+            feed_usage: (0, Duration::ZERO),
             staging: Staging::default(),
             scratch: Vec::new(),
             request_buffer: Vec::new(),

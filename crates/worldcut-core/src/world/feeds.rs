@@ -9,6 +9,7 @@ mod topic;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -29,6 +30,8 @@ use crate::api::Error;
 /// A feed ends this long after its last renewal, and a topic keeps a message for as long.
 const RETENTION_TICKS: Tick = 200;
 const EXPIRY_PERIOD_TICKS: Tick = 20;
+/// Once a server's tick has encoded changes for this long, each shard sends those of only one more object.
+const MAX_ENCODING_TIME: Duration = Duration::from_millis(20);
 
 /// A gateway, and its id for a feed.
 type FeedAddress = (NodeId, ConnectionId);
@@ -42,6 +45,8 @@ pub(crate) struct Feeds {
     /// The objects whose topics have messages that their feeds lack.
     publishers: Vec<ObjectId>,
     next_expiry_tick: Tick,
+    /// The index in `objects` at which the last tick ran out of time.
+    stop_index: usize,
 }
 
 #[derive(Default)]
@@ -182,19 +187,38 @@ impl Dispatcher<'_> {
         }
     }
 
-    /// Sends the rows that have changed since the last tick.
+    /// Sends the rows that have changed since the last tick. Objects that [`MAX_ENCODING_TIME`] leaves
+    /// out keep their changes, and go first in the next tick.
     pub(super) fn update_feeds(&mut self) {
         if self.executor.tick >= self.shard.feeds.next_expiry_tick {
             self.remove_expired_feeds();
         }
-        // A frame can remove the object at `index`, which moves the last one there.
-        for index in (0..self.shard.feeds.objects.len()).rev() {
-            let (&id, _) = self.shard.feeds.objects.get_index(index).expect("`index` is in range");
-            self.send_row_changes(id);
+        let object_count = self.shard.feeds.objects.len();
+        if object_count == 0 {
+            return;
         }
+        let (last_tick, used_time) = self.executor.feed_usage;
+        let mut used_time =
+            if last_tick == self.executor.tick { used_time } else { Duration::ZERO };
+        let mut last_reading = (self.executor.process.clock)();
+        let stop_index = std::mem::take(&mut self.shard.feeds.stop_index).min(object_count);
+        // A frame can remove the object at `index`, which moves the last one there.
+        for index in (stop_index..object_count).chain(0..stop_index).rev() {
+            let Some((&id, _)) = self.shard.feeds.objects.get_index(index) else { continue };
+            if self.send_row_changes(id) {
+                let reading = (self.executor.process.clock)();
+                used_time += reading - std::mem::replace(&mut last_reading, reading);
+                if used_time > MAX_ENCODING_TIME {
+                    self.shard.feeds.stop_index = index;
+                    break;
+                }
+            }
+        }
+        self.executor.feed_usage = (self.executor.tick, used_time);
     }
 
-    fn send_row_changes(&mut self, id: ObjectId) {
+    /// Returns whether `id` has had any changes.
+    fn send_row_changes(&mut self, id: ObjectId) -> bool {
         let (table, object) = (&mut self.shard.table, &mut self.shard.feeds.objects[&id]);
         let mut keys = table.indexes.changed_rows.take_keys(id);
         let gold = table.get_object(id).map(|it| it.get_word(Column::Gold)).unwrap_or_default();
@@ -204,6 +228,7 @@ impl Dispatcher<'_> {
         if !keys.is_empty() {
             self.send_feed_frames(id, Cause::Rows(&keys), None);
         }
+        !keys.is_empty()
     }
 
     /// Sends a frame to each feed of `id` that `cause` concerns, or only to that at `address`.

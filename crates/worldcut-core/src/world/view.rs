@@ -9,6 +9,8 @@ mod records;
 mod search;
 mod stream;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
@@ -24,6 +26,10 @@ use self::stream::{Attachment, Stream};
 use super::dispatch::Dispatcher;
 use super::grid::{BucketChanges, BucketSet};
 use crate::api::MAX_VIEW_RADIUS;
+
+/// Under a view policy, a round's searches take about this long at most, and so do its checks of the
+/// other observers' objects. Both together stay well within the watchdog's timeout.
+const MAX_POLICY_TIME: Duration = Duration::from_millis(250);
 
 /// What a zone's players were sent in the last round.
 #[derive(Default)]
@@ -69,6 +75,7 @@ impl Dispatcher<'_> {
     ///
     /// Searches take quadratic time in a crowd, so a round has a budget for them. An observer whose
     /// search is deferred keeps the objects that it has and may still see, and goes first in a later round.
+    /// If a slow policy leaves no time even for that, the observer gets no frame until its next search.
     fn update_streams(&self, views: &mut Views, limits: Limits, changes: &BucketChanges) {
         let (game, shard, executor) = (self.game, &*self.shard, &*self.executor);
         let has_new_limits = std::mem::replace(&mut views.limits, limits) != limits;
@@ -76,10 +83,22 @@ impl Dispatcher<'_> {
         let round_id = (shard.id, executor.epoch, executor.tick, views.round_count);
         let mut search = Search::new(game, shard, executor.map, limits, views.search_radius);
         views.records.prefetch_records();
+        let read_clock =
+            || game.view_policy.as_ref().map_or(Duration::ZERO, |_| (executor.process.clock)());
+        let (mut deadline, mut may_search) = (read_clock() + MAX_POLICY_TIME, true);
         for (player, center, attachment) in self.list_observers(views) {
+            let now = read_clock();
+            if may_search && (!search.has_budget() || now > deadline) {
+                (deadline, may_search) = (now + MAX_POLICY_TIME, false);
+            }
             let (stream, last_round) = views.streams.entry(player).or_default();
-            if *last_round == 0 || stream.attachment != attachment {
-                if !search.has_budget() {
+            let is_new = *last_round == 0 || stream.attachment != attachment;
+            if !may_search && !is_new && (stream.is_suspended || now > deadline) {
+                (stream.is_suspended, *last_round) = (true, views.round_count);
+                continue;
+            }
+            if is_new || stream.is_suspended {
+                if !may_search {
                     continue;
                 }
                 *stream = Stream::new(attachment, xxh3_64(&codec::encode(&round_id)) as u32);
@@ -99,7 +118,7 @@ impl Dispatcher<'_> {
             let others = others.map(|handle| views.records.get_id(*handle));
             let space_id = attachment.2.map(|(space, _)| space);
             let space = space_id.and_then(|space| shard.read_space(space));
-            if search.has_budget() {
+            if may_search {
                 stream.area = search.choose_objects(player, center, space);
                 stream.search_round = views.round_count;
             } else {
@@ -115,7 +134,8 @@ impl Dispatcher<'_> {
             }));
             stream.handles.sort_unstable();
         }
-        (views.search_radius, views.is_backlogged) = (search.first_radius, !search.has_budget());
+        (views.search_radius, views.is_backlogged) =
+            (search.first_radius, !may_search || !search.has_budget());
         views.streams.retain(|_, (_, last_round)| *last_round == views.round_count);
     }
 
@@ -152,7 +172,7 @@ impl Dispatcher<'_> {
 
     fn send_frames(&mut self, Views { records, streams, .. }: &mut Views) {
         let mut frame = Vec::new();
-        for (&actor, (stream, _)) in streams {
+        for (&actor, (stream, _)) in streams.iter_mut().filter(|(_, (it, _))| !it.is_suspended) {
             frame.clear();
             let connection = &self.shard.table.indexes.connections[&actor];
             let object = (!self.game.inputs.is_empty()).then(|| self.shard.table.get_object(actor));

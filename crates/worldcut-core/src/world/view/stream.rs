@@ -27,6 +27,8 @@ pub(super) struct Stream {
     pub area: Option<Circle>,
     /// The last round in which `handles` was chosen from all objects in range.
     pub search_round: u64,
+    /// It has missed a frame, so its handles are invalid. Its next search replaces it.
+    pub is_suspended: bool,
     /// The `handles` of the last frame. `None` before the keyframe.
     sent_handles: Option<Vec<Handle>>,
 }
