@@ -482,6 +482,8 @@ fn build_directive(
         is_evacuating: is_evacuating(context),
         has_no_clients: context.health.has_no_clients(),
         enforced_bans: None,
+        job_isolation_tick: (recovery.quarantine.interruptions)
+            .get_isolation_tick(context.health.clock),
         send_time,
     }
 }

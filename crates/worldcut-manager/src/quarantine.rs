@@ -1,14 +1,15 @@
 //! Maintains the placement's list of [quarantined](worldcut_protocol::quarantine) handlers.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod interruptions;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use worldcut_protocol::ids::{
-    Generation, Incarnation, MAX_SHARD_COUNT, ObjectId, Tick, get_serial_offset,
-};
+use worldcut_protocol::ids::{Incarnation, MAX_SHARD_COUNT, ObjectId, get_serial_offset};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerReport};
 
+use self::interruptions::{Interruption, Interruptions};
 use super::catalog::{Change, edit_placement};
 use super::health::Health;
 use super::observations::LeaderContext;
@@ -17,14 +18,6 @@ use super::observations::LeaderContext;
 const STALL_EXPIRY_FACTOR: u32 = 2;
 /// A handler that has been fatal on this many objects is quarantined on all.
 const FATAL_OBJECT_COUNT: usize = 3;
-/// A kill interrupts whichever handler is running. But a rollback replays a fatal one, so that
-/// ends this many processes on the same object, within [`MAX_REPLAY_TICKS`] of the world's time.
-const FATAL_INTERRUPTION_COUNT: usize = 3;
-const MAX_REPLAY_TICKS: Tick = 20;
-/// An object that no snapshot has gets another id in each replay. A handler is therefore also fatal
-/// if it is interrupted on this many new objects, in as many generations, within [`MAX_REPLAY_TICKS`].
-const FATAL_GENERATION_COUNT: usize = 6;
-const MAX_REMEMBERED_INTERRUPTIONS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Quarantine {
@@ -34,21 +27,10 @@ pub(super) struct Quarantine {
     reported_builds: BTreeMap<HandlerId, u64>,
     /// The last report of each handler that has stalled a server.
     stalls: BTreeMap<HandlerId, Stall>,
-    /// Newest first, with one for each process.
-    interruptions: VecDeque<Interruption>,
+    pub interruptions: Interruptions,
     /// The last reconciliation's result. It is committed before the next, so an operator has released any
     /// handler that the placement then lacks.
     last_quarantined: BTreeSet<HandlerId>,
-}
-
-#[derive(PartialEq)]
-struct Interruption {
-    handler: HandlerId,
-    tick: Tick,
-    generation: Generation,
-    incarnation: Incarnation,
-    /// Its object was created in `generation`. An older one was saved, and keeps its id in a replay.
-    is_object_new: bool,
 }
 
 struct Stall {
@@ -58,29 +40,39 @@ struct Stall {
 }
 
 impl Quarantine {
-    /// Records `report`, and returns whether its handler is now known to be fatal.
+    /// Records `report`, and returns whether its handler, or one of its jobs, is now known to be fatal.
     pub(super) fn record_report(
         &mut self,
         report: HandlerReport,
         health: &Health,
         placement: Option<&Placement>,
     ) -> bool {
-        let HandlerReport { handler, incarnation, .. } = report;
+        let HandlerReport { mut handler, incarnation, .. } = report;
         self.stalls.retain(|_, stall| health.clock < stall.expiry);
         let (is_fatal, is_fatal_on_all) = match report.fault {
             HandlerFault::Fatal => (true, false),
-            HandlerFault::Interrupted { tick, generation } => {
+            HandlerFault::Interrupted { tick, generation, end } => {
                 let first_epoch =
                     placement.map_or(1, |it| it.lineage.locate_generation(generation).first_epoch);
                 let is_object_new = can_change_id(handler.object)
                     && handler.object.get_serial() >= get_serial_offset(generation, first_epoch);
-                self.record_interruption(Interruption {
-                    handler,
+                let interruption = Interruption {
+                    handler: Some(handler).filter(|_| !end.has_only_jobs),
+                    jobs: end.jobs.into_iter().flatten().collect(),
                     tick,
                     generation,
                     incarnation,
                     is_object_new,
-                })
+                    has_exited: end.has_exited,
+                };
+                let fatal = &self.fatal_handlers;
+                match self.interruptions.record_interruption(interruption, fatal, health.clock) {
+                    Some((cause, is_fatal_on_all)) => {
+                        handler = cause;
+                        (true, is_fatal_on_all)
+                    }
+                    None => (false, false),
+                }
             }
             HandlerFault::Stalled { .. } if health.is_timeout_extended() => (false, false),
             HandlerFault::Stalled { timeout_count } => {
@@ -103,29 +95,8 @@ impl Quarantine {
         self.fatal_handlers.contains(&handler)
     }
 
-    /// Returns whether the handler is fatal on its object, and whether on all.
-    fn record_interruption(&mut self, interruption: Interruption) -> (bool, bool) {
-        let Interruption { handler, tick, .. } = interruption;
-        if !self.interruptions.contains(&interruption) {
-            self.interruptions.push_front(interruption);
-            self.interruptions.truncate(MAX_REMEMBERED_INTERRUPTIONS);
-        }
-        let replays = self.interruptions.iter().filter(|other| {
-            other.handler.tag == handler.tag && other.tick.abs_diff(tick) <= MAX_REPLAY_TICKS
-        });
-        let repeat_count = replays.clone().filter(|other| other.handler == handler).count();
-        let (objects, generations): (BTreeSet<_>, BTreeSet<_>) = replays
-            .filter(|other| other.is_object_new)
-            .map(|other| (other.handler.object, other.generation))
-            .unzip();
-        (
-            repeat_count >= FATAL_INTERRUPTION_COUNT,
-            objects.len().min(generations.len()) >= FATAL_GENERATION_COUNT,
-        )
-    }
-
-    /// Like [`Self::record_interruption`]. When a handler blocks a shard's new owner, the previous
-    /// owner has reported a second timeout.
+    /// Returns whether the handler is fatal on its object, and whether on all. When a handler blocks a
+    /// shard's new owner, the previous owner has reported a second timeout.
     fn record_stall(&mut self, handler: HandlerId, stall: Stall) -> (bool, bool) {
         let Stall { incarnation, timeout_count, .. } = stall;
         let is_fatal = self.stalls.insert(handler, stall).is_some_and(|last| {

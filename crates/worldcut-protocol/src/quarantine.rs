@@ -4,7 +4,8 @@
 //! the driver has the managers add it to the placement, and only then ends the process: the
 //! rollback may find its timer or message in the snapshot. From then on it fails at once, as if it
 //! had returned an error. If no leader answers in time, the restarted server reports the handler.
-//! If the process ends without notice, its supervisor reads the tracker instead.
+//! If the process ends without notice, its supervisor reads the tracker instead, which also has
+//! the running jobs.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -17,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec;
 use crate::ids::{Generation, Incarnation, NodeId, ObjectId, Tick};
+use crate::node::GAME_JOB_THREAD_COUNT;
 use crate::rows::KeyRow;
 use crate::topology::Topology;
 
@@ -102,7 +104,25 @@ pub enum HandlerFault {
     Stalled { timeout_count: u32 },
     /// It was running in `tick` of `generation` when the process ended, perhaps only because that
     /// was killed.
-    Interrupted { tick: Tick, generation: Generation },
+    Interrupted { tick: Tick, generation: Generation, end: ProcessEnd },
+}
+
+/// What else is known of a process that has ended without notice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessEnd {
+    pub jobs: [Option<RunningJob>; GAME_JOB_THREAD_COUNT],
+    /// The tick thread was in no handler, so the report names one of `jobs`.
+    pub has_only_jobs: bool,
+    /// It has exited with a nonzero status, so nothing has killed it.
+    pub has_exited: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunningJob {
+    /// Its caller, and the tag of its input.
+    pub handler: HandlerId,
+    /// The key of its row, which a saved job keeps in a rollback.
+    pub key: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -124,16 +144,27 @@ pub struct HandlerTracker {
     topology: Mutex<Option<Arc<Topology>>>,
 }
 
-/// The part of a [`HandlerTracker`] that can be in shared memory: a sequence number, which is odd
-/// while a handler runs, and then that handler's object, tag, tick and generation.
-pub type TrackerState = [AtomicU64; 5];
+/// The part of a [`HandlerTracker`] that can be in shared memory. Its first record has a sequence number,
+/// which is odd while a handler runs, and then that handler's object, tag, tick and generation. Each
+/// further one has 1 if it is in use, and then a job's object, tag and key.
+pub type TrackerState<T = AtomicU64> = [[T; 5]; 1 + GAME_JOB_THREAD_COUNT];
 
-/// Returns the running handler, and the fault to report if the process has ended, given the values
-/// of a [`TrackerState`].
-pub fn decode_tracker_state(values: [u64; 5]) -> Option<(HandlerId, HandlerFault)> {
-    let [sequence, object, tag, tick, generation] = values;
-    let fault = HandlerFault::Interrupted { tick, generation: generation as Generation };
-    (sequence % 2 == 1).then_some((HandlerId { object: ObjectId(object), tag: tag as u32 }, fault))
+fn decode_handler([sequence, object, tag, ..]: [u64; 5]) -> Option<HandlerId> {
+    (sequence % 2 == 1).then_some(HandlerId { object: ObjectId(object), tag: tag as u32 })
+}
+
+/// Returns the report of a process that has ended with `state`, if it was running a handler or a job.
+pub fn decode_tracker_state(
+    state: TrackerState<u64>,
+    has_exited: bool,
+) -> Option<(HandlerId, HandlerFault)> {
+    let [record @ [.., tick, generation], job_records @ ..] = state;
+    let jobs = job_records
+        .map(|record @ [.., key, _]| Some(RunningJob { handler: decode_handler(record)?, key }));
+    let handler = decode_handler(record);
+    let end = ProcessEnd { jobs, has_only_jobs: handler.is_none(), has_exited };
+    let fault = HandlerFault::Interrupted { tick, generation: generation as Generation, end };
+    Some((handler.or(jobs.iter().flatten().next().map(|job| job.handler))?, fault))
 }
 
 impl HandlerTracker {
@@ -148,8 +179,9 @@ impl HandlerTracker {
 
     /// Returns the running handler, with a number that changes at each [`Self::leave_handler`].
     pub fn get_running_handler(&self) -> Option<(u64, HandlerId)> {
-        let values @ [sequence, ..] = self.get_state().each_ref().map(|value| value.load(Relaxed));
-        decode_tracker_state(values).map(|(handler, _)| (sequence, handler))
+        let values @ [sequence, ..] =
+            self.get_state()[0].each_ref().map(|value| value.load(Relaxed));
+        decode_handler(values).map(|handler| (sequence, handler))
     }
 
     /// Returns the newest placement's topology, which may have other managers than at the start.
@@ -163,21 +195,36 @@ impl HandlerTracker {
     }
 
     pub fn set_generation(&self, current_generation: Generation) {
-        let [.., generation] = self.get_state();
+        let [.., generation] = &self.get_state()[0];
         generation.store(current_generation.into(), Relaxed);
     }
 
     /// If another handler has not been left, `handler` replaces it and inherits its elapsed time.
     pub fn enter_handler(&self, handler: HandlerId, current_tick: Tick) {
-        let [sequence, object, tag, tick, _] = self.get_state();
+        let [sequence, object, tag, tick, _] = &self.get_state()[0];
         object.store(handler.object.0, Relaxed);
         tag.store(handler.tag.into(), Relaxed);
         tick.store(current_tick, Relaxed);
         sequence.store(sequence.load(Relaxed) | 1, Relaxed);
     }
 
+    /// Replaces the running jobs. Call it before one starts.
+    pub fn set_jobs(&self, mut jobs: impl Iterator<Item = RunningJob>, current_tick: Tick) {
+        let [[.., tick, _], job_records @ ..] = self.get_state();
+        tick.store(current_tick, Relaxed);
+        for [is_used, object, tag, key, _] in job_records {
+            let job = jobs.next();
+            if let Some(job) = job {
+                object.store(job.handler.object.0, Relaxed);
+                tag.store(job.handler.tag.into(), Relaxed);
+                key.store(job.key, Relaxed);
+            }
+            is_used.store(job.is_some().into(), Relaxed);
+        }
+    }
+
     pub fn leave_handler(&self) {
-        let [sequence, ..] = self.get_state();
+        let [sequence, ..] = &self.get_state()[0];
         sequence.store(sequence.load(Relaxed).next_multiple_of(2), Relaxed);
     }
 }

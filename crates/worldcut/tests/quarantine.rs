@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use worldcut::admin::AdminClient;
 use worldcut::cluster::{Cluster, Config};
-use worldcut::{Context, Game, Message, ObjectId, Outcome, ShardId};
+use worldcut::{Context, Game, Message, ObjectId, Outcome, ShardId, Stored};
 use worldcut_client::{Client, ClientOptions};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::admin::ClusterStatus;
@@ -231,6 +231,21 @@ async fn check_saved_job(
     Ok(())
 }
 
+/// Only supervisors can report this job. The job of another object still runs afterwards.
+async fn check_silent_job(
+    Fixture { cluster, admin, client }: Fixture<'_>,
+    mode: &str,
+) -> Result<()> {
+    cluster.start_supervisor(None)?;
+    ensure!(perform_action(&client, "schedule_job", mode).await? == "ok");
+    wait_for_warning(&admin, "quarantined").await;
+    ensure!(perform_action(&client, "start_job", "panic").await? == "internal");
+    let handlers = &run_command(cluster, "status")?["quarantined_handlers"];
+    let is_job = |handler: &serde_json::Value| handler["tag"] == FailInJob::TAG;
+    ensure!(handlers.as_array().is_some_and(|it| it.len() == 1 && is_job(&it[0])), "{handlers}");
+    Ok(())
+}
+
 /// Ends at the second rollback, without waiting for a later quarantine.
 async fn check_single_rollback(
     Fixture { cluster, admin, client }: Fixture<'_>,
@@ -412,6 +427,11 @@ fn main() -> ExitCode {
     trials.extend(["abort", "exit", "overflow", "segfault"].map(|mode| {
         Trial::test(format!("a_job_that_ends_in_{mode}_is_quarantined_by_rollback_1"), move || {
             run_test(LONG_FAILURE_TIMEOUT_MS, async |it| check_saved_job(it, mode).await)
+        })
+    }));
+    trials.extend(["immediate_exit", "kill"].map(|mode| {
+        Trial::test(format!("a_job_that_ends_in_{mode}_is_quarantined"), move || {
+            run_test(LONG_FAILURE_TIMEOUT_MS, async |it| check_silent_job(it, mode).await)
         })
     }));
     trials.push(Trial::test("without_a_leader_the_restarted_server_reports_the_handler", || {

@@ -1,16 +1,27 @@
-# A job that ends its process without notice is not quarantined (open)
+# A job that ended its process without notice was not quarantined
 
-**How it shows.** After `_exit` or the out-of-memory killer, the next owner of the shard runs the saved job again, until an operator quarantines it.
+**Found by** the model developer of jobs. An independent model tester showed that it could also get a correct handler quarantined.
 
-**Cause.** The supervisor reads only the tick thread's handler from an ended server.
+**How it showed.** After `_exit` or the out-of-memory killer, the next owner of the shard ran the saved job again, until an operator quarantined it. Six such exits got the
+busiest tick handler quarantined on all objects, and three a zone's long system.
 
-**Considered, not built.** A slot in the tracker for each job thread names up to four jobs. A rollback replays them together, so three interruptions do not tell the fatal one from the others, and three innocent callers would quarantine their job on all objects. Reporting only a job that ran alone is safe, but ends no series on a busy server. A complete fix needs that and a way for the leader to make servers run one job at a time after such a loss.
+**Cause.** The supervisor read only the tick thread's handler from an ended server.
 
-**Test.** `known_issue_a_job_that_ends_in_immediate_exit_is_quarantined_by_rollback_1`.
+**First fix.** The rule for objects whose id changes in each replay had counted every object that was created after genesis. It now counts only those whose serial is of the
+interrupted generation (`exits_that_interrupt_a_handler_on_saved_objects_do_not_quarantine_it`).
 
-**It can also blame another handler (partly open).** An independent model tester showed that six such exits got the busiest tick handler quarantined on all objects. The rule for objects whose
-id changes in each replay counted every object that was created after genesis, saved or not. It now counts only those whose serial is of the interrupted generation, which costs nothing
-(`exits_that_interrupt_a_handler_on_saved_objects_do_not_quarantine_it`).
+**Fix.** The tracker also has the running jobs. That alone is not enough, since a rollback replays up to four jobs and a handler together. Once two generations have ended in the same job,
+or in any jobs within 20 ticks, the directive makes every server start no job for 40 ticks, and then one at a time for a minute.
 
-Exits still blame a handler that they interrupt three times on one object, as a zone's long system, or six times on new objects. Ignoring an interruption while a job runs would end that,
-but a fatal handler on a server that always runs jobs would then roll the world back for ever.
+- A handler is blamed only for an end without a running job. The delay gives a fatal one such an end, even on a server that always runs jobs.
+- A job is blamed at its third end, if it was the only job and the interrupted handler is no replay. The delay also lets a snapshot save a new job and its caller, so their ids stop changing.
+- Once some code is known to be fatal, the ends that it explains count against nothing else.
+
+**Rejected.** Isolating after the first end would slow the jobs after every ordinary crash. Probing with temporary quarantines needs no new field, but a new leader would keep them for good.
+A list of suspects in the placement would spare the other jobs, and change a stored format for a minute's gain.
+
+**Tests.** `a_job_that_ends_in_immediate_exit_is_quarantined` and its twin for a kill, on real processes. `a_fatal_job_is_isolated_and_neither_a_handler_nor_another_job_is_blamed`,
+`a_fatal_handler_is_quarantined_although_jobs_always_run`, `jobs_are_isolated_only_if_the_same_job_or_the_same_ticks_repeat`, and `isolated_jobs_wait_for_their_tick_and_then_run_one_at_a_time`.
+
+**Cost.** Three to five rollbacks, which `known_issue_a_job_that_ends_in_immediate_exit_is_quarantined_by_rollback_1` shows. The whole cluster has a quarter of its job threads for a minute.
+A fatal handler beside jobs can cost one more rollback. Three outside kills that all interrupt one long job quarantine it, since they look like the out-of-memory killer. The directive and the report have a new field each.

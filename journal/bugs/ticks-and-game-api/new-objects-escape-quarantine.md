@@ -15,3 +15,7 @@
 **Tests.** `the_handler_of_a_new_key_has_one_id_in_all_generations`, and `an_interrupted_handler_is_quarantined_if_each_replay_gives_its_object_another_id` with its twin for stalls.
 
 **Cost.** A report has one more field. A handler that is fatal on one new object without a key is still quarantined on all objects.
+
+**Exits that are far apart.** A model's review noted that a handler which calls `_exit` on a new object every few seconds, at random, repeats no tick and so was never quarantined. Without the window of 20 ticks,
+six outside kills would blame a popular handler. The supervisor therefore reports whether the process exited with a nonzero status, and six such exits count at any distance
+(`only_exits_quarantine_a_handler_on_new_objects_while_the_world_advances`). Kills that far apart still count for nothing, but the world advances between them.

@@ -418,6 +418,7 @@ impl Cluster {
         newest.cut = newest.cut.max(cut);
         newest.sealed = newest.sealed.max(directive.sealed);
         newest.complete = newest.complete.max(directive.complete);
+        newest.job_isolation_tick = directive.job_isolation_tick;
     }
 
     fn check_placement(&mut self, placement: &Arc<Placement>) {

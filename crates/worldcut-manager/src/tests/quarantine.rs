@@ -2,7 +2,9 @@
 
 use worldcut_protocol::ids::{Generation, ObjectId, ShardId, get_serial_offset, pack_unique_id};
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_protocol::quarantine::{HandlerFault, HandlerId, HandlerReport};
+use worldcut_protocol::quarantine::{
+    HandlerFault, HandlerId, HandlerReport, ProcessEnd, RunningJob,
+};
 
 use super::{Cluster, SECOND, to_server};
 
@@ -14,6 +16,10 @@ fn report_handler(cluster: &mut Cluster, server_index: u32, fault: HandlerFault)
     let incarnation = cluster.get_placement().members[&server].incarnation;
     let report = HandlerReport { server, incarnation, handler: HANDLER, fault };
     matches!(cluster.run_request(AdminRequest::ReportHandler(report)), AdminReply::Done)
+}
+
+fn build_interruption(tick: u64, generation: Generation) -> HandlerFault {
+    HandlerFault::Interrupted { tick, generation, end: ProcessEnd::default() }
 }
 
 fn set_build(cluster: &mut Cluster, server_index: u32, program_hash: u64, has_new_build: bool) {
@@ -90,7 +96,7 @@ fn an_interrupted_handler_is_quarantined_only_if_rollbacks_replay_it() {
     let mut cluster = Cluster::launch(3, 3);
     let reports = [(1, 100), (2, 200), (3, 300), (3, 300), (4, 301), (5, 300)];
     let results = reports.map(|(incarnation, tick)| {
-        let fault = HandlerFault::Interrupted { tick, generation: incarnation as u32 };
+        let fault = build_interruption(tick, incarnation as u32);
         let report = HandlerReport { server: to_server(0), incarnation, handler: HANDLER, fault };
         matches!(cluster.run_request(AdminRequest::ReportHandler(report)), AdminReply::Done)
     });
@@ -118,9 +124,11 @@ fn count_reports(reports: impl Iterator<Item = (ObjectId, HandlerFault)>) -> Opt
 #[test]
 fn an_interrupted_handler_is_quarantined_if_each_replay_gives_its_object_another_id() {
     let count_interruptions = |build: fn(u32) -> (ObjectId, u64, Generation)| {
-        count_reports((1..20).map(build).map(|(object, tick, generation)| {
-            (object, HandlerFault::Interrupted { tick, generation })
-        }))
+        count_reports(
+            (1..20)
+                .map(build)
+                .map(|(object, tick, generation)| (object, build_interruption(tick, generation))),
+        )
     };
     assert_eq!(count_interruptions(|index| (compute_new_object(index), 100, index)), Some(6));
     // Kills of a whole machine, of a world that advances, and of zones, whose ids never change.
@@ -132,9 +140,84 @@ fn an_interrupted_handler_is_quarantined_if_each_replay_gives_its_object_another
 #[test]
 fn exits_that_interrupt_a_handler_on_saved_objects_do_not_quarantine_it() {
     let reports = (2..20).map(|generation| {
-        (compute_new_object(generation - 1), HandlerFault::Interrupted { tick: 100, generation })
+        (compute_new_object(generation - 1), build_interruption(100, generation))
     });
     assert_eq!(count_reports(reports), None);
+}
+
+#[test]
+fn only_exits_quarantine_a_handler_on_new_objects_while_the_world_advances() {
+    let counts = [false, true].map(|has_exited| {
+        count_reports((1..20).map(|generation| {
+            let (tick, end) =
+                (100 * u64::from(generation), ProcessEnd { has_exited, ..Default::default() });
+            (compute_new_object(generation), HandlerFault::Interrupted { tick, generation, end })
+        }))
+    });
+    assert_eq!(counts, [None, Some(6)]);
+}
+
+/// Each job has its own caller.
+fn build_job(key: u64) -> RunningJob {
+    RunningJob { handler: HandlerId { object: ObjectId(key), tag: 9 }, key }
+}
+
+/// Reports that a process of `generation` has ended in `tick`, in `handler` and the jobs with `keys`.
+/// Returns the quarantined handlers and the directive's `job_isolation_tick` after that.
+fn report_end(
+    cluster: &mut Cluster,
+    (generation, tick): (Generation, u64),
+    handler: Option<HandlerId>,
+    keys: &[u64],
+) -> (Vec<HandlerId>, Option<u64>) {
+    let jobs = std::array::from_fn(|index| keys.get(index).copied().map(build_job));
+    let end = ProcessEnd { jobs, has_only_jobs: handler.is_none(), has_exited: false };
+    let report = HandlerReport {
+        server: to_server(0),
+        incarnation: generation.into(),
+        handler: handler.unwrap_or_else(|| build_job(keys[0]).handler),
+        fault: HandlerFault::Interrupted { tick, generation, end },
+    };
+    cluster.run_request(AdminRequest::ReportHandler(report));
+    cluster.run_for(SECOND);
+    (Vec::from_iter(cluster.get_placement().quarantined.clone()), cluster.newest.job_isolation_tick)
+}
+
+#[test]
+fn a_fatal_job_is_isolated_and_neither_a_handler_nor_another_job_is_blamed() {
+    let cluster = &mut Cluster::launch(3, 3);
+    assert_eq!(report_end(cluster, (1, 100), Some(HANDLER), &[1, 2]), (vec![], None));
+    assert_eq!(report_end(cluster, (2, 101), Some(HANDLER), &[1, 2]), (vec![], Some(141)));
+    // The next owner had started both before it got the directive.
+    assert_eq!(report_end(cluster, (3, 102), Some(HANDLER), &[1, 2]), (vec![], Some(142)));
+    assert_eq!(report_end(cluster, (4, 500), Some(HANDLER), &[2]).0, [build_job(2).handler]);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.newest.job_isolation_tick, None);
+}
+
+#[test]
+fn a_fatal_handler_is_quarantined_although_jobs_always_run() {
+    let cluster = &mut Cluster::launch(3, 3);
+    for (first_generation, tick, object) in [(1, 100, 1), (5, 200, 2)] {
+        let handler = HandlerId { object: ObjectId(object), ..HANDLER };
+        let results = [&[7][..], &[7], &[7], &[]]
+            .into_iter()
+            .zip(first_generation..)
+            .map(|(keys, generation)| report_end(cluster, (generation, tick), Some(handler), keys));
+        let counts = Vec::from_iter(results.map(|(handlers, _)| handlers.len() as u64));
+        assert_eq!(counts, [object - 1, object - 1, object - 1, object]);
+    }
+    assert!(cluster.get_placement().quarantined.iter().all(|it| it.tag == HANDLER.tag));
+}
+
+#[test]
+fn jobs_are_isolated_only_if_the_same_job_or_the_same_ticks_repeat() {
+    let cluster = &mut Cluster::launch(3, 3);
+    // The servers of one machine, and then kills in a world that advances.
+    for (time, key) in [((1, 100), 1), ((1, 101), 2), ((2, 200), 3), ((3, 300), 4)] {
+        assert_eq!(report_end(cluster, time, None, &[key]), (vec![], None));
+    }
+    assert_eq!(report_end(cluster, (4, 300), None, &[5]), (vec![], Some(340)));
 }
 
 #[test]

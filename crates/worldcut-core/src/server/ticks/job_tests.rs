@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::node::{GAME_JOB_THREAD_COUNT, Job, Node};
+use worldcut_protocol::protocol::control::Directive;
 
 use super::tests::start_server;
 use super::*;
@@ -88,4 +89,57 @@ fn hung_jobs_fail_once_and_so_do_those_that_wait_for_their_threads() {
     let mut expected = vec![Err(Error::LIMIT_EXCEEDED.into()); 4];
     expected.push(Err(Error::OVERLOADED.into()));
     assert_eq!(*fixture.results.lock().unwrap(), expected);
+}
+
+#[test]
+fn isolated_jobs_wait_for_their_tick_and_then_run_one_at_a_time() {
+    let mut fixture = Fixture::new(6);
+    let directive = Directive { job_isolation_tick: Some(100), ..Default::default() };
+    fixture.server.directive = Some((fixture.server.config.id, directive));
+    assert!(fixture.poll_jobs(Time::ZERO).is_empty());
+    fixture.server.executor.tick = 100;
+    assert_eq!([(); 2].map(|()| fixture.poll_jobs(Time::ZERO).len()), [1, 0]);
+    // A hung job does not stop the others.
+    assert_eq!(fixture.poll_jobs(JOB_TIMEOUT).len(), 1);
+    fixture.server.directive = None;
+    assert_eq!(fixture.poll_jobs(JOB_TIMEOUT).len(), 2);
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 3, reply = String, crate = crate::api)]
+struct Generate;
+
+#[test]
+fn jobs_wait_while_large_results_fill_the_inbox() {
+    const JOB_COUNT: usize = 60;
+    let mut game = Game::new(Default::default());
+    game.add_job(|Generate| Ok("x".repeat(1_000_000)));
+    game.add_continuation(|cx, Record, _: Result<String>| cx.reply(()));
+    game.set_genesis(|zone| {
+        let object = ObjectId::from_zone(zone.get_shard());
+        for _ in 0..JOB_COUNT {
+            _ = zone.run_handler(object, |cx| cx.start_job(Generate, Record)).unwrap();
+        }
+    });
+    let mut fixture = Fixture { server: start_server(game), results: Arc::default() };
+    let mut finished_count = 0;
+    // No continuation runs meanwhile.
+    for _ in 0..JOB_COUNT {
+        let mut effects = Effects::default();
+        fixture.server.poll_game_jobs(Time::ZERO, &mut effects);
+        fixture.server.flush_outputs(&mut effects);
+        finished_count += effects.jobs.len();
+        fixture.finish_jobs(effects.jobs);
+    }
+    let cost = fixture.server.run.inbox.get_cost();
+    assert!(
+        cost <= fixture.server.config.settings.server.max_queue_bytes,
+        "the inbox has {cost} bytes"
+    );
+    for _ in 0..JOB_COUNT {
+        let jobs = fixture.poll_jobs(Time::ZERO);
+        finished_count += jobs.len();
+        fixture.finish_jobs(jobs);
+    }
+    assert_eq!(finished_count, JOB_COUNT);
 }

@@ -225,6 +225,7 @@ impl Driver {
 
     fn observe_processes(&mut self) {
         for (node, status) in self.processes.reap_children() {
+            self.trackers.record_status(node, status);
             if self.killed_nodes.remove(&node) || status.success() {
                 continue;
             }

@@ -1,4 +1,4 @@
-//! Finds the handler that was running when a server ended without notice, as by `_exit`, a
+//! Finds the handler and the jobs that were running when a server ended without notice, as by `_exit`, a
 //! segmentation fault or the out-of-memory killer.
 //!
 //! The server keeps its [`HandlerTracker`] in an anonymous file in memory, which its supervisor
@@ -7,10 +7,13 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::process::ExitStatus;
 
 use anyhow::Result;
 use worldcut_protocol::ids::NodeId;
-use worldcut_protocol::quarantine::{HandlerReport, HandlerTracker, decode_tracker_state};
+use worldcut_protocol::quarantine::{
+    HandlerReport, HandlerTracker, TrackerState, decode_tracker_state,
+};
 
 const FILE_NAME: &str = "worldcut-tracker";
 
@@ -18,7 +21,6 @@ const FILE_NAME: &str = "worldcut-tracker";
 #[cfg(target_os = "linux")]
 pub(crate) fn share_tracker(tracker: &HandlerTracker) -> Result<()> {
     use rustix::mm::{MapFlags, ProtFlags, mmap};
-    use worldcut_protocol::quarantine::TrackerState;
 
     let file = File::from(rustix::fs::memfd_create(FILE_NAME, rustix::fs::MemfdFlags::CLOEXEC)?);
     let (length, protection) = (size_of::<TrackerState>(), ProtFlags::READ | ProtFlags::WRITE);
@@ -39,26 +41,41 @@ pub(crate) fn share_tracker(_: &HandlerTracker) -> Result<()> {
     Ok(())
 }
 
-/// The pid and the tracker of each running server.
+struct TrackedProcess {
+    pid: u32,
+    file: File,
+    has_exited: bool,
+}
+
+/// The process of each running server.
 #[derive(Default)]
-pub(super) struct Trackers(BTreeMap<NodeId, (u32, File)>);
+pub(super) struct Trackers(BTreeMap<NodeId, TrackedProcess>);
 
 impl Trackers {
-    /// Takes the current `pid` of `server`. Returns a report if its last process ended in a handler.
+    pub(super) fn record_status(&mut self, node: NodeId, status: ExitStatus) {
+        if let Some(process) = self.0.get_mut(&node) {
+            process.has_exited = status.code().is_some_and(|code| code != 0);
+        }
+    }
+
+    /// Takes the current `pid` of `server`. Returns a report if its last process ended in game code.
     pub(super) fn update_server(
         &mut self,
         server: NodeId,
         pid: Option<u32>,
     ) -> Option<HandlerReport> {
-        if self.0.get(&server).map(|(last_pid, _)| *last_pid) == pid {
+        if self.0.get(&server).map(|process| process.pid) == pid {
             return None;
         }
         let ended = self.0.remove(&server);
-        self.0.extend(pid.and_then(|pid| Some((server, (pid, open_tracker(pid)?)))));
-        let (ended_pid, file) = ended?;
-        let mut values = [[0; 8]; 5];
-        file.read_exact_at(values.as_flattened_mut(), 0).ok()?;
-        let (handler, fault) = decode_tracker_state(values.map(u64::from_ne_bytes))?;
+        self.0.extend(pid.and_then(|pid| {
+            Some((server, TrackedProcess { pid, file: open_tracker(pid)?, has_exited: false }))
+        }));
+        let TrackedProcess { pid: ended_pid, file, has_exited } = ended?;
+        let mut bytes = TrackerState::<[u8; 8]>::default();
+        file.read_exact_at(bytes.as_flattened_mut().as_flattened_mut(), 0).ok()?;
+        let state = bytes.map(|record| record.map(u64::from_ne_bytes));
+        let (handler, fault) = decode_tracker_state(state, has_exited)?;
         // The leader needs this only to tell processes apart.
         let incarnation = u64::from(server.index) << u32::BITS | u64::from(ended_pid);
         Some(HandlerReport { server, incarnation, handler, fault })
