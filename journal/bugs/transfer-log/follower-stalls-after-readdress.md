@@ -11,3 +11,6 @@
 **Test.** `a_running_follower_continues_at_new_addresses`.
 
 **Cost.** A warning every 10 s while the cluster is down.
+
+**A stall that this caused.** After any outage of 10 s, a directory with wrong addresses for every store replaced the right ones that the follower had learned. It cannot tell which are outdated, so it now prefers each set in turn.
+`a_follower_whose_directory_has_wrong_addresses_continues_after_an_outage` shows it. After a long outage, a follower whose two sets differ continues up to 10 s later.

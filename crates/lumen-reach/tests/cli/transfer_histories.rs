@@ -96,6 +96,25 @@ fn a_running_follower_continues_at_new_addresses() {
 
 #[test]
 fn a_follower_keeps_the_stores_that_its_directory_lacks_through_an_outage() {
+    check_follower_with_outdated_directory(|nodes| {
+        nodes.retain(|name, _| !name.starts_with("store"))
+    });
+}
+
+#[test]
+fn a_follower_whose_directory_has_wrong_addresses_continues_after_an_outage() {
+    // It accepts connections, and answers none.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    check_follower_with_outdated_directory(|nodes| {
+        for (_, node) in nodes.iter_mut().filter(|(name, _)| name.starts_with("store")) {
+            node["port"] = listener.local_addr().unwrap().port().into();
+        }
+    });
+}
+
+fn check_follower_with_outdated_directory(
+    edit_nodes: impl Fn(&mut serde_json::Map<String, Value>),
+) {
     let (cluster, copy) = (TestCluster::new(), TestCluster::new());
     let mut init = cluster.build_command("init --hosts 127.0.0.1,127.0.0.1,127.0.0.1");
     expect_success(init.args(["--workload", WORKLOAD]).output().unwrap());
@@ -103,7 +122,7 @@ fn a_follower_keeps_the_stores_that_its_directory_lacks_through_an_outage() {
     cluster.run_command("up --detach");
     let path = copy.get_directory().join("topology.json");
     let mut topology: Value = fs::read_to_string(&path).unwrap().parse().unwrap();
-    topology["nodes"].as_object_mut().unwrap().retain(|name, _| !name.starts_with("store"));
+    edit_nodes(topology["nodes"].as_object_mut().unwrap());
     fs::write(path, topology.to_string()).unwrap();
 
     let directory = tempfile::tempdir().unwrap();

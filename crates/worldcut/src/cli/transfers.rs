@@ -26,6 +26,7 @@ use crate::runtime::write_durably;
 
 /// Without new lines, the cursor is saved this often.
 const IDLE_SAVE_PERIOD: Duration = Duration::from_secs(10);
+const LINES_PER_WRITE: usize = 4096;
 /// How far from a file's end the start of a torn line is searched.
 const MAX_TORN_LINE_BYTES: u64 = 1 << 20;
 
@@ -193,16 +194,11 @@ async fn follow_log(
         if lines.is_empty() && !is_finished && save_time.elapsed() < IDLE_SAVE_PERIOD {
             continue;
         }
-        lines.extend(
-            arguments.print_cursor.then(|| FeedLine::Cursor { cursor: feed.cursor.clone() }),
-        );
-        let mut bytes = Vec::new();
-        for line in &lines {
-            serde_json::to_writer(&mut bytes, line)?;
-            bytes.push(b'\n');
-        }
+        // A consumer that saved the old cursor with these lines would get them again after a restart.
+        let prints_cursor = arguments.print_cursor && !feed.is_within_epoch();
+        lines.extend(prints_cursor.then(|| FeedLine::Cursor { cursor: feed.cursor.clone() }));
         let write_time = Instant::now();
-        output.write_all(&bytes).context("cannot write to standard output")?;
+        write_lines(&mut output, &lines).context("cannot write to standard output")?;
         if !arguments.print_cursor {
             wait_until_delivered(&output).await?;
             write_durably(&path, &serde_json::to_string(&feed.cursor)?)?;
@@ -213,6 +209,18 @@ async fn follow_log(
         feed.extend_silence_timeout(write_time.elapsed());
         save_time = Instant::now();
     }
+}
+
+/// Each write ends with a whole line.
+fn write_lines(output: &mut File, lines: &[FeedLine]) -> io::Result<()> {
+    lines.chunks(LINES_PER_WRITE).try_for_each(|lines| {
+        let mut bytes = Vec::new();
+        for line in lines {
+            serde_json::to_writer(&mut bytes, line)?;
+            bytes.push(b'\n');
+        }
+        output.write_all(&bytes)
+    })
 }
 
 /// Removes the unfinished line with which a killed run may have ended the file `output`. The cursor

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
-use worldcut_protocol::ids::{Epoch, NodeId, Role};
+use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::lineage::{HistoryId, MAX_EPOCH_LAG, SnapshotRef, WorldId};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
@@ -21,6 +21,7 @@ use worldcut_protocol::transfers::{
 };
 
 use super::record::is_revoked;
+use super::window::{Part, Window};
 use super::{STORE_TIMEOUT, TransferGap, TransferRecord, run_reader};
 use crate::admin::AdminClient;
 use crate::admin::connection::Incoming;
@@ -32,11 +33,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a cursor may be ahead of the leader's newest snapshot, as it is briefly after an election.
 const CURSOR_LEAD_TIMEOUT: Duration = Duration::from_secs(3);
 const HEAD_TIMEOUT: Duration = Duration::from_millis(500);
-/// A window grows while its entries are below the first size, and is read again as a shorter one if
-/// they exceed the second.
-const MIN_WINDOW_BYTES: usize = 2 << 20;
-const MAX_WINDOW_BYTES: usize = 32 << 20;
-const WINDOW_FACTOR: Epoch = 4;
 
 /// The records of `history` after `after_epoch` are revoked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,9 +70,11 @@ pub(crate) struct TransferFeed {
     admin: AdminClient,
     placement: Arc<Placement>,
     complete: Epoch,
-    /// It includes every line that has been returned.
+    /// It includes every line that has been returned, unless [`Self::is_within_epoch`].
     pub cursor: FeedCursor,
-    window_epoch_count: Epoch,
+    window: Window,
+    /// The next call of [`Self::set_admin`] prefers the addresses in `placement` to the directory's.
+    prefers_known_addresses: bool,
     poll_count: usize,
     /// The leader has said that the world runs, since the last read of a window.
     is_world_running: bool,
@@ -99,13 +97,14 @@ impl TransferFeed {
             );
         }
         cursor.world = placement.world;
-        let (admin, window_epoch_count, poll_count) = (admin.clone(), 1024, 0);
+        let (admin, poll_count) = (admin.clone(), 0);
         let mut feed = Self {
             admin,
             placement,
             complete,
             cursor,
-            window_epoch_count,
+            window: Window::default(),
+            prefers_known_addresses: false,
             poll_count,
             is_world_running: false,
             answer_time: Instant::now(),
@@ -131,6 +130,11 @@ impl TransferFeed {
         epoch.copied().filter(|epoch| *epoch > self.complete)
     }
 
+    /// Returns whether only some of the lines of the next epoch have been returned.
+    pub(crate) fn is_within_epoch(&self) -> bool {
+        self.window.is_within_epoch()
+    }
+
     /// Returns whether no store has answered for [`SILENCE_TIMEOUT`].
     pub(crate) fn is_cluster_silent(&self) -> bool {
         self.answer_time.elapsed() >= SILENCE_TIMEOUT
@@ -141,11 +145,14 @@ impl TransferFeed {
         self.answer_time += duration;
     }
 
-    /// Continues on the connections of `admin`, which may have other addresses and credentials. The nodes
-    /// that its topology lacks keep their known addresses.
+    /// Continues on the connections of `admin`, which may have other addresses and credentials. Either those
+    /// addresses or the last placement's may be outdated, so successive calls prefer them in turn.
     pub(crate) fn set_admin(&mut self, admin: AdminClient) {
-        let known = Arc::unwrap_or_clone(self.admin.connection.get_topology());
-        admin.connection.set_topology(known.union(&admin.connection.get_topology()).into());
+        let mut topologies = [self.placement.topology.clone(), admin.connection.get_topology()];
+        topologies.rotate_left(self.prefers_known_addresses.into());
+        self.prefers_known_addresses ^= true;
+        let [fallback, preferred] = topologies;
+        admin.connection.set_topology(Arc::unwrap_or_clone(fallback).union(&preferred).into());
         (self.admin, self.answer_time, self.needs_topology) = (admin, Instant::now(), true);
     }
 
@@ -164,35 +171,31 @@ impl TransferFeed {
             return Ok(None);
         };
         drop(unread);
-        let last = end.min(first + self.window_epoch_count - 1);
-        let lines = self.read_window(history, first, last).await?;
-        self.cursor.epochs.extend(lines.is_some().then_some((history, last)));
+        let shard_count = self.placement.topology.map.get_shard_count();
+        let part = self.window.select_part(history, first..=end, shard_count);
+        let lines = self.read_window(&part).await?;
+        let is_finished = lines.is_some() && part.shards.end == shard_count;
+        self.cursor.epochs.extend(is_finished.then_some((history, *part.epochs.end())));
         Ok(Some(lines.unwrap_or_default()))
     }
 
     /// Returns `None` if the caller must try again.
-    async fn read_window(
-        &mut self,
-        history: HistoryId,
-        first: Epoch,
-        last: Epoch,
-    ) -> Result<Option<Vec<FeedLine>>> {
-        let was_world_running = std::mem::take(&mut self.is_world_running);
-        let shards = Vec::from_iter(self.placement.topology.map.list_shards());
-        let epochs = Coverage::from_ranges([(history, first..=last)], shards.into_iter());
+    async fn read_window(&mut self, part: &Part) -> Result<Option<Vec<FeedLine>>> {
+        let (was_world_running, first) =
+            (std::mem::take(&mut self.is_world_running), part.epochs.start());
+        let shards = part.shards.clone().map(|index| ShardId(index as u16));
+        let epochs = Coverage::from_ranges([(part.history, part.epochs.clone())], shards);
         let mut mailbox = self.admin.connection.open_mailbox();
         let mut reader = Reader::new(mailbox.id, epochs, &self.placement, STORE_TIMEOUT);
         let (mut batches, mut byte_count) = (Vec::new(), 0);
-        let is_oversized = |byte_count| byte_count > MAX_WINDOW_BYTES && first < last;
         run_reader(&self.admin.connection, &mut mailbox, &mut reader, |batch| {
             (byte_count, self.answer_time) = (byte_count + batch.entries.len(), Instant::now());
             batches.push(batch);
-            Ok(!is_oversized(byte_count))
+            Ok(!part.is_oversized(byte_count))
         })
         .await?;
-        let epoch_count = last - first + 1;
-        if is_oversized(byte_count) {
-            self.window_epoch_count = epoch_count.div_ceil(WINDOW_FACTOR);
+        if part.is_oversized(byte_count) {
+            self.window.shrink_below(part);
             return Ok(None);
         }
         // Each store expires records for space by itself, so only the answers of all prove a gap.
@@ -218,9 +221,7 @@ impl TransferFeed {
             }
             return Ok(None);
         }
-        if byte_count < MIN_WINDOW_BYTES {
-            self.window_epoch_count = self.window_epoch_count.max(epoch_count * WINDOW_FACTOR);
-        }
+        self.window.finish_part(part, byte_count);
         let entries = batches.iter().flat_map(|batch| Entry::decode_all(&batch.entries));
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
         entries.sort_by_key(|(entry, _)| entry.id);
@@ -272,7 +273,7 @@ impl TransferFeed {
                 _ => return,
             }
         };
-        self.answer_time = Instant::now();
+        (self.answer_time, self.prefers_known_addresses) = (Instant::now(), false);
         let TransferReplyBody::Head { placement, complete, .. } = body else { return };
         let get_order = |placement: &Placement| (placement.generation, placement.version);
         match placement {

@@ -4,6 +4,7 @@ mod feed;
 mod order;
 mod record;
 mod search;
+mod window;
 
 use std::time::Duration;
 
