@@ -1,4 +1,4 @@
-# A plan that reset an item could leave it destroyed (partly open)
+# A plan that reset an item could leave it destroyed
 
 **Found by** a model; it was a known issue without a recorded reporter, after [the fix of their order](recreation-precedes-destruction.md).
 
@@ -13,5 +13,11 @@ The command also pins every source for as long as it runs. The types of `apply_r
 
 **Cost.** One engine message. Such a plan saves a scan.
 
-**Still open.** A recreation in another object, or beyond 1 MiB of one destruction's data, is a second action. The item stays destroyed if its target is destroyed in between, or if the command is interrupted and the source
-then expires. Making that atomic needs a move that can restore the old data after a refusal. It was not built: a plan can `move` the item first, and reset it in its target.
+**Another object.** A recreation in another object, or beyond 1 MiB of data, stayed a second action. The item stayed destroyed if its target was destroyed in between, or if the command was interrupted and the source
+then expired. The destruction now sends its assets to the target, whose one handler destroys them and recreates the items. A refusal refunds them unchanged, as that of a move does.
+A destruction that one such action cannot cover now fails before any effect: several targets, too much data, or another repair of the item in between. Several targets would need a commit among them.
+`object restore` splits its destructions to fit.
+
+**Tests.** `a_destruction_is_undone_if_its_recreation_in_another_object_fails`, `an_item_is_destroyed_and_recreated_in_another_object_in_one_epoch`, `a_destruction_fails_unless_one_action_can_recreate_its_items`, `large_items_are_reset_by_several_destructions`.
+
+**Cost.** A second engine message. The transfer log has a send and a receipt before such a destruction, and some plans need a `destroy` for each target.

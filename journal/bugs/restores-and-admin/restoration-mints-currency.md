@@ -8,11 +8,13 @@
 
 **Test.** `an_item_with_changed_data_is_reset_unless_it_is_in_escrow`.
 
-**Cost.** Between the two repairs the item does not exist, for about one snapshot and one scan. A repeat of an interrupted plan finishes it.
+**Fix: currency.** The plan treats currency as it treats items: it mints only what no longer exists. The object's transfer records since the snapshot give the net amount that it has destroyed, and that each other object has received.
+A move from every receiver had been rejected, because it would take an honest seller's gold. A purchase does differ from a theft in the records, though: the seller has sent something back. So the plan moves currency back only from
+a receiver that has sent no item or other currency, and only as much as that still has. Its `notes` have the rest. A gap in the log could hide a repayment, so the plan then uses no record.
 
-**Open: currency.** Replacing the mint by a move from each receiver in the transfer log was worked through, and rejected. A theft and a purchase have the same records, so the move would also take an honest seller's gold.
-A receiver that has spent the gold cannot pay, and currency has no identity by which to follow it. Only an operator knows which case applies, and the ledger shows each mint as `repair`.
-`known_issue_a_restored_object_takes_its_gold_back_from_the_receiver` is expected to fail.
+**Tests.** `a_restored_object_takes_its_gold_back_from_the_receiver`, `only_destroyed_currency_is_minted_and_only_unrequited_payments_are_taken_back`.
+
+**Cost.** One search of the log. Currency that was traded, spent, excluded from the log or lost in a revoked branch now needs a repair that the operator writes. A payment for a service looks like a theft, so each move has a note.
 
 **Open: escrow and timers.** Each is one half of an exchange whose other half, in another object or a pending call, has moved on. Restoring one half would pay a finished trade again, and the engine does not know which rows form the other.
 

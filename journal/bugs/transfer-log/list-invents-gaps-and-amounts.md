@@ -13,3 +13,6 @@
 
 **Limit.** On a host with three times as many runnable threads as cores, the large snapshot's command failed with "still extracting" in under 60 s. So a store had answered that it was pending, and
 then nothing for 10 s. It sent no sign of life while a query ran, which [a later fix](slow-search-reported-as-gap.md) adds.
+
+**An old baseline.** A period without a retained snapshot was compared only with one from the hour before it, and otherwise had no `unrecorded` amount. It now takes the last one of any age, which the command names.
+`a_period_without_a_retained_snapshot_is_compared_with_the_last_one_of_any_age` shows it. The command then reads the object's records since that snapshot. Without any earlier snapshot no earlier balance exists, and it says so.

@@ -168,6 +168,28 @@ fn an_item_is_destroyed_and_recreated_in_one_epoch() {
 }
 
 #[test]
+fn an_item_is_destroyed_and_recreated_in_another_object_in_one_epoch() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [owner, other] = cluster.find_characters();
+    let [id, other_id] = [&owner, &other].map(|record| record["id"].as_str().unwrap());
+    let item = cluster.connect_player(&owner).mint_item();
+    let snapshot = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command(&format!("repair move {id} --items {item} --to {other_id}"));
+    let repairs = json!([
+        {"destroy": {"object": other_id, "items": [item]}},
+        {"recreate": {"object": id, "item": item, "from_snapshot": snapshot}},
+    ]);
+    let path = write_plan(&cluster, "T-1", repairs);
+    assert_eq!(apply_plan(&cluster, &path), ["applied"; 2]);
+    assert_eq!(apply_plan(&cluster, &path), ["already_applied"; 2]);
+    let trace = cluster.run_json(&format!("item trace {item}"));
+    let [.., destruction, mint] = &trace.as_array().unwrap()[..] else { panic!("{trace}") };
+    assert_eq!([&destruction["kind"], &mint["kind"], &mint["object"]], ["destroy", "mint", id]);
+    assert_eq!(destruction["epoch"], mint["epoch"], "{trace}");
+    cluster.run_command(&format!("snapshot verify {}", cluster.run_json("snapshot create")["id"]));
+}
+
+#[test]
 fn an_item_is_not_destroyed_if_its_recreation_is_already_applied() {
     let cluster = TestCluster::start(NO_TRANSFERS);
     let [owner, _] = cluster.find_characters();
@@ -216,6 +238,21 @@ fn an_item_is_not_destroyed_if_the_target_of_its_recreation_is_gone() {
 }
 
 #[test]
+fn a_repair_from_a_client_records_the_holder_of_its_certificate() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [character, _] = cluster.find_characters();
+    let id = character["id"].as_str().unwrap();
+    let change = json!({"repair": {"mint": {"currency": 0, "amount": 1}}});
+    let repairs = json!([{"id": 1, "object": id, "description": "mint", "change": change}]);
+    let action =
+        json!({"kind": "apply_repairs", "operator": "alice", "ticket": "T-1", "repairs": repairs});
+    cluster.connect_client(&format!("--actor {id} --operator")).run_action(&action);
+    cluster.run_command("snapshot create");
+    let text = cluster.run_command(&format!("object show {id}"));
+    assert!(text.contains("operator, ticket T-1") && !text.contains("alice"), "{text}");
+}
+
+#[test]
 fn a_plan_may_start_with_a_byte_order_mark() {
     let cluster = TestCluster::start(NO_TRANSFERS);
     let [character, _] = cluster.find_characters();
@@ -226,8 +263,7 @@ fn a_plan_may_start_with_a_byte_order_mark() {
 }
 
 #[test]
-#[should_panic(expected = "the plan has minted gold that another object holds")]
-fn known_issue_a_restored_object_takes_its_gold_back_from_the_receiver() {
+fn a_restored_object_takes_its_gold_back_from_the_receiver() {
     let cluster = TestCluster::start(NO_TRANSFERS);
     let [victim, thief] = cluster.find_characters();
     let before = cluster.run_json("snapshot create")["id"].take();

@@ -16,8 +16,16 @@ use crate::compatibility::{Build, Layouts, Sampler, Signatures};
 
 /// The engine's types that the type hash omits. Catalogs store that hash, so a type that the engine
 /// adds must be listed, or a world that stopped without `down` would refuse the upgrade.
-const UNHASHED_TAGS: [u32; 5] =
-    [MAX_TAG + 131, MAX_TAG + 147, MAX_TAG + 226, MAX_TAG + 227, MAX_TAG + 234];
+const UNHASHED_TAGS: &[u32] = &[
+    MAX_TAG + 131,
+    MAX_TAG + 147,
+    MAX_TAG + 148,
+    MAX_TAG + 226,
+    MAX_TAG + 227,
+    MAX_TAG + 228,
+    MAX_TAG + 229,
+    MAX_TAG + 234,
+];
 
 /// The kind of the engine's own object in each zone. See [`super::ObjectId::from_zone`].
 pub const ZONE_KIND: &str = "zone";

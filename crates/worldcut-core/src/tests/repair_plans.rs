@@ -108,3 +108,41 @@ fn a_destruction_and_its_recreation_apply_together_or_not_at_all() {
         assert_eq!(outcomes, [expected_outcome]);
     }
 }
+
+#[test]
+fn a_destruction_is_undone_if_its_recreation_in_another_object_fails() {
+    let (mut world, [source, target]) = create_world();
+    let fund_escrow = |context: &mut Context| {
+        context.mint_currency(Currency::GOLD, 5, 0)?;
+        let item = context.mint_item(Sword(7), 0)?;
+        context.move_assets(Pocket::Main, Pocket::Escrow(1), &[Asset::All]).map(|()| item)
+    };
+    let item = world.run_handler(source, fund_escrow).unwrap();
+    let missing = ObjectId::from_genesis(ShardId(1), 999);
+    for (object, type_tag, expected_outcome, holder, expected_data, expected_gold) in [
+        (missing, 1, None, source, 7, 5),
+        (target, 2, None, source, 7, 5),
+        (target, 1, Some(Applied), target, 2, 0),
+        (target, 1, Some(AlreadyApplied), target, 2, 0),
+    ] {
+        let assets = json!({"key": 1, "currency": 0, "amount": 5, "items": [item], "to": null});
+        let recreation = json!({"item": item, "tag": type_tag, "row": [0, 2],
+            "scanned_snapshot": 0, "scanned_generation": world.executor.generation});
+        let repairs = json!([
+            {"id": 1, "object": source, "description": "", "change": {"repair": {"take_escrow": assets}}},
+            {"id": 2, "object": object, "description": "", "change": {"recreate": recreation}},
+        ]);
+        let action =
+            json!({"kind": "apply_repairs", "operator": "o", "ticket": "t", "repairs": repairs});
+        let mut outcomes: Vec<RepairOutcome> =
+            serde_json::from_value(world.run_action(OPERATOR, action).unwrap()).unwrap();
+        world.take_snapshot();
+        let actual = world.run_handler(holder, |context| context.get_item_data(item));
+        assert_eq!(actual, Ok(Sword(expected_data)));
+        let get_escrow = |it: &mut Context| Ok(it.get_balance(Pocket::Escrow(1), Currency::GOLD));
+        assert_eq!(world.run_handler(source, get_escrow), Ok(expected_gold));
+        assert_eq!(world.get_balance(target, Currency::GOLD), 0);
+        outcomes.retain(|outcome| !matches!(outcome, Failed(_)));
+        assert_eq!(outcomes, expected_outcome.as_slice());
+    }
+}

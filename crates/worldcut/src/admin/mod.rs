@@ -30,7 +30,7 @@ pub(crate) use listener::build_server;
 pub(crate) use placement::require_placement;
 pub use reader::SnapshotReader;
 pub use records::{Assets, ComponentRow, LedgerRecord, MessageRecord, ObjectRecord, Record};
-pub(crate) use repairs::{RepairPlan, SourceObject, Withdrawal};
+pub(crate) use repairs::{RepairPlan, SourceObject, Withdrawal, set_operator_name};
 pub use reports::SnapshotReport;
 pub(crate) use times::parse_time;
 pub(crate) use transfers::{

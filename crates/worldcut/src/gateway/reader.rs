@@ -13,11 +13,12 @@ use tokio_tungstenite::tungstenite::protocol::Role;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use worldcut_client::protocol::{ClientFrame, ErrorCode, GatewayError};
 use worldcut_core::gateway::{Input, SocketId};
-use worldcut_protocol::protocol::session::{BURST_FRAME_COUNT, count_frame_units};
+use worldcut_protocol::protocol::session::{BURST_FRAME_COUNT, Principal, count_frame_units};
 use worldcut_protocol::protocol::trust::CertificateInfo;
 
 use super::Shared;
 use super::mailbox::Mailbox;
+use crate::admin::set_operator_name;
 use crate::websocket::{MessageKind, MessageReader, Poller};
 
 const READ_BUFFER_BYTES: usize = 16 << 10;
@@ -36,6 +37,8 @@ pub(super) struct InputState {
     pub is_authenticated: bool,
     /// The certificate that has signed that token, if it is an operator's.
     pub certificate: Option<Box<CertificateInfo>>,
+    /// The holder of that certificate, if the token has an operator's rights.
+    operator_name: Option<String>,
     /// The `heartbeats` of that `hello`.
     pub has_heartbeats: bool,
     /// The ping periods that have begun since the last frame from the client.
@@ -217,6 +220,9 @@ fn decode_message(
                 Interruption::from_code(ErrorCode::Unauthorized, format!("{error:#}"))
             })?;
             if !std::mem::replace(&mut state.is_authenticated, true) {
+                let signer =
+                    certificate.as_ref().filter(|_| identity.principal == Principal::Operator);
+                state.operator_name = signer.map(|signer| signer.holder.clone());
                 state.certificate = certificate.map(Box::new);
             }
             state.has_heartbeats = hello.heartbeats;
@@ -227,6 +233,12 @@ fn decode_message(
         _ if !state.is_authenticated => {
             let message = "the first frame must be `hello`";
             return Err(Interruption::from_code(ErrorCode::Unauthorized, message));
+        }
+        Ok(Input::Action(mut frame)) => {
+            if let Some(name) = &state.operator_name {
+                frame.action = set_operator_name(frame.action, name);
+            }
+            Input::Action(frame)
         }
         Ok(input) => input,
     }))

@@ -29,7 +29,7 @@ pub struct ApplyRepairs {
     /// The plan's ticket.
     pub ticket: String,
     /// They run in this order. A failure does not stop the later ones. A destruction and the directly
-    /// following recreations of its items in its object are atomic, and have one outcome together.
+    /// following recreations of its items in one object are atomic, and have one outcome together.
     pub repairs: Vec<PlannedRepair>,
 }
 
@@ -143,12 +143,21 @@ struct FinishRecreation {
     item: ItemId,
 }
 
-/// Applies `request`, which destroys the item of each of `recreations`, and recreates those in the same
-/// handler. No snapshot then lacks them, so this needs no scan. The reply is that of `request`.
+/// Applies `request`, which destroys the item of each of `recreations`. One handler destroys and recreates
+/// them, so no snapshot lacks them, and this needs no scan. The reply is that of `request`.
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = MAX_TAG + 147, reply = bool, crate = crate::api)]
 struct ResetItems {
     request: ApplyOnce,
+    recreations: Vec<PlannedRepair>,
+}
+
+/// Destroys the attached assets, and applies `recreations`. A failure refunds the assets unchanged.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = MAX_TAG + 148, crate = crate::api)]
+struct ReplaceAssets {
+    operator: String,
+    ticket: String,
     recreations: Vec<PlannedRepair>,
 }
 
@@ -160,6 +169,7 @@ pub(super) fn register_planned_repairs(game: &mut Game) {
     game.add_engine_handler(apply_once);
     game.add_engine_continuation(finish_move);
     game.add_engine_handler(reset_items);
+    game.add_engine_handler(replace_assets);
     game.add_engine_handler(mint_item);
     game.add_engine_continuation(finish_recreation);
 }
@@ -197,7 +207,7 @@ fn start_next_repair(
     context.reply(RepairOutcomes(outcomes))
 }
 
-/// Removes the first repairs of `later` that each recreate another item that `repair` destroys, in its object.
+/// Removes the first repairs of `later` that each recreate another item that `repair` destroys, in one object.
 fn take_recreations(repair: &PlannedRepair, later: &mut Vec<PlannedRepair>) -> Vec<PlannedRepair> {
     let PlannedChange::Repair(
         Repair::Destroy { items, .. } | Repair::TakeEscrow { items, to: None, .. },
@@ -207,7 +217,7 @@ fn take_recreations(repair: &PlannedRepair, later: &mut Vec<PlannedRepair>) -> V
     };
     let mut items = BTreeSet::from_iter(items);
     let recreations = later.iter().take_while(|next| {
-        next.object == repair.object
+        next.object == later[0].object
             && matches!(&next.change, PlannedChange::Recreate(it) if items.remove(&it.item))
     });
     later.drain(..recreations.count()).collect()
@@ -286,17 +296,55 @@ fn reset_items(
         return context.reply(false);
     }
     context.set_repair_note(&operator, &ticket);
-    for PlannedRepair { id, description, change, .. } in [repair].into_iter().chain(recreations) {
+    let PlannedRepair { id, object, description, change } = repair;
+    let (PlannedChange::Repair(destruction), Some(first)) = (change, recreations.first()) else {
+        return Err(Error::new(
+            Error::INVALID_ACTION,
+            "a reset needs a destruction and a recreation",
+        ));
+    };
+    let target = Some(first.object).filter(|target| *target != object);
+    write_record(context, id, [operator.clone(), ticket.clone(), description], target.is_some());
+    let request = ReplaceAssets { operator, ticket, recreations };
+    // Another object destroys the assets itself, so that they return intact if it is gone or refuses.
+    let repair = match (destruction, target) {
+        (Repair::Destroy { currency, amount, items }, Some(to)) => {
+            Repair::Move { currency, amount, items, to }
+        }
+        (Repair::TakeEscrow { key, currency, amount, items, .. }, to) => {
+            Repair::TakeEscrow { key, currency, amount, items, to }
+        }
+        (destruction, _) => destruction,
+    };
+    let Some(transfer) = stage_repair(context, repair)? else {
+        stage_recreations(context, request)?;
+        return context.reply(true);
+    };
+    let assets = select_assets(transfer.currency, transfer.amount, &transfer.items);
+    context.call_then(transfer.to, request, &assets, FinishMove { id, transfer })
+}
+
+fn replace_assets(context: &mut Context, request: ReplaceAssets) -> Outcome<ReplaceAssets> {
+    context.set_repair_note(&request.operator, &request.ticket);
+    context.destroy_assets(Pocket::Attached, &[Asset::All], REPAIR_REASON)?;
+    stage_recreations(context, request)?;
+    context.reply(())
+}
+
+fn stage_recreations(
+    context: &mut Context,
+    ReplaceAssets { operator, ticket, recreations }: ReplaceAssets,
+) -> Result<()> {
+    for PlannedRepair { id, description, change, .. } in recreations {
         if is_applied(context, id)? {
             return Err(Error::new(CONFLICT, format!("`{description}` is already applied")));
         }
-        match change {
-            PlannedChange::Repair(repair) => _ = stage_repair(context, repair)?,
-            PlannedChange::Recreate(recreation) => stage_recreation(context, &recreation)?,
+        if let PlannedChange::Recreate(recreation) = change {
+            stage_recreation(context, &recreation)?;
         }
         write_record(context, id, [operator.clone(), ticket.clone(), description], false);
     }
-    context.reply(true)
+    Ok(())
 }
 
 /// Mints the item of `recreation` in the main pocket.
@@ -322,7 +370,7 @@ fn finish_move(
 ) -> Outcome<FinishMove> {
     let key = RowKey::new(tag::APPLIED_REPAIR, id);
     let Err(error) = reply else {
-        let record: RepairRecord = context.decode_row(key)?.expect("`apply_once` has written it");
+        let record: RepairRecord = context.decode_row(key)?.expect("the move has written it");
         context.write_row(key, &RepairRecord { is_pending: false, ..record });
         return context.reply(true);
     };

@@ -9,7 +9,7 @@ use worldcut_core::api::{ApplyRepairs, PlannedRepair, RepairOutcome, RepairOutco
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{ItemId, ObjectId};
 
-use super::preparation::{MAX_REPAIR_BYTES, Preparation, check_item_is_absent};
+use super::preparation::check_item_is_absent;
 use super::{PlanEntry, RepairPlan};
 use crate::admin::AdminClient;
 
@@ -41,9 +41,14 @@ impl AdminClient {
         while !pending.is_empty() && idle_rounds < MAX_IDLE_ROUNDS {
             let entries = Vec::from_iter(pending.iter().map(|it| (ids[*it], &plan.repairs[*it])));
             let current = self.open_new_snapshot().await?;
-            let preparations = self.prepare_repairs(&current, &sources, &entries).await?;
+            let (preparations, resets) = self.prepare_repairs(&current, &sources, &entries).await?;
+            let build_step = |indexes: Vec<usize>| {
+                let get_repair = |it: usize| Some((pending[it], preparations[it].clone().ok()?));
+                Step::from_iter(indexes.into_iter().filter_map(get_repair))
+            };
+            let resets = resets.into_iter().map(|(index, it)| (pending[index], build_step(it)));
+            let mut resets = HashMap::<_, _>::from_iter(resets);
             let mut ready = Vec::from_iter(pending.iter().copied().zip(preparations));
-            let mut resets = find_resets(&plan.repairs, &ready);
             let mut barrier = ScanBarrier::default();
             ready.retain(|(index, it)| it.is_err() || barrier.admit_entry(&plan.repairs[*index]));
             let items = ready.iter().filter(|(_, preparation)| preparation.is_ok());
@@ -112,27 +117,6 @@ impl AdminClient {
         }
         Ok(results)
     }
-}
-
-/// Returns, by the index of each destruction, the recreations that can be in its [`Step`]: those in its
-/// object that are next to name one of its items, as far as they fit in one message.
-fn find_resets(entries: &[PlanEntry], prepared: &[(usize, Preparation)]) -> HashMap<usize, Step> {
-    let (mut resets, mut last_users) = (HashMap::<_, Step>::new(), HashMap::new());
-    let mut byte_counts = HashMap::new();
-    for (index, preparation) in prepared {
-        let (entry, Ok(repair)) = (&entries[*index], preparation) else { continue };
-        let byte_count = codec::encode(repair).len();
-        byte_counts.insert(*index, byte_count);
-        if let Some(&last) = entry.get_recreated_item().and_then(|item| last_users.get(&item))
-            && matches!(&entries[last], PlanEntry::Destroy(it) if it.object == repair.object)
-            && byte_counts[&last] + byte_count <= MAX_REPAIR_BYTES
-        {
-            byte_counts.insert(last, byte_counts[&last] + byte_count);
-            resets.entry(last).or_default().push((*index, repair.clone()));
-        }
-        last_users.extend(entry.list_items().iter().map(|item| (*item, *index)));
-    }
-    resets
 }
 
 /// Chooses the entries of one round. A scan decides a recreation, so that waits until the earlier

@@ -118,7 +118,7 @@ impl AdminClient {
         let current = &self.open_new_snapshot().await?;
         let entries = Vec::from_iter(plan.compute_ids().into_iter().zip(&plan.repairs));
         let sources = self.open_sources(&plan.repairs).await;
-        let preparations = self.prepare_repairs(current, &sources, &entries).await?;
+        let (preparations, _) = self.prepare_repairs(current, &sources, &entries).await?;
         let ids = BTreeSet::from_iter(plan.repairs.iter().flat_map(PlanEntry::list_objects));
         let lookups = stream::iter(ids).map(|id| async move {
             anyhow::Ok((id, current.find_any_object(id).await?.as_ref().map(Holdings::from)))

@@ -2,9 +2,13 @@
 
 mod application;
 mod dry_run;
+mod operator_name;
 mod plan;
 mod preparation;
+mod recovery;
+mod resets;
 mod restoration;
 
+pub(crate) use operator_name::set_operator_name;
 pub(crate) use plan::{PlanEntry, RepairPlan, Withdrawal};
 pub(crate) use preparation::SourceObject;

@@ -1,6 +1,6 @@
 //! Turns a plan's entries into the engine's repairs, with the data that they take from snapshots.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -12,6 +12,7 @@ use worldcut_protocol::codec;
 use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
 
 use super::PlanEntry;
+use super::resets::find_resets;
 use crate::admin::{AdminClient, ObjectRecord, Record, SnapshotReader};
 
 pub(super) const MAX_CONCURRENT_LOOKUPS: usize = 32;
@@ -136,38 +137,35 @@ impl AdminClient {
         sources
     }
 
-    /// Prepares each entry, which comes with its id, against the snapshot `current`. The caller must
-    /// pass each recreation through [`check_item_is_absent`].
+    /// Prepares each entry, which comes with its id, against the snapshot `current`. Also returns, by the
+    /// index of a destruction, the recreations that must be sent with it. The caller must pass each
+    /// recreation that it sends alone through [`check_item_is_absent`].
     pub(super) async fn prepare_repairs(
         &self,
         current: &SnapshotReader,
         older: &SourceSnapshots,
         entries: &[(u64, &PlanEntry)],
-    ) -> Result<Vec<Preparation>> {
+    ) -> Result<(Vec<Preparation>, HashMap<usize, Vec<usize>>)> {
         let sources = Sources { current, older };
         let preparations = Vec::from_iter(entries.iter().map(|(id, it)| sources.prepare(*id, it)));
         let mut preparations: Vec<_> =
             stream::iter(preparations).buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
 
         // A plan that resets an item must not destroy it if it cannot bring it back.
-        let mut skipped_recreations = BTreeMap::new();
-        for ((id, entry), preparation) in entries.iter().zip(&mut preparations).rev() {
-            if let Err(outcome) = preparation {
-                let reason = match outcome {
-                    RepairOutcome::AlreadyApplied => "is already applied; use another ticket",
-                    _ => "cannot be applied",
-                };
-                skipped_recreations.extend(entry.get_recreated_item().map(|item| (item, reason)));
-            } else if let PlanEntry::Destroy(assets) = entry
-                && let Some((item, reason)) =
-                    assets.items.iter().find_map(|item| skipped_recreations.get_key_value(item))
-                && !sources.is_applied(*id, assets.object).await?
-            {
-                let cause = format!("the later repair that recreates item {item} {reason}");
-                *preparation = Err(RepairOutcome::Failed(cause));
+        let mut resets = HashMap::new();
+        for (index, reset) in
+            find_resets(&Vec::from_iter(entries.iter().map(|it| it.1)), &preparations)
+        {
+            let (id, entry) = entries[index];
+            match reset {
+                Ok(recreations) => _ = resets.insert(index, recreations),
+                Err(_) if sources.is_applied(id, entry.get_object()).await? => {
+                    preparations[index] = Err(RepairOutcome::AlreadyApplied);
+                }
+                Err(cause) => preparations[index] = Err(RepairOutcome::Failed(cause)),
             }
         }
-        Ok(preparations)
+        Ok((preparations, resets))
     }
 }
 

@@ -7,8 +7,12 @@ use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId};
 
 use super::dry_run::Holdings;
 use super::plan::check_ticket;
+use super::preparation::MAX_REPAIR_BYTES;
 use super::{PlanEntry, RepairPlan, Withdrawal};
 use crate::admin::{AdminClient, ObjectChange, ObjectState};
+
+/// More than the bytes of a recreation and of its item's id in the destruction, without the item's data.
+const RECREATION_OVERHEAD_BYTES: usize = 256;
 
 impl AdminClient {
     /// Compares `object` in `snapshot`, or in the newest one, with its state now.
@@ -47,7 +51,10 @@ impl AdminClient {
         else {
             return Ok(plan);
         };
-        plan.repairs.extend(plan_asset_repairs(&change, &holdings)?);
+        let losses = list_currency_changes(&change).filter(|(_, gain)| *gain < 0);
+        let losses = Vec::from_iter(losses.map(|(currency, gain)| (currency, gain.unsigned_abs())));
+        current.plan_recovery(&mut plan, (object, from_snapshot), &losses).await?;
+        plan.repairs.extend(plan_destructions(&change, &holdings)?);
         let holders = current.locate_items(&BTreeSet::from_iter(change.items_lost.clone())).await?;
         for item in change.items_lost {
             match holders.get(&item) {
@@ -78,38 +85,42 @@ fn plan_item_resets(
     plan.notes.extend(
         escrowed.iter().map(|it| format!("item {it} is in escrow, so it keeps its changed data")),
     );
-    if !items.is_empty() {
-        let assets = Withdrawal {
+    let mut items = &items[..];
+    while !items.is_empty() {
+        // A destruction and its recreations must fit in one message.
+        let mut byte_count = 0;
+        let fitting = items.iter().take_while(|item| {
+            byte_count += old_data[item].1.len() + RECREATION_OVERHEAD_BYTES;
+            byte_count <= MAX_REPAIR_BYTES / 2
+        });
+        let batch;
+        (batch, items) = items.split_at(fitting.count().max(1));
+        plan.repairs.push(PlanEntry::Destroy(Withdrawal {
             object,
             amount: 0,
             currency: 0,
-            items: items.clone(),
+            items: batch.into(),
             escrow: None,
             to: None,
-        };
-        plan.repairs.push(PlanEntry::Destroy(assets));
+        }));
+        let recreations =
+            batch.iter().map(|&item| PlanEntry::Recreate { object, item, from_snapshot });
+        plan.repairs.extend(recreations);
     }
-    plan.repairs.extend(items.into_iter().map(|item| PlanEntry::Recreate {
-        object,
-        item,
-        from_snapshot,
-    }));
 }
 
-/// Mints the currency that `change` has lost, and destroys the currency and items that it has gained.
-fn plan_asset_repairs(change: &ObjectChange, now: &Holdings) -> Result<Vec<PlanEntry>> {
+fn list_currency_changes(change: &ObjectChange) -> impl Iterator<Item = (Currency, i128)> {
+    [(Currency::GOLD, change.gold_change)].into_iter().chain(change.currency_changes.clone())
+}
+
+/// Destroys the currency and the items that `change` has gained.
+fn plan_destructions(change: &ObjectChange, now: &Holdings) -> Result<Vec<PlanEntry>> {
     let (object, mut repairs) = (change.id, Vec::new());
     let build_destruction = |currency, amount, items, escrow| {
         PlanEntry::Destroy(Withdrawal { object, amount, currency, items, escrow, to: None })
     };
-    let gains = change.currency_changes.clone().into_iter();
-    for (currency, gain) in [(Currency::GOLD, change.gold_change)].into_iter().chain(gains) {
+    for (currency, gain) in list_currency_changes(change).filter(|(_, gain)| *gain > 0) {
         let mut remainder = gain.unsigned_abs();
-        if gain < 0 {
-            let amount = remainder.try_into()?;
-            repairs.push(PlanEntry::Mint { object, amount, currency: currency.0 });
-            continue;
-        }
         // The main pocket comes first.
         for ((_, escrow), balance) in now.balances.iter().filter(|(key, _)| key.0 == currency) {
             let amount = remainder.min(*balance);
@@ -144,5 +155,17 @@ mod tests {
         let actual = Vec::from_iter(plan.repairs.iter().map(ToString::to_string));
         assert_eq!(actual, ["destroy item 2", "recreate item 2 from snapshot 9"]);
         assert_eq!(plan.notes, ["item 3 is in escrow, so it keeps its changed data"]);
+    }
+
+    #[test]
+    fn large_items_are_reset_by_several_destructions() {
+        let build_data =
+            |byte| (1..=3).map(|id| (ItemId(id), (7, vec![byte; MAX_REPAIR_BYTES / 5]))).collect();
+        let mut now = Holdings::default();
+        now.items = (1..=3).map(|id| (ItemId(id), None)).collect();
+        let mut plan = RepairPlan { ticket: "T".into(), notes: Vec::new(), repairs: Vec::new() };
+        plan_item_resets(&mut plan, (9, &build_data(0)), (ObjectId(4), &build_data(1)), &now);
+        let actual = Vec::from_iter(plan.repairs.iter().map(|entry| entry.list_items().len()));
+        assert_eq!(actual, [2, 1, 1, 1, 1]);
     }
 }

@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use worldcut_protocol::transfers::{Batch, Reader};
 
 pub(crate) use self::feed::{FeedCursor, FeedLine, TransferFeed};
+pub(super) use self::record::RecordKind;
 pub(crate) use self::record::{TransferGap, TransferRecord};
 pub(crate) use self::search::{TransferQuery, TransferReport, parse_since};
 use super::connection::{Connection, Incoming, Mailbox};

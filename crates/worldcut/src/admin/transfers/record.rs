@@ -79,7 +79,7 @@ pub(super) fn is_revoked(lineage: &Lineage, snapshot: SnapshotRef) -> bool {
 
 impl TransferRecord {
     /// Returns a record without assets.
-    pub(super) fn new(
+    pub(in crate::admin) fn new(
         object: ObjectId,
         kind: RecordKind,
         at: SnapshotRef,
@@ -155,6 +155,10 @@ pub(crate) struct TransferGap {
 }
 
 impl TransferGap {
+    pub(super) fn is_revoked(&self, lineage: &Lineage) -> bool {
+        is_revoked(lineage, SnapshotRef { history: self.history, epoch: self.first_epoch })
+    }
+
     /// Lists what the finished `reader` has not found, oldest first.
     pub(super) fn list_all(reader: &Reader) -> Vec<Self> {
         let (missing, expired_epoch) = (reader.get_missing(), reader.get_expired_epoch());

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use serde::Serialize;
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::{Currency, Epoch, ObjectId};
-use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::protocol::admin::SnapshotInfo;
 use worldcut_protocol::protocol::transfers::KeyFilter;
 use worldcut_protocol::transfers::{Coverage, Entry, Key, Reader, list_possible_spans};
@@ -20,8 +19,6 @@ use crate::admin::{AdminClient, ObjectRecord, SnapshotReader, parse_time};
 
 /// Records have the time of their server, and snapshots that of the leader. This covers the difference.
 const MAX_CLOCK_SKEW_MS: u64 = 60_000;
-/// A period without a retained snapshot is compared with one that precedes it by up to this time.
-const MAX_BASELINE_LEAD_MS: u64 = 3_600_000;
 /// How long a search waits for a store that has yet to extract or to search the records.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -77,12 +74,7 @@ impl AdminClient {
                 && !is_revoked(lineage, lineage.locate(info.id))
         }));
         let min_time_ms = query.min_unix_time_ms;
-        let earlier_baseline = candidates.last().filter(|info| {
-            (min_time_ms.saturating_sub(MAX_BASELINE_LEAD_MS)..min_time_ms)
-                .contains(&info.unix_time_ms)
-                && min_time_ms <= newest.get_snapshot().unix_time_ms
-        });
-        let start_time_ms = earlier_baseline.map_or(min_time_ms, |info| info.unix_time_ms);
+        let start_time_ms = find_baseline_time(&candidates, newest.get_snapshot(), min_time_ms);
         // A snapshot has the time of its completion, which can be long after the next epoch's records.
         let first_baseline = candidates.iter().find(|info| info.unix_time_ms >= start_time_ms);
         let filter = KeyFilter {
@@ -90,8 +82,9 @@ impl AdminClient {
             min_unix_time_ms: min_time_ms.saturating_sub(MAX_CLOCK_SKEW_MS),
             first_required_epoch: first_baseline.map_or(Epoch::MAX, |info| info.id + 1),
         };
+        let first_epoch = find_first_epoch(&snapshots, filter.min_unix_time_ms);
         let ((entries, gaps), object) =
-            tokio::try_join!(newest.read_entries(&query, filter, &snapshots), find_object)?;
+            tokio::try_join!(newest.read_entries(&query, filter, first_epoch), find_object)?;
         let entries = entries.iter().map(|bytes| codec::decode(bytes));
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         let records = sort_causally(&entries, query.key)
@@ -109,9 +102,7 @@ impl AdminClient {
             }),
         };
 
-        let gaps = report.gaps.iter().filter(|gap| {
-            !is_revoked(lineage, SnapshotRef { history: gap.history, epoch: gap.first_epoch })
-        });
+        let gaps = report.gaps.iter().filter(|gap| !gap.is_revoked(lineage));
         let last_gap = gaps.map(|gap| gap.last_epoch).max().unwrap_or(0);
         let baseline = candidates
             .iter()
@@ -135,15 +126,40 @@ impl AdminClient {
 }
 
 impl SnapshotReader {
-    /// Returns the distinct encoded entries that match `filter` up to this snapshot, and their gaps.
+    /// Returns every record that leads `object` from snapshot `base_id` to this one, in no order, or the
+    /// reason why the log lacks some.
+    pub(in crate::admin) async fn list_records_after(
+        &self,
+        object: ObjectId,
+        base_id: Epoch,
+    ) -> Result<Result<Vec<TransferRecord>, String>> {
+        let (key, lineage) = (Key::Object(object), &self.placement.lineage);
+        if is_revoked(lineage, lineage.locate(base_id)) {
+            return Ok(Err(format!("a restore has revoked snapshot {base_id}")));
+        }
+        let query = TransferQuery { key, min_unix_time_ms: 0, max_record_count: usize::MAX };
+        let filter =
+            KeyFilter { key, min_unix_time_ms: u64::MAX, first_required_epoch: base_id + 1 };
+        let (entries, gaps) = self.read_entries(&query, filter, base_id + 1).await?;
+        if let Some(gap) = gaps.iter().find(|it| it.last_epoch > base_id && !it.is_revoked(lineage))
+        {
+            return Ok(Err(gap.to_string()));
+        }
+        let decode = |bytes| Ok(TransferRecord::from_entry(&codec::decode(bytes)?, lineage));
+        let mut records = entries.iter().map(|it| decode(it)).collect::<Result<Vec<_>>>()?;
+        records.retain(|record| record.epoch > base_id && !record.revoked);
+        Ok(Ok(records))
+    }
+
+    /// Returns the distinct encoded entries that match `filter` up to this snapshot, and the gaps from
+    /// `first_epoch` on.
     async fn read_entries(
         &self,
         query: &TransferQuery,
         filter: KeyFilter,
-        snapshots: &[SnapshotInfo],
+        first_epoch: Epoch,
     ) -> Result<(Vec<Bytes>, Vec<TransferGap>)> {
         let (placement, snapshot) = (&self.placement, self.get_snapshot().id);
-        let first_epoch = find_first_epoch(snapshots, filter.min_unix_time_ms);
         let first_epoch = first_epoch.min(filter.first_required_epoch).min(snapshot);
         let ranges = list_possible_spans(&placement.lineage, snapshot);
         let shards = Vec::from_iter(placement.topology.map.list_shards());
@@ -207,6 +223,19 @@ impl TransferReport {
     }
 }
 
+/// Returns the earliest time of a snapshot with which the period from `min_time_ms` to `newest` is compared.
+/// If none of `candidates` is in that period, this is the time of the last one.
+fn find_baseline_time(
+    candidates: &[&SnapshotInfo],
+    newest: &SnapshotInfo,
+    min_time_ms: u64,
+) -> u64 {
+    // `manager recover` records time 0 for a snapshot that only the stores know.
+    let last = candidates.iter().rfind(|info| info.unix_time_ms > 0);
+    let last = last.filter(|_| min_time_ms <= newest.unix_time_ms);
+    last.map_or(min_time_ms, |info| info.unix_time_ms.min(min_time_ms))
+}
+
 /// Returns the epoch after the last of `snapshots` that is known to precede `unix_time_ms`.
 fn find_first_epoch(snapshots: &[SnapshotInfo], unix_time_ms: u64) -> Epoch {
     // `manager recover` records time 0 for a snapshot that only the stores know.
@@ -221,6 +250,17 @@ mod tests {
     #[test]
     fn a_period_starts_at_its_times_offset() {
         assert_eq!(parse_since("1970-01-01T09:00:01.5+09:00").unwrap(), 1_500);
+    }
+
+    #[test]
+    fn a_period_without_a_retained_snapshot_is_compared_with_the_last_one_of_any_age() {
+        const DAY_MS: u64 = 86_400_000;
+        let [first, last, newest] = [1, 2, 9]
+            .map(|day| SnapshotInfo { unix_time_ms: day * DAY_MS, ..SnapshotInfo::default() });
+        for (since_day, expected_day) in [(8, 2), (1, 1), (10, 10)] {
+            let actual = find_baseline_time(&[&first, &last], &newest, since_day * DAY_MS);
+            assert_eq!(actual, expected_day * DAY_MS);
+        }
     }
 
     #[test]
