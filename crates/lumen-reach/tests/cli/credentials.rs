@@ -64,9 +64,13 @@ fn a_machine_cannot_administer_the_world_and_is_revoked_by_its_removal() {
         for verb in ["restore", "delete"] {
             host.expect_error(&format!("snapshot {verb} {id}"), FORBIDDEN);
         }
-        for command in
-            ["down", "machine remove machine-1", "server drain server-1", "credentials rotate"]
-        {
+        for command in [
+            "down",
+            "machine remove machine-1",
+            "server drain server-1",
+            "credentials rotate",
+            "resource show drops",
+        ] {
             host.expect_error(command, FORBIDDEN);
         }
         for name in ["admin-token", "authority.key"] {

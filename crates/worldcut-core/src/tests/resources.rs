@@ -48,6 +48,27 @@ fn a_resource_is_replaced_checked_by_patches_and_reset() {
 }
 
 #[test]
+fn a_resource_whose_json_exceeds_a_reply_is_read_in_pages() {
+    // JSON has six bytes for each of these control characters.
+    let expected = json!({"rate": 2, "padding": "\u{1}\u{1}\u{1}\u{1}\u{1}\u{1}é".repeat(32_000)});
+    let (mut world, operator) = (TestWorld::new(register), ObjectId::from_zone(ShardId(7)));
+    world.replace_resource("drops", Some(expected.clone())).unwrap();
+    world.connect_client(operator, Principal::Operator);
+    let mut actual = String::new();
+    loop {
+        let action = json!({"kind": "read_resource_page", "name": "drops", "offset": actual.len()});
+        let page = world.run_action(operator, action).unwrap();
+        world.take_snapshot();
+        actual += page["json"].as_str().unwrap();
+        if page["is_last"] == true {
+            break;
+        }
+    }
+    assert!(actual.len() > crate::api::MAX_MESSAGE_BYTES);
+    assert!(actual.parse::<Json>().unwrap() == expected);
+}
+
+#[test]
 fn an_invalid_replacement_fails_with_its_cause_and_changes_nothing() {
     let mut world = TestWorld::new(register);
     for (name, value, expected) in [

@@ -92,6 +92,7 @@ pub(super) async fn run_admin_command(
             handlers::run_command(admin, options, command, build_game).await
         }
         AdminCommand::Resource(command) => {
+            cluster.get_certificates().check_operator("resource")?;
             super::resources::run_command(admin, options, command).await
         }
         AdminCommand::Player(command) => super::players::run_command(admin, options, command).await,

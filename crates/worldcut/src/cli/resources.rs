@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
+use serde::Deserialize;
 use serde_json::{Value as Json, json};
 
 use super::Options;
@@ -32,6 +33,35 @@ pub(super) enum ResourceCommand {
     },
 }
 
+/// Returns the JSON of one value of the resource `name`.
+async fn read_resource(admin: &AdminClient, name: &str) -> Result<String> {
+    const MAX_ATTEMPT_COUNT: usize = 10;
+
+    #[derive(Deserialize)]
+    struct Page {
+        json: String,
+        is_last: bool,
+        hash: u64,
+    }
+
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let (mut json, mut first_hash) = (String::new(), None);
+        loop {
+            let action = json!({"kind": "read_resource_page", "name": name, "offset": json.len()});
+            let page: Page =
+                serde_json::from_slice(&admin.run_action_with_value(&action).await?.1)?;
+            if *first_hash.get_or_insert(page.hash) != page.hash {
+                break;
+            }
+            json += &page.json;
+            if page.is_last {
+                return Ok(json);
+            }
+        }
+    }
+    bail!("the JSON of resource {name} has changed during each of {MAX_ATTEMPT_COUNT} reads")
+}
+
 pub(super) async fn run_command(
     admin: &AdminClient,
     options: &Options,
@@ -39,9 +69,7 @@ pub(super) async fn run_command(
 ) -> Result<()> {
     let (name, value, verb) = match command {
         ResourceCommand::Show { name } => {
-            let action = json!({"kind": "read_resource", "name": name});
-            let (_, reply) = admin.run_action_with_value(&action).await?;
-            let value: Json = serde_json::from_slice::<String>(&reply)?.parse()?;
+            let value: Json = read_resource(admin, &name).await?.parse()?;
             return print_result(options, &value, format!("{value:#}"));
         }
         ResourceCommand::Set { name, file } => {

@@ -62,7 +62,35 @@ struct ReadResource {
     name: String,
 }
 
+/// Reads the JSON of a resource from the byte at `offset` on, since the whole may exceed a reply's limit.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = MAX_TAG + 228, reply = ResourcePage, crate = crate::api)]
+struct ReadResourcePage {
+    name: String,
+    offset: usize,
+}
+
+#[derive(Serialize, Deserialize, Stored)]
+#[worldcut(tag = MAX_TAG + 229, crate = crate::api)]
+struct ResourcePage {
+    json: String,
+    is_last: bool,
+    /// Of the whole JSON, so that the reader notices a replacement between two pages.
+    hash: u64,
+}
+
+fn read_resource_page(cx: &mut Context, action: ReadResourcePage) -> Outcome<ReadResourcePage> {
+    /// A reply escapes each byte at most once more.
+    const PAGE_BYTES: usize = super::MAX_MESSAGE_BYTES / 4;
+    let json = (cx.game.find_resource(&action.name)?.1.read_json)(cx)?;
+    let rest = json.get(action.offset..).unwrap_or_default();
+    let page = &rest[..rest.floor_char_boundary(PAGE_BYTES)];
+    let hash = xxhash_rust::xxh3::xxh3_64(json.as_bytes());
+    cx.reply(ResourcePage { json: page.into(), is_last: page.len() == rest.len(), hash })
+}
+
 pub(super) fn register_resources(game: &mut Game) {
+    game.add_operator_action("read_resource_page", read_resource_page);
     game.add_operator_action("replace_resource", replace_resource);
     game.add_operator_action("read_resource", |cx, ReadResource { name }| {
         let json = (cx.game.find_resource(&name)?.1.read_json)(cx)?;
