@@ -29,3 +29,7 @@ displace production. The second cluster's pushes therefore fail and raise the al
 **Considered again.** Two things outside the volumes can differ in a clone. The host's identity also differs when the original's volumes move, as each rescheduled pod's do. The serial number of the block device
 stays with the original, but a cloned virtual machine can keep it, loop and mapped devices have none, and a platform that renumbers its disks would stop unattended backups after each cold start. It would narrow the case
 and not close it, and was not built, since no device with a chosen serial number was available for a test.
+
+**A running original.** An original that never stopped could prove that it is one, since no restart leaves its history running. With `backup follow` that case hardly arises: its first segment after the cloning is not in the clone's history, so the clone is refused.
+What remains is a clone that pushes before the original has copied any change. Letting the original displace that clone unasked was rejected. After a real loss of the network to a site, the operator starts the clone on purpose,
+and the site that returns is the one that never stopped. The two cases have the same histories and the same backup.

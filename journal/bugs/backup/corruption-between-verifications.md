@@ -14,7 +14,10 @@ Without the marker, a push could not tell an omitted copy from a pruned one. As 
 
 **Cost.** 8 more listings at each interval, 1 s of downloads for each retained snapshot, and one whole copy for each snapshot that returns. A prune can keep one more chain for a marker.
 
-**Open: corruption that changes no metadata.** Only a download reveals it, so the time to find it is the backup's size divided by the rate of downloads. An idle world is promised no traffic, and the daily `verify` sets that rate.
-`known_issue_a_follower_of_an_idle_world_finds_silent_corruption` is expected to fail.
+**Idle worlds.** They retain no snapshot, so their follower never pushed, and never scrubbed. It now starts a push after 60 intervals without one, which copies nothing unless it finds damage.
+`a_follower_of_an_idle_world_repairs_silent_corruption` shows it. An idle world thus causes traffic: 1 s of downloads every five minutes, or its whole backup if that is less.
+
+**Open: large backups.** Only a download reveals corruption that changes no metadata, so the time to find it is the backup's size divided by the rate of downloads. The scrubs download for about five minutes a day, and the daily `verify` finds the rest.
+A fixed budget in bytes was worked through: to beat that `verify` it must exceed the backup's size each day, and so at least doubles the largest item of the bill. No test can show this quickly, since it needs a backup that takes minutes to read.
 
 **Not changed.** A damaged segment still fails the default restore, and names the last snapshot before it. Taking that one unasked would hide a loss.

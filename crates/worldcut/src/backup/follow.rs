@@ -30,6 +30,8 @@ use crate::cluster::Cluster;
 const MAX_SEGMENT_COUNT: usize = 180;
 /// How long each background push reads the newest copy, to find and repair silent corruption.
 const SCRUB_DURATION: Duration = Duration::from_secs(1);
+/// After this many intervals without a push, as in an idle world, one starts only to scrub.
+const MAX_INTERVALS_WITHOUT_SCRUB: usize = 60;
 /// [`Follower::catch_up`] ends after this many copies that were hardly faster than an earlier one.
 const MAX_STALLED_COPY_COUNT: usize = 3;
 /// How long a preliminary copy waits for a new snapshot, at least.
@@ -49,6 +51,7 @@ pub(crate) struct Follower {
     /// Pins the newest copy's snapshot, so that the next copy can be a delta.
     copy_pin: Option<SnapshotReader>,
     push: Option<BackgroundPush>,
+    intervals_without_scrub: usize,
 }
 
 /// The segments that this follower extends.
@@ -98,6 +101,7 @@ impl Follower {
             copied_id: 0,
             copy_pin: None,
             push: None,
+            intervals_without_scrub: 0,
         }
     }
 
@@ -184,9 +188,20 @@ impl Follower {
         if has_changed || has_new_restrictions || is_final || end_id < tail.min_id {
             ids.insert(present_id);
         }
-        for id in ids.into_iter().filter(|id| (end_id + 1..=present_id).contains(id)) {
-            let reader = admin.open_snapshot(Some(id)).await?;
-            report.uploaded_bytes += self.extend_tail(cluster, admin, &mut tail, reader).await?;
+        let mut may_push = true;
+        for id in ids.into_iter().filter(|id| *id <= present_id) {
+            while id > tail.end.get_snapshot().id {
+                let reader = admin.open_snapshot(Some(id)).await?;
+                // The push of a retained snapshot would upload the rewritten shards again.
+                let stops_at_bases = may_push && reader.get_snapshot().is_retained;
+                match self.extend_tail(cluster, admin, &mut tail, reader, stops_at_bases).await? {
+                    Some(byte_count) => report.uploaded_bytes += byte_count,
+                    None => {
+                        (self.checked_history, may_push) = (None, false);
+                        tail = self.open_tail(cluster, admin, &present, &mut report).await?;
+                    }
+                }
+            }
         }
         let end = tail.end.get_snapshot();
         if let Err(error) = admin.record_backup(end).await {
@@ -198,7 +213,7 @@ impl Follower {
     }
 
     /// Starts a push if none is running, and the segments have passed a retained snapshot or are
-    /// too many.
+    /// too many, or a scrub is due. Call it once in each interval.
     pub(crate) async fn start_due_push(
         &mut self,
         cluster: &Arc<Cluster>,
@@ -207,10 +222,16 @@ impl Follower {
         let (Some(tail), None) = (&self.tail, &self.push) else { return Ok(()) };
         let retained_ids = collect_retained_ids(admin).await?;
         let has_retained = tail.objects.keys().skip(1).any(|id| retained_ids.contains(id));
-        if !has_retained && tail.objects.len() <= MAX_SEGMENT_COUNT {
+        let is_too_long = tail.objects.len() > MAX_SEGMENT_COUNT;
+        self.intervals_without_scrub += 1;
+        if !has_retained
+            && !is_too_long
+            && self.intervals_without_scrub <= MAX_INTERVALS_WITHOUT_SCRUB
+        {
             return Ok(());
         }
-        let pin = (!has_retained).then(|| tail.end.clone());
+        self.intervals_without_scrub = 0;
+        let pin = (is_too_long && !has_retained).then(|| tail.end.clone());
         let options = self.build_push_options(pin.as_ref(), SCRUB_DURATION);
         let (backup, cluster, admin) = (self.backup.clone(), cluster.clone(), admin.clone());
         let push =
@@ -342,16 +363,20 @@ impl Follower {
         }
     }
 
-    /// Writes the segment that leads `tail` to the snapshot of `to`. Returns the bytes uploaded.
+    /// Writes the segment that leads `tail` to the snapshot of `to`. Returns the bytes uploaded, or `None`
+    /// if it has stopped as [`Backup::upload_packs`] describes.
     async fn extend_tail(
         &self,
         cluster: &Cluster,
         admin: &AdminClient,
         tail: &mut Tail,
         to: SnapshotReader,
-    ) -> Result<u64> {
+        stops_at_bases: bool,
+    ) -> Result<Option<u64>> {
         let cluster_id = cluster.directory.read_id()?;
-        let layers = self.backup.upload_packs(&cluster_id, tail.end.get_snapshot().id, &to).await?;
+        let from = tail.end.get_snapshot().id;
+        let layers = self.backup.upload_packs(&cluster_id, from, &to, stops_at_bases).await?;
+        let Some(layers) = layers else { return Ok(None) };
         tail.restrictions = read_restrictions(admin, &to).await?;
         let (quarantined_tags, banned_actors) = tail.restrictions.clone();
         let segment = Segment {
@@ -368,7 +393,7 @@ impl Follower {
         let byte_count = objects.iter().map(|(_, size)| size).sum();
         tail.objects.insert(segment.snapshot.id, objects);
         tail.end = to;
-        Ok(byte_count)
+        Ok(Some(byte_count))
     }
 }
 

@@ -20,6 +20,9 @@ use crate::admin::SnapshotReader;
 /// A pack ends with the first layer that takes it to this size.
 const PACK_BYTES: usize = 3 << 20;
 
+/// The fewest layers from which an upload concludes that most shards have been rewritten.
+const MIN_SAMPLE_COUNT: usize = 4;
+
 /// Locates each shard's layer between two snapshots.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PackedLayers {
@@ -70,13 +73,15 @@ impl PackedLayers {
 
 impl Backup {
     /// Uploads what leads each shard from snapshot `from` to that of `reader`. A shard that the
-    /// stores have rewritten in between gets a base.
+    /// stores have rewritten in between gets a base. With `stops_at_bases`, it returns `None` as soon as
+    /// most layers so far are bases; a prune deletes the packs up to there.
     pub(super) async fn upload_packs(
         &self,
         cluster_id: &str,
         from: Epoch,
         reader: &SnapshotReader,
-    ) -> Result<PackedLayers> {
+        stops_at_bases: bool,
+    ) -> Result<Option<PackedLayers>> {
         let (to, shard_count) =
             (reader.get_snapshot().id, reader.placement.topology.map.get_shard_count());
         let mut layers = PackedLayers { from, to, nonce: rand::random(), extents: Vec::new() };
@@ -84,7 +89,13 @@ impl Backup {
             move |reader, shard| async move { fetch_layer(&reader, shard, vec![from, 0]).await };
         let mut fetched = pin!(reader.stream_shards(fetch)?);
         let (mut pack, mut pack_index, mut uploads) = (Vec::new(), 0, JoinSet::new());
+        let mut base_count = 0;
         while let Some((layer, bytes)) = fetched.try_next().await? {
+            base_count += usize::from(layer.from == 0);
+            let sample_count = (layers.extents.len() + 1).max(MIN_SAMPLE_COUNT.min(shard_count));
+            if stops_at_bases && 2 * base_count > sample_count {
+                return Ok(None);
+            }
             let start = pack.len() as u64;
             pack.extend(bytes);
             layers.extents.push(Extent(pack_index, start, pack.len() as u64, layer.from == 0));
@@ -102,6 +113,6 @@ impl Backup {
         while let Some(result) = uploads.join_next().await {
             result??;
         }
-        Ok(layers)
+        Ok(Some(layers))
     }
 }

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use super::follow::{Follower, list_files, restore_newest};
 use super::*;
-use crate::support::expect_success;
+use crate::support::{copy_directory, expect_success};
 
 /// Returns an idle cluster, two of its characters, its backup, and the follower that has brought
 /// that up to date.
@@ -151,10 +151,12 @@ fn a_follower_of_an_idle_world_replaces_a_missing_layer_and_a_damaged_manifest()
 
 #[test]
 fn a_followers_push_repairs_silent_corruption() {
-    let (cluster, _, backup, _follower) = follow_idle_world();
+    let (cluster, _, backup, follower) = follow_idle_world();
     let layers = list_layers(backup.0.path(), &find_newest_copy_id(&backup).into());
+    follower.send_signal(Signal::STOP);
     layers.iter().for_each(|path| faults::corrupt_silently(path));
     cluster.expect_error(&format!("backup verify {backup}"), "checksum");
+    follower.send_signal(Signal::CONT);
     // Each push reads some shards, from a random one on.
     wait_until(|| {
         let id = cluster.run_json("snapshot create")["id"].take();
@@ -164,14 +166,37 @@ fn a_followers_push_repairs_silent_corruption() {
 }
 
 #[test]
-#[should_panic(expected = "the follower has extended a corrupt copy")]
-fn known_issue_a_follower_of_an_idle_world_finds_silent_corruption() {
+fn a_follower_of_an_idle_world_repairs_silent_corruption() {
     let (cluster, characters, backup, mut follower) = follow_idle_world();
     let id = find_newest_copy_id(&backup).into();
-    list_layers(backup.0.path(), &id).iter().for_each(|path| faults::corrupt_silently(path));
+    faults::corrupt_silently(&list_layers(backup.0.path(), &id)[0]);
     follower.wait_for_snapshot(pay_until_idle(&cluster, &characters, 1));
-    let output = cluster.build_command(&format!("backup verify {backup}")).output().unwrap();
-    assert!(output.status.success(), "the follower has extended a corrupt copy");
+    wait_until(|| follower.read_warnings().contains("checksum"));
+    cluster.run_command(&format!("backup verify {backup}"));
+}
+
+#[test]
+fn a_follower_uploads_the_shards_of_a_full_snapshot_once() {
+    let (cluster, characters, backup, mut follower) = follow_idle_world();
+    let count_bytes =
+        |paths: Vec<PathBuf>| paths.iter().map(|it| it.metadata().unwrap().len()).sum::<u64>();
+    let shard_directories = list_files(&backup, "layers").into_iter();
+    let layers = shard_directories.flat_map(|path| path.read_dir().unwrap());
+    let world_bytes = count_bytes(layers.map(|entry| entry.unwrap().path()).collect());
+    follower.send_signal(Signal::STOP);
+    let id = cluster.run_json("snapshot create --full")["id"].as_u64().unwrap();
+    // A push to a duplicate of the backup shows when the stores have dropped the deltas.
+    wait_until(|| {
+        let duplicate = TestBackup::new();
+        copy_directory(&backup.0.path().join("."), duplicate.0.path());
+        duplicate.push_from(&cluster)["uploaded_bytes"].as_u64() > Some(world_bytes * 3 / 4)
+    });
+    follower.send_signal(Signal::CONT);
+    follower.wait_for_snapshot(pay_until_idle(&cluster, &characters, 1));
+    wait_until(|| find_newest_copy_id(&backup) == id);
+    let pack_bytes = count_bytes(list_files(&backup, "packs"));
+    assert!(pack_bytes < world_bytes / 2, "the packs have {pack_bytes} of {world_bytes} bytes");
+    assert_eq!(restore_newest(&backup, "--clone").get_gold_gain(&characters[1]), 1);
 }
 
 #[test]
