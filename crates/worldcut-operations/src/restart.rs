@@ -12,8 +12,9 @@ use worldcut_protocol::names::join_names;
 use worldcut_protocol::protocol::admin::{
     AdminReply, AdminRequest, ClusterState, ClusterStatus, LeaseAction,
 };
-use worldcut_protocol::replicas::Requirement;
+use worldcut_protocol::replicas::{Requirement, StoreStatuses};
 use worldcut_protocol::topology::MachineIndex;
+use worldcut_protocol::transfers::Copies;
 
 use crate::environment::{list_machine_nodes, reject_reply, run_with_timeout};
 use crate::supervisor::{Reply, Request, StartOptions};
@@ -275,4 +276,19 @@ pub fn find_degradation(
     } else {
         lagging.map(|(index, store)| format!("{store} lacks data of replica group {index}"))
     }
+}
+
+/// Returns why the machine with `nodes` is not in service, so that the next one may not be replaced yet.
+pub fn find_unreadiness(status: &ClusterStatus, nodes: &[NodeId]) -> Option<String> {
+    find_degradation(status, |node| nodes.contains(&node)).or_else(|| {
+        let copies = Copies::new(status.get_replicas()?);
+        let mut members =
+            copies.list_sources().flat_map(|(group, _)| copies.list_copying_members(group));
+        // A store that cannot save the log would never become ready, and the world runs without it.
+        let can_copy = |store: &NodeId| {
+            status.get_store_status(*store).is_some_and(|it| !it.transfer_log.has_failed)
+        };
+        let store = members.find(|store| nodes.contains(store) && can_copy(store))?;
+        Some(format!("{store} has yet to copy the transfer log"))
+    })
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use worldcut_operations::restart::find_unreadiness;
 use worldcut_protocol::ids::{NodeId, Role, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
@@ -79,6 +80,21 @@ fn the_status_warns_until_a_store_with_a_new_disk_has_saved_the_records() -> Res
     }
     simulation.discard_messages();
     check_whole_log(&mut simulation).map(drop)
+}
+
+#[test]
+fn a_machine_with_a_new_disk_is_ready_only_once_it_has_copied_the_records() -> Result {
+    let ([store, other, _], mut simulation) = (STORES, start_merged_cluster(3)?);
+    hold_copies(&mut simulation);
+    simulation.inject_fault(Fault::WipeDisk(store), milliseconds(300));
+    simulation.run_for(SETTLING_TIME)?;
+    let status = simulation.get_status()?;
+    let expected = format!("{store} has yet to copy the transfer log");
+    assert_eq!([store, other].map(|it| find_unreadiness(&status, &[it])), [Some(expected), None]);
+    simulation.discard_messages();
+    wait_for_no_warning(&mut simulation)?;
+    assert_eq!(find_unreadiness(&simulation.get_status()?, &[store]), None);
+    Ok(())
 }
 
 #[test]

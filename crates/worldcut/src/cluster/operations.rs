@@ -114,7 +114,7 @@ impl Operations<'_> {
             supervisor.with_context(|| format!("{name} has no supervisor in this directory"))?;
         ensure!(!state.is_terminating, "{name} is stopping");
         let status = admin.with_timeout(PROBE_TIMEOUT).get_status().await?;
-        if let Some(reason) = restart::find_degradation(&status, |node| nodes.contains(&node)) {
+        if let Some(reason) = restart::find_unreadiness(&status, &nodes) {
             bail!("{name} is not ready: {reason}");
         }
         ensure!(
