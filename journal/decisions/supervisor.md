@@ -12,7 +12,7 @@ SIGTERM killed the nodes at once, so every reboot rolled the world back.
 |---|---|---|
 | Socket | A file in `run/` needs an inode. An abstract address is invisible from another network namespace, where the checker runs `node stop`. | The abstract one, and also the file on real hosts. |
 | Stopped nodes | Markers, or memory. | Memory: every `up` removed the markers anyway. |
-| A paused restart | Run the whole procedure in the supervisor, or give each kill a deadline. | The deadline, on the supervisor's clock. The supervisor may be of an older build than the patch. A pause of the supervisor itself between that check and the kill remains uncovered. |
+| A paused restart | Run the whole procedure in the supervisor, or give each kill a deadline. | The deadline, on the supervisor's clock. The supervisor may be of an older build than the patch. A pause of the supervisor itself between that check and the kill remains uncovered, since a signal carries no condition: `known_issue_a_supervisor_that_is_paused_just_before_a_kill_causes_no_rollback`. |
 
 Wrong guesses:
 

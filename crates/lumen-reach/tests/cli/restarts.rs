@@ -1,12 +1,13 @@
 //! `machine restart` causes no rollback when another command overlaps it.
 
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::kill_process;
 use worldcut::cluster::{Cluster, Signal};
 
 use crate::hosts::find_supervisor;
-use crate::support::{TestCluster, expect_failure, expect_success, wait_until};
+use crate::support::{TestCluster, WORKLOAD, expect_failure, expect_success, wait_until};
 
 /// Returns a cluster, and a restart of machine-1 that has just killed the manager. It then waits for
 /// the failure timeout before it kills the server.
@@ -133,11 +134,7 @@ fn a_restart_drains_a_server_again_to_which_a_rollback_has_given_shards() {
 #[test]
 fn a_restart_that_is_paused_just_before_a_kill_omits_it_without_its_lease() {
     let cluster = TestCluster::start("--set failure.timeout_ms=8000");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/pause_before_kill.c");
-    let library = cluster.get_directory().with_file_name("pause_before_kill.so");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", source, "-o"]).arg(&library);
-    expect_success(compiler.output().unwrap());
+    let library = compile_library(&cluster, "pause_before_kill");
     let mut command = cluster.build_command("machine restart machine-1");
     let mut restart = command.env("LD_PRELOAD", library).stderr(Stdio::null()).spawn().unwrap();
     let status_path = format!("/proc/{}/status", restart.id());
@@ -149,4 +146,36 @@ fn a_restart_that_is_paused_just_before_a_kill_omits_it_without_its_lease() {
     expect_success(undrain);
     let pid = get_pid(&cluster, "server-1");
     assert_eq!(pid, old_pid, "the restart has killed server-1 without its lease");
+}
+
+/// Returns the library for `LD_PRELOAD` whose source is `name.c`.
+fn compile_library(cluster: &TestCluster, name: &str) -> PathBuf {
+    let source = format!("{}/tests/cli/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = cluster.get_directory().with_file_name(format!("{name}.so"));
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", &source, "-o"]).arg(&library);
+    expect_success(compiler.output().unwrap());
+    library
+}
+
+#[test]
+#[should_panic(expected = "the supervisor has killed a server with shards")]
+fn known_issue_a_supervisor_that_is_paused_just_before_a_kill_causes_no_rollback() {
+    let cluster = TestCluster::new();
+    let marker = cluster.get_directory().with_file_name("kill-marker");
+    let mut up = cluster.build_command("up --detach");
+    up.env("LD_PRELOAD", compile_library(&cluster, "delay_server_kill"))
+        .env("KILL_MARKER", &marker);
+    expect_success(up.args(["--workload", WORKLOAD]).output().unwrap());
+    let mut restart = cluster.build_command("machine restart machine-1").spawn().unwrap();
+    wait_until(|| marker.exists());
+    _ = (restart.kill(), restart.wait());
+    cluster.run_command("machine undrain machine-1");
+    wait_until(|| cluster.get_node("server-1")["shard_count"].as_u64() > Some(0));
+    let generation = cluster.run_json("snapshot create")["generation"].take();
+    std::fs::remove_file(&marker).unwrap();
+    // The supervisor answers this only after it has resumed.
+    cluster.run_command("node start server-1");
+    let actual = cluster.run_json("snapshot create")["generation"].take();
+    assert_eq!(actual, generation, "the supervisor has killed a server with shards");
 }
