@@ -22,6 +22,10 @@ const POLL_PERIOD_PER_MACHINE_AND_NODE: Duration = Duration::from_micros(100);
 /// How long a started standby has to report its build to the leader.
 const START_TIMEOUT: Duration = Duration::from_mins(2);
 
+/// A standby that reports another build for this long is started again. Its report may be about the
+/// process before the last start.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(5);
+
 /// The further effects of `patch prepare`, on the host of the machines that it prepares.
 #[expect(async_fn_in_trait, reason = "the simulator's futures are not `Send`")]
 pub trait PatchEnvironment: Environment {
@@ -130,6 +134,7 @@ async fn wait_for_standbys(
     standbys: &[NodeId],
 ) -> Result<()> {
     let mut running_time = environment.get_time();
+    let mut replacement_time = running_time;
     loop {
         environment.check_standbys()?;
         let status = environment.get_status().await?;
@@ -165,6 +170,18 @@ async fn wait_for_standbys(
             "{} did not report the new build in {START_TIMEOUT:?}; can the supervisor read this executable?",
             join_names(stopped)
         );
+        // Another command, such as an `up` of the old build, can start a standby before this one does.
+        let has_other_build = |standby: &NodeId| {
+            status.nodes.get(standby).is_some_and(|it| it.standby == Some(StandbyState::OtherBuild))
+        };
+        let outdated = Vec::from_iter(standbys.iter().copied().filter(has_other_build));
+        if outdated.is_empty() {
+            replacement_time = environment.get_time();
+        } else if environment.get_time() >= replacement_time + REPLACEMENT_DELAY {
+            environment.stop_local_nodes(&environment.get_topology(), &outdated).await?;
+            environment.start_standbys(&outdated).await?;
+            replacement_time = environment.get_time();
+        }
         let (loaded_counts, shard_counts): (Vec<_>, Vec<_>) = loading_counts.into_iter().unzip();
         environment.report_progress(loaded_counts.iter().sum(), shard_counts.iter().sum());
         environment.sleep(compute_poll_period(&status)).await;

@@ -185,6 +185,28 @@ fn up_does_not_return_to_a_patch_that_a_later_build_has_replaced() {
 }
 
 #[test]
+fn the_supervisor_of_an_up_that_does_not_wait_restarts_refused_servers() {
+    let (cluster, _) = start_patched_cluster();
+    let expected = wait_for_common_build(&cluster);
+    cluster.stop_nodes();
+    cluster.run_command("up --detach --no-wait");
+    wait_until(|| cluster.run_json("status")["state"] == "running");
+    assert_eq!(wait_for_common_build(&cluster), expected);
+}
+
+#[test]
+fn up_restarts_no_server_from_the_executable_of_another_engine() {
+    let (cluster, release) = start_patched_cluster();
+    let path = cluster.get_directory().join("run/patch-executables.json");
+    for record in [json!([release]), json!({"engine": "protocol 1, archive 1", "paths": [release]})]
+    {
+        cluster.stop_nodes();
+        std::fs::write(&path, record.to_string()).unwrap();
+        cluster.expect_error("up --detach", "change its binary with `down` and then `up`");
+    }
+}
+
+#[test]
 fn up_restarts_refused_servers_from_the_build_of_machine_restart() {
     let (cluster, release) = start_patched_cluster();
     let rebuild = install_rebuild(&release, "rebuild");

@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use futures_util::future::join;
 use worldcut_operations::Environment;
-use worldcut_operations::patch::{self, is_program_active};
+use worldcut_operations::patch::{self, PatchEnvironment, is_program_active};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::patch::PatchStage;
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, NodeStatus};
 use worldcut_sim::game::Build;
 use worldcut_sim::{Fault, FaultKind, Plan, Simulation, Statistics, StopMode, SupervisedCluster};
 
@@ -302,6 +302,33 @@ fn a_build_that_cannot_read_the_world_is_refused_and_play_goes_on() -> Result {
     let statistics = operator.finish_simulation()?;
     assert_eq!((statistics.rollback_count, statistics.lost_action_count), (0, 0));
     Ok(())
+}
+
+#[test]
+fn a_preparation_replaces_a_standby_that_another_command_has_started_from_the_old_build() -> Result
+{
+    let operator = Operator::start_cluster(build_plan(0))?;
+    let [old_host, new_host] =
+        [Build::Original, Build::Extended].map(|it| operator.0.connect_host(None).with_build(it));
+    let start_old_standby = async {
+        loop {
+            let status = old_host.get_status().await?;
+            let is_started = |(_, it): &(_, &NodeStatus)| {
+                it.standby.is_some()
+                    && it.program_hash == Some(operator.hash_program(Build::Extended))
+            };
+            if let Some((standby, _)) = status.nodes.iter().find(is_started) {
+                return old_host.start_standbys(&[*standby]).await;
+            }
+        }
+    };
+    let preparation = patch::prepare_patch(&new_host, operator.hash_program(Build::Extended), &[0]);
+    let commands = async {
+        let (prepared, started) = join(preparation, start_old_standby).await;
+        started.and(prepared)
+    };
+    assert_eq!(operator.run_command(commands)?, Ok(()));
+    operator.finish_patch(Build::Extended)
 }
 
 #[test]

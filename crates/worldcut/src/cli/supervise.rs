@@ -13,7 +13,7 @@ use worldcut_protocol::topology::MachineIndex;
 use super::output::print_result;
 use super::{Options, nodes};
 use crate::cluster::supervisor::{RELEASE_SIGNAL, SupervisorHandle};
-use crate::cluster::{Cluster, CommandEnvironment, format_machine};
+use crate::cluster::{Cluster, CommandEnvironment, PatchExecutables, format_machine};
 
 #[derive(clap::Args)]
 pub(super) struct SuperviseArguments {
@@ -25,19 +25,30 @@ pub(super) struct SuperviseArguments {
     /// Start a node only when a command asks for it
     #[arg(long)]
     no_start: bool,
+    /// Restart the servers that the leader refuses from the other executable of a live patch
+    #[arg(long)]
+    replace_refused: bool,
 }
 
 /// The main function of a background supervisor.
 pub(super) async fn run_supervisor(
     cluster: &Cluster,
     options: &Options,
-    SuperviseArguments { machine, no_restart, no_start }: SuperviseArguments,
+    SuperviseArguments { machine, no_restart, no_start, replace_refused }: SuperviseArguments,
 ) -> Result<()> {
     let signals = Signals::register()?;
     let supervisor_options =
         SupervisorOptions { machine, restarts_nodes: !no_restart, is_foreground: false };
     let supervisor = SupervisorHandle::start(cluster, supervisor_options, !no_start)?;
-    signals.supervise_nodes(cluster, options, machine, &supervisor, std::future::pending()).await
+    let task = async {
+        if replace_refused
+            && let Err(error) = PatchExecutables::watch_servers(cluster, machine).await
+        {
+            tracing::error!("{error:#}");
+        }
+        std::future::pending().await
+    };
+    signals.supervise_nodes(cluster, options, machine, &supervisor, task).await
 }
 
 pub(super) struct Signals {

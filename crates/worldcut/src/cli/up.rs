@@ -92,7 +92,7 @@ pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Re
     cluster.directory.disable_demo_controls()?;
     let up = UpOptions { machine, restarts_nodes: !arguments.no_restart };
     match arguments.detach {
-        true if arguments.no_wait => start_detached_nodes(&cluster, up),
+        true if arguments.no_wait => start_detached_nodes(&cluster, up, false),
         true => block_on(run_detached(&cluster, options, up, arguments.restore)),
         false => block_on(run_foreground(&cluster, options, up, std::future::pending())),
     }
@@ -167,14 +167,20 @@ fn find_machine(cluster: &Cluster, name: &str) -> Result<MachineIndex> {
     }
 }
 
-fn start_detached_nodes(cluster: &Cluster, up: UpOptions) -> Result<()> {
+/// Unless the caller `waits_for_world`, the supervisor replaces the servers that the leader refuses.
+fn start_detached_nodes(cluster: &Cluster, up: UpOptions, waits_for_world: bool) -> Result<()> {
     let nodes = cluster.list_nodes(up.machine)?;
     // A service manager or a container would kill the nodes if its foreground `up` exited.
     let keeps_service = up.restarts_nodes
         && up.machine.is_some()
         && matches!(cluster.supervisors.get_state(up.machine), Ok(Some(it)) if it.is_foreground);
     if !keeps_service {
-        cluster.replace_supervisor(up.machine, up.restarts_nodes)?;
+        let replaces_refused = !waits_for_world && PatchExecutables::has_record(cluster);
+        let options = [
+            (!up.restarts_nodes).then_some("--no-restart"),
+            replaces_refused.then_some("--replace-refused"),
+        ];
+        cluster.replace_supervisor(up.machine, &Vec::from_iter(options.into_iter().flatten()))?;
     }
     start_nodes(cluster, &nodes)
 }
@@ -185,7 +191,7 @@ async fn run_detached(
     up: UpOptions,
     restore: Option<Epoch>,
 ) -> Result<()> {
-    start_detached_nodes(cluster, up)?;
+    start_detached_nodes(cluster, up, true)?;
     let admin = cluster.connect_admin().await?;
     if let Some(id) = restore {
         restore_once(cluster, &admin, id).await?;
@@ -304,10 +310,13 @@ async fn wait_for_world(
     let known_topology = cluster.get_topology();
     if let Readiness::Running(topology) = &readiness {
         cluster.save_topology(topology.clone())?;
-        if *topology != known_topology {
-            // Nodes were added from another machine's copy of the directory.
-            cluster.start_nodes(&cluster.list_nodes(up.machine)?)?;
-        }
+        // Nodes were added from another machine's copy of the directory. A known node that is not
+        // running has been stopped since this command started it.
+        let mut added = cluster.list_nodes(up.machine)?;
+        added.retain(|node| {
+            known_topology.nodes.get(node) != topology.nodes.get(node) && !cluster.is_local(*node)
+        });
+        cluster.start_nodes(&added)?;
     }
     Ok(readiness)
 }

@@ -10,7 +10,7 @@ use worldcut_protocol::protocol::PROTOCOL_VERSION;
 use super::directory::ClusterDirectory;
 
 /// Every release that changes a stored format changes one of these numbers.
-fn format_engine_version() -> String {
+pub(super) fn format_engine_version() -> String {
     format!("protocol {PROTOCOL_VERSION}, archive {FORMAT_VERSION}\n")
 }
 

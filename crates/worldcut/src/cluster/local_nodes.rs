@@ -107,17 +107,18 @@ impl Cluster {
     /// Starts a background supervisor for `machine`, or for all machines, in place of the current
     /// one. It starts the nodes that are not running, and restarts those that crash.
     pub fn start_supervisor(&self, machine: Option<MachineIndex>) -> Result<()> {
-        self.replace_supervisor(machine, true)?;
+        self.replace_supervisor(machine, &[])?;
         self.start_nodes(&self.list_nodes(machine)?)
     }
 
+    /// `options` are those of the command `supervise`.
     pub(crate) fn replace_supervisor(
         &self,
         machine: Option<MachineIndex>,
-        restarts_nodes: bool,
+        options: &[&str],
     ) -> Result<()> {
         self.supervisors.release_machines(&self.get_topology(), machine)?;
-        self.supervisors.spawn_supervisor(machine, restarts_nodes)
+        self.supervisors.spawn_with_options(machine, options)
     }
 
     /// Sends `signal` to `node` if it is running.

@@ -6,16 +6,33 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::admin::{ClusterState, ClusterStatus};
+use worldcut_protocol::topology::MachineIndex;
 
 use super::directory::ClusterDirectory;
-use super::{Cluster, is_present, read_file, remove_if_present, write_durably};
+use super::engine_version::format_engine_version;
+use super::{Cluster, Readiness, is_present, read_file, remove_if_present, write_durably};
 use crate::runtime::hash_file;
 
 const RECORD_FILE: &str = "run/patch-executables.json";
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A live patch cannot change the engine, so all `paths` have the same one.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Record {
+    Current {
+        engine: String,
+        paths: Vec<PathBuf>,
+    },
+    /// Written by an earlier engine.
+    Legacy(Vec<PathBuf>),
+}
 
 /// The executables of the last live patch that was prepared from a directory, the new one last.
 pub(crate) struct PatchExecutables<'a> {
@@ -39,7 +56,8 @@ impl<'a> PatchExecutables<'a> {
             paths.extend(path.filter(|path| *path != new_path && !paths.contains(path)));
         }
         paths.push(new_path);
-        write_durably(&cluster.directory.join(RECORD_FILE), &serde_json::to_string(&paths)?)
+        let record = Record::Current { engine: format_engine_version(), paths };
+        write_durably(&cluster.directory.join(RECORD_FILE), &serde_json::to_string(&record)?)
     }
 
     /// Updates an existing record after `machine restart` has replaced executables.
@@ -47,6 +65,33 @@ impl<'a> PatchExecutables<'a> {
         match is_present(&cluster.directory.join(RECORD_FILE))? {
             true => Self::write_record(cluster),
             false => Ok(()),
+        }
+    }
+
+    /// Returns whether the directory has a record of this engine.
+    pub(crate) fn has_record(cluster: &Cluster) -> bool {
+        read_record(&cluster.directory).is_ok_and(|paths| !paths.is_empty())
+    }
+
+    /// Replaces the refused servers of `machine`, or of all machines, until the world runs on each local
+    /// server that has a usable executable. For a start that no command waits for.
+    pub(crate) async fn watch_servers(
+        cluster: &'a Cluster,
+        machine: Option<MachineIndex>,
+    ) -> Result<()> {
+        let (admin, startup) = (cluster.connect_admin().await?, cluster.get_startup());
+        let mut executables = Self::load(cluster, cluster.list_nodes(machine)?);
+        loop {
+            let restart_nodes = |status: &_| executables.replace_refused_servers(status);
+            match startup
+                .wait_for_readiness(&admin, startup.compute_poll_period(), restart_nodes)
+                .await
+            {
+                Ok(Readiness::Running(_)) => return Ok(()),
+                Ok(Readiness::Blocked { .. }) => {}
+                Err(error) => tracing::warn!("{error:#}"),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
@@ -123,10 +168,15 @@ impl<'a> PatchExecutables<'a> {
     }
 }
 
+/// Omits the executables of another engine, whose servers could not reach this one's managers.
 fn read_record(directory: &ClusterDirectory) -> Result<Vec<PathBuf>> {
     let path = directory.join(RECORD_FILE);
     if !is_present(&path)? {
         return Ok(Vec::new());
     }
-    serde_json::from_str(&read_file(&path)?).with_context(|| format!("invalid {}", path.display()))
+    let record = serde_json::from_str(&read_file(&path)?);
+    Ok(match record.with_context(|| format!("invalid {}", path.display()))? {
+        Record::Current { engine, paths } if engine == format_engine_version() => paths,
+        _ => Vec::new(),
+    })
 }

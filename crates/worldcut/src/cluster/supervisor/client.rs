@@ -150,11 +150,16 @@ impl SupervisorClient {
 
     /// Starts a background supervisor unless one has `scope`, and waits until it holds its lock.
     pub(crate) fn spawn_supervisor(&self, scope: Scope, restarts_nodes: bool) -> Result<()> {
+        self.spawn_with_options(scope, (!restarts_nodes).then_some("--no-restart").as_slice())
+    }
+
+    /// Like [`Self::spawn_supervisor`], with the `options` of the command `supervise`.
+    pub(crate) fn spawn_with_options(&self, scope: Scope, options: &[&str]) -> Result<()> {
         let name = get_supervisor_name(scope);
         let mut command = build_command(&self.directory, &self.get_executable(), &name)?;
         command.args(["supervise", "--no-start"]);
         command.args(scope.map(|machine| format!("--machine={machine}")));
-        command.args((!restarts_nodes).then_some("--no-restart"));
+        command.args(options);
         if let Some((reader, _)) = self.shared.parent_pipe.get() {
             command.arg(EXIT_ON_EOF_OPTION).stdin(reader.try_clone()?);
         }
