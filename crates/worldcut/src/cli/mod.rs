@@ -202,8 +202,38 @@ fn exit_process(code: ExitCode) -> ! {
     signal_hook::low_level::exit(status.map_or(1, i32::from))
 }
 
+/// It exceeds the shards that a command reads at once. Each thread keeps a heap of about 2 MiB, and the
+/// pool grows at every burst, while a command that follows the world leaves no thread idle long enough to exit.
+const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+
 fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
-    runtime?.block_on(future)
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(4).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
+    builder.enable_all().build()?.block_on(future)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_burst_of_blocking_tasks_starts_a_limited_number_of_threads() {
+        let running_count = Arc::new(AtomicUsize::new(0));
+        let spawn_task = |_| {
+            let running_count = running_count.clone();
+            tokio::task::spawn_blocking(move || {
+                running_count.fetch_add(1, Ordering::SeqCst);
+                std::thread::sleep(Duration::from_millis(20));
+                running_count.fetch_sub(1, Ordering::SeqCst)
+            })
+        };
+        let run_tasks =
+            async { Ok(futures_util::future::try_join_all((0..100).map(spawn_task)).await?) };
+        let actual = block_on(run_tasks).unwrap().into_iter().max();
+        assert!(actual <= Some(MAX_BLOCKING_THREAD_COUNT), "{actual:?} tasks ran at once");
+    }
 }
