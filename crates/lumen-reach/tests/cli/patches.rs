@@ -224,6 +224,24 @@ fn up_restarts_refused_servers_from_the_build_of_machine_restart() {
 }
 
 #[test]
+fn a_server_that_is_added_during_a_prepared_patch_runs_the_active_build() {
+    let hosts = Hosts::start(3, "");
+    let (operator, release) = (&hosts.operator, install_release(&hosts.operator));
+    for machine in &hosts.machines {
+        expect_success(run_release(&release, machine, "patch prepare"));
+    }
+    expect_success(run_release(&release, operator, "patch activate"));
+    // The standbys of a second patch have lower names than the active servers.
+    let (expected, rebuild) =
+        (wait_for_common_build(operator), install_rebuild(&release, "rebuild"));
+    expect_success(run_release(&rebuild, &hosts.machines[0], "patch prepare"));
+    let name = operator.run_json("server add --machine machine-0")["name"].take();
+    let get_build = || operator.get_node(name.as_str().unwrap())["build"].take();
+    wait_until(|| get_build().is_string());
+    assert_eq!(get_build(), expected);
+}
+
+#[test]
 fn up_does_not_start_the_build_of_an_aborted_patch() {
     let (cluster, release) = start_patched_cluster();
     let (expected, rebuild) =

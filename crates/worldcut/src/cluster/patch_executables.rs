@@ -168,6 +168,11 @@ impl<'a> PatchExecutables<'a> {
     }
 }
 
+/// Returns the executable of the last `patch prepare` in `directory`, whether or not it is active.
+pub(super) fn find_prepared_executable(directory: &ClusterDirectory) -> Option<PathBuf> {
+    read_record(directory).ok()?.pop()
+}
+
 /// Omits the executables of another engine, whose servers could not reach this one's managers.
 fn read_record(directory: &ClusterDirectory) -> Result<Vec<PathBuf>> {
     let path = directory.join(RECORD_FILE);

@@ -18,6 +18,7 @@ use worldcut_protocol::topology::Topology;
 
 use crate::cluster::directory::ClusterDirectory;
 use crate::cluster::lock::is_exiting;
+use crate::cluster::patch_executables::find_prepared_executable;
 use crate::cluster::{is_present, remove_if_present};
 use crate::runtime::pass_executable_hash;
 
@@ -119,17 +120,26 @@ impl Processes {
     }
 
     /// Returns the executable that last ran `node`. A new node gets that of a neighbor, preferably
-    /// a server, because this process may be from before a rolling patch.
+    /// a server that is no standby, because this process may be from before a rolling patch.
     fn find_executable(&self, node: NodeId, topology: &Topology) -> Result<PathBuf> {
-        let mut candidates = Vec::from_iter(topology.nodes.keys().copied());
-        candidates.retain(|other| topology.get_machine(*other) == topology.get_machine(node));
-        candidates.sort_by_key(|other| (*other != node, other.role != Role::Server));
-        for candidate in candidates {
-            if let Some(executable) = self.read_link(candidate)? {
-                return Ok(executable);
-            }
+        if let Some(executable) = self.read_link(node)? {
+            return Ok(executable);
         }
-        Ok(self.default_executable.clone())
+        let mut candidates = Vec::new();
+        for (other, _) in
+            topology.nodes.iter().filter(|it| Some(it.1.machine) == topology.get_machine(node))
+        {
+            candidates.extend(self.read_link(*other)?.map(|path| (other.role, path)));
+        }
+        // Once that patch is active, no server has another executable.
+        let prepared = find_prepared_executable(&self.directory);
+        let rank = |(role, path): &(Role, PathBuf)| {
+            (*role != Role::Server, Some(path) == prepared.as_ref())
+        };
+        Ok(candidates
+            .into_iter()
+            .min_by_key(rank)
+            .map_or(self.default_executable.clone(), |it| it.1))
     }
 
     /// Returns `None` if `node` has no link to an executable that this process can see.
