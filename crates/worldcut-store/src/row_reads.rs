@@ -210,8 +210,7 @@ impl ViewCache {
         let cached =
             self.0.get(&shard).map(|(_, view)| view).filter(|it| it.filter == query.filter);
         if let Some(view) = cached
-            && (query.min_epoch.min(to.epoch)..=to.epoch).contains(&view.snapshot.epoch)
-            && lineage.is_ancestor(view.snapshot, to)
+            && is_equivalent(view.snapshot, (to, lineage), query)
         {
             return Some(view.clone());
         }
@@ -255,8 +254,20 @@ fn find_snapshot(
         return Some(to);
     }
     let epochs = graph.list_reachable(to.epoch).take_while(|epoch| *epoch >= query.min_epoch);
-    let epochs = epochs.filter(|epoch| query.ancestor_epochs.iter().any(|it| it.contains(epoch)));
-    epochs.map(|epoch| lineage.locate(epoch)).find(|snapshot| lineage.is_ancestor(*snapshot, to))
+    epochs.map(|epoch| lineage.locate(epoch)).find(|it| is_equivalent(*it, (to, lineage), query))
+}
+
+/// Returns whether `snapshot` has the same rows for `query` as `to`. The lineage does not show the epochs
+/// that a rollback has abandoned, and a cold start from old disks can complete one of those.
+fn is_equivalent(
+    snapshot: SnapshotRef,
+    (to, lineage): (SnapshotRef, &Lineage),
+    query: &RowQuery,
+) -> bool {
+    snapshot == to
+        || (query.min_epoch..to.epoch).contains(&snapshot.epoch)
+            && query.ancestor_epochs.iter().any(|epochs| epochs.contains(&snapshot.epoch))
+            && lineage.is_ancestor(snapshot, to)
 }
 
 /// Returns `objects` as disjoint ranges in ascending order.

@@ -13,7 +13,7 @@ pins the snapshot from which the branch would have continued. Tools read an aban
 **Tests.** `the_transfer_log_keeps_the_abandoned_branch_of_a_fork`, which was an expected failure, `stores_that_restart_after_a_fork_keep_the_records_of_the_abandoned_branch`, and
 `the_branch_that_a_fork_has_abandoned_may_have_records_up_to_the_next_history`.
 
-**Cost.** Each fork leaves one gap of revoked epochs, even if no record is lost. The other seed, in which the log disagreed with that branch's snapshots, was not recorded and is not traced.
+**Cost.** Each fork leaves one gap of revoked epochs, even if no record is lost. The other seed, in which the log disagreed with that branch's snapshots, was not recorded. [A later one](branches-disagree-on-an-epoch.md) has that symptom.
 
 **Repair.** Stores did not copy an abandoned branch's records, so each lost disk or moved replica cost a copy for good. Repair now asks the other holders for the same epochs as a tool does, and a new member's copy is whole
 only after that. What they lack causes no warning, and is requested again every two minutes. The test is `a_new_member_copies_the_records_of_the_branch_that_a_fork_has_abandoned`.

@@ -1,7 +1,7 @@
 //! Fetches of only the hot rows, or of the rows of some objects.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use rand::RngExt;
@@ -89,6 +89,14 @@ fn can_select(cluster: &mut Cluster, stores: &[usize], to: Epoch, selection: &Se
 
 fn select_cold_rows(objects: ObjectSet, min_epoch: Epoch) -> Selection {
     Selection::Rows(RowQuery::new(objects, RowFilter::Cold(get_hot_tags()), min_epoch))
+}
+
+fn select_rows_of_ancestors(
+    min_epoch: Epoch,
+    ancestor_epochs: Vec<RangeInclusive<Epoch>>,
+) -> Selection {
+    let (objects, filter) = (ObjectSet::From(ObjectId(0)), RowFilter::Cold(get_hot_tags()));
+    Selection::Rows(RowQuery { objects, filter, min_epoch, ancestor_epochs })
 }
 
 fn draw_selection(cluster: &mut Cluster, to: Epoch) -> Selection {
@@ -270,7 +278,7 @@ fn a_cached_view_answers_only_between_the_minimum_epoch_and_the_requested_snapsh
     let old = cluster.pin_snapshot();
     cluster.complete_snapshots(20);
     let new = cluster.pin_snapshot();
-    let select_rows = |min_epoch| select_cold_rows(ObjectSet::From(ObjectId(0)), min_epoch);
+    let select_rows = |min_epoch| select_rows_of_ancestors(min_epoch, vec![0..=Epoch::MAX]);
     assert!(can_select(&mut cluster, &[0], old, &select_rows(old)));
     let mut image = ShardImage::default();
     for block in fetch_blocks(&mut cluster, &[0], new, &select_rows(old)).unwrap() {
@@ -288,6 +296,21 @@ fn a_cached_view_answers_only_between_the_minimum_epoch_and_the_requested_snapsh
     cluster.complete_snapshots(1);
     let restored = cluster.complete;
     assert!(can_select(&mut cluster, &[0], restored, &select_rows(old)), "a revoked view is used");
+}
+
+/// A cold start from old disks can complete and load an epoch that a rollback had abandoned.
+#[test]
+fn a_cached_view_of_an_abandoned_epoch_answers_no_query_of_the_same_history() {
+    let mut cluster = build_cluster(1, 5);
+    let base = cluster.pin_snapshot();
+    cluster.complete_snapshots(1);
+    let abandoned = cluster.complete;
+    assert!(can_select(&mut cluster, &[0], abandoned, &select_rows_of_ancestors(0, Vec::new())));
+    cluster.start_generation(base);
+    cluster.complete_snapshots(1);
+    let to = cluster.complete;
+    let selection = select_rows_of_ancestors(base, vec![base..=base, to..=to]);
+    assert!(can_select(&mut cluster, &[0], to, &selection));
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! Worlds that continue an epoch which a client's branch had abandoned, as from disks that predate a rollback.
 
 use worldcut_client::Outcome;
-use worldcut_protocol::ids::Role;
+use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::RecoveryChoice;
 use worldcut_sim::{DiskImages, Simulation};
 
-use super::{pay_across_cut, pay_durably, start_late_store};
+use super::{pay_across_cut, pay_durably, prove_fork, start_late_store};
 use crate::support::*;
 
 /// Stores every layer of an epoch without completing it, and returns the disks.
@@ -119,4 +119,42 @@ fn a_lost_action_becomes_unknown_if_the_chosen_branch_of_a_fork_has_it() -> Resu
         simulation.finish()?;
     }
     Ok(())
+}
+
+/// One branch has abandoned the epoch of a payment, and the other has completed it. Returns whether the
+/// world of the branch at `choice_index` has the payment, and whether the log of `source` says so.
+fn compare_log_after_fork(choice_index: usize, source: NodeId) -> Result<(bool, bool)> {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    pay_durably(&mut simulation, 0)?;
+    let epoch = simulation.get_newest_snapshot().epoch + 1;
+    let payment = submit_payment(&mut simulation, 0, 2);
+    wait_for_result(&mut simulation, payment)?;
+    simulation.set_player_online(0, false);
+    let images = abandon_stored_epoch(&mut simulation)?;
+    take_snapshot(&mut simulation)?;
+    simulation.run_for(milliseconds(6_000))?;
+    let histories = prove_fork(&mut simulation, &images)?;
+    let choice = RecoveryChoice::from_history(histories[choice_index]);
+    assert_eq!(simulation.finish_recovery(choice)?, Ok(()));
+    let snapshot = take_snapshot(&mut simulation)?;
+    simulation.run_for(milliseconds(6_000))?;
+
+    let (log, lineage) =
+        (simulation.read_transfers(None, Some(source))?, &simulation.get_placement().lineage);
+    assert!(log.missing.clip(epoch..=epoch).is_empty());
+    let has_records = log.list_entries().iter().any(|entry| entry.id.epoch == epoch);
+    let is_revoked = !lineage.is_ancestor(lineage.locate(epoch), lineage.locate(snapshot.epoch));
+    Ok((snapshot.get_effect(payment).is_some(), has_records && !is_revoked))
+}
+
+#[test]
+#[should_panic(expected = "left: (false, true)")]
+fn known_issue_a_fork_revokes_the_records_of_an_epoch_that_the_chosen_branch_had_abandoned() {
+    assert_eq!(compare_log_after_fork(0, STORES[1]).unwrap(), (false, false));
+}
+
+#[test]
+#[should_panic(expected = "left: (true, false)")]
+fn known_issue_a_late_store_gets_the_records_of_an_epoch_that_only_its_branch_had_abandoned() {
+    assert_eq!(compare_log_after_fork(1, STORES[0]).unwrap(), (true, true));
 }
