@@ -247,6 +247,9 @@ impl Writer {
             }
             Err(error) => {
                 appender.handle_failure(now);
+                if is_log {
+                    self.transfers.record_failed_write();
+                }
                 if is_log && !self.unconfirmed.is_empty() {
                     appender.enqueue(self.unconfirmed.clone(), None);
                 }

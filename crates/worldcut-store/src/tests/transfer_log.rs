@@ -239,3 +239,24 @@ fn a_new_member_copies_the_records_of_the_branch_that_a_fork_has_abandoned() {
     assert_eq!(status.transfer_log.unavailable_epochs, None);
     assert!(!status.replicas[&0].transfers.is_copying);
 }
+
+#[test]
+fn the_records_of_a_failed_write_count_as_copied_only_once_they_are_saved() {
+    let mut cluster = start_cluster();
+    for _ in 0..4 {
+        cluster.disks[0].set_error_probability(1.0);
+        cluster.complete_snapshots(1);
+        cluster.disks[0].set_error_probability(0.0);
+        (1..3).for_each(|store| cluster.kill_store(store));
+        let deadline = cluster.now + 10 * SECOND;
+        while cluster.get_status(0).replicas[&0].transfers.epoch < cluster.complete {
+            assert!(cluster.now < deadline, "the records are not saved");
+            cluster.run_step();
+        }
+        cluster.start_store(0);
+        cluster.run_for(SECOND);
+        assert_eq!(query_store(&mut cluster).0, Coverage::default());
+        (1..3).for_each(|store| cluster.start_store(store));
+        cluster.run_for(10 * SECOND);
+    }
+}

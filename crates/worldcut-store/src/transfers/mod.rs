@@ -115,6 +115,10 @@ pub(super) struct TransferLog {
     first_job_epoch: Epoch,
     /// The highest epoch of any section that was not copied.
     last_deferred_epoch: Epoch,
+    /// The highest epoch of any section that was copied.
+    last_copied_epoch: Epoch,
+    /// Its value when a write last failed. Sections up to this epoch may be in no archive file.
+    last_unwritten_epoch: Epoch,
     /// The size of the pieces and the repaired entries since the last save began.
     pending_bytes: usize,
     completions: Completions,
@@ -145,7 +149,7 @@ pub(super) struct TransferLog {
     scrubber: LogScrubber,
     /// `retention.max_transfer_bytes`.
     max_bytes: u64,
-    /// The fetched epochs that are not saved. Unlike other unsaved ones, a restart would lose them.
+    /// The unsaved epochs that no archive file may have, such as fetched ones. A restart would lose them.
     unsaved_repairs: Coverage,
     /// The last save has failed.
     has_failed: bool,
@@ -179,6 +183,8 @@ impl TransferLog {
             first_pending_epoch: Epoch::MAX,
             first_job_epoch: Epoch::MAX,
             last_deferred_epoch: 0,
+            last_copied_epoch: 0,
+            last_unwritten_epoch: 0,
             pending_bytes: 0,
             completions: completion.into_iter().collect(),
             held_files: HeldFiles::new(files),
@@ -216,8 +222,14 @@ impl TransferLog {
         for piece in blocks.iter().filter_map(|block| Piece::from_block(history, block)) {
             self.pending_bytes += size_of::<Piece>() + piece.bytes.len();
             self.first_pending_epoch = self.first_pending_epoch.min(piece.layer.to);
+            self.last_copied_epoch = self.last_copied_epoch.max(piece.layer.to);
             self.pieces.push(piece);
         }
+    }
+
+    /// Records that blocks which have passed [`Self::add_blocks`] will not be synced.
+    pub(super) fn record_failed_write(&mut self) {
+        self.last_unwritten_epoch = self.last_copied_epoch;
     }
 
     /// Holds the log file of `blocks`, which have passed [`Self::add_blocks`] and are now synced.
@@ -400,8 +412,9 @@ impl TransferLog {
         self.repair.skip_expired(self.contents.floor_epoch);
         let unsaved = Coverage::from_union(self.contents.unsaved.iter().map(|it| &it.coverage));
         // While saves fail, the archive's files may be evicted.
-        self.unsaved_repairs =
-            if self.has_failed { unsaved } else { unsaved.intersect(&self.unsaved_repairs) };
+        let last_epoch = if self.has_failed { Epoch::MAX } else { self.last_unwritten_epoch };
+        let repaired = unsaved.intersect(&self.unsaved_repairs);
+        self.unsaved_repairs = Coverage::from_union([&repaired, &unsaved.clip(0..=last_epoch)]);
         if let Some(requirements) = view.get_current_requirements() {
             self.repair_gaps(now, settled_epoch, archive, requirements);
         }
