@@ -24,7 +24,8 @@ For the line `reread`, it waits for the outcome of the last action again, and pr
 
 The C# driver also takes `frame_period_ms`, with which it runs a game engine's synchronization
 context; the lines `pause` and `resume` control that. For any other line that is not JSON, it prints
-`{"event": "rejected", "id": 0}`. Its callback throws after an update that has `throw_exception`.
+`{"event": "rejected", "id": 0}`. Its callback throws after an update that has `throw_exception`,
+and after a topic's message with that text.
 From the line `block` to `unblock`, `OnOutcome` prints `{"event": "blocked"}` and blocks.
 """
 
@@ -66,7 +67,8 @@ def wait_until(condition: Callable[[], bool]) -> None:
 def start_mock_gateway(
     handler: Callable[[ServerConnection], None], cleanup: ExitStack, **options: Any
 ) -> str:
-    server = cleanup.enter_context(serve(handler, "127.0.0.1", 0, **options))
+    address: dict[str, Any] = {} if "sock" in options else {"host": "127.0.0.1", "port": 0}
+    server = cleanup.enter_context(serve(handler, **address, **options))
     threading.Thread(target=server.serve_forever).start()
     return f"ws://127.0.0.1:{server.socket.getsockname()[1]}"
 

@@ -10,7 +10,7 @@ import pytest
 from websockets.sync.server import ServerConnection
 
 from harness import DRIVER_COMMANDS, Cluster, Driver
-from scripted_gateway import send_frame, send_sync, start_driver
+from scripted_gateway import confirm_action, send_frame, send_sync, start_driver
 from test_sdks import Player
 
 PLAZA = "0"
@@ -174,3 +174,21 @@ def test_the_newest_input_is_repeated_after_a_rollback_and_not_after_a_restore(
     assert [(it["input"], it["objects"][0]["id"]) for it in updates] == [(3, "7"), (300, "7")]
     sent = [(it["generation"], it["number"], it["input"]["x"]) for it in frames]
     assert sent == [(1, 2, 2), (2, 2, 2), (3, 3, 3)]
+
+
+def test_a_csharp_exception_drops_no_changes_behind_a_gap(cleanup: ExitStack) -> None:
+    def serve_topic(socket: ServerConnection) -> None:
+        topic = receive_frame(socket, "subscribe")["id"]
+        receive_frame(socket, "action")
+        send_frame(socket, "changes", id=topic, stream="7", seq=0, messages=["throw_exception"])
+        send_frame(socket, "changes", id=topic, stream="7", seq=5, messages=["b"])
+        send_frame(socket, "changes", id=topic, error={"code": "forbidden", "message": ""})
+        confirm_action(socket, 1)
+
+    driver = start_driver("csharp", cleanup, serve_topic, driver_options={"frame_period_ms": 5})
+    driver.submit_line("pause")
+    subscribe(driver, "chat")
+    assert driver.wait_for_status(driver.submit_action(kind="pay")) == "durable"
+    driver.submit_line("resume")
+    driver.wait_for_event("changes", messages=["throw_exception"], has_gap=False)
+    driver.wait_for_event("changes", messages=["b"], has_gap=True, error="forbidden")

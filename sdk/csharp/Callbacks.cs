@@ -65,6 +65,19 @@ namespace Worldcut
             }
         }
 
+        /// <summary>Logs an exception of callback, so that later callbacks still run.</summary>
+        public static void RunCallback(Action callback)
+        {
+            try
+            {
+                callback();
+            }
+            catch (Exception error)
+            {
+                Console.Error.WriteLine($"a worldcut callback has failed: {error}");
+            }
+        }
+
         private void InvokeUnlessDisposed<T>(Action<T>? callback, T argument)
         {
             if (!isDisposed) callback?.Invoke(argument);
@@ -87,17 +100,7 @@ namespace Worldcut
         {
             lock (runLock)
             {
-                foreach (var (callback, _) in TakeBatch())
-                {
-                    try
-                    {
-                        callback();
-                    }
-                    catch (Exception error)
-                    {
-                        Console.Error.WriteLine($"a worldcut callback has failed: {error}");
-                    }
-                }
+                foreach (var (callback, _) in TakeBatch()) RunCallback(callback);
             }
         }
 

@@ -106,7 +106,10 @@ namespace Worldcut
                 isPosted = false;
                 while (TakeChanges() is { } changes) batch.Add(changes);
             }
-            foreach (var changes in batch.TakeWhile(_ => !isDisposed)) onChanges?.Invoke(changes);
+            foreach (var changes in batch.TakeWhile(_ => !isDisposed))
+            {
+                Callbacks.RunCallback(() => onChanges?.Invoke(changes));
+            }
         }
 
         internal static JEnumerable<JToken> ListItems(JToken? array) => (array ?? new JArray()).Children();

@@ -92,6 +92,7 @@ uint64_t worldcut_get_retry_after_ms(void);
 struct WorldcutClient *worldcut_connect(const struct WorldcutOptions *options);
 
 // Ends the session and frees `client`, which may be NULL. Actions without an outcome get none.
+// It waits at most 100 ms for the client's threads. One that resolves a host name can outlast that.
 void worldcut_destroy_client(struct WorldcutClient *client);
 
 // Returns the next event, or NULL if there is none now. It never blocks. No outcome is dropped,

@@ -20,6 +20,9 @@ pub(crate) struct OwnedEvent {
     strings: Vec<CString>,
 }
 
+// SAFETY: the pointers of `event` refer only to `strings`, which move with it.
+unsafe impl Send for OwnedEvent {}
+
 impl OwnedEvent {
     fn new(kind: EventKind, id: u64) -> Self {
         let null = std::ptr::null();
@@ -197,9 +200,11 @@ impl EventQueue {
                 .extend(result.map(|it| OwnedEvent::new(EventKind::Result, id).with_result(it)));
         }
         self.ready.extend(outcomes.into_iter().map(OwnedEvent::from_outcome).chain(client_events));
+        // A read ends at a gap, and none follows `Closed`.
+        let max_read_count = if failure.is_some() { usize::MAX } else { 1 };
         for (&id, subscription) in &mut self.subscriptions {
-            self.ready
-                .extend(subscription.poll_changes().map(|it| OwnedEvent::from_changes(id, it)));
+            let changes = std::iter::from_fn(|| subscription.poll_changes()).take(max_read_count);
+            self.ready.extend(changes.map(|it| OwnedEvent::from_changes(id, it)));
         }
         if failure.is_some() {
             self.is_closed = true;

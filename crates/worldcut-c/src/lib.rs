@@ -9,22 +9,22 @@
 #![allow(unsafe_code, clippy::missing_safety_doc)]
 
 mod events;
+mod last_error;
+mod threads;
 mod types;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ffi::{CString, c_char};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tokio::runtime::{Builder, Runtime};
 use worldcut_client::{ActionError, ClientError, ClientOptions, Json, SubscriptionOptions};
 
 use self::events::{EventQueue, OwnedEvent, build_error, convert_error, convert_text, read_text};
+use self::threads::{ClientRuntime, run_with_thread_locals};
 pub use self::types::{Event, EventKind, Options, Status};
 
 thread_local! {
-    /// The code and the message.
-    static LAST_ERROR: RefCell<[CString; 2]> = RefCell::default();
     static RETRY_AFTER_MS: Cell<u64> = const { Cell::new(0) };
 }
 
@@ -37,13 +37,13 @@ pub struct Client {
     last_event: Option<OwnedEvent>,
     last_rows: CString,
     next_subscription_id: u64,
-    _runtime: Runtime,
+    _runtime: ClientRuntime,
 }
 
 /// Returns `failure` and records the error if `call` fails.
 fn run_call<T>(failure: T, call: impl FnOnce() -> Result<T, ActionError>) -> T {
-    call().unwrap_or_else(|ActionError { code, message }| {
-        LAST_ERROR.set([code, message].map(|text| convert_text(&text)));
+    call().unwrap_or_else(|error| {
+        last_error::record_error(&error);
         failure
     })
 }
@@ -77,13 +77,13 @@ unsafe fn read_options(options: &Options) -> Result<ClientOptions, ActionError> 
 /// `invalid_argument`, `queue_full`, `protocol` or `closed`. It is valid until the next failure.
 #[unsafe(no_mangle)]
 pub extern "C" fn worldcut_get_error_code() -> *const c_char {
-    LAST_ERROR.with_borrow(|[code, _]| code.as_ptr())
+    last_error::get_code()
 }
 
 /// Like `worldcut_get_error_code`, for the failure's message.
 #[unsafe(no_mangle)]
 pub extern "C" fn worldcut_get_error_message() -> *const c_char {
-    LAST_ERROR.with_borrow(|[_, message]| message.as_ptr())
+    last_error::get_message()
 }
 
 /// After `worldcut_connect` has failed with the code `full`: how long to wait before the next call.
@@ -99,9 +99,12 @@ pub unsafe extern "C" fn worldcut_connect(options: Option<&Options>) -> Option<B
         let options =
             options.ok_or_else(|| build_error("invalid_argument", "`options` is NULL"))?;
         let options = unsafe { read_options(options) }?;
-        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
-        let runtime = runtime.map_err(|error| build_error("unreachable", error))?;
-        let client = runtime.block_on(worldcut_client::Client::connect(options));
+        let connection = run_with_thread_locals(|| {
+            let runtime = ClientRuntime::start()?;
+            let client = runtime.block_on(worldcut_client::Client::connect(options));
+            std::io::Result::Ok((runtime, client))
+        });
+        let (runtime, client) = connection.map_err(|error| build_error("unreachable", error))?;
         if let Err(ClientError::Refused(refusal)) = &client {
             RETRY_AFTER_MS.set(refusal.retry_after_ms.unwrap_or(0));
         }
@@ -118,6 +121,7 @@ pub unsafe extern "C" fn worldcut_connect(options: Option<&Options>) -> Option<B
 }
 
 /// Ends the session and frees `client`, which may be NULL. Actions without an outcome get none.
+/// It waits at most 100 ms for the client's threads. One that resolves a host name can outlast that.
 #[unsafe(no_mangle)]
 pub extern "C" fn worldcut_destroy_client(client: Option<Box<Client>>) {
     drop(client);
@@ -127,7 +131,7 @@ pub extern "C" fn worldcut_destroy_client(client: Option<Box<Client>>) {
 /// however seldom the game polls; old updates are, and a subscription's changes are merged.
 #[unsafe(no_mangle)]
 pub extern "C" fn worldcut_poll_event(client: &mut Client) -> Option<&Event> {
-    client.last_event = client.events.pop_event(&client.client);
+    client.last_event = run_with_thread_locals(|| client.events.pop_event(&client.client));
     client.last_event.as_ref().map(|owned| &owned.event)
 }
 

@@ -96,7 +96,13 @@ Subscription Subscribe(Client client, int id, JsonNode fields)
         Object = (string?)fields["object"],
         FirstKey = (ulong?)fields["first_key"] ?? 0,
         LastKey = (ulong?)fields["last_key"] ?? ulong.MaxValue,
-        OnChanges = changes => ReportCallback(new
+        OnChanges = ReportChanges,
+    }));
+    return source.Task.Result;
+
+    void ReportChanges(Changes changes)
+    {
+        ReportCallback(new
         {
             @event = "changes",
             id,
@@ -106,9 +112,9 @@ Subscription Subscribe(Client client, int id, JsonNode fields)
             has_gap = changes.HasGap,
             all_rows = ParseRows(source.Task.Result.Rows),
             error = changes.ErrorCode,
-        }),
-    }));
-    return source.Task.Result;
+        });
+        if (changes.Messages.Contains("\"throw_exception\"")) throw new InvalidOperationException("OnChanges");
+    }
 }
 
 void ReportCallback(object line)
