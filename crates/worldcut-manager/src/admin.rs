@@ -374,8 +374,8 @@ impl<'a> Evaluator<'a> {
             &AdminRequest::Sanction { actor, sanction } => {
                 self.propose_sanction(key, actor, sanction)
             }
-            AdminRequest::AllowTypeChange => Ok(Step::Propose(vec![
-                super::builds::open_type_lock(self.context),
+            &AdminRequest::AllowTypeChange { suspension_ms } => Ok(Step::Propose(vec![
+                super::builds::open_type_lock(self.context, suspension_ms),
                 Change::SetOperation(key, Operation::Done),
             ])),
             &AdminRequest::AllowProgram { program_hash, executable_hash } => {
@@ -418,7 +418,7 @@ impl<'a> Evaluator<'a> {
             Operation::Done
                 if matches!(
                     waiting.request,
-                    AdminRequest::DeleteSnapshot { .. } | AdminRequest::AllowTypeChange
+                    AdminRequest::DeleteSnapshot { .. } | AdminRequest::AllowTypeChange { .. }
                 ) =>
             {
                 Ok(self.report_after_optional_sync(waiting))

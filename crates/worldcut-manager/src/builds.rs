@@ -20,7 +20,7 @@ use super::observations::LeaderContext;
 
 /// A world that still completes snapshots this long after a shutdown opened the lock was not shut down.
 const SHUTDOWN_TIMEOUT_MS: u64 = 60_000;
-/// A shutdown that saves the world has its last snapshot this close to the opening of the lock.
+/// An earlier release's shutdown counts as saved if its last snapshot is this close to the lock's opening.
 const FINAL_SNAPSHOT_WINDOW_MS: u64 = 3_000;
 
 /// Whether a server may join without [`Catalog::type_hash`].
@@ -31,13 +31,28 @@ pub(super) enum TypeLock {
     Open {
         generation: Generation,
         unix_time_ms: u64,
+        #[serde(default)]
+        shutdown: ShutdownResult,
+    },
+}
+
+/// Whether a snapshot had every accepted action when the [`TypeLock`] opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ShutdownResult {
+    /// Earlier releases did not record it.
+    #[default]
+    Unrecorded,
+    Unsaved,
+    /// No gateway accepts an action for `suspension_ms` after the opening.
+    Saved {
+        suspension_ms: u64,
     },
 }
 
 /// A new world has no type hash yet, and the `down` of an earlier release opened no lock.
 impl Default for TypeLock {
     fn default() -> Self {
-        Self::Open { generation: 0, unix_time_ms: 0 }
+        Self::Open { generation: 0, unix_time_ms: 0, shutdown: ShutdownResult::Unsaved }
     }
 }
 
@@ -47,25 +62,42 @@ impl Catalog {
         self.type_hash.filter(|_| self.type_lock == TypeLock::Closed)
     }
 
-    /// Returns whether a shutdown has ended `generation`, and has saved it. One that waits for its
-    /// snapshot in vain opens the lock too, but only after a timeout.
+    /// Returns whether a shutdown has ended `generation`, and has saved it. A snapshot after the
+    /// end of the suspension shows that the shutdown was interrupted.
     pub(super) fn is_shut_down(&self, generation: Generation) -> bool {
-        matches!(self.type_lock, TypeLock::Open { generation: opened_in, unix_time_ms }
-            if opened_in == generation
-                && unix_time_ms.abs_diff(self.newest.unix_time_ms) <= FINAL_SNAPSHOT_WINDOW_MS)
+        let TypeLock::Open { generation: opened_in, unix_time_ms, shutdown } = self.type_lock
+        else {
+            return false;
+        };
+        let snapshot_time_ms = self.newest.unix_time_ms;
+        let is_saved = match shutdown {
+            ShutdownResult::Unrecorded => {
+                unix_time_ms.abs_diff(snapshot_time_ms) <= FINAL_SNAPSHOT_WINDOW_MS
+            }
+            ShutdownResult::Unsaved => false,
+            ShutdownResult::Saved { suspension_ms } => {
+                snapshot_time_ms <= unix_time_ms.saturating_add(suspension_ms)
+            }
+        };
+        opened_in == generation && is_saved
     }
 }
 
-/// Returns the change that lets the next generation have any type hash.
-pub(super) fn open_type_lock(context: LeaderContext) -> Change {
+/// Returns the change that lets the next generation have any type hash. `suspension_ms` is that of
+/// [`ShutdownResult::Saved`].
+pub(super) fn open_type_lock(context: LeaderContext, suspension_ms: Option<u64>) -> Change {
     let LeaderContext { placement, unix_time_ms, .. } = context;
-    Change::SetTypeLock(TypeLock::Open { generation: placement.generation, unix_time_ms })
+    let shutdown = suspension_ms
+        .map_or(ShutdownResult::Unsaved, |suspension_ms| ShutdownResult::Saved { suspension_ms });
+    Change::SetTypeLock(TypeLock::Open { generation: placement.generation, unix_time_ms, shutdown })
 }
 
 /// Returns the changes that accompany the completion of a snapshot, and fix its type hash.
 pub(super) fn close_type_lock(context: LeaderContext) -> Vec<Change> {
     let LeaderContext { catalog, placement, health, .. } = context;
-    let TypeLock::Open { generation, unix_time_ms } = catalog.type_lock else { return Vec::new() };
+    let TypeLock::Open { generation, unix_time_ms, .. } = catalog.type_lock else {
+        return Vec::new();
+    };
     let is_due = placement.generation > generation
         || context.unix_time_ms.abs_diff(unix_time_ms) > SHUTDOWN_TIMEOUT_MS;
     let status = health.get_member_status(placement, placement.shards[0].server);

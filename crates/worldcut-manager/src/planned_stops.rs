@@ -220,7 +220,8 @@ impl PlannedStops {
             changes.push(Change::SetPlannedStop(machine, Some(stop)));
         }
         if new_snapshot.is_some() && !changes.is_empty() {
-            changes.push(super::builds::open_type_lock(context));
+            let suspension_ms = SUSPENSION_DURATION.as_millis() as u64;
+            changes.push(super::builds::open_type_lock(context, Some(suspension_ms)));
         }
         Some(changes).filter(|changes| !changes.is_empty())
     }

@@ -205,7 +205,7 @@ impl Recovery {
         let mut changes =
             start_generation(context.catalog, context.unix_time_ms, placement, &member_plan, cause);
         changes.extend([Change::SetBase(base.clone()), Change::SetFault(None)]);
-        changes.push(builds::open_type_lock(context));
+        changes.push(builds::open_type_lock(context, None));
         Ok(changes)
     }
 

@@ -64,8 +64,17 @@ pub async fn shut_down(
         Err(_) => Some(Ok(())),
     };
     let copied = copied.unwrap_or_else(|| bail!("the copy took over {copy_timeout:?}"));
+    // The leader reports the next start as a rollback unless this holds.
+    let is_saved = match &saved {
+        Ok((_, states)) if !states.values().any(|state| *state == GatewayState::Silent) => {
+            check_suspensions(environment, states, timeout).await.is_ok()
+        }
+        _ => false,
+    };
+    // The check has renewed the suspensions for `timeout`, of which the request can take a quarter.
+    let suspension_ms = is_saved.then_some((timeout / 2).as_millis() as u64);
     // This fails only without a leader. An `up` with other types then says that it needs another `down`.
-    let allow_types = environment.send_request(AdminRequest::AllowTypeChange);
+    let allow_types = environment.send_request(AdminRequest::AllowTypeChange { suspension_ms });
     let allow_timeout = if saved.is_ok() { timeout / 4 } else { TYPE_CHANGE_TIMEOUT.min(timeout) };
     run_with_timeout(environment, allow_timeout, allow_types).await;
 

@@ -15,7 +15,7 @@ The manager recognizes a saved shutdown by the type lock, which that generation 
 - A `down` whose backup copy takes longer, in a world that takes no snapshot meanwhile, still counts as a rollback.
 - A `down` that fails although snapshots complete, or with a timeout below 3 s, does not count. `down` itself reports that failure.
 
-A flag in `AllowTypeChange` would be exact for both, and has not been tried.
+[A field in `AllowTypeChange`](shutdown-result-was-inferred.md) has since replaced that inference.
 
 **Test.** `only_a_generation_that_may_undo_an_action_counts_as_a_rollback`, `only_a_cold_start_after_a_saved_shutdown_is_no_rollback`, and a case in `prometheus-alerts.test.yml`.
 

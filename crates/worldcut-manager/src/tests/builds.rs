@@ -89,6 +89,9 @@ fn a_server_with_another_type_hash_does_not_join_a_running_world() {
     assert_eq!(list_members(&cluster), [0]);
 }
 
+const SUSPENSION_MS: u64 = 10_000;
+const SAVED_SHUTDOWN: AdminRequest =
+    AdminRequest::AllowTypeChange { suspension_ms: Some(SUSPENSION_MS) };
 const REFUSAL: &str = "has other stored types or handlers than the world's";
 
 /// Kills every node, and starts them with `hash` as the type hash of all servers.
@@ -105,7 +108,7 @@ fn each_shutdown_lets_the_next_start_replace_the_type_hash_once() {
     for hash in [2, 3] {
         restart_with_type_hash(&mut cluster, hash);
         cluster.expect_blocked(REFUSAL);
-        cluster.run_request(AdminRequest::AllowTypeChange);
+        cluster.run_request(SAVED_SHUTDOWN);
         restart_with_type_hash(&mut cluster, hash);
         cluster.expect_progress(SECOND);
     }
@@ -121,7 +124,8 @@ fn only_a_cold_start_after_a_saved_shutdown_is_no_rollback() {
             cluster.run_for(5 * SECOND);
         }
         if is_shutdown {
-            cluster.run_request(AdminRequest::AllowTypeChange);
+            let suspension_ms = is_saved.then_some(SUSPENSION_MS);
+            cluster.run_request(AdminRequest::AllowTypeChange { suspension_ms });
         }
         restart_with_type_hash(&mut cluster, 1);
         let status = cluster.get_status();
@@ -131,10 +135,43 @@ fn only_a_cold_start_after_a_saved_shutdown_is_no_rollback() {
     }
 }
 
+fn count_rollbacks_after_restart(mut cluster: Cluster) -> usize {
+    restart_with_type_hash(&mut cluster, 1);
+    cluster.get_status().list_lossy_rollbacks().count()
+}
+
+#[test]
+fn a_failed_shutdown_is_a_rollback_although_snapshots_complete() {
+    let mut cluster = launch_with_type_hash(1);
+    cluster.expect_progress(SECOND);
+    cluster.run_request(AdminRequest::AllowTypeChange { suspension_ms: None });
+    assert_eq!(count_rollbacks_after_restart(cluster), 1);
+}
+
+#[test]
+fn a_saved_shutdown_is_no_rollback_however_old_its_snapshot_is() {
+    let mut cluster = launch_with_type_hash(1);
+    cluster.expect_progress(SECOND);
+    (0..4).for_each(|index| cluster.kill_node(to_server(index)));
+    cluster.run_for(20 * SECOND);
+    cluster.run_request(SAVED_SHUTDOWN);
+    assert_eq!(count_rollbacks_after_restart(cluster), 0);
+}
+
+#[test]
+fn a_shutdown_that_outlasts_its_suspension_is_a_rollback() {
+    for (delay_s, expected_count) in [(8, 0), (12, 1)] {
+        let mut cluster = launch_with_type_hash(1);
+        cluster.run_request(SAVED_SHUTDOWN);
+        cluster.run_for(delay_s * SECOND);
+        assert_eq!(count_rollbacks_after_restart(cluster), expected_count, "after {delay_s} s");
+    }
+}
+
 #[test]
 fn an_interrupted_shutdown_allows_no_later_change_of_the_type_hash() {
     let mut cluster = launch_with_type_hash(1);
-    cluster.run_request(AdminRequest::AllowTypeChange);
+    cluster.run_request(SAVED_SHUTDOWN);
     cluster.run_for(62 * SECOND);
     restart_with_type_hash(&mut cluster, 2);
     cluster.expect_blocked(REFUSAL);
@@ -157,7 +194,7 @@ fn a_restore_replaces_the_type_hash() {
 fn a_start_after_a_shutdown_takes_the_servers_with_the_most_common_type_hash() {
     for minority_hash in [1, 3] {
         let mut cluster = launch_with_type_hash(minority_hash);
-        cluster.run_request(AdminRequest::AllowTypeChange);
+        cluster.run_request(SAVED_SHUTDOWN);
         cluster.kill_all();
         set_type_hash(&mut cluster, 1..4, 2);
         cluster.start_all();
@@ -184,7 +221,7 @@ fn an_excluded_server_does_not_take_the_world_while_the_others_restart() {
 #[test]
 fn the_other_half_of_the_servers_replaces_a_build_that_cannot_read_the_world() {
     let mut cluster = launch_with_type_hash(1);
-    cluster.run_request(AdminRequest::AllowTypeChange);
+    cluster.run_request(SAVED_SHUTDOWN);
     cluster.kill_all();
     for index in 0..2 {
         cluster.edit_server_status(to_server(index), |status| {

@@ -112,8 +112,9 @@ pub enum AdminRequest {
     /// Answered by `Bans`.
     ListBans,
     /// Lets the next generation have another type hash, because the world is about to be shut down.
-    /// Answered by `Done`.
-    AllowTypeChange,
+    /// `suspension_ms` is present if a snapshot has every accepted action: no gateway accepts another
+    /// one for that long. Answered by `Done`.
+    AllowTypeChange { suspension_ms: Option<u64> },
     /// Admits servers with this build again if a patch has replaced it, because `machine restart`
     /// is about to install it. Answered by `Done`.
     AllowProgram { program_hash: u64, executable_hash: u64 },

@@ -229,6 +229,43 @@ fn down_loses_no_accepted_action() -> Result {
     })
 }
 
+/// Counts the rollbacks that `status` reports after a `down` whose copy takes `copy_duration`. With
+/// `restarts_gateway`, the last gateway restarts during that copy.
+fn count_rollbacks_after_down(copy_duration: Duration, restarts_gateway: bool) -> Result<usize> {
+    let mut plan = build_plan(0, 4);
+    plan.settings.snapshot.interval_ms = 300_000;
+    let cluster = start_supervised_cluster(plan)?;
+    let host = cluster.connect_host(Some(0));
+    let copy_snapshot = async {
+        if restarts_gateway {
+            let fault = Fault::Stop(vec![NodeId::new(Role::Gateway, 3)], StopMode::Crash);
+            cluster.use_simulation(|simulation| simulation.inject_fault(fault, milliseconds(10)));
+        }
+        host.sleep(copy_duration).await;
+        Ok(())
+    };
+    let result = cluster.run_procedure(shutdown::shut_down(&host, DRAIN_TIMEOUT, copy_snapshot))?;
+    assert_eq!(result.is_err(), restarts_gateway, "{result:?}");
+    cluster.start_cold();
+    cluster.run_procedure(host.sleep(milliseconds(100)))?;
+    cluster.use_simulation(|simulation| {
+        simulation.finish()?;
+        Ok(simulation.get_status()?.list_lossy_rollbacks().count())
+    })
+}
+
+#[test]
+fn a_start_after_a_down_with_a_long_copy_is_no_rollback() -> Result {
+    assert_eq!(count_rollbacks_after_down(milliseconds(10_000), false)?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_start_after_a_down_that_fails_behind_its_final_snapshot_is_a_rollback() -> Result {
+    assert_eq!(count_rollbacks_after_down(milliseconds(1_000), true)?, 1);
+    Ok(())
+}
+
 #[test]
 fn concurrent_restarts_replace_every_process_without_a_rollback() -> Result {
     for seed in 0..SEED_COUNT {
