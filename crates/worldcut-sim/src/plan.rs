@@ -15,6 +15,8 @@ use crate::random::{Latency, Random, Stream};
 use crate::simulation::LIVENESS_TIMEOUT;
 use crate::workload::OperationKind;
 
+const MAX_CLOCK_SKEW_MS: u64 = 10_000;
+
 /// The cluster, workload and fault mix of one run.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -45,6 +47,8 @@ pub struct Plan {
     pub defects: Defects,
     pub network: NetworkProfile,
     pub jobs: Latency,
+    /// The most by which the wall clocks of two managers differ.
+    pub max_clock_skew_ms: u64,
     /// The rate at which each store's disk writes, if that is limited.
     pub store_bytes_per_s: Option<u64>,
     /// The cores of each machine, from which routers derive their periods. Each thread has its own.
@@ -105,6 +109,7 @@ impl Plan {
             defects: Defects::default(),
             network: NetworkProfile::RELIABLE,
             jobs: Latency::without_outliers(milliseconds(1)),
+            max_clock_skew_ms: MAX_CLOCK_SKEW_MS,
             store_bytes_per_s: None,
             core_count: 4,
             limits_cut_rate: false,
@@ -169,6 +174,7 @@ impl Plan {
             defects: Defects::default(),
             network: draw_network(random),
             jobs: draw_latency(random),
+            max_clock_skew_ms: MAX_CLOCK_SKEW_MS,
             store_bytes_per_s: None,
             core_count: 4,
             limits_cut_rate: false,

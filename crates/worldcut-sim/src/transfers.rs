@@ -139,9 +139,10 @@ impl Simulation {
             let is_found = |entry @ Entry { history, id, .. }: &Entry| {
                 actual.contains(entry) || found.missing.contains(*history, id.shard, id.epoch)
             };
-            let is_same = entries.iter().filter(has_key).all(is_found)
-                && actual.iter().all(|entry| has_key(&entry));
-            ensure!(is_same, TransferLog, "the index misses {key:?}");
+            let omitted = entries.iter().filter(has_key).find(|entry| !is_found(entry));
+            ensure!(omitted.is_none(), TransferLog, "the index of {key:?} omits {omitted:?}");
+            let foreign = actual.iter().find(|entry| !has_key(entry));
+            ensure!(foreign.is_none(), TransferLog, "the index of {key:?} has {foreign:?}");
         }
         Ok(log)
     }

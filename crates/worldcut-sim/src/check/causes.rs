@@ -2,9 +2,12 @@
 //!
 //! The causes are an operator, a server that stopped, and pauses or outages of servers that add up
 //! to half the failure timeout. A cause lasts until the cluster has proved that it recovered, by
-//! completing a snapshot that it cut a whole timeout after the last repair. The loss of two disks
-//! of one replica group lasts as long, and explains only a rollback for a rewrite. A group whose
-//! stores stop until they are replaced explains one such rollback, and only if no cut was possible.
+//! completing a snapshot that it cut a whole timeout after the last repair. Until then each fault
+//! explains one rollback for each server that it affects, and a noisy network one more. Rollbacks for a
+//! rewrite do not count toward that limit, nor do those before the world's first snapshot.
+//!
+//! The loss of two disks of one replica group lasts as long, and explains only a rollback for a rewrite. A
+//! group whose stores stop until they are replaced explains one such rollback, and only if no cut was possible.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +30,12 @@ pub(crate) struct Causes {
     is_network_a_cause: bool,
     /// For how long servers have been out of reach since the cluster last recovered.
     outage_duration: Duration,
+    /// The servers that faults have affected in that time, once for each fault.
+    affected_server_count: usize,
+    /// The generations that those faults or the network have explained.
+    recent_generations: BTreeSet<Generation>,
+    /// For each generation that was ever among them, what they were at its start, and their limit.
+    rollback_limits: BTreeMap<Generation, (BTreeSet<Generation>, usize)>,
     repair_time: Time,
     /// The snapshot whose completion proves the recovery.
     proving_epoch: Option<Epoch>,
@@ -75,6 +84,9 @@ impl Causes {
             timeout: plan.get_failure_timeout(),
             is_network_a_cause: is_noisy && has_short_timeout,
             outage_duration: Duration::ZERO,
+            affected_server_count: 0,
+            recent_generations: BTreeSet::new(),
+            rollback_limits: BTreeMap::new(),
             repair_time: Time::ZERO,
             proving_epoch: None,
             wiped_stores: BTreeMap::new(),
@@ -92,14 +104,20 @@ impl Causes {
     }
 
     pub fn record_fault(&mut self, fault: &Fault, duration: Duration, end_time: Time) {
-        let has_server = |nodes: &[NodeId]| nodes.iter().any(|node| node.role == Role::Server);
-        self.outage_duration += match fault {
-            Fault::Stop(nodes, _) | Fault::Destroy(nodes) if has_server(nodes) => self.timeout,
-            Fault::Pause(nodes) | Fault::Isolate { nodes, .. } if has_server(nodes) => duration,
-            Fault::Outage(outage) if has_server(&outage.senders) => duration,
-            Fault::Outage(outage) if has_server(&outage.receivers) => duration,
-            _ => Duration::ZERO,
+        let count_servers =
+            |nodes: &[NodeId]| nodes.iter().filter(|node| node.role == Role::Server).count();
+        let (server_count, duration) = match fault {
+            Fault::Stop(nodes, _) | Fault::Destroy(nodes) => (count_servers(nodes), self.timeout),
+            Fault::Pause(nodes) | Fault::Isolate { nodes, .. } => (count_servers(nodes), duration),
+            Fault::Outage(it) => {
+                (count_servers(&it.senders).max(count_servers(&it.receivers)), duration)
+            }
+            _ => (0, duration),
         };
+        if server_count > 0 {
+            self.affected_server_count += server_count;
+            self.outage_duration += duration;
+        }
         (self.repair_time, self.proving_epoch) = (self.repair_time.max(end_time), None);
     }
 
@@ -187,7 +205,8 @@ impl Causes {
             && directive.cut > 0
             && directive.complete >= *self.proving_epoch.get_or_insert(newest_cut + 1)
         {
-            self.outage_duration = Duration::ZERO;
+            (self.outage_duration, self.affected_server_count) = (Duration::ZERO, 0);
+            self.recent_generations.clear();
             self.wiped_stores.clear();
             self.store_ahead_time.take_if(|time| now > *time + self.timeout);
         }
@@ -219,6 +238,10 @@ impl Causes {
             if self.wiped_stores.values().any(|stores| stores.len() >= 2) {
                 self.rewrite_generations.insert(generation);
             }
+        } else if placement.base > 0 && generation > 1 {
+            self.recent_generations.insert(generation);
+            let limit = self.affected_server_count + usize::from(self.is_network_a_cause);
+            self.rollback_limits.insert(generation, (self.recent_generations.clone(), limit));
         }
         Ok(())
     }
@@ -239,6 +262,16 @@ impl Causes {
                 is_explained,
                 RollbackCause,
                 "no fault explains generation {generation}: {cause}"
+            );
+            let Some((recent, limit)) = self.rollback_limits.get(generation) else { continue };
+            let is_counted = |it: &&RollbackInfo| {
+                recent.contains(&it.generation) && !it.cause.starts_with(SHARDS_NEED_REWRITE)
+            };
+            let count = rollbacks.iter().filter(is_counted).count();
+            ensure!(
+                count <= *limit,
+                RollbackCause,
+                "generation {generation} is rollback {count} of faults that explain {limit}: {cause}"
             );
         }
         Ok(())

@@ -277,6 +277,32 @@ fn only_a_snapshot_that_was_cut_after_a_fault_ends_its_excuse() {
 }
 
 #[test]
+fn a_fault_explains_one_rollback_for_each_of_its_servers() {
+    for server_count in [1, 2] {
+        let mut simulation = run_payment();
+        let (mut placement, now) =
+            (Placement::clone(simulation.get_placement()), simulation.get_time());
+        let causes = &mut simulation.checker.causes;
+        let servers = (0..server_count).map(|index| NodeId::new(Role::Server, index)).collect();
+        causes.record_fault(&Fault::Destroy(servers), Duration::ZERO, now);
+        let mut rollbacks = Vec::new();
+        for rollback_count in 1..=3 {
+            (placement.generation, placement.base) = (placement.generation + 1, 1);
+            causes.record_generation(&placement).unwrap();
+            let (generation, cause) = (placement.generation, "server-0 was silent".into());
+            rollbacks.push(RollbackInfo {
+                generation,
+                base: 1,
+                unix_time_ms: 0,
+                cause,
+                lost_servers: Vec::new(),
+            });
+            assert_eq!(causes.check_rollbacks(&rollbacks).is_ok(), rollback_count <= server_count);
+        }
+    }
+}
+
+#[test]
 fn a_base_adopted_with_data_loss_needs_two_copies_once_two_stores_were_whole() {
     for whole_store_count in 0..=2 {
         let Simulation { mut checker, cluster, .. } = run_payment();

@@ -23,8 +23,6 @@ use crate::simulation::Event;
 /// The time between two attempts to start a node whose disk fails.
 const START_RETRY_PERIOD: Duration = Duration::from_millis(200);
 
-const MAX_CLOCK_SKEW_MS: u64 = 10_000;
-
 impl Cluster {
     /// Returns the sets of voters for which restarted managers wait.
     pub fn list_awaited_voter_sets(&mut self) -> Vec<BTreeSet<NodeId>> {
@@ -71,9 +69,9 @@ impl Cluster {
         let program = match node.role {
             Role::Manager => {
                 // A recovery takes its term from the wall clock, which must not have gone back.
-                let skew_ms = self.random.draw_between(0, MAX_CLOCK_SKEW_MS);
+                let skew_ms = self.random.draw_between(0, self.plan.max_clock_skew_ms);
                 let is_recovery = self.forced_voters.contains_key(&node);
-                let skew_ms = if is_recovery { MAX_CLOCK_SKEW_MS } else { skew_ms };
+                let skew_ms = if is_recovery { self.plan.max_clock_skew_ms } else { skew_ms };
                 let options = ManagerOptions {
                     has_new_hosts: false,
                     may_create_world: self.may_create_world,

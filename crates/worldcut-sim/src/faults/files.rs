@@ -51,12 +51,7 @@ pub(super) fn has_temporary_file(disk: &MemoryDisk) -> bool {
     disk.list_files().is_ok_and(|files| files.iter().any(|(name, _)| name.ends_with(".tmp")))
 }
 
-/// An empty marker first gets its unsynced byte back. The store would otherwise remove it and reuse the
-/// file's name, and the end of this transient fault would destroy the file.
 pub(super) fn hide_marked_file(disk: &MemoryDisk, index: usize) {
-    if let Some((marker, 0)) = find_marker(disk, index) {
-        _ = disk.append(&marker, &[&[0]]).and_then(|()| disk.sync_file(&marker));
-    }
     if let Some(name) = find_marked_file(disk, index) {
         _ = disk.rename_file(&name, &format!("{HIDDEN_FILE_PREFIX}{name}"));
         disk.commit_directory();

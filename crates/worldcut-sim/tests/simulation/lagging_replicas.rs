@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, ShardId};
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::AdminReply;
+use worldcut_protocol::protocol::admin::ClusterState;
 use worldcut_sim::{Fault, FaultKind, Plan, Simulation, StopMode};
 
 use crate::lost_chains::check_rewrite;
@@ -144,18 +144,6 @@ fn a_lagging_store_supplies_no_row_of_an_abandoned_epoch() -> Result {
     check_rewrite(simulation, 20, 2)
 }
 
-/// Repeats the request, which a leader refuses while it has heard no server.
-fn complete_snapshot(simulation: &mut Simulation) -> Result {
-    for _ in 0..5 {
-        let request = simulation.request_snapshot();
-        if matches!(simulation.wait_for_reply(request)?, AdminReply::Snapshot(_)) {
-            return Ok(());
-        }
-        simulation.run_for(simulation.get_plan().get_failure_timeout())?;
-    }
-    take_snapshot(simulation).map(drop)
-}
-
 /// Unlike the disasters, this neither waits for residency nor excludes a limit.
 #[test]
 fn two_lost_disks_of_a_group_lose_no_cold_row_after_any_seed() {
@@ -174,7 +162,7 @@ fn two_lost_disks_of_a_group_lose_no_cold_row_after_any_seed() {
             let stores = &simulation.get_placement().get_group(ShardId(1)).stores;
             let lagging_store = stores[seed as usize % stores.len()];
             simulation.power_off(&[lagging_store]);
-            (0..2).try_for_each(|_| complete_snapshot(&mut simulation))?;
+            (0..2).try_for_each(|_| take_snapshot(&mut simulation).map(drop))?;
             lose_current_disks(&mut simulation, lagging_store)?;
             simulation.request_snapshot();
             assert!(
@@ -188,7 +176,13 @@ fn two_lost_disks_of_a_group_lose_no_cold_row_after_any_seed() {
             simulation.run_until("a generation starts", |it| {
                 it.get_placement().generation > placement.generation
             })?;
-            complete_snapshot(&mut simulation)
+            // The leader refuses a request while no server is up.
+            let deadline = simulation.get_time() + Duration::from_secs(30);
+            while simulation.get_status()?.state != ClusterState::Running {
+                assert!(simulation.get_time() < deadline, "seed {seed} does not run");
+                simulation.run_for(milliseconds(100))?;
+            }
+            take_snapshot(&mut simulation)
         };
         run_scenario().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

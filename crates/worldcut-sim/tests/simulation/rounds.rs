@@ -132,7 +132,7 @@ fn record_backup_with_new_leader(simulation: &mut Simulation, id: u64) -> Result
 #[test]
 fn a_new_leader_knows_whether_the_world_has_changed_since_a_backup() -> Result {
     let mut plan = build_manual_plan();
-    plan.settings.snapshot.interval_ms = 15;
+    (plan.settings.snapshot.interval_ms, plan.max_clock_skew_ms) = (15, 0);
     let mut simulation = start_cluster(plan)?;
     simulation.run_for(milliseconds(5_000))?;
     let id = simulation.get_newest_snapshot().epoch;
@@ -143,14 +143,12 @@ fn a_new_leader_knows_whether_the_world_has_changed_since_a_backup() -> Result {
         record_time = simulation.get_time();
         simulation.run_for(milliseconds(5_000))?;
     }
-    // The age compares the wall clocks of two leaders, which differ by up to 10 s.
-    simulation.run_for(milliseconds(10_000))?;
     let action = submit_loot(&mut simulation, 0);
     wait_for_outcome(&mut simulation, action)?;
     simulation.run_for(milliseconds(1_000))?;
     let age_ms = record_backup_with_new_leader(&mut simulation, id)?;
     let expected_ms = (simulation.get_time() - record_time).as_millis() as u64;
-    assert!(age_ms.abs_diff(expected_ms) <= 10_100, "age_ms = {age_ms}, expected {expected_ms}");
+    assert!(age_ms.abs_diff(expected_ms) <= 100, "age_ms = {age_ms}, expected {expected_ms}");
     Ok(())
 }
 
