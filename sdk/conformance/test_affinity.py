@@ -2,6 +2,7 @@
 
 import json
 import queue
+import socket as sockets
 import threading
 import time
 from collections.abc import Iterator
@@ -36,6 +37,29 @@ def receive_frame(socket: ServerConnection) -> Any:
     return frame
 
 
+class Listener(sockets.socket):
+    """Records each accepted TCP connection, even if no handshake or `hello` follows."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.peers: list[Any] = []
+        self.bind(("127.0.0.1", 0))
+        self.listen()
+
+    def accept(self) -> tuple[sockets.socket, Any]:
+        connection, peer = super().accept()
+        self.peers.append(peer)
+        return connection, peer
+
+    def take_connection_count(self) -> int:
+        """Counts the connections since the last call. They are accepted before its own probe."""
+        with sockets.create_connection(self.getsockname()) as probe:
+            wait_until(lambda: probe.getsockname() in self.peers)
+            count = self.peers.index(probe.getsockname())
+        del self.peers[: count + 1]
+        return count
+
+
 class Scenario:
     """A driver that is configured with two gateways, and has sent two actions to `source`."""
 
@@ -49,7 +73,10 @@ class Scenario:
                 self.connections.put((socket, json.loads(socket.recv())))
                 has_ended.wait()
 
-        *urls, self.unlisted_url = [start_mock_gateway(hold_connection, cleanup) for _ in range(3)]
+        self._listeners = [Listener() for _ in range(3)]
+        *urls, self.unlisted_url = [
+            start_mock_gateway(hold_connection, cleanup, sock=it) for it in self._listeners
+        ]
         cleanup.callback(has_ended.set)
         self.driver = Driver(language, {"gateways": urls, "token": "t", "resubmit_lost": False})
         cleanup.callback(self.driver.kill_process)
@@ -59,6 +86,10 @@ class Scenario:
         assert self._hello["affinity"] is True
         send_sync(self.source, next_seq=1)
         assert [self.submit_action(self.source), self.submit_action(self.source)] == [1, 2]
+        assert self.take_connection_count() >= 1
+
+    def take_connection_count(self) -> int:
+        return sum(listener.take_connection_count() for listener in self._listeners)
 
     def submit_action(self, socket: ServerConnection) -> int:
         """Returns the `seq` with which the action arrives at `socket`."""
@@ -69,6 +100,7 @@ class Scenario:
         send_frame(self.source, "affinity", url=self.target_url, location=LOCATION)
         target, hello = self.connections.get(timeout=TIMEOUT_S)
         assert hello == self._hello | {"resume": "r", "location": LOCATION}
+        assert self.take_connection_count() == 1
         return target
 
     def assert_hints_ignored(self, socket: ServerConnection, urls: list[str]) -> None:
@@ -76,7 +108,7 @@ class Scenario:
             send_frame(socket, "affinity", url=url, location=LOCATION)
         time.sleep(0.3)
         assert self.submit_action(socket) == 3
-        assert self.connections.empty()
+        assert self.take_connection_count() == 0
 
 
 @pytest.fixture(params=DRIVER_COMMANDS)
@@ -102,7 +134,7 @@ def test_a_client_that_is_suspended_during_a_move_reads_replaced(scenario: Scena
         send_sync(target, next_seq=3)
         send_frame(target, "error", code="replaced", message="")
     wait_until(lambda: driver.count_events("closed") > 0 or not scenario.connections.empty())
-    assert scenario.connections.empty()
+    assert scenario.take_connection_count() == 0
     assert driver.wait_for_event("closed")["code"] == "replaced"
 
 

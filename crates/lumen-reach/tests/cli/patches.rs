@@ -207,6 +207,16 @@ fn up_restarts_no_server_from_the_executable_of_another_engine() {
 }
 
 #[test]
+fn up_does_not_return_to_a_patch_whose_replacement_stops_right_after_its_start() {
+    let (cluster, release) = start_patched_cluster();
+    cluster.run_command("down");
+    expect_success(run_release(&install_rebuild(&release, "rebuild"), &cluster, "up --detach"));
+    cluster.stop_nodes();
+    // The type lock refuses this binary if a snapshot has completed, and else the stored values do.
+    cluster.expect_error("up --detach", "stored");
+}
+
+#[test]
 fn up_restarts_refused_servers_from_the_build_of_machine_restart() {
     let (cluster, release) = start_patched_cluster();
     let rebuild = install_rebuild(&release, "rebuild");

@@ -4,6 +4,7 @@ use worldcut_protocol::ids::{NodeId, ObjectId, Role, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_protocol::protocol::bans::{BanRevision, Sanction};
+use worldcut_protocol::protocol::control::GatewayStatus;
 
 use super::{Cluster, SECOND, to_server};
 
@@ -53,4 +54,18 @@ fn a_ban_is_enforced_from_its_reply_on_although_a_gateway_cannot_send() {
         sent.version,
         "a new leader enforces it at once"
     );
+}
+
+#[test]
+fn only_a_gateway_with_another_version_is_sent_the_list() {
+    let mut cluster = Cluster::launch(3, 3);
+    let (gateway, leader) = (NodeId::new(Role::Gateway, 0), cluster.get_leader());
+    let current_version = get_enforced_bans(&cluster).version;
+    for ban_version in [current_version, current_version + 1] {
+        let status = GatewayStatus { ban_version, ..GatewayStatus::default() };
+        cluster.send_message(gateway, leader, Message::GatewayStatus(status));
+        cluster.run_for(SECOND);
+        let has_list = cluster.replies.iter().any(|it| matches!(it, Message::Bans { .. }));
+        assert_eq!(has_list, ban_version != current_version);
+    }
 }
