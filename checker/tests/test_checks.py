@@ -220,6 +220,22 @@ def warn_after_failed_reads(run: Run, store: str, block_count: int) -> None:
     add_warning(run, f"{store} has found {block_count} unreadable or corrupt blocks")
 
 
+def warn_after_corruption(run: Run, store: str) -> None:
+    run.insert_events("pay", {"event": "damage", "kind": "corrupt", "name": "store-1"})
+    add_warning(run, f"{store} has found 2 unreadable or corrupt blocks")
+
+
+def report_gaps_after_pause(run: Run, later_gap_ms: int) -> None:
+    """A pause causes a gap of 800 ms. Long after its end the server reports `later_gap_ms`."""
+    statuses = [build_status(1, 0) for _ in range(11)]
+    for status, gap_ms in zip(statuses, [800] * 10 + [later_gap_ms], strict=True):
+        status["output"]["nodes"][0]["max_tick_gap_ms"] = gap_ms
+    nodes = [{"role": "server", "pid": 1}]
+    pause = {"event": "disruption", "kind": "short_pause", "nodes": nodes}
+    start, end = {"event": "fault_start", "name": "short_pause"}, {"event": "fault_end"}
+    run.insert_events("pay", start, pause, end, *statuses)
+
+
 def block_cluster(run: Run, reason: str) -> None:
     run.events["status"] = build_status(1, 3)
     run.events["status"]["output"].update(state="blocked", reason=reason)
@@ -415,6 +431,8 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("explains the warning", lambda run: exit_after_quarantine(run, 3)),
     ("explains the warning", lambda run: warn_after_failed_reads(run, "store-0", 3)),
     ("explains the warning", lambda run: warn_after_failed_reads(run, "store-1", 2)),
+    ("explains the warning", lambda run: warn_after_corruption(run, "store-10")),
+    ("had a tick gap of 801", lambda run: report_gaps_after_pause(run, 801)),
     ("fewer than two failures", lambda run: start_probation(run, "server-1", "server-2")),
     ("has generation 0, after 3", lambda run: restore_backup(run, "running", 2000)),
     ("had 5 rollbacks for 2 causes", lambda run: restore_backup(run, "starting", 6)),
@@ -444,6 +462,8 @@ VARIATIONS: list[Callable[[Run], object]] = [
     lambda run: quarantine_handler(run, "16384"),
     lambda run: exit_after_quarantine(run, 2),
     lambda run: warn_after_failed_reads(run, "store-0", 2),
+    lambda run: warn_after_corruption(run, "store-1"),
+    lambda run: report_gaps_after_pause(run, 800),
     lambda run: send_marked_gold(run, "C"),
     lambda run: start_probation(run, "server-1", "server-1"),
 ]

@@ -43,7 +43,8 @@ async def disrupt_nodes(nemesis: Nemesis, nodes: list[Json]) -> None:
         nemesis.resume_nodes(nodes)
     else:
         nemesis.record_disruption(kind if kind.endswith("disk") else "partition", nodes)
-        nemesis.set_hooks(nodes, HOOKS[kind])
+        # A standby manager, or a store without a group, may write nothing in so short a time.
+        nemesis.set_hooks(nodes, HOOKS[kind], needs_effect=False)
         await asyncio.sleep(duration_s)
         nemesis.set_hooks(nodes, {})
 

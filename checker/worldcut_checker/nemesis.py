@@ -13,6 +13,7 @@ from random import Random
 
 from .cluster import TIMEOUT_S, Cluster, RunError, wait_until
 from .history import Json
+from .hook_effects import HookEffects
 from .players import Players
 
 # These outlast their cause. `checks.timeline` requires that each had one.
@@ -65,6 +66,7 @@ class Nemesis:
     random: Random
     # A sender of requests, and the object, for each quarantine that has not been released.
     quarantines: list[tuple[str, str]] = field(default_factory=list)
+    hook_effects: HookEffects = field(default_factory=HookEffects)
     _paused: list[Json] = field(default_factory=list)
     _killed: list[Json] = field(default_factory=list)
 
@@ -122,8 +124,14 @@ class Nemesis:
         self._paused = [node for node in self._paused if node not in nodes]
         send_signal(self.cluster, nodes, signal.SIGCONT)
 
-    def set_hooks(self, nodes: list[Json], faults: Json) -> None:
-        """Replaces the fault hooks of running `nodes`; see checker/README.md."""
+    def set_hooks(self, nodes: list[Json], faults: Json, needs_effect: bool = True) -> None:
+        """Replaces the fault hooks of running `nodes`; see checker/README.md.
+
+        With `needs_effect`, the fault does not end until each hook has taken effect in some node.
+        """
+        if needs_effect:
+            logs = [self.cluster.directory / "logs" / f"{node['name']}.log" for node in nodes]
+            self.hook_effects.expect_effects(logs, faults)
         for node in nodes:
             path = self.cluster.directory / "run" / f"{node['name']}.faults"
             path.with_suffix(".new").write_text(json.dumps(faults))
@@ -152,6 +160,7 @@ class Nemesis:
 
     async def repair_nodes(self) -> None:
         self.resume_nodes()
+        await self.hook_effects.wait_for_effects()
         await self.clear_hooks()
         await self.start_nodes(self._killed)
 

@@ -21,6 +21,8 @@ RECOVERY_SKIPPED_GENERATIONS = [15]
 BACKUP_SKIPPED_GENERATIONS = range(1_000, 5_120)
 # A store's count of failed reads reaches the leader within this time.
 MAX_REPORT_DELAY_S = 1
+# A server's longest tick gap does so within this time.
+MAX_LOAD_DELAY_S = 3
 # Starts the name of a fault that an earlier release handles. The first release may roll back once
 # for each server of a killed machine.
 EARLIER_RELEASE_PREFIX = "earlier_"
@@ -179,7 +181,7 @@ def check_warnings(events: list[Json], report: Report) -> None:
     read_warnings: set[str] = set()
     for event in events:
         if event["event"] == "damage" and event["kind"] == "corrupt":
-            causes["corrupt blocks"] = 0
+            causes[f"^{event['name']} .*corrupt blocks"] = 0
         elif event["event"] == "damage" and event["kind"] == "fail_reads":
             read_deadlines[event["name"]] = math.inf
         elif event["event"] == "fault_end":
@@ -232,15 +234,25 @@ def check_status_shape(status: Json, report: Report) -> bool:
 
 
 def check_tick_gaps(events: list[Json], limit_ms: float, report: Report) -> None:
-    """`max_tick_gap_ms` covers a process's lifetime, so it counts until the process is paused."""
-    paused_pids: set[int] = set()
+    """`max_tick_gap_ms` covers a process's lifetime, so after a stall only a longer gap counts."""
+    # By pid, the time until which a status may first show the gap of an injected stall.
+    deadlines: dict[int, float] = {}
+    excused_gaps_ms: dict[int, float] = {}
     gaps_ms: dict[str, float] = {}
     for event in events:
         if event["event"] == "disruption" and event["kind"] in STALLING_DISRUPTIONS:
-            paused_pids.update(node["pid"] for node in event["nodes"])
+            deadlines.update((node["pid"], math.inf) for node in event["nodes"])
+        elif event["event"] == "fault_end":
+            deadline = event["time"] + MAX_LOAD_DELAY_S
+            deadlines = {pid: min(time, deadline) for pid, time in deadlines.items()}
         for node in get_status_output(event).get("nodes", []):
-            if node["role"] == "server" and node["pid"] not in paused_pids:
-                gaps_ms[node["name"]] = max(gaps_ms.get(node["name"], 0), node["max_tick_gap_ms"])
+            pid, gap_ms = node["pid"], node.get("max_tick_gap_ms", 0)
+            if pid in deadlines:
+                excused_gaps_ms[pid] = max(excused_gaps_ms.get(pid, 0), gap_ms)
+                if gap_ms > 0 and event["start_time"] > deadlines[pid]:
+                    del deadlines[pid]
+            elif node["role"] == "server" and gap_ms > excused_gaps_ms.get(pid, 0):
+                gaps_ms[node["name"]] = max(gaps_ms.get(node["name"], 0), gap_ms)
     for name, gap_ms in gaps_ms.items():
         report.require(gap_ms <= limit_ms, "P4", f"{name} had a tick gap of {gap_ms} ms")
     report.counts["max tick gap in ms"] = math.ceil(max(gaps_ms.values(), default=0))

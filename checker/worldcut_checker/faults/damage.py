@@ -13,6 +13,7 @@ from .processes import expect_no_progress
 
 # Long enough that a notice which did not wait for `fsync` would arrive well before it.
 POWER_LOSS_SYNC_DELAY_MS = 150
+MAX_POWER_LOSS_COUNT = 8
 
 
 def get_copy_directory(nemesis: Nemesis, label: str) -> Path:
@@ -144,7 +145,16 @@ async def recover_managers(nemesis: Nemesis) -> None:
 
 
 async def cut_power(nemesis: Nemesis) -> None:
-    """Kills every node while its syncs are slow, and drops what it had not synced."""
+    """Repeats a power loss that has found every write synced, and so was only a crash."""
+    for _ in range(MAX_POWER_LOSS_COUNT):
+        if byte_count := await cut_power_once(nemesis):
+            break
+    history = nemesis.cluster.history
+    history.record_observation("coverage", "a power loss drops unsynced bytes", byte_count > 0)
+
+
+async def cut_power_once(nemesis: Nemesis) -> int:
+    """Kills every node while its syncs are slow. Drops and counts the unsynced bytes."""
     [nodes] = await nemesis.select_nodes("all")
     nemesis.set_hooks(nodes, {"slow_disk_ms": POWER_LOSS_SYNC_DELAY_MS})
     await nemesis.players.wait_for_progress()
@@ -154,6 +164,7 @@ async def cut_power(nemesis: Nemesis) -> None:
     nemesis.cluster.history.record_event("damage", kind="power_loss", byte_count=byte_count)
     await nemesis.clear_hooks()
     await nemesis.start_cluster()
+    return byte_count
 
 
 FAULTS: dict[str, Fault] = {

@@ -116,7 +116,7 @@ async def interrupt_patch(nemesis: Nemesis, patched: Cluster, stage: str, target
             nemesis.record_disruption("partition", victims)
             # A retiring server may have exited.
             with contextlib.suppress(OSError, RunError):
-                nemesis.set_hooks(victims, {"partition": "all"})
+                nemesis.set_hooks(victims, {"partition": "all"}, needs_effect=False)
         elif target == "power":
             command.cancel()
             await asyncio.wait([command])

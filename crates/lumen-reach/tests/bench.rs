@@ -96,6 +96,20 @@ fn run_events(events: &str) -> u64 {
     report["rollbacks"].as_u64().unwrap()
 }
 
+/// Like [`run_events`], and checks that each hook of `expected_effects` took effect in its node.
+fn run_hook_events(events: &str, expected_effects: &[(&str, &str)]) -> u64 {
+    let root = TempDir::new().unwrap();
+    let directory = root.path().join("cluster");
+    let arguments = ["--keep", "--set", &format!("event=[{events}]")];
+    let report = assert_correct(&run_bench(&directory, &arguments));
+    let cluster = Cluster::open(directory).unwrap();
+    for (node, hook) in expected_effects {
+        let log = std::fs::read_to_string(cluster.get_log_path(node)).unwrap();
+        assert!(log.contains(&format!("the fault hook {hook} has taken effect")), "{node}: {hook}");
+    }
+    report["rollbacks"].as_u64().unwrap()
+}
+
 fn wait_until(mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while !condition() {
@@ -150,7 +164,7 @@ fn a_world_above_the_resident_limit_is_created_played_rewritten_and_failed_over(
 
 #[test]
 fn faults_of_the_other_roles_cause_no_rollback() {
-    let rollback_count = run_events(
+    let rollback_count = run_hook_events(
         r#"{at_s=0, kind="clock_step", target="all", offset_ms=86400000},
            {at_s=0.5, kind="kill", target="gateway:0", duration_s=1},
            {at_s=1, kind="wipe_disk", target="store:1", duration_s=0.5},
@@ -160,13 +174,20 @@ fn faults_of_the_other_roles_cause_no_rollback() {
            {at_s=5, kind="slow_net", target="machine:1", duration_s=1, delay_ms=20, loss_fraction=0.05},
            {at_s=5, kind="slow_disk", target="machine:2", duration_s=1, delay_ms=100},
            {at_s=6, kind="corrupt_disk", target="store:2"}"#,
+        &[
+            ("server-0", "clock_offset_ms"),
+            ("store-0", "fill_disk"),
+            ("server-1", "slow_net"),
+            ("store-2", "slow_disk_ms"),
+        ],
     );
     assert_eq!(rollback_count, 0);
 }
 
 #[test]
 fn a_partitioned_machine_keeps_the_history_consistent() {
-    run_events(r#"{at_s=0.5, kind="partition", target="machine:1", duration_s=6.4}"#);
+    let event = r#"{at_s=0.5, kind="partition", target="machine:1", duration_s=6.4}"#;
+    run_hook_events(event, &[("server-1", "partition"), ("store-1", "partition")]);
 }
 
 #[test]

@@ -79,6 +79,7 @@ fn a_recovery_waits_for_a_store_whose_read_error_ends() {
         wait_until(|| listener.accept().is_ok());
         drop(listener);
         cluster.run_command("node start store-1");
+        cluster.wait_for_fault_effect("store-1", "fail_reads");
         std::thread::sleep(std::time::Duration::from_millis(1_500));
         cluster.set_faults("store-1", &Faults::default());
     });
@@ -152,6 +153,7 @@ fn a_recovery_succeeds_on_a_survivor_with_a_slow_disk() {
     cluster.set_faults("manager-0", &Faults { slow_disk_ms: 1500.0, ..Faults::default() });
     cluster.run_command("manager recover --survivors manager-0");
     assert_eq!(cluster.run_json("status")["state"], "running");
+    cluster.wait_for_fault_effect("manager-0", "slow_disk_ms");
 }
 
 #[test]

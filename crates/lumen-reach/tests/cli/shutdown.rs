@@ -65,6 +65,7 @@ fn down_saves_the_actions_that_a_restarted_gateway_accepts() {
     });
     drop((client, runtime));
     let output = down.wait_with_output().unwrap();
+    cluster.wait_for_fault_effect("store-0", "slow_disk_ms");
     if !output.status.success() {
         return expect_failure(output, "may be lost");
     }

@@ -87,6 +87,13 @@ impl TestCluster {
         faults.write_file(&cluster.get_faults_path(node), cluster.get_pid(node).unwrap()).unwrap();
     }
 
+    /// Waits until node `name` has logged an effect of the field `hook` of its [`Faults`].
+    pub fn wait_for_fault_effect(&self, name: &str, hook: &str) {
+        let path = Cluster::open(self.get_directory()).unwrap().get_log_path(name);
+        let line = format!("the fault hook {hook} has taken effect");
+        wait_until(|| std::fs::read_to_string(&path).is_ok_and(|log| log.contains(&line)));
+    }
+
     /// Creates a snapshot and exports it.
     pub fn export_world(&self) -> Vec<Value> {
         self.export_snapshot(&self.run_json("snapshot create")["id"])

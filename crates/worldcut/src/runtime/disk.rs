@@ -157,7 +157,9 @@ impl FileDisk {
     }
 
     fn delay_sync(&self) {
-        std::thread::sleep(convert_delay(self.hooks.read_faults(|faults| faults.slow_disk_ms)));
+        let delay = convert_delay(self.hooks.read_faults(|faults| faults.slow_disk_ms));
+        self.hooks.record_effect("slow_disk_ms", !delay.is_zero());
+        std::thread::sleep(delay);
     }
 }
 
@@ -193,9 +195,7 @@ impl Disk for FileDisk {
     }
 
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
-        if self.hooks.read_faults(|faults| faults.fill_disk) {
-            return Err(Errno::NOSPC.into());
-        }
+        self.hooks.inject_write_fault()?;
         let mut file = &self.write_with_reserve(0, || self.get_file(name, APPEND))?.file;
         write_all_slices(slices, |remaining, _| {
             let remaining_bytes = remaining.iter().map(|slice| slice.len()).sum();
@@ -204,9 +204,7 @@ impl Disk for FileDisk {
     }
 
     fn overwrite(&self, name: &str, offset: u64, slices: &[&[u8]]) -> io::Result<()> {
-        if self.hooks.read_faults(|faults| faults.fill_disk) {
-            return Err(Errno::NOSPC.into());
-        }
+        self.hooks.inject_write_fault()?;
         let OpenFile { file, sync_state, .. } = &*self.get_file(name, OVERWRITE)?;
         let is_first = !replace(&mut sync_state.lock().unwrap().has_unsynced_overwrites, true);
         if is_first && self.hooks.is_enabled() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
@@ -104,6 +104,8 @@ struct SharedFaults {
     faults: RwLock<Faults>,
     /// Every message checks the faults, so a node that has none must not take the lock.
     has_faults: AtomicBool,
+    /// The fields of `faults` whose effect has been logged since they were set.
+    effective_hooks: Mutex<BTreeSet<&'static str>>,
 }
 
 impl FaultHooks {
@@ -138,12 +140,14 @@ impl FaultHooks {
             let mut current = shared.faults.write().unwrap();
             shared.has_faults.store(faults != Faults::default(), Ordering::Relaxed);
             *current = faults;
+            shared.effective_hooks.lock().unwrap().clear();
         }
     }
 
     /// Returns the wall clock, with [`Faults::clock_offset_ms`] added.
     pub fn get_wall_time(&self) -> SystemTime {
         let offset_ms = self.read_faults(|faults| faults.clock_offset_ms);
+        self.record_effect("clock_offset_ms", offset_ms != 0);
         let offset = Duration::from_millis(offset_ms.unsigned_abs());
         if offset_ms < 0 { SystemTime::now() - offset } else { SystemTime::now() + offset }
     }
@@ -153,19 +157,38 @@ impl FaultHooks {
     }
 
     pub(super) fn is_partitioned_from(&self, peer: NodeId) -> bool {
-        self.read_faults(|faults| match &faults.partition {
+        let is_partitioned = self.read_faults(|faults| match &faults.partition {
             None => false,
             Some(Partition::All) => true,
             Some(Partition::Nodes(nodes)) => nodes.contains(&peer),
-        })
+        });
+        self.record_effect("partition", is_partitioned)
+    }
+
+    /// Returns `has_effect`, and logs the first effect of the field `hook` of the current faults.
+    /// Tests require that line, since a fault that reaches no code would let them pass.
+    pub(super) fn record_effect(&self, hook: &'static str, has_effect: bool) -> bool {
+        let shared = self.0.as_ref().filter(|_| has_effect);
+        if shared.is_some_and(|shared| shared.effective_hooks.lock().unwrap().insert(hook)) {
+            tracing::info!("the fault hook {hook} has taken effect");
+        }
+        has_effect
+    }
+
+    /// Fails if a write to a file has to.
+    pub(super) fn inject_write_fault(&self) -> io::Result<()> {
+        match self.record_effect("fill_disk", self.read_faults(|faults| faults.fill_disk)) {
+            true => Err(rustix::io::Errno::NOSPC.into()),
+            false => Ok(()),
+        }
     }
 
     /// Blocks or fails, if a read of a file has to.
     pub(super) fn inject_read_fault(&self) -> io::Result<()> {
-        while self.read_faults(|faults| faults.hang_reads) {
+        while self.record_effect("hang_reads", self.read_faults(|faults| faults.hang_reads)) {
             std::thread::sleep(HUNG_READ_POLL_PERIOD);
         }
-        match self.read_faults(|faults| faults.fail_reads) {
+        match self.record_effect("fail_reads", self.read_faults(|faults| faults.fail_reads)) {
             true => Err(rustix::io::Errno::IO.into()),
             false => Ok(()),
         }

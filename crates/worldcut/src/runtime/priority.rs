@@ -64,7 +64,10 @@ pub(crate) fn run_server(
 ) -> Result<()> {
     let origin = Instant::now();
     server.set_clock(Arc::new(move || origin.elapsed()));
-    server.set_wall_clock(|_| std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+    let clock_hooks = hooks.clone();
+    server.set_wall_clock(move |_| {
+        clock_hooks.get_wall_time().duration_since(std::time::UNIX_EPOCH).unwrap_or_default()
+    });
     server.set_coarse_clock(Arc::new(|| {
         let time = rustix::time::clock_gettime(rustix::time::ClockId::MonotonicCoarse);
         time.try_into().expect("monotonic time is not negative")

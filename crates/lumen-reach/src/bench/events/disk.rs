@@ -10,8 +10,8 @@ use rand::{Rng, RngExt};
 
 const CORRUPT_BYTE_COUNT: usize = 8;
 
-/// A data directory as it was at one time. Nodes only append to their files, so a hard link and a
-/// length preserve each one, however large.
+/// A data directory as it was at one time. A store overwrites and recycles its logs, so those are
+/// copied. A hard link and a length preserve each other file, however large.
 pub struct DiskCopy {
     directory: PathBuf,
     files: Vec<(PathBuf, u64)>,
@@ -24,7 +24,11 @@ impl DiskCopy {
         let mut files = Vec::new();
         for (path, length) in list_files(data_directory)? {
             let link = directory.join(path.file_name().expect("a directory entry has a name"));
-            if ignore_missing(fs::hard_link(path, &link))?.is_some() {
+            let result = match has_extension(&path, "log") || has_extension(&path, "spare") {
+                true => fs::copy(path, &link).map(drop),
+                false => fs::hard_link(path, &link),
+            };
+            if ignore_missing(result)?.is_some() {
                 files.push((link, length));
             }
         }
@@ -46,9 +50,10 @@ pub fn wipe_disk(data_directory: &Path) -> io::Result<()> {
     ignore_missing(fs::remove_dir_all(data_directory)).map(drop)
 }
 
-/// Inverts a few stored bytes, each chosen uniformly among all.
+/// Inverts a few stored bytes, each chosen uniformly among all. A store's spare logs hold no data.
 pub fn corrupt_disk(data_directory: &Path, generator: &mut impl Rng) -> io::Result<()> {
-    let files = list_files(data_directory)?;
+    let mut files = list_files(data_directory)?;
+    files.retain(|(path, _)| !has_extension(path, "spare"));
     for _ in 0..CORRUPT_BYTE_COUNT {
         let Ok((path, length)) = files.choose_weighted(generator, |(_, length)| *length) else {
             break;
@@ -60,6 +65,10 @@ pub fn corrupt_disk(data_directory: &Path, generator: &mut impl Rng) -> io::Resu
         }
     }
     Ok(())
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|actual| actual == extension)
 }
 
 fn list_files(directory: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
@@ -110,10 +119,23 @@ mod tests {
     }
 
     #[test]
+    fn a_copy_undoes_the_overwrites_of_a_prewritten_log() {
+        let root = tempfile::tempdir().unwrap();
+        let (data, path) = (root.path().join("data"), root.path().join("data/1.log"));
+        fs::create_dir(&data).unwrap();
+        fs::write(&path, "old filler").unwrap();
+        let copy = DiskCopy::capture(&data, root.path().join("copy")).unwrap();
+        File::options().write(true).open(&path).unwrap().write_all_at(b"frame", 4).unwrap();
+        copy.restore(&data).unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), "old filler");
+    }
+
+    #[test]
     fn corruption_inverts_bytes_and_keeps_lengths() {
         let data = tempfile::tempdir().unwrap();
         fs::write(data.path().join("empty"), []).unwrap();
         fs::write(data.path().join("log"), [0; 4096]).unwrap();
+        fs::write(data.path().join("2.log.spare"), vec![0; 1 << 20]).unwrap();
         corrupt_disk(data.path(), &mut rand_pcg::Pcg64Mcg::seed_from_u64(1)).unwrap();
         let bytes = fs::read(data.path().join("log")).unwrap();
         assert_eq!(bytes.len(), 4096);

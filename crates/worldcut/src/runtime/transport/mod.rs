@@ -261,6 +261,7 @@ impl Transport {
                     && (!fault.is_world_only || message.get_lane() == Lane::World)
             };
             for (to, message) in sends.extract_if(.., is_affected) {
+                self.shared.hooks.record_effect("slow_net", true);
                 let is_lost = rand::random::<f64>() < fault.loss_fraction;
                 if !is_lost && self.delayed.len() < MAX_DELAYED_MESSAGE_COUNT {
                     self.delayed.push_back((now + convert_delay(fault.delay_ms), to, message));
