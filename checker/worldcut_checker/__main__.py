@@ -18,6 +18,7 @@ from .faults import (
     HOST_FAULTS,
     OVERLAP_FAULTS,
     PATCH_FAULTS,
+    ROUTER_FAULTS,
     SATURATION_FAULTS,
 )
 from .history import History
@@ -33,6 +34,7 @@ FAULT_TABLES = {
     "hosts": HOST_FAULTS,
     "game": GAME_FAULTS,
     "patches": PATCH_FAULTS,
+    "routers": ROUTER_FAULTS,
     "saturation": SATURATION_FAULTS,
 }
 
@@ -52,6 +54,7 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser("hosts", help="the same, with a network namespace for each machine")
     commands.add_parser("game", help="the same, for the handlers of the checker-game binary")
     commands.add_parser("patches", help="the same, during live patches of that binary")
+    commands.add_parser("routers", help="the same, for a cluster with several routers")
     commands.add_parser("saturation", help="the same, with every node on one core")
     for name, table in FAULT_TABLES.items():
         command = commands.choices[name]

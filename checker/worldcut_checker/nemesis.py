@@ -18,6 +18,10 @@ from .players import Players
 
 # These outlast their cause. `checks.timeline` requires that each had one.
 LASTING_WARNING = re.compile("corrupt blocks|quarantined")
+# In the checker's world the rows that are never evicted take about 400 bytes for each object.
+MAX_HOT_BYTES_PER_OBJECT = 500
+# The cold rows of the players and of the other objects that are in use on one server.
+MAX_PINNED_BYTES = 32_000
 
 
 def list_fault_warnings(status: Json) -> list[str]:
@@ -27,6 +31,8 @@ def list_fault_warnings(status: Json) -> list[str]:
         f"{node['name']} exceeds server.max_resident_bytes"
         for node in status["nodes"]
         if 2 * node.get("nonresident_object_count", 0) > node.get("object_count", 0)
+        and node["resident_bytes"]
+        <= MAX_HOT_BYTES_PER_OBJECT * node["object_count"] + MAX_PINNED_BYTES
     )
     warnings = (text for text in status["warnings"] if not LASTING_WARNING.search(text))
     return [text for text in warnings if not text.startswith(excused)]

@@ -60,6 +60,15 @@ async def cut_link(nemesis: Nemesis, targets: tuple[str, str]) -> None:
     await outlast_partition(nemesis)
 
 
+async def separate_router(nemesis: Nemesis) -> None:
+    """One gateway cannot reach the others. They exchange messages only if several run a router."""
+    [gateway] = await nemesis.select_nodes("gateway")
+    gateways = await nemesis.cluster.list_nodes(role="gateway")
+    nemesis.record_disruption("partition", gateways)
+    separate_nodes(nemesis, gateway, [it for it in gateways if it["name"] != gateway[0]["name"]])
+    await outlast_partition(nemesis)
+
+
 async def outlast_readmission(nemesis: Nemesis) -> None:
     """A partial partition that outlasts the first ban must still cost only one rollback."""
     await cut_link(nemesis, ("server", "server"))
@@ -107,7 +116,6 @@ LINKS = [
     ("leader", "follower"),
     ("leader", "store"),
     ("leader", "gateway"),
-    ("gateway", "gateway"),
 ]
 
 FAULTS: dict[str, Fault] = {
@@ -123,3 +131,4 @@ FAULTS: dict[str, Fault] = {
     "lose_messages": lose_messages,
     "delay_cuts": delay_cuts,
 }
+ROUTER_FAULTS: dict[str, Fault] = {"cut_gateway_gateway": separate_router}
