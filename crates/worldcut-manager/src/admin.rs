@@ -3,6 +3,7 @@
 //! A request is evaluated against the catalog again and again until it has an answer. Whatever it
 //! has done so far is in the catalog, so a repeat, even at a new leader, continues from there.
 
+mod budget;
 mod patches;
 mod restart_lease;
 mod restores;
@@ -22,6 +23,7 @@ use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::split::MAX_CELL_COUNT;
 use worldcut_protocol::topology::{MachineIndex, Topology};
 
+use self::budget::EvaluationBudget;
 use self::restores::RestoreProgress;
 use self::retention_sync::RetentionSync;
 use super::Event;
@@ -89,6 +91,8 @@ struct WaitingRequest {
     min_preload: Option<Epoch>,
     /// For a drain, since when the machine has had a replica that no other store takes.
     stall_time: Option<Duration>,
+    /// See [`EvaluationBudget`].
+    evaluation_number: u64,
 }
 
 /// For each zone, the generation and base version of the last order that a request has sent.
@@ -98,6 +102,7 @@ type OrderedVersions = BTreeMap<ShardId, (Generation, u64)>;
 pub(super) struct Admin {
     /// In order of arrival.
     waiting: Vec<WaitingRequest>,
+    pub budget: EvaluationBudget,
     ordered_versions: OrderedVersions,
     lease_renewal_times: BTreeMap<MachineIndex, Duration>,
     /// Something has changed since the waiting requests were evaluated.
@@ -147,6 +152,7 @@ impl Admin {
             first_rewrite_id: None,
             min_preload: None,
             stall_time: None,
+            evaluation_number: 0,
         });
         self.needs_evaluation = true;
         None
@@ -201,9 +207,14 @@ impl Admin {
             ordered_versions: &mut self.ordered_versions,
             lease_renewal_times: &mut self.lease_renewal_times,
         });
+        let deferred = self.budget.list_deferred(&mut self.waiting, catalog);
         let mut proposal = None;
         self.waiting.retain_mut(|waiting| {
             let (tool, request_id) = waiting.key;
+            let is_repeated = observed.health.clock < waiting.repeat_time + REPEAT_TIMEOUT;
+            if deferred.contains(&waiting.key) {
+                return is_repeated;
+            }
             let step = match &mut evaluator {
                 Some(evaluator) => evaluator.evaluate_request(waiting),
                 None => check_unblocked(&blocked_reason).map(|()| NOT_STARTED),
@@ -220,8 +231,9 @@ impl Admin {
                     (waiting.finished_steps, waiting.total_steps) = (finished_steps, total_steps);
                 }
             }
-            observed.health.clock < waiting.repeat_time + REPEAT_TIMEOUT
+            is_repeated
         });
+        self.budget.remaining_count += usize::from(proposal.is_some());
         self.are_completions_paused = evaluator.is_some_and(|it| it.are_completions_paused);
         proposal
     }

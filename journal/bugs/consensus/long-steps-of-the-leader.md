@@ -28,7 +28,8 @@ replica groups and 11% looked for failures. With 64 machines at 17 snapshots a s
 replicas to balance only every 2 ms for each group, and a retirement that waits only for its own group's last change. Without them the three runs end at 80, 84 and 97 s
 of simulated time, against 85, 98 and 112 s before this work. Each variant ran once, and the order of moves is chaotic, so the cause is not certain.
 
-**Tests.** `the_servers_of_a_returned_zone_share_a_limit_on_probes`. Only time shows the other causes, so they have the tester's script and the command above.
+**Tests.** `the_servers_of_a_returned_zone_share_a_limit_on_probes`. `a_drain_and_a_refill_consider_few_candidates_for_each_moved_shard` counts the pairs of a shard and a server that a plan examines.
+Only time shows the other causes, so they have the tester's script and the command above.
 
 **Cost.** After the loss of over 1,024 links' shards, an untested broken link costs a second rollback. The 336 servers of that rack need about 8 s to join.
 A server with little free memory may miss a small shard that would fit.

@@ -41,6 +41,7 @@ impl Leader {
         if is_reconciliation_due {
             self.next_reconciliation_time = now + self.compute_reconciliation_period();
             self.admin.needs_evaluation = true;
+            self.admin.budget.refill(self.observed.get_topology());
             self.observed.health.adapt_timeout();
             let node_count = self.observed.get_topology().nodes.len();
             self.observed.health.adapt_direct_path_timeout(node_count);

@@ -160,6 +160,8 @@ impl<'a> MemoryPlan<'a> {
     }
 
     pub(crate) fn has_memory(&self, shard: ShardId, server: NodeId) -> bool {
+        #[cfg(test)]
+        crate::tests::CANDIDATE_COUNT.set(crate::tests::CANDIDATE_COUNT.get() + 1);
         self.limits.get(&server).is_none_or(|&(available_bytes, host)| {
             self.get_missing_bytes(shard, server)
                 <= available_bytes.saturating_sub(self.reserved_bytes[host])

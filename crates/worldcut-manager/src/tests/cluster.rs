@@ -113,6 +113,13 @@ impl Cluster {
         self
     }
 
+    pub(super) fn with_shards_per_server(mut self, shard_count: u32) -> Self {
+        let map = WorldMap::new(self.topology.map.get_initial_server_count(), shard_count);
+        Arc::make_mut(&mut self.topology).map = map;
+        self.busy_fractions = vec![0.0; map.get_shard_count()];
+        self
+    }
+
     pub(super) fn create_world(mut self) -> Self {
         self.start_all();
         self.run_for(2 * SECOND);

@@ -12,6 +12,7 @@ mod disk_scores;
 mod drains;
 mod format;
 mod health;
+mod large_worlds;
 mod lost_chains;
 mod monitoring;
 mod nodes;
@@ -29,12 +30,18 @@ mod silences;
 mod splits;
 mod store_links;
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::control::LoadFailure;
 
 use self::cluster::Cluster;
+
+thread_local! {
+    /// How often the managers of this test have considered a server for a shard.
+    pub(crate) static CANDIDATE_COUNT: Cell<usize> = const { Cell::new(0) };
+}
 
 const SECOND: Duration = Duration::from_secs(1);
 
