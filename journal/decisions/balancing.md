@@ -107,6 +107,7 @@ the available memory of the host or of its gateway's control group. A drain then
 | The balancer moves shards | If that server |
 |---|---|
 | To a server | Has none, or under 70% of the usual count and load |
+| Off a server, for its count | Has over 1.2 times the mean count, and another is below the mean and has the time |
 | Off a server, for tick time | Is over 20% busy, and above 1.5 times the median for 5 s |
 | Off a server, for memory | Holds over 1.5 times the median of live bytes, and 256 MiB more than it |
 

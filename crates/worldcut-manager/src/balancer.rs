@@ -1,5 +1,5 @@
 //! Chooses which shards to move: off servers that are leaving, onto empty ones, and away from
-//! those whose measured load is far above the median.
+//! those whose shard count or measured load is far above the usual one.
 
 mod refill;
 
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use worldcut_protocol::ids::{Incarnation, NodeId, ShardId};
 
-use self::refill::RefillSources;
+use self::refill::{MAX_CANDIDATE_COUNT, RefillSources};
 use super::handoff_links::GroupLink;
 use super::observations::LeaderContext;
 use super::planner::shards::{MemoryPlan, ShardSizes};
@@ -32,6 +32,8 @@ pub(super) const MIN_BUSY_FRACTION: f64 = 0.2;
 
 /// A server is refilled if its shard count and its load are below this fraction of the usual ones.
 const UNDERFILL_RATIO: f64 = 0.7;
+/// A server gives shards to those with fewer than the mean count once it has over this multiple of that.
+const OVERFILL_RATIO: f64 = 1.2;
 
 /// A measure of load, as an index into [`Weights`]. A busy tick thread delays players, so the
 /// balancer evens that out first.
@@ -139,6 +141,9 @@ impl Balancer {
             .iter_mut()
             .for_each(|(id, server)| server.is_target &= !contended.contains(id));
         layout.reserve_servers(&(&reserved | &spares));
+        if context.settings.manager.balance {
+            layout.trim_servers(splitting);
+        }
         layout.fill_servers();
         if is_sample_due {
             self.next_sample_time = health.clock + SAMPLE_PERIOD;
@@ -385,6 +390,12 @@ impl<'a> Layout<'a> {
         }
     }
 
+    /// Servers that have only just joined count too, so that their share is left for them.
+    fn compute_mean_count(&self) -> f64 {
+        let staying_count = self.servers.values().filter(|server| !server.is_leaving).count();
+        self.weights.len() as f64 / staying_count as f64
+    }
+
     /// Returns whether `server` is empty, or has few shards and little load. One that has few
     /// because they are heavy stays as it is.
     fn is_underfilled(&self, server: &Server, mean_count: f64) -> bool {
@@ -400,16 +411,14 @@ impl<'a> Layout<'a> {
     /// Gives each underfilled server an equal share of the shards. A restarted server gets its
     /// initial shards back, whose zones are adjacent and whose first replica is on its machine.
     fn fill_servers(&mut self) {
-        // Servers that have only just joined count too, so that their share is left for them.
-        let staying_count = self.servers.values().filter(|server| !server.is_leaving).count();
-        let mean_count = self.weights.len() as f64 / staying_count as f64;
+        let mean_count = self.compute_mean_count();
         let underfilled =
             self.list_targets().filter(|(_, server)| self.is_underfilled(server, mean_count));
         let mut unfilled: Vec<_> = underfilled.map(|(id, _)| id).collect();
         if unfilled.is_empty() {
             return;
         }
-        let mut sources = RefillSources::new(self);
+        let mut sources = RefillSources::new(self, mean_count);
         while !unfilled.is_empty() {
             unfilled.retain(|target| {
                 let has_share =
@@ -417,6 +426,55 @@ impl<'a> Layout<'a> {
                 !has_share && sources.move_shard_to(self, *target)
             });
         }
+    }
+
+    /// Moves shards from the servers with far more than the mean count to those with fewer, as far as those
+    /// have the time for them. A refill that an evacuation has interrupted leaves such servers.
+    fn trim_servers(&mut self, splitting: &BTreeSet<NodeId>) {
+        let mean_count = self.compute_mean_count();
+        let is_settled = |(id, server): &(&NodeId, &Server)| {
+            !server.has_unmeasured_shard && !server.is_leaving && !splitting.contains(id)
+        };
+        let counts =
+            || self.servers.iter().filter(is_settled).map(|(id, it)| (it.shard_count, *id));
+        let mut sources = BTreeSet::from_iter(
+            counts().filter(|(count, _)| *count as f64 > mean_count * OVERFILL_RATIO),
+        );
+        let targets = counts().take_while(|_| !sources.is_empty());
+        // An underfilled server gets its initial shards, which can take many handoffs.
+        let mut targets = BTreeSet::from_iter(targets.filter(|(_, id)| {
+            self.servers[id].is_target && !self.is_underfilled(&self.servers[id], mean_count)
+        }));
+        while let Some((target_count, target)) = targets.pop_first()
+            && let Some(&(source_count, source)) = sources.last()
+            && (target_count as f64) < mean_count
+            && source_count as f64 > mean_count.ceil()
+        {
+            if let Some(shard) = self.choose_surplus_shard(source, target) {
+                self.move_shard(shard, source, target);
+                sources.pop_last();
+                sources.insert((source_count - 1, source));
+                targets.insert((target_count + 1, target));
+            }
+        }
+    }
+
+    /// Chooses a shard of `source` with which `target` would be neither overloaded nor busier than `source` is,
+    /// if possible one that was not its own initially.
+    fn choose_surplus_shard(&self, source: NodeId, target: NodeId) -> Option<ShardId> {
+        let source_busy = self.servers[&source].weights[Metric::BusyFraction as usize];
+        let max_busy = self.get_limit(Metric::BusyFraction, TARGET_RATIO).min(source_busy);
+        let limits = [max_busy, self.get_overload_limit(Metric::LiveBytes)];
+        let weights = self.servers[&target].weights;
+        let shards = self.servers[&source].shards.iter().take(MAX_CANDIDATE_COUNT).copied();
+        let fitting = shards.filter(|shard| {
+            (0..2).all(|it| weights[it] + self.weights[shard.to_index()][it] <= limits[it])
+                && self.can_take_shard(target, *shard)
+        });
+        fitting.max_by_key(|shard| {
+            let initial_server = self.initial_servers[shard.to_index()];
+            (initial_server == target, initial_server != source)
+        })
     }
 
     fn get_limit(&self, metric: Metric, ratio: f64) -> f64 {

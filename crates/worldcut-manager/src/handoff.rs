@@ -1,11 +1,12 @@
 //! Takes each [`Handoff`] through its steps. The balancer chooses the moves.
 //!
 //! An *evacuation* moves shards that must leave their server. It starts at once, beside any others,
-//! and cancels the moves that only balance if it needs their memory. Those start only while no handoff
-//! is in progress.
+//! and cancels the moves that only balance if it needs their memory. Those start one handoff at a time,
+//! and not beside an evacuation that has just started.
 //! Handoffs preload concurrently, and take their last cuts in the order in which they become ready.
 
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -36,7 +37,7 @@ const BATCH_PAUSE: Duration = Duration::from_secs(5);
 /// first preload a newer snapshot, for as long as each such pass halves the backlog.
 const MAX_BACKLOG_EPOCHS: u64 = 16;
 
-/// No balancing handoff takes its last cut while an evacuation is younger than this.
+/// No balancing handoff starts or takes its last cut while an evacuation is younger than this.
 const EVACUATION_PRIORITY_TIME: Duration = Duration::from_secs(1);
 
 /// Each handoff pins a snapshot on every store.
@@ -72,7 +73,7 @@ pub(super) struct Handoffs {
     queue: Moves,
     /// A batch has been taken from `queue`.
     is_queue_started: bool,
-    /// When a handoff was last in progress.
+    /// When a balancing handoff was last in progress.
     active_time: Duration,
     preloads: BTreeMap<ShardId, PreloadProgress>,
 }
@@ -130,7 +131,7 @@ impl Handoffs {
             self.links.must_move(context, *shard)
                 || evacuated.contains(&placement.shards[shard.to_index()].server)
         });
-        if placement.handoff.is_some() {
+        if placement.list_handoffs().any(|handoff| !handoff.is_evacuation) {
             self.active_time = health.clock;
         }
         let new = PreloadProgress { start_time: health.clock, backlog: None };
@@ -238,8 +239,10 @@ impl Handoffs {
         context: LeaderContext,
         splitting: &BTreeSet<NodeId>,
     ) -> Option<Change> {
+        let handoffs = || context.placement.list_handoffs();
         // A move would restart or postpone the shard's base for a full snapshot.
-        if context.placement.handoff.is_some()
+        if handoffs().any(|it| !it.is_evacuation || self.is_new(context, it))
+            || handoffs().count() + 1 >= MAX_HANDOFF_COUNT
             || !self.evacuation.is_empty()
             || !has_snapshot(context)
             || context.catalog.get_rewrite_id().is_some()
@@ -269,9 +272,15 @@ impl Handoffs {
             let status = health.get_member_status(placement, server);
             status.is_some_and(|status| status.residency.partial_shards.is_empty())
         };
+        let get_source = |shard: ShardId| placement.shards[shard.to_index()].server;
+        let mut shard_counts = BTreeMap::<NodeId, usize>::new();
+        placement.shards.iter().for_each(|it| *shard_counts.entry(it.server).or_default() += 1);
+        // An evacuation may clear the queue before the next batch, so the fullest sources go first.
+        let mut batch = Vec::from_iter(self.queue.iter().map(|(shard, target)| (*shard, *target)));
+        batch.sort_by_cached_key(|(shard, _)| Reverse(shard_counts[&get_source(*shard)]));
         let mut bytes_by_target = BTreeMap::<NodeId, u64>::new();
-        let batch = self.queue.extract_if(.., |shard, target| {
-            if !is_resident(placement.shards[shard.to_index()].server) || !is_resident(*target) {
+        batch.retain(|(shard, target)| {
+            if !is_resident(get_source(*shard)) || !is_resident(*target) {
                 return false;
             }
             let is_first = !bytes_by_target.contains_key(target);
@@ -279,7 +288,8 @@ impl Handoffs {
             *byte_count = byte_count.saturating_add(health.shard_sizes.get_memory_bytes(*shard));
             is_first || *byte_count <= MAX_BATCH_BYTES
         });
-        let mut memory = MemoryPlan::new(&placement.topology, health);
+        let batch = batch.into_iter().filter_map(|(shard, _)| self.queue.remove_entry(&shard));
+        let mut memory = MemoryPlan::with_handoffs(placement, health);
         batch.filter(|(shard, it)| memory.place_shard(*shard, [((), *it)]).is_some()).collect()
     }
 
@@ -298,9 +308,8 @@ impl Handoffs {
             return Some(edit_placement(placement, |next| next.set_handoffs(handoffs)));
         }
         // A last cut takes about two rounds, for which an evacuation that has just started would wait.
-        let is_evacuation_near = handoffs.iter().filter(|it| it.is_evacuation).any(|it| {
-            context.health.clock < self.get_progress(it).start_time + EVACUATION_PRIORITY_TIME
-        });
+        let is_evacuation_near =
+            handoffs.iter().any(|it| it.is_evacuation && self.is_new(context, it));
         let is_ready =
             |it: &Handoff| (it.is_evacuation || !is_evacuation_near) && is_preloaded(context, it);
         let preloaded = (0..handoffs.len()).filter(|it| is_ready(&handoffs[*it]));
@@ -329,6 +338,10 @@ impl Handoffs {
             handoffs.insert(0, Handoff { last_epoch: Some(rounds.choose_last_epoch()), ..first });
         }
         Some(edit_placement(placement, |next| next.set_handoffs(handoffs)))
+    }
+
+    fn is_new(&self, context: LeaderContext, handoff: &Handoff) -> bool {
+        context.health.clock < self.get_progress(handoff).start_time + EVACUATION_PRIORITY_TIME
     }
 
     fn get_progress(&self, handoff: &Handoff) -> PreloadProgress {

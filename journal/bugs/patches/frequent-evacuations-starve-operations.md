@@ -9,7 +9,7 @@
 | A group lacked a replica for three minutes after two of its machines had restarted. | It had four members, and its unfinished copies were in the racks of the returned stores, so those added no rack. | A returned store replaces an unfinished copy in its own rack. |
 | At SIGTERM, `status` told the operator to keep the disks of drained machines and to add a machine. | Stopping machines count as drained. | That warning leaves them out. |
 
-**Still open.** A refill brings each server one shard of that size at a time, starts only between evacuations, and stops at 70% of the mean if one interrupts it. A shard that moves during its first check is read again.
+**Still open.** A refill brings each server one shard of that size at a time, and [needed further fixes](../servers-and-transport/refill-leaves-servers-overfull.md). A shard that moves during its first check is read again.
 That group was then in two zones, and its copy into the third took 74 s after the zone's return.
 
 **Tests.** `the_unfinished_load_of_a_moved_shard_does_not_hold_the_preload`, `a_refill_continues_while_another_server_has_unmeasured_shards` and

@@ -7,7 +7,7 @@ use worldcut_protocol::ids::{NodeId, ShardId};
 use super::Layout;
 
 /// A target that can take none of this many shards lacks memory or links, and is not refilled further.
-const MAX_CANDIDATE_COUNT: usize = 128;
+pub(super) const MAX_CANDIDATE_COUNT: usize = 128;
 
 /// A source's shard count, whether it has a shard that was another server's initially, and its id.
 type Rank = (usize, bool, NodeId);
@@ -20,11 +20,12 @@ pub(super) struct RefillSources {
     /// The same shards, by owner.
     foreign_shards: BTreeMap<NodeId, BTreeSet<ShardId>>,
     ranks: BTreeSet<Rank>,
+    mean_count: f64,
 }
 
 impl RefillSources {
-    pub(super) fn new(layout: &Layout) -> Self {
-        let mut sources = Self::default();
+    pub(super) fn new(layout: &Layout, mean_count: f64) -> Self {
+        let mut sources = Self { mean_count, ..Self::default() };
         for (&owner, server) in &layout.servers {
             for &shard in &server.shards {
                 let initial = layout.initial_servers[shard.to_index()];
@@ -60,15 +61,15 @@ impl RefillSources {
         true
     }
 
-    /// The initial shards of `target` come first. Then the fullest source gives one, if possible one that
-    /// was not its own initially.
+    /// The initial shards of `target` come first, from owners with more than the mean count. Then the fullest
+    /// source gives one, if possible one that was not its own initially.
     fn choose_shard(&self, layout: &Layout, target: NodeId) -> Option<(ShardId, NodeId)> {
         let min_count = layout.servers[&target].shard_count + 2;
         let owners = self.displaced_shards.get(&target).into_iter().flatten();
         let owners = owners.filter(|(_, shards)| !shards.is_empty());
         let mut owners =
             Vec::from_iter(owners.map(|(id, it)| (layout.servers[id].shard_count, *id, it)));
-        owners.retain(|(shard_count, ..)| *shard_count >= min_count);
+        owners.retain(|(count, ..)| *count >= min_count && *count as f64 > self.mean_count);
         owners.sort_unstable_by_key(|(shard_count, id, _)| (*shard_count, *id));
         let initial = owners.into_iter().rev();
         let initial =

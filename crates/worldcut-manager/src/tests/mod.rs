@@ -23,6 +23,7 @@ mod quarantine;
 mod reads;
 mod recover_command;
 mod recovery;
+mod refills;
 mod restart_leases;
 mod rounds;
 mod save_stalls;
