@@ -1,5 +1,6 @@
 //! `patch prepare`, `patch activate` and `patch abort`. A repeat continues an interrupted one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -135,6 +136,8 @@ async fn wait_for_standbys(
 ) -> Result<()> {
     let mut running_time = environment.get_time();
     let mut replacement_time = running_time;
+    // Shards keep moving, so the standbys of a machine may rarely all be ready at once.
+    let mut checked_standbys = BTreeSet::new();
     loop {
         environment.check_standbys()?;
         let status = environment.get_status().await?;
@@ -154,10 +157,13 @@ async fn wait_for_standbys(
             match status.nodes.get(standby).and_then(|node| node.standby.clone()) {
                 Some(StandbyState::Refused(cause)) => return Err(Incompatibility(cause).into()),
                 Some(StandbyState::Down | StandbyState::OtherBuild) => stopped.push(standby),
+                Some(StandbyState::Loading { .. }) if checked_standbys.contains(standby) => {}
                 Some(StandbyState::Loading { loaded_count, shard_count }) => {
                     loading_counts.push((loaded_count, shard_count));
                 }
-                Some(StandbyState::Ready | StandbyState::Following) | None => {}
+                Some(StandbyState::Ready | StandbyState::Following) | None => {
+                    checked_standbys.insert(standby);
+                }
             }
         }
         if stopped.is_empty() && loading_counts.is_empty() {

@@ -55,6 +55,7 @@ pub(crate) enum Event {
 
 /// Selects messages by sender, receiver and contents.
 type Filter = Box<dyn FnMut(NodeId, NodeId, &Message) -> bool>;
+type Edit = Box<dyn FnMut(Time, NodeId, &mut Message)>;
 
 /// A cluster with its clients, operator and checkers.
 ///
@@ -81,6 +82,7 @@ pub struct Simulation {
     has_fault_timer: bool,
     outputs: Outputs,
     filter: Option<Filter>,
+    edit: Option<Edit>,
     held_messages: Vec<(NodeId, NodeId, Message)>,
     trace: FoldHasher<'static>,
 }
@@ -106,6 +108,7 @@ impl Simulation {
             random: Random::new(plan.seed, Stream::Disasters),
             outputs: Outputs::default(),
             filter: None,
+            edit: None,
             held_messages: Vec::new(),
             trace: FixedState::default().build_hasher(),
             plan,
@@ -430,6 +433,12 @@ impl Simulation {
         self.filter = Some(Box::new(filter));
     }
 
+    /// Passes each sent message to `edit`, with the time and its sender, so that a status can report
+    /// what the simulator does not model.
+    pub fn edit_messages(&mut self, edit: impl FnMut(Time, NodeId, &mut Message) + 'static) {
+        self.edit = Some(Box::new(edit));
+    }
+
     /// Returns the sender, receiver and contents of each held message.
     pub fn get_held_messages(&self) -> &[(NodeId, NodeId, Message)] {
         &self.held_messages
@@ -533,6 +542,9 @@ impl Simulation {
         // A placement starts the generation to which the other messages of its poll refer.
         sends.sort_by_key(|(_, message)| !matches!(message, Message::Placement(_)));
         sends.iter().try_for_each(|(to, message)| self.observe_send(node, *to, message))?;
+        if let Some(edit) = &mut self.edit {
+            sends.iter_mut().for_each(|(_, it)| edit(self.cluster.get_time(), node, it));
+        }
         if let Some(filter) = &mut self.filter {
             let held = sends.extract_if(.., |(to, message)| filter(node, *to, message));
             self.held_messages.extend(held.map(|(to, message)| (node, to, message)));

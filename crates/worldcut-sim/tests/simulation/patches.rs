@@ -1,5 +1,6 @@
 //! Live patches under load, with a fault at each stage.
 
+mod contended_hosts;
 mod lazy_standbys;
 mod moves;
 

@@ -223,3 +223,19 @@ fn a_probation_passes_to_the_standby() -> Result {
         Ok(())
     })
 }
+
+#[test]
+fn a_preparation_ends_although_some_standby_is_always_loading() -> Result {
+    let operator = Operator::start_cluster(build_plan(0))?;
+    operator.0.use_simulation(|simulation| {
+        simulation.edit_messages(|now, sender, message| {
+            if let Message::ServerStatus(status) = message
+                && if sender.index % 2 == 0 { now.as_secs() >= 4 } else { now.as_secs() < 5 }
+            {
+                (status.preloaded_shards, status.following_shards) = Default::default();
+            }
+        });
+    });
+    assert_eq!(operator.prepare_patch(Build::Extended)?, Ok(()));
+    Ok(())
+}
