@@ -122,11 +122,24 @@ pub(super) fn allow_hashes(catalog: &Catalog, hashes: impl Iterator<Item = u64>)
     (replaced != catalog.replaced_programs).then_some(Change::SetReplacedPrograms(replaced))
 }
 
+fn list_reported_hashes(health: &Health) -> impl Iterator<Item = u64> {
+    health.servers.iter().flat_map(|(_, record)| list_hashes(&record.status))
+}
+
+/// Returns the change that records the builds that are new to the catalog, if there are any. A patch
+/// must also replace the build of a server that has been down since before this leader's election.
+pub(super) fn record_programs(context: LeaderContext) -> Option<Vec<Change>> {
+    let known = &context.catalog.known_programs;
+    let hashes = list_reported_hashes(context.health).filter(|hash| !known.contains(hash));
+    let hashes = BTreeSet::from_iter(hashes);
+    (!hashes.is_empty()).then(|| vec![Change::AddKnownPrograms(hashes)])
+}
+
 /// Returns the change with which the builds of the `joining` servers replace all others.
 pub(super) fn replace_programs(context: LeaderContext, joining: &BTreeSet<NodeId>) -> Change {
     let LeaderContext { catalog, health, .. } = context;
-    let mut replaced = catalog.replaced_programs.clone();
-    replaced.extend(health.servers.iter().flat_map(|(_, record)| list_hashes(&record.status)));
+    let mut replaced = &catalog.replaced_programs | &catalog.known_programs;
+    replaced.extend(list_reported_hashes(health));
     for hash in joining.iter().flat_map(|server| list_hashes(&health.servers[server].status)) {
         replaced.remove(&hash);
     }

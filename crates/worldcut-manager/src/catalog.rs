@@ -204,6 +204,8 @@ pub(super) enum Change {
     SetShardMemory(Vec<u32>),
     /// Sets [`Probation::recovery_unix_time_ms`].
     SetRecoveryTime(NodeId, Option<u64>),
+    /// Extends [`Catalog::known_programs`].
+    AddKnownPrograms(BTreeSet<u64>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -268,6 +270,8 @@ pub(super) struct Catalog {
     pub type_lock: TypeLock,
     /// The program hashes and executable hashes of the builds that live patches have replaced.
     pub replaced_programs: BTreeSet<u64>,
+    /// The same hashes of every build that a server has reported to any leader.
+    pub known_programs: BTreeSet<u64>,
     pub bans: Arc<BanList>,
     /// About the memory that each shard needs. It is empty while all of them are small.
     pub shard_memory_mib: Vec<u32>,
@@ -374,6 +378,7 @@ impl Catalog {
             Change::SetShardMemory(sizes) => self.shard_memory_mib = sizes,
             Change::SetBans(bans) => self.bans = bans,
             Change::SetReplacedPrograms(hashes) => self.replaced_programs = hashes,
+            Change::AddKnownPrograms(hashes) => self.known_programs.extend(hashes),
             Change::SetTypeHash(hash) => self.type_hash = hash,
             Change::RecordRemoval(removed) => {
                 for earlier in &mut self.removals {

@@ -129,9 +129,10 @@ impl Patches {
         if catalog.newest.id > patch.preload || health.clock <= self.start_time + timeout {
             return None;
         }
-        let states = list_standby_states(context).into_iter();
-        if 2 * states.filter(|(.., it)| *it == StandbyState::Ready).count() <= patch.standbys.len()
-        {
+        // A machine that is off and has no shard is of no use to either build.
+        let mut states = list_standby_states(context);
+        states.retain(|(server, _, it)| *it != StandbyState::Down || rounds.is_essential(*server));
+        if 2 * states.iter().filter(|(.., it)| *it == StandbyState::Ready).count() <= states.len() {
             return None;
         }
         let (mut next, mut changes) = swap_servers(context, PatchStage::Preparing)?;
@@ -342,13 +343,20 @@ fn swap_servers(context: LeaderContext, stage: PatchStage) -> Option<(Placement,
     assign_lost_shards(&mut next, &joining, &Targets::new(), &BTreeSet::new(), catalog, health)
         .ok()?;
     for (server, standby) in placement.list_standbys() {
-        let is_drained = catalog.drained.contains(&server);
-        if is_drained != catalog.drained.contains(&standby) {
-            changes.push(Change::SetDrained { server: standby, is_drained });
-        }
+        changes.extend(copy_drain(catalog, server, standby));
         changes.extend(transfer_probation(catalog, server, standby));
     }
     Some((next, changes))
+}
+
+/// Returns the change that makes `standby` drained as `server` is, for the same reason, unless it is so.
+pub(super) fn copy_drain(catalog: &Catalog, server: NodeId, standby: NodeId) -> Option<Change> {
+    let get_drain = |it| (catalog.drained.contains(it), catalog.restart_drains.contains(it));
+    match get_drain(&server) {
+        drain if drain == get_drain(&standby) => None,
+        (_, true) => Some(Change::DrainForRestart(standby)),
+        (is_drained, false) => Some(Change::SetDrained { server: standby, is_drained }),
+    }
 }
 
 /// Returns the changes that give `standby` the probation of `server`, or the record of its last one.

@@ -29,11 +29,12 @@ pub trait MembershipEnvironment: Environment {
     /// Returns the index that the next machine gets, which is above those of `known`.
     fn choose_machine_index(&self, known: &Topology) -> MachineIndex;
 
-    /// Adds a machine on `host` with the roles and the location of `machine`.
+    /// Adds a machine on `host` with the location of `machine`, and a node for each of `roles`.
     async fn add_successor(
         &self,
         machine: MachineIndex,
         host: Option<&str>,
+        roles: &[Role],
     ) -> Result<MachineIndex>;
 
     /// Waits until `nodes` have reported to the leader. If `are_local`, it starts them first.
@@ -138,7 +139,7 @@ pub async fn start_replacement(
     machine: MachineIndex,
     host: Option<&str>,
 ) -> Result<Replacement> {
-    environment.refresh_topology().await?;
+    let placement = environment.refresh_topology().await?;
     let topology = environment.get_topology();
     let is_added = |record: &Replacement| {
         let successor = topology.machines.get(&record.successor);
@@ -148,8 +149,8 @@ pub async fn start_replacement(
         Some(earlier) if earlier.host.as_deref() == host => return Ok(earlier),
         earlier => earlier,
     };
-    // This fails for an unknown machine.
-    list_machine_nodes(&topology, machine)?;
+    let nodes = list_machine_nodes(&topology, machine)?.into_iter();
+    let roles = Vec::from_iter(nodes.filter(|it| !placement.is_standby(*it)).map(|it| it.role));
     if let Some(Replacement { successor, .. }) = earlier
         && !has_ever_served(
             &environment.get_status().await?,
@@ -166,7 +167,7 @@ pub async fn start_replacement(
     let mut replacement = Replacement { machine, successor, host: host.map(Into::into) };
     environment.save_replacement(machine, Some(&replacement))?;
     // A concurrent command may take the expected name.
-    replacement.successor = environment.add_successor(machine, host).await?;
+    replacement.successor = environment.add_successor(machine, host, &roles).await?;
     environment.save_replacement(machine, Some(&replacement))?;
     Ok(replacement)
 }

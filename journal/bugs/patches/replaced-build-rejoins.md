@@ -20,4 +20,6 @@ A `machine restart` that failed early had already admitted its build; it now doe
 **Cost.** The catalog has a new field, which earlier catalogs read as empty. After a patch of code and a power failure, a start with the old binary that cannot find the patch's executable blocks, where it used to
 run the old code.
 
-**Limit.** A machine that was down since before an earlier `machine restart` has a program that this leader may never have seen, and is admitted.
+**A later hole.** A machine that was down since before an earlier `machine restart` had a program that the activating leader had never seen, and was admitted. The catalog now
+records the hashes of every build that a server reports, at one entry for each new build, and a patch replaces all of those. That includes the build of an aborted patch. The test is
+`a_patch_replaces_a_build_that_only_an_earlier_leader_has_seen`. It also showed that `patch activate` demanded a standby for such a machine's server for a second after the last standby's start.

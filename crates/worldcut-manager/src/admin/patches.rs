@@ -13,7 +13,7 @@ use crate::builds::allow_hashes;
 use crate::catalog::{Change, Operation, RequestKey, edit_placement};
 use crate::join_names;
 use crate::observations::LeaderContext;
-use crate::patches::{advance_preload, edit_patch, list_standby_states};
+use crate::patches::{advance_preload, copy_drain, edit_patch, list_standby_states};
 use crate::planner::shards::MemoryPlan;
 
 /// Returns the step that applies `changes` once, however often the request with `key` is repeated.
@@ -67,10 +67,8 @@ impl<'a> Evaluator<'a> {
             return Ok(Step::Propose(vec![Change::SetOperation(key, conflict)]));
         };
         let pairs = Vec::from_iter(servers.into_iter().zip(added.nodes.keys().copied()));
-        let drained = pairs.iter().filter(|(server, _)| catalog.drained.contains(server));
-        let mut changes = Vec::from_iter(
-            drained.map(|&(_, server)| Change::SetDrained { server, is_drained: true }),
-        );
+        let drains = pairs.iter().map(|&(server, standby)| copy_drain(catalog, server, standby));
+        let mut changes = Vec::from_iter(drains.flatten());
         patch.standbys = placement.list_standbys().chain(pairs).collect();
         let add = |topology: &Arc<Topology>| Arc::new(Topology::clone(topology).union(&added));
         changes.extend([
@@ -163,7 +161,9 @@ impl<'a> Evaluator<'a> {
             return finish_request(key, Vec::new());
         }
         let mut unprepared = self.list_unpaired_servers();
-        unprepared.retain(|server| !health.is_lost(*server));
+        // The first reports of the standbys keep a server that has sent none from counting as lost.
+        let is_live = |it: &NodeId| health.is_up(*it) || placement.members.contains_key(it);
+        unprepared.retain(|server| is_live(server) && !health.is_lost(*server));
         let states = list_standby_states(context);
         unprepared.extend(states.iter().filter_map(|(server, standby, state)| {
             let is_stopped = health.is_lost(*standby) || *state == StandbyState::OtherBuild;

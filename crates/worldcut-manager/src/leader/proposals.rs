@@ -189,6 +189,7 @@ impl Leader {
         let may_move = is_steady && !is_activating;
         self.groups
             .plan_changes(context, &mut self.handoffs.links, effects)
+            .or_else(|| builds::record_programs(context))
             .or_else(|| is_steady.then(|| self.patches.plan_maintenance(context)).flatten())
             .or_else(|| is_activating.then(|| patches::cancel_moves(context.placement)).flatten())
             .or_else(|| {

@@ -228,14 +228,15 @@ impl MembershipEnvironment for SimulatedHost {
         &self,
         machine: MachineIndex,
         host: Option<&str>,
+        roles: &[Role],
     ) -> Result<MachineIndex> {
         let add = |topology: &mut Topology| {
             let (successor, host) =
                 (self.choose_machine_index(topology), host.unwrap_or(LOOPBACK_HOST).into());
             let entry = Machine { host, ..topology.machines[&machine].clone() };
             topology.machines.insert(successor, entry);
-            for (node, _) in topology.nodes.clone().iter().filter(|(_, it)| it.machine == machine) {
-                SequentialAllocator.add_node(topology, node.role, successor)?;
+            for role in roles {
+                SequentialAllocator.add_node(topology, *role, successor)?;
             }
             Ok(successor)
         };

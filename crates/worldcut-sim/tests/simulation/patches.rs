@@ -2,6 +2,7 @@
 
 mod contended_hosts;
 mod lazy_standbys;
+mod machines;
 mod moves;
 
 use std::ops::Range;

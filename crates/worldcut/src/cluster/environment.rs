@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use worldcut_operations::Environment;
 use worldcut_operations::membership::{MembershipEnvironment, Replacement};
-use worldcut_protocol::ids::NodeId;
+use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
@@ -105,11 +105,10 @@ impl MembershipEnvironment for CommandEnvironment<'_> {
         &self,
         machine: MachineIndex,
         host: Option<&str>,
+        roles: &[Role],
     ) -> Result<MachineIndex> {
-        let nodes = self.cluster.list_nodes(Some(machine))?;
-        let roles = Vec::from_iter(nodes.iter().map(|node| node.role));
         let rack = self.get_topology().machines.get(&machine).map(|machine| machine.rack);
-        self.cluster.get_membership().add_machine(&self.admin, host, rack, &roles).await
+        self.cluster.get_membership().add_machine(&self.admin, host, rack, roles).await
     }
 
     async fn wait_for_new_nodes(&self, nodes: &[NodeId], are_local: bool) -> Result<()> {
