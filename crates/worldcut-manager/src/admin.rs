@@ -279,7 +279,7 @@ impl<'a> Evaluator<'a> {
         let (key, catalog) = (waiting.key, self.context.catalog);
         let operation = catalog.find_operation(key);
         match (operation, waiting.sequence) {
-            (Some(Operation::Applied), _) | (None, None) => {}
+            (Some(Operation::Applied | Operation::Saving { .. }), _) | (None, None) => {}
             (Some(operation), _) => return self.report_operation(waiting, operation),
             (None, Some(sequence)) => check_sequence(catalog, sequence)?,
         }
@@ -439,6 +439,7 @@ impl<'a> Evaluator<'a> {
                 self.report_sanction(waiting)
             }
             Operation::Applied | Operation::Done => Ok(Step::Reply(AdminReply::Done)),
+            Operation::Saving { .. } => unreachable!("`evaluate_request` continues the restore"),
             Operation::Conflict(conflict) => {
                 Ok(Step::Reply(AdminReply::Conflict(conflict.clone())))
             }

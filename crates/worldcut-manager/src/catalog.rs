@@ -93,6 +93,10 @@ pub(super) enum Operation {
     Conflict(Conflict),
     /// A change of the topology that removes these machines and nodes.
     Removal(Arc<Topology>),
+    /// A restore has waited this long for a snapshot of the world that it replaces.
+    Saving {
+        elapsed_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

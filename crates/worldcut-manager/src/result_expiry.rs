@@ -25,6 +25,7 @@ fn is_result(record: &OperationRecord) -> bool {
     matches!(
         record.operation,
         Operation::Applied
+            | Operation::Saving { .. }
             | Operation::Created(_)
             | Operation::Done
             | Operation::Failed(_)

@@ -10,7 +10,7 @@ use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
 
 use super::{Evaluator, NOT_STARTED, Step, StepResult, WaitingRequest};
 use crate::catalog::{
-    Change, KeptSnapshot, Operation, RequestStage, RetentionReason, SUPERSEDED_RESTORE,
+    Change, KeptSnapshot, Operation, RequestKey, RequestStage, RetentionReason, SUPERSEDED_RESTORE,
     SnapshotRequest,
 };
 use crate::generations::StartError;
@@ -22,6 +22,8 @@ use crate::{join_names, retention};
 /// the duration of the slowest recent one. A world that cannot save any more may need the restore.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(20);
 const SAVE_DURATION_FACTOR: u64 = 4;
+/// The catalog records the wait in steps of this size, so that a new leader continues it.
+const SAVE_RECORD_PERIOD: Duration = Duration::from_secs(1);
 /// A restore starts only this soon after a repeat of its request, so not after an interruption.
 const START_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -30,6 +32,8 @@ pub(super) struct RestoreProgress {
     /// The first epoch that was cut after the request, and when the wait for it ends.
     save_epoch: Option<Epoch>,
     save_deadline: Option<Duration>,
+    /// When this leader's wait began, and how long earlier leaders had waited.
+    save_start: Option<(Duration, Duration)>,
     /// Until when no snapshot completes, so that the stores can confirm the newest one.
     pause_deadline: Option<Duration>,
     /// The request has waited for another request's restore of the same snapshot.
@@ -48,7 +52,7 @@ impl Evaluator<'_> {
             return Err(format!("cannot restore: no running store has all of snapshot {id}"));
         }
         let is_repeated = health.clock < waiting.repeat_time + START_TIMEOUT;
-        let step = match self.save_replaced_world(&mut waiting.restore) {
+        let step = match self.save_replaced_world(waiting.key, &mut waiting.restore) {
             None => self.await_stored_copies(&mut waiting.restore, id, is_repeated)?,
             step => {
                 (self.is_restore_saving, waiting.restore.pause_deadline) = (true, None);
@@ -91,14 +95,21 @@ impl Evaluator<'_> {
 
     /// Returns the wait for a snapshot with all play up to the request, unless that is complete or
     /// the world does not run.
-    fn save_replaced_world(&self, progress: &mut RestoreProgress) -> Option<Step> {
+    fn save_replaced_world(&self, key: RequestKey, progress: &mut RestoreProgress) -> Option<Step> {
         let LeaderContext { catalog, rounds, health, .. } = self.context;
+        let recorded_duration = match catalog.find_operation(key) {
+            Some(Operation::Saving { elapsed_ms }) => Duration::from_millis(*elapsed_ms),
+            _ => Duration::ZERO,
+        };
+        let (start_time, inherited_duration) =
+            *progress.save_start.get_or_insert((health.clock, recorded_duration));
         let deadline = *progress.save_deadline.get_or_insert_with(|| {
             let durations_ms = catalog.recent_snapshots.iter().map(|info| info.duration_ms as u64);
             let max_duration_ms = durations_ms.max().unwrap_or(0);
-            health.clock
-                + SAVE_TIMEOUT
-                + Duration::from_millis(SAVE_DURATION_FACTOR * max_duration_ms)
+            let timeout =
+                SAVE_TIMEOUT + Duration::from_millis(SAVE_DURATION_FACTOR * max_duration_ms);
+            // The earlier leader may have been why no snapshot completed, so this one tries too.
+            health.clock + timeout.saturating_sub(inherited_duration).max(health.timeout)
         });
         if !rounds.is_running || self.blocked_reason.is_some() || health.clock >= deadline {
             return None;
@@ -115,7 +126,13 @@ impl Evaluator<'_> {
         {
             epoch = epoch.max(catalog.newest.id + 1);
         }
-        (catalog.newest.id < epoch).then_some(Step::AwaitSnapshot(epoch))
+        let elapsed = inherited_duration + (health.clock - start_time);
+        let is_record_due = elapsed >= recorded_duration + SAVE_RECORD_PERIOD;
+        let operation = Operation::Saving { elapsed_ms: elapsed.as_millis() as u64 };
+        (catalog.newest.id < epoch).then(|| match is_record_due {
+            true => Step::Propose(vec![Change::SetOperation(key, operation)]),
+            false => Step::AwaitSnapshot(epoch),
+        })
     }
 
     /// Returns the wait for the stores' confirmations that the restore of snapshot `id` needs, or the

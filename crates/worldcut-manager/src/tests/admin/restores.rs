@@ -106,8 +106,7 @@ fn a_world_that_cannot_save_is_restored_after_a_timeout_unless_the_command_was_i
 }
 
 #[test]
-#[should_panic(expected = "the new leader has restarted the wait")]
-fn known_issue_a_change_of_the_leader_does_not_extend_the_wait_of_a_restore() {
+fn a_change_of_the_leader_does_not_extend_the_wait_of_a_restore() {
     let mut cluster = Cluster::launch(3, 3);
     let id = create_named(&mut cluster, "old");
     cluster.edit_server_status(to_server(0), |status| {
