@@ -31,6 +31,9 @@ use super::self_test::SelfTest;
 /// failing if it causes two rollbacks within this time.
 pub(super) const REPEAT_WINDOW_MS: u64 = 10 * 60 * 1000;
 
+/// From this repeat on, a probation for the failures of one process lasts as long as that process.
+const INDEFINITE_REPEAT_COUNT: u32 = 2;
+
 /// One in this many machines, rounded up, may have servers on probation for slowness.
 const MACHINES_PER_SLOW_MACHINE: usize = 8;
 
@@ -127,6 +130,7 @@ impl Probations {
             if is_removed
                 || is_needed
                 || self.recoveries.get_duration(server) >= probation.get_duration()
+                    && !probation.needs_restart(health.get_incarnation(server))
             {
                 changes.push(end_probation(context, server));
             }
@@ -265,15 +269,12 @@ impl Probations {
             context.catalog.probations.iter().filter(|(_, it)| it.is_active())
         {
             let machine = context.placement.topology.get_machine(*server).unwrap_or_default();
-            let key = (machine, probation.cause, probation.get_duration().as_secs());
+            let key = (machine, probation.cause, describe_end(context, *server, probation));
             groups.entry(key).or_default().push(*server);
         }
-        let active = groups.into_iter().map(|((machine, cause, duration_s), servers)| {
+        let active = groups.into_iter().map(|((machine, cause, end), servers)| {
             let (names, cause) = (join_names(servers), describe_cause(cause));
-            format!(
-                "on probation for {cause}, until healthy for {duration_s} s: {names} of \
-                 machine-{machine}"
-            )
+            format!("on probation for {cause}, until {end}: {names} of machine-{machine}")
         });
         let kept = self.list_candidates(context).filter_map(|candidate| {
             let reason = self.find_evacuation_blocker(context, &candidate)?;
@@ -305,6 +306,13 @@ fn describe_cause(cause: Cause) -> &'static str {
     match cause {
         Cause::Slowness => "being slow",
         Cause::Failures => "repeated failures",
+    }
+}
+
+fn describe_end(context: LeaderContext, server: NodeId, probation: &Probation) -> String {
+    match probation.needs_restart(context.health.get_incarnation(server)) {
+        true => "a restart or `server undrain`".into(),
+        false => format!("healthy for {} s", probation.get_duration().as_secs()),
     }
 }
 
@@ -372,15 +380,22 @@ fn start_probations(context: LeaderContext, servers: &[NodeId], cause: Cause) ->
     let start_probation = |&server: &NodeId| {
         let (repeat_count, generation) =
             (count_repeats(context, server, cause), context.placement.generation);
+        let incarnation = context.health.get_incarnation(server);
+        let last_incarnation =
+            context.catalog.probations.get(&server).and_then(|it| it.incarnation);
         let probation = Probation {
             cause,
             repeat_count,
             generation,
             end_unix_time_ms: None,
             recovery_unix_time_ms: None,
+            incarnation,
+            is_indefinite: cause == Cause::Failures
+                && repeat_count >= INDEFINITE_REPEAT_COUNT
+                && incarnation.is_some_and(|it| Some(it) == last_incarnation),
         };
-        let (cause, duration) = (describe_cause(cause), probation.get_duration());
-        tracing::warn!("{server} is on probation for {cause}, until healthy for {duration:.0?}");
+        let (cause, end) = (describe_cause(cause), describe_end(context, server, &probation));
+        tracing::warn!("{server} is on probation for {cause}, until {end}");
         Change::SetProbation(server, probation)
     };
     servers.iter().map(start_probation).collect()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::ids::Generation;
+use worldcut_protocol::ids::{Generation, Incarnation};
 
 pub(super) const FIRST_SLOWNESS_DURATION: Duration = Duration::from_secs(20);
 
@@ -30,6 +30,12 @@ pub(super) struct Probation {
     /// Since when the server has been up and not slow, once that has lasted for some seconds.
     #[serde(default)]
     pub recovery_unix_time_ms: Option<u64>,
+    /// The server's process when it started.
+    #[serde(default)]
+    pub incarnation: Option<Incarnation>,
+    /// That process has failed with shards after two probations, in which it was healthy without them.
+    #[serde(default)]
+    pub is_indefinite: bool,
 }
 
 impl Probation {
@@ -44,6 +50,11 @@ impl Probation {
 
     pub(super) fn is_cancelled(&self) -> bool {
         self.end_unix_time_ms == Some(0)
+    }
+
+    /// Returns whether no healthy time of the server's `current` process ends the probation.
+    pub(super) fn needs_restart(&self, current: Option<Incarnation>) -> bool {
+        self.is_indefinite && current == self.incarnation
     }
 
     /// Returns for how long the server must be up and on time.

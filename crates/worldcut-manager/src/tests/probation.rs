@@ -298,3 +298,20 @@ fn a_cold_start_gives_a_shard_that_fits_nowhere_to_its_last_owner() {
     cluster.expect_progress(10 * SECOND);
     assert_eq!(list_shard_counts(&cluster), [4; 4]);
 }
+
+#[test]
+fn a_process_that_falls_silent_after_two_probations_gets_no_shards_until_it_is_restarted() {
+    let (mut cluster, server) = (Cluster::launch(4, 4), to_server(3));
+    for _ in 0..4 {
+        cluster.run_until(60 * SECOND, |cluster| cluster.count_shards(server) > 0);
+        cluster.paused.insert(server);
+        cluster.run_for(3 * SECOND);
+        cluster.paused.remove(&server);
+    }
+    cluster.run_for(170 * SECOND);
+    assert_eq!((cluster.newest.generation, cluster.count_shards(server)), (5, 0));
+    let warnings = cluster.get_status().warnings;
+    assert!(warnings.iter().any(|it| it.contains("until a restart")), "{warnings:?}");
+    cluster.start_node(server);
+    cluster.run_until(170 * SECOND, |cluster| cluster.count_shards(server) > 0);
+}
