@@ -1,10 +1,12 @@
 //! Servers whose binaries differ.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_protocol::ids::ShardId;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState};
+use worldcut_protocol::router::Grid;
 
 use super::{Cluster, SECOND, to_server};
 
@@ -279,4 +281,21 @@ fn an_owner_that_cannot_read_its_preload_holds_up_no_drain() {
     cluster.run_for(30 * SECOND);
     let shard_count = cluster.count_shards(to_server(0));
     assert_eq!(shard_count, 0, "the drain waits for the timeout of the preload");
+}
+
+#[test]
+#[should_panic(expected = "the standbys have turned the routers on")]
+fn known_issue_a_prepared_patch_keeps_the_mode_of_the_transport() {
+    let mut cluster = Cluster::new(1, 3, 15);
+    let machines = Arc::make_mut(&mut cluster.topology).machines.values_mut();
+    machines.for_each(|machine| machine.host = "127.0.0.1".into());
+    let mut cluster = cluster.create_world();
+    let has_routers =
+        |it: &Cluster| Grid::new(&it.get_placement().topology, &it.settings.transport).is_some();
+    assert!(!has_routers(&cluster));
+    for machine in 0..3 {
+        let ports = Vec::from_iter(40_000..40_015);
+        cluster.run_request(AdminRequest::PreparePatch { program_hash: 2, machine, ports });
+    }
+    assert!(!has_routers(&cluster), "the standbys have turned the routers on");
 }
