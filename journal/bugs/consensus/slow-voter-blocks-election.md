@@ -1,4 +1,4 @@
-# A voter with a slow disk blocks the next election (open)
+# A voter with a slow disk blocked the next election
 
 **Found by** an independent model tester of the core under disk faults. `e7b341b` has it too.
 
@@ -13,4 +13,13 @@ That caused [a worse bug](disk-stall-concentrates-voters.md). It was also incomp
 so a slow voter kept its vote, or regained it after the 60 s. And it did nothing for three managers.
 `43005f88` and `3f97d219` counted machines, ended the demotion early and added empty entries. They left a disk that became slow after the last entry undetected, and were reverted with it.
 
-**Tests.** `known_issue_a_voter_with_a_slow_disk_blocks_no_election`, `known_issue_a_voter_whose_disk_became_slow_after_the_last_entry_blocks_no_election`.
+**Fix** (`consensus/slow_votes.rs`). A voter whose vote waits for a write tells the candidate so in each tick. If the granted and pending votes are a majority, and no majority has answered,
+the candidate postpones its own timeout and its supporters'. No vote counts before it is durable.
+
+- That alone elected nobody among four voters. Pre-votes also waited for the write, which released one to each of two candidates at the same instant, so they split every vote. A pre-vote promises nothing, and now leaves at once.
+- My first version postponed every voter's timeout. A voter that returned meanwhile never got the request again, and could not campaign either.
+
+**Tests.** `a_voter_with_a_slow_disk_blocks_no_election`, its two variants, and `a_voter_whose_disk_became_slow_after_the_last_entry_blocks_no_election` were expected failures.
+`a_pending_vote_does_not_delay_an_election_among_the_other_voters` fails with the first version.
+
+**Cost.** Two new messages between managers, sent only during such an election.

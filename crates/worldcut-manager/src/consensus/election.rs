@@ -35,6 +35,10 @@ impl Election {
         Self { incarnation, round: 0, held_votes: BTreeMap::new() }
     }
 
+    pub(super) fn holds_vote(&self, voter: NodeId, term: u64) -> bool {
+        self.held_votes.get(&voter).is_some_and(|held| held.message.term == term)
+    }
+
     /// Adds this process's incarnation to `message` if it is a vote, whose context Raft ignores.
     pub(super) fn sign_vote(&self, mut message: RaftMessage) -> RaftMessage {
         if message.get_msg_type() == MessageType::MsgRequestVoteResponse {

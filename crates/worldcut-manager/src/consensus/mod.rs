@@ -11,6 +11,7 @@ mod membership;
 mod newer_log;
 mod raft_node;
 mod restart;
+mod slow_votes;
 mod unread_log;
 mod voters;
 
@@ -79,6 +80,13 @@ enum PeerMessage {
     OfferReply {
         id: (Incarnation, Time),
         term: Option<u64>,
+    },
+    /// See [`slow_votes`].
+    VotePending {
+        term: u64,
+    },
+    ExtendElection {
+        term: u64,
     },
 }
 
@@ -235,6 +243,12 @@ impl Consensus {
                 Phase::Running(raft_node),
             ) => {
                 raft_node.count_vote(from, (term, round), incarnation);
+            }
+            (Ok(PeerMessage::VotePending { term }), Phase::Running(raft_node)) => {
+                raft_node.record_pending_vote(from, term, effects);
+            }
+            (Ok(PeerMessage::ExtendElection { term }), Phase::Running(raft_node)) => {
+                raft_node.extend_election(term);
             }
             (Ok(PeerMessage::LogQuery { .. }), _) if self.unread_log.is_some() => {}
             (Ok(PeerMessage::LogQuery { nonce, position, fence_term }), phase) => {

@@ -24,6 +24,7 @@ use super::election::Election;
 use super::image::{self, Append, Image, Protobuf};
 use super::membership::{PendingDemotion, RecentChange};
 use super::restart::{PeerRole, PeerState};
+use super::slow_votes::PendingVotes;
 use super::{PeerMessage, apply_entry, forced_quorum, send_to_peer, to_node_id, to_raft_id};
 use crate::Event;
 use crate::catalog::{Catalog, Change};
@@ -86,6 +87,7 @@ pub(crate) struct RaftNode {
     pub(super) pending_demotion: Option<PendingDemotion>,
     last_message_times: BTreeMap<u64, Time>,
     pub(super) election: Election,
+    pub(super) pending_votes: PendingVotes,
     /// The term and number of the last confirmation that was requested, started, and completed.
     requested: (u64, u64),
     started: (u64, u64),
@@ -142,6 +144,7 @@ impl RaftNode {
             pending_demotion: None,
             last_message_times: BTreeMap::new(),
             election: Election::new(node_config.incarnation),
+            pending_votes: PendingVotes::default(),
             requested: (0, 0),
             started: (0, 0),
             confirmed: (0, 0),
@@ -362,6 +365,11 @@ impl RaftNode {
         self.writing.is_none() && log.persisted == log.last_index()
     }
 
+    /// Lists the messages that wait for a write.
+    pub(super) fn list_held_messages(&self) -> impl Iterator<Item = &RaftMessage> {
+        self.writing.iter().chain([&self.pending]).flat_map(|batch| &batch.messages)
+    }
+
     pub(crate) fn is_write_overdue(&self) -> bool {
         self.write_tick_count > WRITE_TIMEOUT_TICKS
     }
@@ -387,6 +395,9 @@ impl RaftNode {
         let failed_election_count = (self.get_term() - self.led_term).saturating_sub(1).min(8);
         self.next_tick_time = now + period * (1 + failed_election_count as u32);
         self.write_tick_count += u32::from(self.writing.is_some());
+        if self.write_tick_count > 1 {
+            self.report_pending_vote(effects);
+        }
         if self.is_leader() {
             self.resume_after_checkpoints();
             self.repeat_transfer();
@@ -445,8 +456,14 @@ impl RaftNode {
             self.confirmed = self.confirmed.max(context);
         }
         // A heartbeat response promises no entry, so a slow disk need not look like a dead peer.
+        // Nor does a pre-vote, and those that one write released together would split the vote.
         let is_urgent = |message: &RaftMessage| {
-            self.synced_term > 0 && message.get_msg_type() == MessageType::MsgHeartbeatResponse
+            use MessageType::{MsgHeartbeatResponse, MsgRequestPreVoteResponse};
+            self.synced_term > 0
+                && matches!(
+                    message.get_msg_type(),
+                    MsgHeartbeatResponse | MsgRequestPreVoteResponse
+                )
         };
         let (urgent, held): (Vec<_>, _) =
             ready.take_persisted_messages().into_iter().partition(is_urgent);

@@ -205,21 +205,32 @@ fn a_disk_stall_that_has_ended_gives_no_rack_a_second_vote() {
 }
 
 #[test]
-#[should_panic(expected = "the managers have elected no leader")]
-fn known_issue_a_voter_with_a_slow_disk_blocks_no_election() {
+fn a_voter_with_a_slow_disk_blocks_no_election() {
     check_election_with_slow_voter(4, 4);
 }
 
 #[test]
-#[should_panic(expected = "the managers have elected no leader")]
-fn known_issue_a_voter_with_a_slow_disk_blocks_no_election_beside_standbys() {
+fn a_voter_with_a_slow_disk_blocks_no_election_beside_standbys() {
     check_election_with_slow_voter(5, 3);
 }
 
 #[test]
-#[should_panic(expected = "the managers have elected no leader")]
-fn known_issue_a_voter_with_a_slow_disk_blocks_no_election_of_three_managers() {
+fn a_voter_with_a_slow_disk_blocks_no_election_of_three_managers() {
     check_election_with_slow_voter(3, 3);
+}
+
+#[test]
+fn a_pending_vote_does_not_delay_an_election_among_the_other_voters() {
+    let mut cluster = Cluster::new(1, 3, 3).with_voter_count(3).create_world();
+    cluster.run_for(5 * SECOND);
+    let (leader, slow_voter) = (cluster.get_leader(), list_voting_followers(&mut cluster)[1]);
+    cluster.disk_delays.insert(slow_voter, 9 * SECOND);
+    cluster.kill_node(leader);
+    cluster.run_for(2 * SECOND);
+    let complete = cluster.newest.complete;
+    cluster.start_node(leader);
+    cluster.run_for(4 * SECOND);
+    assert!(cluster.newest.complete > complete, "the election still waits for {slow_voter}");
 }
 
 fn check_election_with_slow_voter(machine_count: u32, voter_count: usize) {

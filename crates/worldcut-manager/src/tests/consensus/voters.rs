@@ -271,8 +271,7 @@ fn launch_with_long_interval() -> (Cluster, NodeId) {
 }
 
 #[test]
-#[should_panic(expected = "the managers have elected no leader")]
-fn known_issue_a_voter_whose_disk_became_slow_after_the_last_entry_blocks_no_election() {
+fn a_voter_whose_disk_became_slow_after_the_last_entry_blocks_no_election() {
     let (mut cluster, _) = launch_with_long_interval();
     cluster.run_for(40 * SECOND);
     let term = cluster.newest.term;
