@@ -24,8 +24,14 @@ tick gap, and the new one also missed three rates, one by 2.5%. The load took 14
 samples in that time, mostly in the kernel and in copies, and their background threads 574 and 659. The 5,502 misses took 60 ms, and 565 ms at p99; the 6,715 after the
 change took 180 ms and 2,318 ms. So the work is bounded and yields, but whether that ends the saturation is open. Sending the stream is the next suspect.
 
+**The first fix missed the example game.** In a second run at full size, the stores' normal-priority threads took 0.6 cores after the activation, for 0.04 before it, and waited for 3.3.
+A system of Lumen Reach that gets `not_resident` sends its object a message, and the miss of a message still had a player's priority. It now has that of the message's cause.
+
+Three alternations of a patch with six servers and 360,000 objects on five cores show no clear gain. The three runs on a quiet host had a worst window of 164 and 113 ms before, and 77 ms after.
+The other three lost over 80 core-seconds to the hypervisor, and had 474 ms before, and 490 and 975 ms after. In the last of those, the load generator was the limit, and two actions were lost and resubmitted.
+
 **Not done.** Third replicas are still copied while shards are not resident, and a stream is still compressed for a server on the same machine.
 
-**Tests.** `a_store_runs_few_misses_at_once_and_those_of_ticks_at_a_low_priority` and `the_view_of_a_later_snapshot_reads_no_old_delta_again`.
+**Tests.** `a_store_runs_few_misses_at_once_and_those_of_ticks_at_a_low_priority`, `the_miss_of_a_message_has_the_priority_of_its_cause` and `the_view_of_a_later_snapshot_reads_no_old_delta_again`.
 
 **Cost.** On a saturated host, timers, tick handlers and systems waited three to four times as long for an object.

@@ -1,5 +1,6 @@
 //! What a gateway knows of the cluster: the leader, the placement and the epochs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use worldcut_protocol::defect::{Defect, Defects};
 use worldcut_protocol::follower::Follower;
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role, ShardId};
 use worldcut_protocol::lineage::{HistoryId, Lineage, SnapshotRef};
-use worldcut_protocol::node::{Effects, NodeConfig};
+use worldcut_protocol::node::{Effects, NodeConfig, Time};
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::control::Directive;
@@ -47,6 +48,8 @@ pub(super) struct ClusterState {
     epochs: Epochs,
     /// The newest placement, which may be of an older generation.
     placement: Option<Arc<Placement>>,
+    /// When each server last sent events.
+    event_times: BTreeMap<NodeId, Time>,
 }
 
 impl ClusterState {
@@ -63,6 +66,7 @@ impl ClusterState {
             generation: 0,
             epochs: Epochs::default(),
             placement: None,
+            event_times: BTreeMap::new(),
         }
     }
 
@@ -201,6 +205,18 @@ impl ClusterState {
     /// Returns the highest epoch whose results of this generation are durable.
     pub(super) fn get_durable_epoch(&self) -> Epoch {
         self.epochs.complete + u64::from(self.defects.contains(Defect::EarlyDurable))
+    }
+
+    pub(super) fn record_events(&mut self, now: Time, server: NodeId) {
+        self.event_times.insert(server, now);
+    }
+
+    /// Returns whether the server of `shard` has sent this gateway nothing for the failure timeout,
+    /// although it has saved its part of a snapshot that was cut after `epoch`.
+    pub(super) fn is_link_broken(&self, now: Time, shard: ShardId, epoch: Epoch) -> bool {
+        let event_time = self.find_server(shard).and_then(|server| self.event_times.get(&server));
+        self.epochs.complete > epoch
+            && event_time.is_none_or(|time| now > *time + self.failure_timeout)
     }
 
     pub(super) fn count_heartbeat(&mut self) {

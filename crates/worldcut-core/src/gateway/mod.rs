@@ -382,6 +382,7 @@ impl Gateway {
             return;
         }
         self.cluster.observe_epoch(batch.generation, batch.color);
+        self.cluster.record_events(now, from);
         self.feeds.record_events(from);
         self.cluster.is_leader_active = batch.has_leader && self.cluster.has_leader_timed_out();
         let old_result_bytes = self.result_byte_count;

@@ -7,7 +7,7 @@ use worldcut_client::protocol::{
     Action, ActionError, ActionResult, Durable, ErrorCode, GatewayError, GatewayFrame, Hello, Json,
     ResultFrame, SyncFrame,
 };
-use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::ids::{Epoch, ShardId};
 use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::node::Time;
 use worldcut_protocol::protocol::session::{
@@ -50,6 +50,7 @@ const PROBE_TIMEOUT_COUNT: u32 = 2;
 
 /// Added to twice the failure timeout, this is how long a server may leave a connection without
 /// an answer. The leader replaces a dead server sooner, so the fault is on this gateway's side.
+/// Snapshots that complete meanwhile prove that earlier.
 const UNREACHABLE_MARGIN: Duration = Duration::from_secs(3);
 
 /// A server checks each open connection every 5 s. After this long without any event, it may have
@@ -99,6 +100,8 @@ pub(super) struct Session {
     repeated_byte_count: usize,
     last_event_time: Time,
     pub timer: RetryTimer,
+    /// The epoch in which the requests were last repeated.
+    repeat_epoch: Epoch,
     /// Present if the client asked for affinity hints.
     pub hint_timer: Option<HintTimer>,
     pub view_relay: ViewRelay,
@@ -165,6 +168,7 @@ impl Session {
             repeated_byte_count: 0,
             last_event_time: Time::ZERO,
             timer: RetryTimer::default(),
+            repeat_epoch: 0,
             view_relay: ViewRelay::new(hello.binary_views),
             input: None,
             subscriptions: Subscriptions::default(),
@@ -226,7 +230,13 @@ impl Session {
         if cluster.is_leader_silent() {
             self.timer.reset_timeout_count();
         }
-        if self.timer.get_silent_duration() > compute_unreachable_timeout(cluster) {
+        let silent_duration = self.timer.get_silent_duration();
+        let repeat_epoch = std::mem::replace(&mut self.repeat_epoch, cluster.get_color());
+        // The last repeat must have included an `Attach`.
+        let is_link_broken = self.timer.get_timeout_count() > PROBE_TIMEOUT_COUNT
+            && silent_duration > cluster.get_failure_timeout()
+            && cluster.is_link_broken(context.now, self.shard, repeat_epoch);
+        if is_link_broken || silent_duration > compute_unreachable_timeout(cluster) {
             let message = "this gateway cannot reach the actor's server; use another one";
             return Err(GatewayError::new(ErrorCode::Overloaded, message));
         }

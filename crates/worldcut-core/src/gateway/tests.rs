@@ -455,6 +455,29 @@ fn an_unreachable_server_closes_the_connection_but_a_slow_action_does_not() {
 }
 
 #[test]
+fn a_server_that_saves_snapshots_and_sends_no_event_closes_the_connection_after_one_timeout() {
+    for (has_snapshots, has_events, is_closed) in
+        [(true, false, true), (false, false, false), (true, true, false)]
+    {
+        let mut fixture = Fixture::with_actions(1);
+        let server = NodeId::new(Role::Server, 0);
+        for step in 1..=30 {
+            fixture.advance_time(100);
+            if has_snapshots {
+                let (cut, complete) = (5 + step, 4 + step);
+                let directive = Directive { cut, complete, ..fixture.directive.unwrap() };
+                fixture.directive = Some(directive);
+            }
+            if has_events {
+                fixture.gateway.cluster.record_events(fixture.now, server);
+            }
+            assert!(step >= 20 || fixture.take_outputs().is_empty(), "closed in step {step}");
+        }
+        assert_eq!(fixture.take_outputs(), is_closed.then_some("Overloaded").as_slice());
+    }
+}
+
+#[test]
 fn an_update_for_an_unknown_connection_detaches_it() {
     let mut fixture = Fixture::new();
     fixture.deliver_event(1, 5, 1, EventKind::Update { actor: ObjectId(7), json: "{}".into() });
