@@ -62,16 +62,17 @@ impl Evictions {
         ban.map(|ban| ban.cause.as_str())
     }
 
-    /// Returns whether `server`, which is not a member, may become one. A rollback does not wait
-    /// for probes, since it may need the candidates' memory, but it takes none that is unverified.
+    /// Returns whether `server`, which is not a member, may become one. A rollback takes the new
+    /// process of a member without probes. Any other server may have been banned by an earlier leader.
     pub(super) fn is_admissible(
         &self,
         server: NodeId,
         is_rolling_back: bool,
-        health: &Health,
+        LeaderContext { placement, health, .. }: LeaderContext,
     ) -> bool {
         self.admissions.has_passed(server)
             || is_rolling_back
+                && placement.members.contains_key(&server)
                 && !self.bans.contains_key(&server)
                 && health.servers[&server].status.failed_stores.is_empty()
                 && self.admissions.list_unreached(server, health).is_empty()
@@ -204,11 +205,21 @@ impl Evictions {
                 && !is_banned(*server)
                 && !placement.is_standby(*server)
         });
+        // Members that have not reported to this leader yet, or will rejoin a running world.
+        let pending = Vec::from_iter(placement.members.keys().copied().filter(|member| {
+            !members.contains_key(member)
+                && !health.has_exited(*member)
+                && !health.is_nearly_lost(*member)
+                && !is_banned(*member)
+                && (health.get_incarnation(*member).is_none() || !members.is_empty())
+        }));
         let list_peers = |server| {
             let mut stores = health.servers[&server].status.failed_stores.clone();
             stores.extend(self.bans.get(&server).into_iter().flat_map(|ban| &ban.stores));
             let peers = members.keys().map(|member| (*member, Lane::World)).chain(stores);
-            peers.filter(|(peer, _)| health.is_up(*peer))
+            let pending = pending.iter().filter(move |_| !placement.members.contains_key(&server));
+            let pending = pending.map(|member| (*member, Lane::World));
+            peers.filter(|(peer, _)| health.is_up(*peer)).chain(pending)
         };
         self.admissions.reconcile(candidates, list_peers, health)
     }

@@ -257,7 +257,7 @@ impl Recovery {
                 && !is_departing(server)
                 && !placement.is_standby(server)
                 && builds::describe_mismatch(server, type_hash, health).is_none()
-                && self.evictions.is_admissible(server, is_rolling_back, health)
+                && self.evictions.is_admissible(server, is_rolling_back, context)
         });
         MemberPlan { survivors, joining: joining.map(|(server, _)| *server).collect(), lost }
     }

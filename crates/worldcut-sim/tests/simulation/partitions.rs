@@ -72,6 +72,45 @@ fn a_new_leader_does_not_readmit_a_partitioned_server() -> Result {
     check_exclusion_across_leaders(simulation, 25, "server-1 cannot join until it reaches server-0")
 }
 
+/// Returns a cluster in which a lasting partition from `server-0` keeps `server-1` out.
+fn start_cluster_with_excluded_server() -> Result<Simulation> {
+    let outage = build_one_way_outage(&SERVERS[..1], &SERVERS[1..2]);
+    let mut simulation = start_cluster_with_outage(outage, Duration::from_secs(60))?;
+    simulation.run_for(Duration::from_secs(8))?;
+    assert!(!simulation.get_placement().members.contains_key(&SERVERS[1]));
+    Ok(simulation)
+}
+
+fn expect_lasting_exclusion(mut simulation: Simulation, rollback_count: u64) -> Result {
+    for _ in 0..200 {
+        simulation.run_for(milliseconds(100))?;
+        let members = &simulation.get_placement().members;
+        assert!(!SERVERS[..2].iter().all(|it| members.contains_key(it)), "{members:?}");
+    }
+    assert_eq!(simulation.finish()?.rollback_count, rollback_count);
+    Ok(())
+}
+
+#[test]
+fn a_rollback_just_after_an_election_does_not_readmit_a_partitioned_server() -> Result {
+    for crashed_server in [SERVERS[2], SERVERS[0]] {
+        let mut simulation = start_cluster_with_excluded_server()?;
+        let nodes = vec![simulation.get_status()?.leader, crashed_server];
+        simulation.inject_fault(Fault::Stop(nodes, StopMode::Crash), milliseconds(50));
+        expect_lasting_exclusion(simulation, 2)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_leader_admits_no_server_before_every_member_has_reported() -> Result {
+    let mut simulation = start_cluster_with_excluded_server()?;
+    let leader = simulation.get_status()?.leader;
+    simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), Duration::from_secs(5));
+    simulation.inject_fault(Fault::Pause(vec![SERVERS[0]]), milliseconds(900));
+    expect_lasting_exclusion(simulation, 1)
+}
+
 #[test]
 fn a_new_leader_does_not_readmit_a_server_that_cannot_use_the_stores() -> Result {
     let outage = build_one_way_outage(&SERVERS[..1], &STORES);
