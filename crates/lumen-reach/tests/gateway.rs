@@ -504,6 +504,18 @@ async fn a_reconnect_does_not_reset_the_rate_limit() {
 }
 
 #[tokio::test]
+async fn a_connection_above_the_rate_limit_gets_pongs_while_its_pings_are_unread() {
+    let world = World::start_with_setting("gateway.max_frames_per_s = 1").await;
+    let mut socket = world.log_in(get_character(0)).await;
+    for _ in 0..300 {
+        socket.submit_action(build_payment()).await;
+    }
+    for _ in 0..3 {
+        socket.receive_frame("pong").await;
+    }
+}
+
+#[tokio::test]
 async fn a_burst_of_logins_at_all_gateways_fills_the_world_exactly() {
     let workload = WORKLOAD.replace("machines = 1, servers = 2", "machines = 3, servers = 3");
     let workload = format!("gateway.max_players = 3\n{workload}");

@@ -24,6 +24,8 @@ use crate::websocket::{MessageKind, MessageReader, Poller};
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// After this many reads of one socket, the other sockets and the state machine get their turn.
 const MAX_READS_PER_TURN: usize = 4;
+/// A client whose frames wait for `gateway.max_frames_per_s` gets a `pong` with this period.
+const THROTTLED_PONG_PERIOD: Duration = Duration::from_millis(500);
 
 /// What a socket's task and the reader know of its input.
 #[derive(Default)]
@@ -136,6 +138,12 @@ impl Reader {
 
     fn read_socket(&mut self, now: Instant, mailbox: &Mailbox) -> Interruption {
         let state = &mut *mailbox.input.borrow_mut();
+        if let Some((start, _)) = state.burst.filter(|(start, _)| *start > now) {
+            // Its pings are unread, so neither side may take the other for silent.
+            state.silent_period_count = 0;
+            self.inputs.extend(state.is_authenticated.then_some(Input::Ping));
+            return Interruption::Postponed(start.min(now + THROTTLED_PONG_PERIOD));
+        }
         let limits = (Role::Server, self.shared.settings.max_frame_bytes);
         // The first turn of the loop handles the frames that an earlier call has left.
         let mut byte_count = 0;
@@ -183,7 +191,7 @@ fn count_message(
     }
     let frame_period = Duration::from_secs(1) / shared.settings.max_frames_per_s.get();
     (*start, *unit_count) = (now.max(*start + frame_period * *unit_count), 0);
-    ControlFlow::Break(Interruption::Postponed(*start))
+    ControlFlow::Break(Interruption::Postponed((*start).min(now + THROTTLED_PONG_PERIOD)))
 }
 
 fn decode_message(
