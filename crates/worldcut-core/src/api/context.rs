@@ -208,6 +208,7 @@ impl<'a> Context<'a> {
 
     pub(super) fn write_ticking(&mut self, is_ticking: bool) {
         let key = RowKey::TICKING;
+        let is_ticking = is_ticking && !self.is_empty_space();
         if is_ticking { self.write_row(key, &()) } else { self.remove_row(key) }
     }
 

@@ -254,7 +254,6 @@ impl Context<'_> {
         if let Some(continuation) = continuation {
             self.check_retry_capacity(continuation.tag)?;
         }
-        self.record_effects_after_call();
         let staging = &self.executor.staging;
         let own = if staging.has_effects() { Progress::CallerChanged } else { Progress::Unchanged };
         let progress = own.max(staging.progress);
@@ -264,6 +263,8 @@ impl Context<'_> {
         send(self, call_id)?;
         let row = CallRow { origin: self.origin, sender: self.sender, continuation };
         self.write_row(RowKey::new(tag::CALL, call_id), &row);
+        // For an earlier call of this handler, this one is an effect.
+        self.record_effects_after_call();
         let staging = &mut self.executor.staging;
         staging.call_id = call_id;
         staging.step_count += 1;

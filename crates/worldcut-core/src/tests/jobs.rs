@@ -1,5 +1,9 @@
 //! Tests of jobs.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -113,4 +117,93 @@ fn a_credit_handler_can_start_jobs() {
     world.run_handler(ObjectId(0), pay).unwrap();
     world.run_ticks(3);
     assert_eq!(world.get_balance(player, Currency::GOLD), 113);
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 3, reply = String, crate = crate::api)]
+struct GenerateText {
+    byte_count: usize,
+}
+
+/// Mints one gold, and adds a row.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 4, crate = crate::api)]
+struct RecordText;
+
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(tag = 5, key = u64, crate = crate::api)]
+struct Receipt(Vec<u8>);
+
+fn write_receipt(cx: &mut Context, byte_count: usize) -> Result<()> {
+    let key = cx.generate_id()?.0;
+    cx.set(key, Receipt(vec![0; byte_count]));
+    Ok(())
+}
+
+/// `RecordText` panics while the returned flag is set.
+fn create_text_world() -> (TestWorld, ObjectId, Arc<AtomicBool>) {
+    let is_faulty = Arc::new(AtomicBool::new(false));
+    let flag = is_faulty.clone();
+    let mut world = TestWorld::new(|game| {
+        game.add_component::<Receipt>();
+        game.add_job(|GenerateText { byte_count }| Ok("x".repeat(byte_count)));
+        game.add_input("generate", |cx, job: GenerateText| {
+            _ = cx.start_job(job, RecordText)?;
+            write_receipt(cx, 1)
+        });
+        game.add_continuation(move |cx, RecordText, _: Result<String>| {
+            if flag.load(Relaxed) {
+                std::panic::resume_unwind(Box::new(()));
+            }
+            write_receipt(cx, 1)?;
+            cx.mint_currency(Currency::GOLD, 1, 0)?;
+            cx.reply(())
+        });
+    });
+    let player = world.create_object(ShardId(0), "player", |_| Ok(()));
+    (world, player, is_faulty)
+}
+
+fn start_text_jobs(world: &mut TestWorld, player: ObjectId, job_count: usize, byte_count: usize) {
+    let start_jobs = |cx: &mut Context| {
+        for _ in 0..job_count {
+            _ = cx.start_job(GenerateText { byte_count }, RecordText)?;
+        }
+        write_receipt(cx, 1)
+    };
+    world.run_handler(player, start_jobs).unwrap();
+}
+
+#[test]
+fn a_continuation_runs_again_if_any_kind_of_handler_had_effects_after_starting_its_job() {
+    let (mut world, player, is_faulty) = create_text_world();
+    is_faulty.store(true, Relaxed);
+    world.send_input(player, json!({"kind": "generate", "byte_count": 1}));
+    start_text_jobs(&mut world, player, 3, 1);
+    world.run_ticks(2);
+    assert_eq!(world.get_balance(player, Currency::GOLD), 0);
+    is_faulty.store(false, Relaxed);
+    world.run_ticks(100);
+    assert_eq!(world.get_balance(player, Currency::GOLD), 4);
+}
+
+#[test]
+fn waiting_replies_do_not_count_toward_the_size_limit_of_their_object() {
+    for is_quarantined in [true, false] {
+        let (mut world, player, is_faulty) = create_text_world();
+        let set_fault = |world: &mut TestWorld, has_fault| match is_quarantined {
+            true => world.set_quarantine::<RecordText>(has_fault),
+            false => is_faulty.store(has_fault, Relaxed),
+        };
+        set_fault(&mut world, true);
+        start_text_jobs(&mut world, player, 40, 512 << 10);
+        world.run_ticks(2);
+        assert_eq!(world.get_balance(player, Currency::GOLD), 0);
+        world.run_handler(player, |cx| write_receipt(cx, 1)).unwrap();
+        let fill = |cx: &mut Context| (0..40).try_for_each(|_| write_receipt(cx, 512 << 10));
+        assert_eq!(world.run_handler(player, fill).unwrap_err().code, Error::LIMIT_EXCEEDED);
+        set_fault(&mut world, false);
+        world.run_ticks(100);
+        assert_eq!(world.get_balance(player, Currency::GOLD), 40, "{is_quarantined}");
+    }
 }

@@ -1,7 +1,8 @@
 //! The ticks in which a space's systems run, and in which they see a member.
 
 use serde::{Deserialize, Serialize};
-use worldcut_protocol::rows::RowKey;
+use worldcut_protocol::codec;
+use worldcut_protocol::rows::{Body, Envelope, RowKey};
 
 use super::*;
 use crate::api::{Position, SpaceOptions};
@@ -179,4 +180,49 @@ fn a_system_that_runs_a_handler_on_its_own_space_cancels_none_of_its_missed_tick
         run_shard_tick(&mut world, ShardId(0), (tick < 5).then_some(room), |_| {});
     }
     assert_eq!([room, cat].map(|id| list_visits(&mut world, id)), [[1, 2, 3, 4, 5]; 2]);
+}
+
+#[test]
+fn an_empty_space_does_not_tick_whatever_the_game_requests() {
+    let mut world = TestWorld::new(register);
+    let room = world.create_space("room", SpaceOptions::new(9.0, 9.0), |cx| {
+        cx.set_ticking(true);
+        Ok(())
+    });
+    world.run_ticks(2);
+    [false, true].into_iter().for_each(|it| set_ticking(&mut world, room, it));
+    world.run_ticks(2);
+    let dog = world.create_object(ShardId(0), "dog", |_| Ok(()));
+    move_member(&mut world, dog, room);
+    world.run_ticks(2);
+    assert_eq!(list_visits(&mut world, room), [5, 6]);
+}
+
+#[test]
+fn a_space_that_arrives_after_its_member_repeats_none_of_that_members_ticks() {
+    let mut world = TestWorld::new(register);
+    let [_, runner] = create_room(&mut world, 0, 0);
+    world.run_ticks(1);
+    let options = SpaceOptions::new(9.0, 9.0).with_shard(ShardId(1));
+    let room = world.run_system(ShardId(0), |zone| {
+        let create = |cx: &mut Context| {
+            cx.create_space("room", options, |cx| cx.add_member(runner, POSITION))
+        };
+        zone.run_handler(ObjectId::from_zone(ShardId(0)), create).unwrap()
+    });
+    (0..3).for_each(|_| world.run_tick());
+    let is_migration = |message: &Vec<u8>| {
+        let envelope: Envelope = codec::decode(message).unwrap();
+        envelope.to == room && matches!(envelope.body, Body::Migration { .. })
+    };
+    let index = world.in_flight.iter().position(is_migration).unwrap();
+    let migration = world.in_flight.remove(index);
+    // The reply to the admission is forwarded until the room arrives.
+    (0..100).for_each(|_| _ = world.deliver_message());
+    assert!(world.shards[1].table.find_object(runner).is_some());
+    (0..3).for_each(|_| world.run_tick());
+    world.in_flight.push(migration);
+    world.deliver_all_messages();
+    world.run_ticks(2);
+    assert_eq!(list_visits(&mut world, runner), Vec::from_iter(1..=9));
 }

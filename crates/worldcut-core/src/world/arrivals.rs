@@ -10,7 +10,7 @@ use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
 use worldcut_protocol::rows::RowKey;
 
 use super::dispatch::Dispatcher;
-use super::{Shard, Value};
+use super::{MAX_MISSED_TICKS, Shard, Value};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Arrival {
@@ -63,7 +63,11 @@ impl Shard {
         let spaces = &self.table.indexes.spaces;
         let Some(space) = spaces.get_space(id) else { return self.summary.tick };
         let local_object = spaces.get_cell(space).map_or(space, |cell| cell.object);
-        self.get_object_tick(local_object).min(self.summary.tick)
+        match self.table.find_object(local_object) {
+            Some(_) => self.get_object_tick(local_object).min(self.summary.tick),
+            // It is in transit, and will make up for the ticks that it has missed.
+            None => self.summary.tick.saturating_sub(MAX_MISSED_TICKS),
+        }
     }
 }
 

@@ -32,7 +32,7 @@ const RETRY_BIT: u64 = 1 << 63;
 const INDEX_BIT_COUNT: u32 = 31;
 const INDEX_MASK: u64 = (1 << INDEX_BIT_COUNT) - 1;
 
-fn build_retry_key(continuation_tag: u32, index: u64) -> RowKey {
+pub(super) fn build_retry_key(continuation_tag: u32, index: u64) -> RowKey {
     let prefix = RETRY_BIT | (u64::from(continuation_tag) << INDEX_BIT_COUNT);
     RowKey::new(tag::TIMER, prefix | (index & INDEX_MASK))
 }

@@ -9,6 +9,7 @@ use worldcut_protocol::ids::{Currency, ObjectId, ShardId};
 use worldcut_protocol::rows::{Body, Envelope, RowKey, Typed, tag};
 use worldcut_protocol::transfers::Cause;
 
+use super::continuation_retries::build_retry_key;
 use super::object::get_row_bytes;
 use super::{ContinuationRetry, Executor, Object, Shard, Value};
 use crate::api::{
@@ -286,6 +287,7 @@ impl Dispatcher<'_> {
     ) -> Result<T> {
         let result = self.execute(invocation, |context| {
             let value = handler(context)?;
+            context.record_effects_after_call();
             check_object_limits(context)
                 .inspect_err(|error| context.record_commit_failure(error))?;
             Ok(value)
@@ -465,6 +467,16 @@ impl Context<'_> {
     }
 }
 
+/// Returns the size of the object's suspended messages and retries of continuations.
+#[cold]
+fn sum_waiting_bytes(context: &Context) -> usize {
+    let sum_bytes = |first: RowKey| {
+        let rows = context.object.list_rows(first).take_while(|(key, _)| key.tag == first.tag);
+        rows.map(|(_, row)| get_row_bytes(Some(row))).sum::<usize>()
+    };
+    sum_bytes(RowKey::new(tag::SUSPENDED, 0)) + sum_bytes(build_retry_key(0, 0))
+}
+
 #[inline]
 pub(super) fn check_object_limits(context: &Context) -> Result<()> {
     let staging = &context.executor.staging;
@@ -480,6 +492,10 @@ pub(super) fn check_object_limits(context: &Context) -> Result<()> {
     match staging.rows.find_excess_size(context.object, limit) {
         None => Ok(()),
         Some(_) if staging.is_exempt_from_limits => Ok(()),
+        // Only a continuation that commits can remove a waiting reply.
+        Some(size) if may_stay_large && size <= MAX_OBJECT_BYTES + sum_waiting_bytes(context) => {
+            Ok(())
+        }
         // Operators and services act through a zone's object, which unclaimed assets can fill.
         Some(size)
             if may_stay_large && size <= limit + get_row_bytes(context.find_forwarding_row()) =>

@@ -369,12 +369,12 @@ impl Context<'_> {
 
     /// `row` already counts `member`.
     fn record_admission(&mut self, member: ObjectId, row: SpaceRow) {
+        self.write_row(RowKey::SPACE, &row);
         if self.list_records().next().is_none() && !self.is_cell() {
             // Even if this build has nothing to run, since a patch can add something.
             self.set_ticking(true);
         }
         self.write_row(get_member_key(member), &(self.count_admissions(member) + 1));
-        self.write_row(RowKey::SPACE, &row);
     }
 }
 

@@ -39,6 +39,13 @@ impl Context<'_> {
         }
     }
 
+    /// A cell ticks even without members of its own, since those of other cells may be in it.
+    pub(in crate::api) fn is_empty_space(&self) -> bool {
+        self.read_row(RowKey::SPACE).is_some()
+            && !self.is_cell()
+            && self.read_space_row().is_ok_and(|row| row.member_count == 0)
+    }
+
     pub(super) fn read_pause(&self) -> Pause {
         let row = self.decode_row(RowKey::SPACE_PAUSE);
         row.expect("only the engine writes pause rows").unwrap_or_default()
