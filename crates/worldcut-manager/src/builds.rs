@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::ids::{Generation, NodeId};
+use worldcut_protocol::patch::PatchStage;
 use worldcut_protocol::protocol::control::{LoadFailure, ServerStatus};
 
 use super::catalog::{Catalog, Change};
@@ -146,20 +147,80 @@ pub(super) fn replace_programs(context: LeaderContext, joining: &BTreeSet<NodeId
     Change::SetReplacedPrograms(replaced)
 }
 
-/// Lists the programs whose servers may not be members: those that a patch has replaced. While the
-/// lock is open, most live servers can bring one back, which is how `down` and `up` undo a patch.
+/// Lists the programs whose servers may not be members: those that a patch has replaced, and those
+/// of [`list_inactive_programs`]. If the lock is open and no member runs another build, most live
+/// servers can bring a replaced one back, which is how `down` and `up` undo a patch.
 pub(super) fn list_refused_programs(catalog: &Catalog, health: &Health) -> BTreeSet<u64> {
     let mut refused = catalog.replaced_programs.clone();
-    if catalog.type_lock != TypeLock::Closed || catalog.needs_reconstruction {
-        let is_standby = |it| catalog.placement.as_ref().is_some_and(|last| last.is_standby(it));
-        let live =
-            || health.servers.iter().filter(|(it, _)| health.is_up(**it) && !is_standby(**it));
+    let is_replaced = |it: &ServerStatus| list_hashes(it).any(|hash| refused.contains(&hash));
+    if (catalog.type_lock != TypeLock::Closed || catalog.needs_reconstruction)
+        && list_surviving_members(catalog, health).all(is_replaced)
+    {
+        let live = || list_live_servers(catalog, health);
         refused.retain(|hash| {
-            2 * live().filter(|(_, it)| list_hashes(&it.status).any(|own| own == *hash)).count()
+            2 * live().filter(|it| list_hashes(it).any(|own| own == *hash)).count()
                 <= live().count()
         });
     }
-    refused
+    let inactive = list_inactive_programs(catalog, health, &refused);
+    &refused | &inactive
+}
+
+/// Lists the servers that are up, without standbys.
+fn list_live_servers<'a>(
+    catalog: &'a Catalog,
+    health: &'a Health,
+) -> impl Iterator<Item = &'a ServerStatus> {
+    let is_standby = |it| catalog.placement.as_ref().is_some_and(|last| last.is_standby(it));
+    let live = health.servers.iter().filter(move |(it, _)| health.is_up(**it) && !is_standby(**it));
+    live.map(|(_, record)| &record.status)
+}
+
+fn list_surviving_members<'a>(
+    catalog: &'a Catalog,
+    health: &'a Health,
+) -> impl Iterator<Item = &'a ServerStatus> {
+    let members = catalog.placement.iter().flat_map(|placement| &placement.members);
+    let members =
+        members.filter(|(server, member)| health.describe_loss(**server, member).is_none());
+    members.filter_map(|(server, _)| Some(&health.servers.get(server)?.status))
+}
+
+/// Keeps one build in the world until a prepared patch is activated. That is the members' build, and
+/// without members the old one, unless every server that could join has the patch's.
+fn list_inactive_programs(
+    catalog: &Catalog,
+    health: &Health,
+    replaced: &BTreeSet<u64>,
+) -> BTreeSet<u64> {
+    use PatchStage::{Checking, Pausing, Preparing};
+    let patch = catalog.placement.as_ref().and_then(|placement| placement.patch.as_ref());
+    let Some(patch) = patch.filter(|it| matches!(it.stage, Preparing | Pausing | Checking)) else {
+        return BTreeSet::new();
+    };
+    let candidates = list_live_servers(catalog, health).filter(|status| {
+        catalog.get_fixed_type_hash().is_none_or(|hash| status.type_hash == Some(hash))
+            && !list_hashes(status).any(|hash| replaced.contains(&hash))
+    });
+    let candidates = BTreeSet::from_iter(candidates.filter_map(|status| status.program_hash));
+    let members = list_surviving_members(catalog, health);
+    let members = BTreeSet::from_iter(members.filter_map(|status| status.program_hash));
+    let prepared = BTreeSet::from([patch.program_hash]);
+    if members == prepared {
+        &candidates - &prepared
+    } else if members.contains(&patch.program_hash) || members.is_empty() && candidates == prepared
+    {
+        BTreeSet::new()
+    } else {
+        &candidates & &prepared
+    }
+}
+
+/// Returns the change that keeps the servers of [`list_inactive_programs`] out after an abort.
+pub(super) fn replace_inactive_programs(context: LeaderContext) -> Option<Change> {
+    let replaced = &context.catalog.replaced_programs;
+    let inactive = list_inactive_programs(context.catalog, context.health, replaced);
+    (!inactive.is_empty()).then(|| Change::SetReplacedPrograms(replaced | &inactive))
 }
 
 /// Returns whether `server` is up and no standby, and lacks the catalog's fixed type hash or has a
@@ -258,7 +319,7 @@ pub(super) fn describe_mismatch(
     let cause = if status.type_hash.zip(type_hash).is_some_and(|(own, world)| own != world) {
         "its binary has other stored types or handlers than the world's"
     } else if list_hashes(status).any(|hash| health.refused_programs.contains(&hash)) {
-        "a patch has replaced its binary"
+        "a patch has replaced its binary, or has not activated it"
     } else {
         return None;
     };

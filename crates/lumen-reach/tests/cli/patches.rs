@@ -252,6 +252,17 @@ fn a_server_that_is_added_during_a_prepared_patch_runs_the_active_build() {
 }
 
 #[test]
+fn a_server_that_is_added_during_a_patch_has_the_active_build() {
+    let (cluster, release) = start_patched_cluster();
+    let (expected, rebuild) =
+        (wait_for_common_build(&cluster), install_rebuild(&release, "rebuild"));
+    expect_success(run_release(&rebuild, &cluster, "patch prepare"));
+    cluster.run_command("server add --machine machine-0");
+    expect_success(run_release(&rebuild, &cluster, "patch abort"));
+    assert_eq!(wait_for_common_build(&cluster), expected);
+}
+
+#[test]
 fn up_does_not_start_the_build_of_an_aborted_patch() {
     let (cluster, release) = start_patched_cluster();
     let (expected, rebuild) =

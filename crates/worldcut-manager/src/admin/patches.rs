@@ -9,7 +9,7 @@ use worldcut_protocol::protocol::admin::Conflict;
 use worldcut_protocol::topology::{MachineIndex, NodeAddress, Topology};
 
 use super::{Evaluator, NOT_STARTED, Step, StepResult, check_unblocked};
-use crate::builds::allow_hashes;
+use crate::builds::{allow_hashes, replace_inactive_programs};
 use crate::catalog::{Change, Operation, RequestKey, edit_placement};
 use crate::join_names;
 use crate::observations::LeaderContext;
@@ -218,7 +218,11 @@ impl<'a> Evaluator<'a> {
             Some(PatchStage::Starting { .. }) => {
                 check_unblocked(self.blocked_reason).map(|()| NOT_STARTED)
             }
-            Some(_) => finish_request(key, vec![edit_patch(self.context.placement, retire)]),
+            Some(_) => {
+                let mut changes = vec![edit_patch(self.context.placement, retire)];
+                changes.extend(replace_inactive_programs(self.context));
+                finish_request(key, changes)
+            }
         }
     }
 }

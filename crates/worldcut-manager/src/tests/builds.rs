@@ -299,3 +299,65 @@ fn known_issue_a_prepared_patch_keeps_the_mode_of_the_transport() {
     }
     assert!(!has_routers(&cluster), "the standbys have turned the routers on");
 }
+
+/// Restarts the servers with `indices` with the program `hash`, and with the world's types.
+fn restart_with_program(cluster: &mut Cluster, indices: Range<u32>, hash: u64) {
+    for server in indices.map(to_server) {
+        cluster.edit_server_status(server, move |status| {
+            (status.program_hash, status.type_hash) = (Some(hash), Some(1));
+        });
+        cluster.start_node(server);
+    }
+    cluster.run_for(8 * SECOND);
+}
+
+fn launch_with_prepared_program(program_hash: u64) -> Cluster {
+    let mut cluster = launch_with_type_hash(1);
+    cluster.expect_progress(SECOND);
+    cluster.run_request(AdminRequest::PreparePatch { program_hash, machine: 0, ports: vec![9] });
+    assert!(cluster.get_placement().patch.is_some());
+    cluster
+}
+
+#[test]
+fn the_build_of_a_prepared_patch_joins_no_running_world_even_after_an_abort() {
+    let mut cluster = launch_with_prepared_program(2);
+    restart_with_program(&mut cluster, 1..4, 2);
+    assert_eq!(list_members(&cluster), [0]);
+    cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
+    cluster.run_for(8 * SECOND);
+    assert_eq!(list_members(&cluster), [0]);
+    restart_with_program(&mut cluster, 1..4, 1);
+    assert_eq!(list_members(&cluster), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_cold_start_with_a_prepared_patch_runs_one_build() {
+    for (new_count, expected_members) in [(3, vec![3]), (4, vec![0, 1, 2, 3])] {
+        let mut cluster = launch_with_prepared_program(2);
+        cluster.kill_all();
+        for server in (0..new_count).map(to_server) {
+            cluster.edit_server_status(server, |status| {
+                (status.program_hash, status.type_hash) = (Some(2), Some(1));
+            });
+        }
+        cluster.start_all();
+        cluster.run_for(8 * SECOND);
+        cluster.expect_progress(25 * SECOND);
+        assert_eq!(list_members(&cluster), expected_members);
+        restart_with_program(&mut cluster, 0..1, 1);
+        assert_eq!(list_members(&cluster).contains(&0), new_count == 3);
+    }
+}
+
+#[test]
+fn a_restore_readmits_no_replaced_build_beside_a_member_with_another() {
+    let mut cluster = launch_with_prepared_program(2);
+    restart_with_program(&mut cluster, 1..4, 2);
+    cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
+    let request = AdminRequest::CreateSnapshot { is_full: false, is_retained: true, name: None };
+    let AdminReply::Snapshot(snapshot) = cluster.run_request(request) else { unreachable!() };
+    cluster.run_request(AdminRequest::RestoreSnapshot { id: snapshot.id });
+    cluster.run_for(8 * SECOND);
+    assert_eq!(list_members(&cluster), [0]);
+}

@@ -1,7 +1,8 @@
 //! Adds and removes nodes, and moves objects, while the world runs.
 
-use std::io;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
@@ -56,10 +57,29 @@ impl Membership<'_> {
         let add = |topology: &mut Topology| self.allocate_nodes(topology, machine, &[Role::Server]);
         let nodes = change_topology(&CommandEnvironment::new(self.cluster, admin), add).await?;
         if is_local {
-            self.cluster.start_nodes(&nodes)?;
+            let mut cluster = self.cluster.clone();
+            if let Some(executable) = self.find_member_executable(admin, machine).await? {
+                cluster = cluster.with_executable(executable);
+            }
+            cluster.start_nodes(&nodes)?;
             self.wait_until_up(admin, &nodes).await?;
         }
         Ok(nodes[0])
+    }
+
+    /// During a patch, returns the executable of a member on `machine`. The supervisor would take that
+    /// of any server, and cannot tell a standby.
+    async fn find_member_executable(
+        &self,
+        admin: &AdminClient,
+        machine: MachineIndex,
+    ) -> Result<Option<PathBuf>> {
+        let placement = admin.get_status().await?.placement;
+        let Some(placement) = placement.filter(|it| it.patch.is_some()) else { return Ok(None) };
+        let nodes = self.cluster.list_nodes(Some(machine))?.into_iter();
+        let mut members = nodes.filter(|node| placement.members.contains_key(node));
+        Ok(members
+            .find_map(|it| fs::read_link(self.cluster.directory.get_executable_link(it)).ok()))
     }
 
     /// Adds a machine with one node for each of `roles`. Without `host` it is simulated on
