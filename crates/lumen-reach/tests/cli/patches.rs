@@ -252,14 +252,14 @@ fn a_server_that_is_added_during_a_prepared_patch_runs_the_active_build() {
 }
 
 #[test]
-fn a_server_that_is_added_during_a_patch_has_the_active_build() {
+fn server_add_with_the_prepared_binary_starts_the_active_build() {
     let (cluster, release) = start_patched_cluster();
     let (expected, rebuild) =
         (wait_for_common_build(&cluster), install_rebuild(&release, "rebuild"));
     expect_success(run_release(&rebuild, &cluster, "patch prepare"));
-    cluster.run_command("server add --machine machine-0");
-    expect_success(run_release(&rebuild, &cluster, "patch abort"));
-    assert_eq!(wait_for_common_build(&cluster), expected);
+    let output = run_release(&rebuild, &cluster, "server add --machine machine-0 --json");
+    let added: serde_json::Value = serde_json::from_str(&expect_success(output)).unwrap();
+    assert_eq!(cluster.get_node(added["name"].as_str().unwrap())["build"], expected);
 }
 
 #[test]

@@ -333,6 +333,7 @@ impl TestWorld {
         for (shard, summary) in self.shards.iter_mut().zip(&self.snapshot.0) {
             shard.table.undo_journals(std::iter::empty());
             shard.set_summary(summary.clone());
+            shard.reset_tick_stamps(|_| false);
             shard.mirrors = Mirrors::default();
             self.executor.tick = summary.tick;
         }

@@ -57,3 +57,16 @@ fn a_rollback_returns_only_the_actions_that_it_undoes() {
     world.roll_back();
     assert_eq!(exhaust_limit(&mut world, player), 2);
 }
+
+#[test]
+fn the_longest_period_allows_one_burst() {
+    for count in [1, 3] {
+        let mut world = TestWorld::new(|game| {
+            game.add_action("teleport", |cx, _: Teleport| cx.reply(()));
+            game.limit_action_rate("teleport", count, Duration::MAX);
+        });
+        let player = world.create_object(ShardId(0), "player", |_| Ok(()));
+        world.run_ticks(1);
+        assert_eq!(exhaust_limit(&mut world, player), count as usize);
+    }
+}

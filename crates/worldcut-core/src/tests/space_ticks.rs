@@ -226,3 +226,26 @@ fn a_space_that_arrives_after_its_member_repeats_none_of_that_members_ticks() {
     world.run_ticks(2);
     assert_eq!(list_visits(&mut world, runner), Vec::from_iter(1..=9));
 }
+
+#[test]
+fn an_object_that_migrates_within_the_first_tick_after_a_rollback_skips_no_tick() {
+    let mut world = TestWorld::new(register);
+    world.game.add_tick_handler("dog", record_visit);
+    let dog = world.create_object(ShardId(1), "dog", |_| Ok(()));
+    set_ticking(&mut world, dog, true);
+    world.game.add_handler("dog", |cx, Leave| {
+        cx.migrate_to(ShardId(2))?;
+        cx.reply(())
+    });
+    world.run_ticks(2);
+    world.take_snapshot();
+    world.run_ticks(3);
+    world.roll_back();
+    world.run_handler(dog, |cx| Ok(cx.start_timer(1, Leave))).unwrap();
+    world.run_ticks(3);
+    assert_eq!(list_visits(&mut world, dog), [1, 2, 3, 4, 5]);
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 2, crate = crate::api)]
+struct Leave;

@@ -280,3 +280,20 @@ fn walkers_see_each_other_without_a_gap_or_a_duplicate_through_splits_and_merges
         assert!(max_offloaded_count >= 8, "{max_offloaded_count}");
     }
 }
+
+#[test]
+fn a_split_migrates_each_nonresident_object_in_the_tick_after_it_has_loaded() {
+    let mut world = TestWorld::new(register);
+    create_row(&mut world, 400);
+    world.split_zone(ZONE, SECONDARIES[0]);
+    let mut loaded = Vec::new();
+    for _ in 0..100 {
+        // Every other object has been evicted.
+        let shard = &mut world.shards[ZONE.to_index()];
+        shard.mark_nonresident(1, Default::default());
+        loaded.drain(..).for_each(|object| shard.mark_kept(object));
+        world.run_ticks(1);
+        loaded.extend(world.shards[ZONE.to_index()].residency.take_misses().into_keys());
+    }
+    assert_eq!(count_objects(&world, SECONDARIES[0]), 200);
+}

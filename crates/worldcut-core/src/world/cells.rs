@@ -169,16 +169,19 @@ impl Dispatcher<'_> {
         if self.shard.misplaced.is_empty() && self.shard.is_period_due(SEARCH_PERIOD_TICKS, 0) {
             self.shard.misplaced = self.list_misplaced_objects();
         }
-        let (mut object_count, mut byte_count) = (0, 0);
+        let (mut object_count, mut byte_count, mut loading) = (0, 0, Vec::new());
         let tick_count = (self.shard.skipped_tick_count + 1).min(MAX_PACED_TICK_COUNT) as usize;
         while object_count < tick_count * TICK_MIGRATION_COUNT
             && byte_count < tick_count * TICK_MIGRATION_BYTES
+            && loading.len() < tick_count * TICK_MIGRATION_COUNT
             && let Some(object) = self.shard.misplaced.pop()
         {
             object_count += 1;
             let Some(slot) = self.shard.table.find_object(object) else { continue };
             let Some(holder) = self.shard.find_new_holder(map, tick, object) else { continue };
             if !self.shard.residency.request_object(object, LoadPriority::Tick) {
+                object_count -= 1;
+                loading.push(object);
                 continue;
             }
             byte_count += self.shard.table.get_slot(slot).1.get_byte_count();
@@ -189,6 +192,8 @@ impl Dispatcher<'_> {
                 context.stage_migration(zone, holder)
             });
         }
+        // They come first in the next tick. By the next search they could be evicted again.
+        self.shard.misplaced.extend(loading.into_iter().rev());
     }
 
     fn list_misplaced_objects(&self) -> Vec<ObjectId> {

@@ -493,7 +493,10 @@ pub(super) fn check_object_limits(context: &Context) -> Result<()> {
         None => Ok(()),
         Some(_) if staging.is_exempt_from_limits => Ok(()),
         // Only a continuation that commits can remove a waiting reply.
-        Some(size) if may_stay_large && size <= MAX_OBJECT_BYTES + sum_waiting_bytes(context) => {
+        Some(size)
+            if may_stay_large
+                && size + missing_bytes <= MAX_OBJECT_BYTES + sum_waiting_bytes(context) =>
+        {
             Ok(())
         }
         // Operators and services act through a zone's object, which unclaimed assets can fill.

@@ -67,8 +67,8 @@ impl Membership<'_> {
         Ok(nodes[0])
     }
 
-    /// During a patch, returns the executable of a member on `machine`. The supervisor would take that
-    /// of any server, and cannot tell a standby.
+    /// During a patch, returns the executable of a member on `machine`, since this command may have
+    /// either build.
     async fn find_member_executable(
         &self,
         admin: &AdminClient,

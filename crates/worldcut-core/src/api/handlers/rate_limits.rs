@@ -19,6 +19,8 @@ impl Game {
     /// # Panics
     /// If the action is not registered yet or already has a limit, or if `count` or `period` is 0.
     pub fn limit_action_rate(&mut self, name: &'static str, count: u32, period: Duration) {
+        // No world gets that old, and no sum below can overflow.
+        let period = period.min(Duration::from_micros(u64::MAX / 4));
         let interval_us = period.checked_div(count).unwrap_or_default().as_micros() as u64;
         assert!(interval_us > 0, "the rate limit of {name} needs a `count` and a `period` above 0");
         assert!(self.rate_limited_actions.insert(name), "action {name} has two rate limits");
