@@ -1,6 +1,6 @@
 # Two branches of a fork disagree on one epoch of their common history (open)
 
-**Found by** a model developer, in seed 9100496 with `--disasters stale-cold-start,restore-tree`. An earlier seed had the same symptom, and was not recorded.
+**Found by** a model developer, in seed 9100496 with `--disasters stale-cold-start,restore-tree`, and in 9200756 with `--disasters stale-cold-start,lost-quorum --evictions`. An earlier seed had the same symptom, and was not recorded.
 
 **How it showed.** The records between snapshots 9 and 10 did not add up to their difference.
 

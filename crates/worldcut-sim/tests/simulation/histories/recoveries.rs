@@ -522,6 +522,7 @@ fn a_second_recovery_may_abandon_a_cut_that_only_the_first_has_adopted() -> Resu
     (plan.settings.store.segment_age_ms, plan.settings.store.merge_delay_ms) = (200, 0);
     let mut simulation = start_cluster(plan)?;
     pay_durably(&mut simulation, 0)?;
+    simulation.run_for(milliseconds(1_000))?;
     let complete = simulation.get_newest_snapshot().epoch;
     simulation.power_off(&STORES[..1]);
     simulation.request_snapshot();
@@ -533,6 +534,8 @@ fn a_second_recovery_may_abandon_a_cut_that_only_the_first_has_adopted() -> Resu
         simulation.run_until("a history begins", |it| it.get_history() != history)?;
         assert_eq!(simulation.get_placement().base, expected_base);
     }
+    // The store removes the abandoned cut before a newer snapshot completes.
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Write(_)));
     simulation.power_on(&STORES[1..2], Duration::ZERO);
     simulation.run_for(milliseconds(10_000))?;
     simulation.finish().map(drop)
