@@ -14,6 +14,7 @@ use worldcut_protocol::patch::PatchStage;
 use worldcut_protocol::protocol::control::{LoadFailure, ServerStatus};
 
 use super::catalog::{Catalog, Change};
+use super::generations::MISSING_MAJORITY_TIMEOUTS;
 use super::health::{Health, ServerRecord};
 use super::join_names;
 use super::links::Statuses;
@@ -105,10 +106,13 @@ pub(super) fn close_type_lock(context: LeaderContext) -> Vec<Change> {
     let Some(hash) = status.and_then(|status| status.type_hash).filter(|_| is_due) else {
         return Vec::new();
     };
-    let members = health.list_member_statuses(placement).flat_map(|(_, it)| list_hashes(it));
-    let admitted = members.filter(|hash| !health.refused_programs.contains(hash));
-    let changes = [Change::SetTypeHash(Some(hash)), Change::SetTypeLock(TypeLock::Closed)];
-    changes.into_iter().chain(allow_hashes(catalog, admitted)).collect()
+    let mut changes = vec![Change::SetTypeHash(Some(hash)), Change::SetTypeLock(TypeLock::Closed)];
+    let returning = &catalog.replaced_programs - &health.refused_programs;
+    let members = health.list_member_statuses(placement);
+    let members = members.filter(|(_, it)| list_hashes(it).any(|hash| returning.contains(&hash)));
+    let members = BTreeSet::from_iter(members.map(|(server, _)| server));
+    changes.extend((!members.is_empty()).then(|| replace_programs(context, &members)));
+    changes
 }
 
 /// Either hash identifies a replaced build: a patch may change only the parameters, and those may
@@ -148,32 +152,51 @@ pub(super) fn replace_programs(context: LeaderContext, joining: &BTreeSet<NodeId
 }
 
 /// Lists the programs whose servers may not be members: those that a patch has replaced, and those
-/// of [`list_inactive_programs`]. If the lock is open and no member runs another build, most live
-/// servers can bring a replaced one back, which is how `down` and `up` undo a patch.
+/// of [`list_inactive_programs`]. A replaced build that returns excludes the others instead.
 pub(super) fn list_refused_programs(catalog: &Catalog, health: &Health) -> BTreeSet<u64> {
-    let mut refused = catalog.replaced_programs.clone();
-    let is_replaced = |it: &ServerStatus| list_hashes(it).any(|hash| refused.contains(&hash));
-    if (catalog.type_lock != TypeLock::Closed || catalog.needs_reconstruction)
-        && list_surviving_members(catalog, health).all(is_replaced)
-    {
-        let live = || list_live_servers(catalog, health);
-        refused.retain(|hash| {
-            2 * live().filter(|it| list_hashes(it).any(|own| own == *hash)).count()
-                <= live().count()
-        });
+    let returning = list_returning_programs(catalog, health);
+    let mut refused = &catalog.replaced_programs - &returning;
+    if !returning.is_empty() {
+        let is_returning = |it: &&ServerStatus| list_hashes(it).any(|it| returning.contains(&it));
+        let others = list_live_servers(catalog, health).filter(|(_, it)| !is_returning(it));
+        refused.extend(others.filter_map(|(_, status)| status.program_hash));
     }
     let inactive = list_inactive_programs(catalog, health, &refused);
     &refused | &inactive
+}
+
+/// Lists the replaced programs that most servers have, if the lock is open and no member runs another
+/// build. That is how `down` and `up` undo a patch.
+fn list_returning_programs(catalog: &Catalog, health: &Health) -> BTreeSet<u64> {
+    let replaced = &catalog.replaced_programs;
+    let is_replaced = |it: &ServerStatus| list_hashes(it).any(|hash| replaced.contains(&hash));
+    if catalog.type_lock == TypeLock::Closed && !catalog.needs_reconstruction
+        || !list_surviving_members(catalog, health).all(is_replaced)
+    {
+        return BTreeSet::new();
+    }
+    let members = catalog.placement.iter().flat_map(|placement| placement.members.keys());
+    let absent_count = members.filter(|member| !health.is_up(**member)).count();
+    let live_count = list_live_servers(catalog, health).count();
+    let has_majority = |hash: &u64| {
+        let live = list_live_servers(catalog, health);
+        let servers = live.filter(|(_, it)| list_hashes(it).any(|own| own == *hash));
+        let uptimes = Vec::from_iter(servers.map(|(server, _)| health.get_uptime(server)));
+        // While the start waits for the absent members, they may yet come with the same build.
+        let is_waiting = uptimes.iter().any(|it| *it <= health.timeout * MISSING_MAJORITY_TIMEOUTS);
+        2 * uptimes.len() > live_count + if is_waiting { 0 } else { absent_count }
+    };
+    replaced.iter().copied().filter(has_majority).collect()
 }
 
 /// Lists the servers that are up, without standbys.
 fn list_live_servers<'a>(
     catalog: &'a Catalog,
     health: &'a Health,
-) -> impl Iterator<Item = &'a ServerStatus> {
+) -> impl Iterator<Item = (NodeId, &'a ServerStatus)> {
     let is_standby = |it| catalog.placement.as_ref().is_some_and(|last| last.is_standby(it));
     let live = health.servers.iter().filter(move |(it, _)| health.is_up(**it) && !is_standby(**it));
-    live.map(|(_, record)| &record.status)
+    live.map(|(server, record)| (*server, &record.status))
 }
 
 fn list_surviving_members<'a>(
@@ -198,10 +221,11 @@ fn list_inactive_programs(
     let Some(patch) = patch.filter(|it| matches!(it.stage, Preparing | Pausing | Checking)) else {
         return BTreeSet::new();
     };
-    let candidates = list_live_servers(catalog, health).filter(|status| {
-        catalog.get_fixed_type_hash().is_none_or(|hash| status.type_hash == Some(hash))
-            && !list_hashes(status).any(|hash| replaced.contains(&hash))
-    });
+    let candidates =
+        list_live_servers(catalog, health).map(|(_, status)| status).filter(|status| {
+            catalog.get_fixed_type_hash().is_none_or(|hash| status.type_hash == Some(hash))
+                && !list_hashes(status).any(|hash| replaced.contains(&hash))
+        });
     let candidates = BTreeSet::from_iter(candidates.filter_map(|status| status.program_hash));
     let members = list_surviving_members(catalog, health);
     let members = BTreeSet::from_iter(members.filter_map(|status| status.program_hash));
@@ -234,8 +258,19 @@ pub(super) fn has_other_types(context: LeaderContext, server: NodeId) -> bool {
 /// Returns why the world cannot start, given that no server can join, if some have other types.
 pub(super) fn describe_refused_servers(context: LeaderContext) -> Option<String> {
     let servers = context.placement.list_active_servers();
-    let names = join_names(servers.filter(|server| has_other_types(context, *server)));
+    let refused = Vec::from_iter(servers.filter(|server| has_other_types(context, *server)));
+    let names = join_names(&refused);
+    let type_hash = context.catalog.get_fixed_type_hash();
+    let has_world_types = |server: &NodeId| {
+        type_hash.is_none() || context.health.servers[server].status.type_hash == type_hash
+    };
     (!names.is_empty()).then(|| {
+        if refused.iter().all(has_world_types) {
+            return format!(
+                "a patch has replaced the binary of {names}; start them with the binary that last \
+                 ran the world, or start most servers with this one after `down`"
+            );
+        }
         format!(
             "the binary of {names} has other stored types or handlers than the world's, which was \
              not shut down; start them with the binary that last ran it, or change its binary with \

@@ -324,6 +324,9 @@ pub(super) fn build_next_generation(
     Ok(next)
 }
 
+/// A start waits this many failure timeouts if most of the owners are missing.
+pub(super) const MISSING_MAJORITY_TIMEOUTS: u32 = 10;
+
 pub(super) fn check_readiness(
     context: LeaderContext,
     member_plan: &MemberPlan,
@@ -363,7 +366,8 @@ pub(super) fn check_readiness(
         |owner: NodeId| health.describe_loss(owner, &context.placement.members[&owner]).is_none();
     let missing = owners.iter().filter(|it| !member_plan.contains(**it) && !is_evicted(**it));
     let missing: Vec<_> = missing.collect();
-    let timeout_count = if 2 * missing.len() > owners.len() { 10 } else { 1 };
+    let timeout_count =
+        if 2 * missing.len() > owners.len() { MISSING_MAJORITY_TIMEOUTS } else { 1 };
     match missing.is_empty() || min_uptime > health.timeout * timeout_count {
         true => Ok(()),
         false => Err(StartError::Waiting(format!("waiting for {}", join_names(missing)))),

@@ -328,6 +328,8 @@ fn resume_world(placement: &Placement, failure: String) -> Vec<Change> {
 fn swap_servers(context: LeaderContext, stage: PatchStage) -> Option<(Placement, Vec<Change>)> {
     let LeaderContext { catalog, placement, health, .. } = context;
     let states = list_standby_states(context).into_iter();
+    // The successor of a server that is no member may be partitioned too, so it needs the probes.
+    let states = states.filter(|(server, ..)| placement.members.contains_key(server));
     let joining = states.filter(|(.., it)| *it == StandbyState::Ready || it.is_loading());
     let joining = BTreeSet::from_iter(joining.map(|(_, standby, _)| standby));
     let mut changes = vec![Change::SetTypeHash(health.servers[joining.first()?].status.type_hash)];

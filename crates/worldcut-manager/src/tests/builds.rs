@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::ids::{Role, ShardId};
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterState};
 use worldcut_protocol::router::Grid;
 
@@ -360,4 +360,25 @@ fn a_restore_readmits_no_replaced_build_beside_a_member_with_another() {
     cluster.run_request(AdminRequest::RestoreSnapshot { id: snapshot.id });
     cluster.run_for(8 * SECOND);
     assert_eq!(list_members(&cluster), [0]);
+}
+
+#[test]
+fn after_a_shutdown_a_replaced_build_returns_only_on_most_servers_and_then_alone() {
+    for (replaced_count, expected_members) in [(1, vec![1, 2, 3]), (3, vec![0, 1, 2])] {
+        let mut cluster = launch_with_prepared_program(2);
+        restart_with_program(&mut cluster, 0..1, 2);
+        cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
+        cluster.run_request(AdminRequest::AllowTypeChange { suspension_ms: None });
+        cluster.kill_all();
+        let nodes = cluster.list_all().into_iter().filter(|node| node.role != Role::Server);
+        nodes.for_each(|node| cluster.start_node(node));
+        restart_with_program(&mut cluster, 0..replaced_count, 2);
+        cluster.run_for(30 * SECOND);
+        if replaced_count == 1 {
+            cluster.expect_blocked("a patch has replaced the binary of server-0");
+        }
+        restart_with_program(&mut cluster, replaced_count..4, 1);
+        cluster.expect_progress(SECOND);
+        assert_eq!(list_members(&cluster), expected_members);
+    }
 }

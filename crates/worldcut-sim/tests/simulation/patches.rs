@@ -15,7 +15,9 @@ use worldcut_protocol::patch::PatchStage;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, NodeStatus};
 use worldcut_sim::game::Build;
-use worldcut_sim::{Fault, FaultKind, Plan, Simulation, Statistics, StopMode, SupervisedCluster};
+use worldcut_sim::{
+    Fault, FaultKind, Outage, Plan, Simulation, Statistics, StopMode, SupervisedCluster,
+};
 
 use crate::support::*;
 
@@ -372,6 +374,26 @@ fn a_server_that_has_missed_a_patch_of_code_gets_no_shard_until_its_program_is_a
         simulation.send_admin_request(AdminRequest::AllowProgram { program_hash, executable_hash });
         simulation
             .run_until("the server joins", |it| it.get_placement().members.contains_key(&server))
+    })
+}
+
+#[test]
+fn a_patch_admits_no_successor_of_a_partitioned_server() -> Result {
+    let operator = Operator::start_cluster(build_plan(0))?;
+    // Each machine has one server, whose standby takes the next free name.
+    let list_servers = |machine| [machine, machine + 4].map(|it| NodeId::new(Role::Server, it));
+    operator.0.use_simulation(|simulation| {
+        let outage = Outage::between(list_servers(0).into(), list_servers(1).into());
+        simulation.inject_fault(Fault::Outage(outage), milliseconds(120_000));
+        simulation.run_until("one server is out", |it| it.get_placement().members.len() == 3)
+    })?;
+    assert_eq!(operator.prepare_patch(Build::Extended)?, Ok(()));
+    assert_eq!(operator.activate_patch(Build::Extended)?, Ok(()));
+    operator.0.use_simulation(|simulation| {
+        simulation.run_for(milliseconds(20_000))?;
+        let placement = simulation.get_placement();
+        assert_eq!((placement.generation, placement.members.len()), (3, 3));
+        Ok(())
     })
 }
 
