@@ -1,6 +1,6 @@
 # A job that ended its process without notice was not quarantined
 
-**Found by** the model developer of jobs. An independent model tester showed that it could also get a correct handler quarantined.
+**Found by** a model developer. An independent model tester showed that it could also get a correct handler quarantined.
 
 **How it showed.** After `_exit` or the out-of-memory killer, the next owner of the shard ran the saved job again, until an operator quarantined it. Six such exits got the
 busiest tick handler quarantined on all objects, and three a zone's long system.
@@ -20,8 +20,11 @@ or in any jobs within 20 ticks, the directive makes every server start no job fo
 **Rejected.** Isolating after the first end would slow the jobs after every ordinary crash. Probing with temporary quarantines needs no new field, but a new leader would keep them for good.
 A list of suspects in the placement would spare the other jobs, and change a stored format for a minute's gain.
 
+**On real processes**, once each on a busy host, with two systems of 20 ms and three chains of correct jobs in the same zone: a fatal job was quarantined after five rollbacks, and so was a
+fatal timer. Nothing else was. A rollback can overtake the supervisor's report, which explains the excess over three.
+
 **Tests.** `a_job_that_ends_in_immediate_exit_is_quarantined` and its twin for a kill, on real processes. `a_fatal_job_is_isolated_and_neither_a_handler_nor_another_job_is_blamed`,
 `a_fatal_handler_is_quarantined_although_jobs_always_run`, `jobs_are_isolated_only_if_the_same_job_or_the_same_ticks_repeat`, and `isolated_jobs_wait_for_their_tick_and_then_run_one_at_a_time`.
 
-**Cost.** Three to five rollbacks, which `known_issue_a_job_that_ends_in_immediate_exit_is_quarantined_by_rollback_1` shows. The whole cluster has a quarter of its job threads for a minute.
-A fatal handler beside jobs can cost one more rollback. Three outside kills that all interrupt one long job quarantine it, since they look like the out-of-memory killer. The directive and the report have a new field each.
+**Cost.** At least three rollbacks, which `known_issue_a_job_that_ends_in_immediate_exit_is_quarantined_by_rollback_1` shows. The whole cluster has a quarter of its job threads for a minute.
+A fatal handler beside jobs can cost further rollbacks. Three outside kills that all interrupt one long job quarantine it, since they look like the out-of-memory killer. The directive and the report have a new field each.

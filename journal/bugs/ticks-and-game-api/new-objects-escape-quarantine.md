@@ -18,4 +18,5 @@
 
 **Exits that are far apart.** A model's review noted that a handler which calls `_exit` on a new object every few seconds, at random, repeats no tick and so was never quarantined. Without the window of 20 ticks,
 six outside kills would blame a popular handler. The supervisor therefore reports whether the process exited with a nonzero status, and six such exits count at any distance
-(`only_exits_quarantine_a_handler_on_new_objects_while_the_world_advances`). Kills that far apart still count for nothing, but the world advances between them.
+(`only_exits_quarantine_a_handler_on_new_objects_while_the_world_advances`). Kills that far apart still count for nothing, but the world advances between them
+(`known_issue_kills_by_a_handler_on_new_objects_quarantine_it_while_the_world_advances`).

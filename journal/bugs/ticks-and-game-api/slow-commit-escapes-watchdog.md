@@ -15,3 +15,7 @@
 **Tests.** `a_handler_stays_tracked_during_its_commit`, `the_game_code_of_one_task_shares_one_timeout`.
 
 **Cost.** A task of between 0.75 and 1 failure timeout used to survive if each call was shorter, and is now quarantined. Each handler writes the tracker once more; that was not measured.
+
+**The work after the commit (open, not reproduced).** A review noted that the flush and the next cut also precede the heartbeat, and are outside the task. They would have to take about 0.4 s after a task
+just below the limit. A timer created objects for 200 to 800 ms, in its own zone or in four, on servers that track changes for eviction. In 12 runs on real processes it committed without a rollback ten times,
+and was quarantined at the first rollback twice. No test shows the bug, since no trigger is known. The search did find [a cut that runs a second long system](cut-runs-second-long-system.md).

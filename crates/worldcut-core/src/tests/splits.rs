@@ -102,6 +102,19 @@ fn migration_is_paced_although_every_object_moves_on_every_tick() {
 }
 
 #[test]
+fn a_tick_also_migrates_for_those_that_its_shard_has_skipped() {
+    let mut world = TestWorld::new(register);
+    create_row(&mut world, 600);
+    world.split_zone(ZONE, SECONDARIES[0]);
+    while count_objects(&world, SECONDARIES[0]) == 0 {
+        world.run_ticks(1);
+    }
+    world.shards[ZONE.to_index()].skipped_tick_count = 4;
+    world.run_ticks(1);
+    assert_eq!(count_objects(&world, SECONDARIES[0]), 32 + 5 * 32);
+}
+
+#[test]
 fn an_object_changes_cells_and_zones_only_beyond_the_hysteresis() {
     let (mut world, objects) = create_split_world();
     let (near, far) = (BORDER_HYSTERESIS - 0.5, BORDER_HYSTERESIS + 0.5);

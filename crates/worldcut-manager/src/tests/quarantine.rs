@@ -157,6 +157,19 @@ fn only_exits_quarantine_a_handler_on_new_objects_while_the_world_advances() {
     assert_eq!(counts, [None, Some(6)]);
 }
 
+/// The out-of-memory killer cannot be told from an operator's `kill`.
+#[test]
+#[should_panic(expected = "the handler is not quarantined")]
+fn known_issue_kills_by_a_handler_on_new_objects_quarantine_it_while_the_world_advances() {
+    let reports = (1..20).map(|generation| {
+        (
+            compute_new_object(generation),
+            build_interruption(100 * u64::from(generation), generation),
+        )
+    });
+    assert!(count_reports(reports).is_some(), "the handler is not quarantined");
+}
+
 /// Each job has its own caller.
 fn build_job(key: u64) -> RunningJob {
     RunningJob { handler: HandlerId { object: ObjectId(key), tag: 9 }, key }
