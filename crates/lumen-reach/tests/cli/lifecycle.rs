@@ -165,3 +165,16 @@ fn a_node_that_is_stopped_while_the_supervisor_restarts_it_stays_down() {
     wait_until(|| nodes.get_pid(crashed).unwrap().is_some());
     assert_eq!(nodes.get_pid(stopped).unwrap(), None);
 }
+
+#[test]
+fn a_cluster_with_its_own_tmpdir_reserves_its_ports_in_the_shared_registry() {
+    let (cluster, temporary_directory) = (TestCluster::new(), tempfile::tempdir().unwrap());
+    let mut command =
+        cluster.build_command(&format!("init --workload {WORKLOAD} --hosts 127.0.0.1"));
+    expect_success(command.env("TMPDIR", temporary_directory.path()).output().unwrap());
+    let registry = format!("/tmp/worldcut-ports-{}", rustix::process::getuid().as_raw());
+    let links = std::fs::read_dir(registry).unwrap().flatten();
+    let mut owners = links.filter_map(|link| link.path().canonicalize().ok());
+    let directory = cluster.get_directory().canonicalize().unwrap();
+    assert!(owners.any(|owner| owner == directory));
+}

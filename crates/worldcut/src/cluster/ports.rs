@@ -22,6 +22,7 @@ const DEFAULT_FIRST_PORT: u16 = 7400;
 /// Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port.
 const LOOPBACK_PORTS: Range<u16> = 16384..32768;
 const BLOCK_SIZE: u16 = 32;
+const SHARED_DIRECTORY: &str = "/tmp";
 
 pub(super) struct PortAllocator {
     registry: PathBuf,
@@ -37,8 +38,12 @@ impl PortAllocator {
     /// `owner` is the cluster directory, which must exist.
     pub(super) fn new(owner: &Path, settings: &Settings) -> Self {
         let name = format!("worldcut-ports-{}", rustix::process::getuid().as_raw());
+        // Clusters with different values of `TMPDIR` share the loopback ports.
+        let is_writable =
+            rustix::fs::access(SHARED_DIRECTORY, rustix::fs::Access::WRITE_OK).is_ok();
+        let parent = if is_writable { SHARED_DIRECTORY.into() } else { std::env::temp_dir() };
         Self {
-            registry: std::env::temp_dir().join(name),
+            registry: parent.join(name),
             owner: owner.into(),
             first_port: settings.transport.first_port,
             gateway_port: settings.gateway.port,
