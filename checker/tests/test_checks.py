@@ -309,6 +309,12 @@ def exit_after_quarantine(run: Run, delay_s: int) -> None:
     run.events["exit"] = {"event": "handler_failure", "object": "16384", "time": time}
 
 
+def find_exit_late(run: Run) -> None:
+    """The poll that finds the exit ends long after the previous one has started."""
+    exit_after_quarantine(run, 10)
+    run.events["exit"]["alive_time"] = run.events["exit"]["time"] - 9
+
+
 def send_marked_gold(run: Run, target: str) -> None:
     """Snapshot 7 has 777 of A's gold in a message to `target`."""
     run.insert_events("steal", {"event": "marked_requests", "sender": "A", "target": "C"})
@@ -461,6 +467,7 @@ VARIATIONS: list[Callable[[Run], object]] = [
     lambda run: publish_events(run, EVENTS[:1], EVENTS),
     lambda run: quarantine_handler(run, "16384"),
     lambda run: exit_after_quarantine(run, 2),
+    find_exit_late,
     lambda run: warn_after_failed_reads(run, "store-0", 2),
     lambda run: warn_after_corruption(run, "store-1"),
     lambda run: report_gaps_after_pause(run, 800),

@@ -1,16 +1,25 @@
 """The outcome stream of a C# game whose threads stall."""
 
+import json
 import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 from websockets.sync.server import ServerConnection
 
-from scripted_gateway import confirm_action, receive_actions, send_sync, start_driver
+from scripted_gateway import confirm_action, receive_actions, send_frame, send_sync, start_driver
 
 # It is longer than the silence timeout.
 STALL_TIME_S = 3.5
+
+
+def answer_pings_until(socket: ServerConnection, event: threading.Event) -> None:
+    """The client would rightly leave a gateway that is silent while a slow test waits."""
+    while not event.is_set():
+        with suppress(TimeoutError):
+            assert json.loads(socket.recv(timeout=0.02))["type"] == "ping"
+            send_frame(socket, "pong")
 
 
 @pytest.mark.parametrize("frame_period_ms", [None, 5])
@@ -25,7 +34,7 @@ def test_a_stalled_csharp_callback_records_the_revocation_last_and_keeps_its_con
         # The client would handle a buffered frame before it starts the timeout.
         time.sleep(0.3)
         confirm_action(socket, 1)
-        has_read.wait()
+        answer_pings_until(socket, has_read)
         send_sync(socket, 2, restored=8)
         receive_actions(socket, 1)
         confirm_action(socket, 1, epoch=20)

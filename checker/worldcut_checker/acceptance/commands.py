@@ -47,10 +47,13 @@ async def check_snapshot_commands(world: World) -> None:
     cluster = world.cluster
     ids = [await cluster.create_snapshot(), await cluster.create_snapshot("--full")]
     await asyncio.sleep(SCRIPT_DELAY_S)
-    ids.append((await cluster.get_status())["newest_complete_snapshot"])
-    await asyncio.sleep(SCRIPT_DELAY_S)
+    # `status` pins nothing, so both commands must end within `store.merge_delay_ms` of it.
+    newest_id = (await cluster.get_status())["newest_complete_snapshot"]
+    await asyncio.sleep(2 * SCRIPT_DELAY_S)
+    verification = cluster.run_command("snapshot", "verify", newest_id)
+    await asyncio.gather(cluster.export_snapshot(newest_id), verification)
     listed_ids = [snapshot["id"] for snapshot in await cluster.query_json("snapshot", "list")]
-    world.expect("created snapshots are listed", set(ids[:2]) <= set(listed_ids))
+    world.expect("created snapshots are listed", set(ids) <= set(listed_ids))
     await asyncio.sleep(SCRIPT_DELAY_S)
     for snapshot_id in [*reversed(ids), max(listed_ids)]:
         await cluster.export_snapshot(snapshot_id)

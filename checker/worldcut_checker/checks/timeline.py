@@ -34,7 +34,7 @@ DISCONNECTING_DISRUPTIONS = {"kill", "pause", "reset"}
 STALLING_DISRUPTIONS = {"pause", "short_pause", "overload"}
 # Such a warning needs a fault that explains it, and none explains an inconsistency.
 SUSPECT_WARNING = re.compile("inconsistency|quarantined|corrupt blocks")
-# A server waits up to 1.5 s for the confirmation of a quarantine, and then a poll finds its exit.
+# A server waits up to 1.5 s for the confirmation of a quarantine, and then exits.
 MAX_EXIT_DELAY_S = 2.5
 # What `snapshot verify` may report until the replicas are rebuilt. Anything else is wrong data.
 MISSING_REPLICA_PHRASES = ("has no intact replica", "intact replicas; expected")
@@ -171,7 +171,9 @@ def has_current_catalog(status: Json) -> bool:
 def check_warnings(events: list[Json], report: Report) -> None:
     """A quarantine follows the request for a fatal handler, and at most just precedes the exit."""
     exits = [event for event in events if event["event"] == "handler_failure"]
-    first_exit_times = {event["object"]: event["time"] for event in reversed(exits)}
+    first_exit_times: dict[str, float] = {
+        it["object"]: it.get("alive_time") or it["time"] for it in reversed(exits)
+    }
     # Each pattern of a warning, with the time from which it has a cause.
     causes: dict[str, float] = {}
     unexplained: set[str] = set()

@@ -50,11 +50,17 @@ async def provoke_panic(nemesis: Nemesis, site: str) -> None:
 
 async def restart_servers(nemesis: Nemesis, culprit: str, exited: list[Json]) -> None:
     """Acts as the supervisor, and adds each server that the handler ends to `exited`."""
+    history = nemesis.cluster.history
+    # An exit that a poll finds has followed the start of the previous poll.
+    alive_time = history.get_time()
     while True:
+        poll_time = history.get_time()
         for server in await nemesis.cluster.list_nodes(role="server", up=False):
-            nemesis.cluster.history.record_event("handler_failure", object=culprit, nodes=[server])
+            fields = {"object": culprit, "nodes": [server], "alive_time": alive_time}
+            history.record_event("handler_failure", **fields)
             exited.append(server)
             await nemesis.start_nodes([server])
+        alive_time = poll_time
         await asyncio.sleep(RESTART_DELAY_S)
 
 

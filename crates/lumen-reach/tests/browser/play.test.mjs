@@ -84,6 +84,9 @@ after(async () => {
 
 afterEach(async (context) => {
   if (context.passed !== false) return;
+  // No snapshot is periodic, so a rollback on a busy host undoes a test's actions.
+  const logs = ["manager-0", "manager-1", "manager-2", "manager-3"].map((name) => readFile(join(directory, "logs", `${name}.log`), "utf8").catch(() => ""));
+  for (const line of (await Promise.all(logs)).join("").match(/.*starting generation.*/g) ?? []) context.diagnostic(line);
   for (const tab of await page.browserContext().pages()) {
     context.diagnostic(`page: ${JSON.stringify((await tab.evaluate(() => document.body.innerText)).slice(0, 900))}`);
   }
@@ -369,7 +372,7 @@ test("a click selects the nearest character, and a closed tab's character leaves
   assert.ok(await page.$("#pay:disabled"));
   // A new tab of the same browser resumes the character where it was.
   const [{ context, id, position }] = neighbors;
-  await openTab(context);
+  assert.equal(await readActor(await openTab(context)), id);
   await waitForPosition(id, position);
   await context.close();
 });

@@ -66,9 +66,12 @@ export async function waitForMatch(page, selector, pattern) {
   }
 }
 
-/** Runs in the page. Puppeteer also calls an element visible that is scrolled out of its container. */
+/**
+ * Runs in the page. Puppeteer also calls an element visible that is scrolled out of its container.
+ * Only a row of offers or bids may hide a control.
+ */
 function scrollToPoint(element, [xFraction, yFraction]) {
-  element.scrollIntoView({ block: "nearest", inline: "nearest" });
+  if (element.closest("#offers, #own-bids")) element.scrollIntoView({ block: "nearest", inline: "nearest" });
   const { left, top, width, height } = element.getBoundingClientRect();
   const [x, y] = [left + xFraction * width, top + yFraction * height];
   if (!element.contains(document.elementFromPoint(x, y))) throw new Error(`a press at ${x}, ${y} would miss ${element.outerHTML}`);

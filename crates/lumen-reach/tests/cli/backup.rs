@@ -238,10 +238,12 @@ fn a_push_is_incremental_and_resumes_and_damage_is_found() {
     assert!(layers.len() == 16 && !layers.iter().any(is_base), "{layers:?}");
 
     // An interrupted push has written some layers and no manifest.
-    let missing_bytes = layers[0].metadata().unwrap().len();
     std::fs::remove_file(&layers[0]).unwrap();
     std::fs::remove_file(backup.join(format!("snapshots/{id}.json"))).unwrap();
-    assert_eq!(push_up_to_id(), missing_bytes);
+    // The stores may have merged the layer's deltas meanwhile, which changes its size.
+    let uploaded_bytes = push_up_to_id();
+    assert_eq!(BTreeSet::from_iter(&list_layers(backup, &id)), BTreeSet::from_iter(&layers));
+    assert_eq!(uploaded_bytes, layers[0].metadata().unwrap().len());
     cluster.run_command(&format!("backup verify {location} --snapshot {id}"));
 
     let mut bytes = std::fs::read(&layers[1]).unwrap();

@@ -89,6 +89,8 @@ fn assets_are_destroyed_and_moved_out_of_escrow() {
     let cluster = TestCluster::start(NO_TRANSFERS);
     let [offerer, other] = cluster.find_characters();
     let (offerer_id, other_id) = (get_id(&offerer), get_id(&other));
+    // The offer's expiry after 30 s would empty the escrow.
+    cluster.run_command("handler quarantine Expire");
     let offer = json!({"kind": "trade_offer", "to": other["id"], "give": {"gold": 5}});
     cluster.connect_player(&offerer).run_action(&offer);
     let get_escrow = || {
