@@ -15,14 +15,14 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 use worldcut_protocol::settings::ManagerSettings;
 
 use super::http::ApiError;
 use crate::runtime::tls::load_acceptor;
-use crate::runtime::{ConnectionPermit, PublicListener};
+use crate::runtime::{ConnectionPermit, PublicListener, PublicSockets};
 
 const MAX_CONNECTION_COUNT: usize = 1_024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,7 +34,7 @@ const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
 
 /// Returns the future that serves `router`, with TLS if `settings` name a certificate.
 pub(crate) fn build_server(
-    listener: TcpListener,
+    listener: PublicSockets,
     mut router: Router,
     settings: &ManagerSettings,
 ) -> Result<impl Future<Output = Infallible> + use<>> {
@@ -128,6 +128,8 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio_rustls::TlsConnector;
 
+    use tokio::net::TcpListener;
+
     use super::*;
 
     async fn get_status_code(
@@ -167,7 +169,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let router = Router::new().fallback(async || "ok");
-        tokio::spawn(build_server(listener, router, &settings).unwrap());
+        tokio::spawn(build_server(listener.into(), router, &settings).unwrap());
 
         let _stalled = TcpStream::connect(address).await.unwrap();
         let mut roots = RootCertStore::empty();

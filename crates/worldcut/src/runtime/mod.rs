@@ -52,7 +52,7 @@ pub(crate) use threads::{abort_task_on_panic, block_on_with_idle_hook, count_cor
 pub use tool::ToolClient;
 pub use transport::{CertificateRejection, Delivery};
 pub(crate) use transport::{
-    Destination, RetransmissionMeter, bind_public_listener, register_descriptor, set_stop_hook,
-    wait_for_manager_addresses,
+    Destination, PublicSockets, RetransmissionMeter, bind_public_listener, register_descriptor,
+    set_stop_hook, wait_for_manager_addresses,
 };
 pub(crate) use watchdog::start_watchdog;

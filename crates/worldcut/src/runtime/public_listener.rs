@@ -7,9 +7,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
+
+use super::PublicSockets;
 
 /// Half of a process's descriptors, up to this many, are reserved for its links and files.
 const MAX_RESERVED_DESCRIPTOR_COUNT: usize = 8_192;
@@ -21,7 +23,7 @@ const EVICTION_DELAY: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct PublicListener {
-    listener: TcpListener,
+    sockets: PublicSockets,
     pool: Arc<Pool>,
     overflow_pool: Arc<Pool>,
 }
@@ -114,7 +116,7 @@ impl Drop for BusyGuard<'_> {
 }
 
 impl PublicListener {
-    pub(crate) fn new(listener: TcpListener, max_connection_count: usize) -> Self {
+    pub(crate) fn new(sockets: impl Into<PublicSockets>, max_connection_count: usize) -> Self {
         let limit = get_descriptor_limit();
         let reserved_count = (limit / 2).min(MAX_RESERVED_DESCRIPTOR_COUNT);
         let available_count = limit - reserved_count;
@@ -126,7 +128,7 @@ impl PublicListener {
         }
         let pool = Pool::new(max_connection_count.min(available_count));
         Self {
-            listener,
+            sockets: sockets.into(),
             pool,
             overflow_pool: Pool::new((reserved_count / 8).clamp(1, MAX_OVERFLOW_COUNT)),
         }
@@ -161,8 +163,8 @@ impl PublicListener {
 
     async fn accept_stream(&self) -> TcpStream {
         let stream = loop {
-            match self.listener.accept().await {
-                Ok((stream, _)) => break stream,
+            match self.sockets.accept_stream().await {
+                Ok(stream) => break stream,
                 Err(error) => tracing::error!("cannot accept a client: {error}"),
             }
             sleep(ACCEPT_RETRY_DELAY).await;
@@ -244,6 +246,8 @@ pub(super) fn get_descriptor_limit() -> usize {
 #[cfg(test)]
 mod tests {
     use std::future::pending;
+
+    use tokio::net::TcpListener;
 
     use super::*;
 

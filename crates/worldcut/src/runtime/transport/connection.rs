@@ -125,6 +125,10 @@ pub(super) struct Hello {
 
 pub(super) async fn bind_listener(host: &str, port: u16) -> io::Result<TcpListener> {
     let address = lookup_host((host, port)).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    bind_address(address)
+}
+
+pub(super) fn bind_address(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
         SocketAddr::V6(_) => TcpSocket::new_v6()?,

@@ -11,6 +11,7 @@ mod link;
 mod listener;
 mod local;
 mod outbox;
+mod public_sockets;
 mod read_schedule;
 mod rejection;
 mod retransmissions;
@@ -29,7 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::net::TcpListener;
+use tokio::net::lookup_host;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use worldcut_protocol::codec;
@@ -45,6 +46,7 @@ use worldcut_protocol::topology::Topology;
 pub(crate) use self::dialer::wait_for_manager_addresses;
 use self::link::{Endpoint, Input, Links};
 pub(crate) use self::local::register_descriptor;
+pub(crate) use self::public_sockets::PublicSockets;
 use self::read_schedule::schedule_read;
 pub use self::rejection::CertificateRejection;
 pub(crate) use self::retransmissions::RetransmissionMeter;
@@ -412,7 +414,7 @@ fn decode_message(from: NodeId, body: &[u8]) -> Option<Message> {
 }
 
 /// Opens a gateway's WebSocket port or a manager's HTTP port.
-pub(crate) async fn bind_public_listener(config: &NodeConfig) -> anyhow::Result<TcpListener> {
+pub(crate) async fn bind_public_listener(config: &NodeConfig) -> anyhow::Result<PublicSockets> {
     let (id, topology) = (config.id, &config.topology);
     let address =
         topology.nodes.get(&id).with_context(|| format!("{id} is not in the topology"))?;
@@ -421,6 +423,8 @@ pub(crate) async fn bind_public_listener(config: &NodeConfig) -> anyhow::Result<
     let own_host = if id.role == Role::Gateway { gateway.listen_host } else { manager.listen_host };
     let listen_host = own_host.or(transport.listen_host).map(|address| address.to_string());
     let host = listen_host.as_ref().unwrap_or(&topology.machines[&address.machine].host);
-    let listener = connection::bind_listener(host, port).await;
-    listener.with_context(|| format!("{id} cannot listen for clients on {host}:{port}"))
+    let addresses = lookup_host((host.as_str(), port)).await;
+    addresses
+        .and_then(PublicSockets::bind)
+        .with_context(|| format!("{id} cannot listen for clients on {host}:{port}"))
 }
