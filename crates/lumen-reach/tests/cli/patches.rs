@@ -263,6 +263,23 @@ fn server_add_with_the_prepared_binary_starts_the_active_build() {
 }
 
 #[test]
+#[should_panic(expected = "the added server runs the replaced build")]
+fn known_issue_the_first_server_of_a_machine_runs_the_build_of_a_live_patch() {
+    let hosts = Hosts::create(4, "--set cluster.servers=3");
+    hosts.run_up("").into_iter().for_each(|output| _ = expect_success(output));
+    let (operator, release) = (&hosts.operator, install_release(&hosts.operator));
+    for machine in &hosts.machines[..3] {
+        expect_success(run_release(&release, machine, "patch prepare"));
+    }
+    expect_success(run_release(&release, operator, "patch activate"));
+    let expected = wait_for_common_build(operator);
+    let name = operator.run_json("server add --machine machine-3")["name"].take();
+    let get_build = || operator.get_node(name.as_str().unwrap())["build"].take();
+    wait_until(|| get_build().is_string());
+    assert_eq!(get_build(), expected, "the added server runs the replaced build");
+}
+
+#[test]
 fn up_does_not_start_the_build_of_an_aborted_patch() {
     let (cluster, release) = start_patched_cluster();
     let (expected, rebuild) =
