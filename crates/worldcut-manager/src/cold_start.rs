@@ -99,8 +99,9 @@ impl ColdStart {
 
 /// Lists the stores that must run and read their files before a cold start begins.
 ///
-/// With `manager.cold_start_needs_all_stores` that is every store. Otherwise it is those with a
-/// `read_error` that form a group's quorum, since only they may have the last complete snapshot.
+/// With `manager.cold_start_needs_all_stores` that is every store. Otherwise it is those that alone may have
+/// the last complete snapshot: the ones with a `read_error` that form a group's quorum, and the stopped
+/// ones if the start [`relies_on_copies`].
 pub(super) fn list_required_stores(context: LeaderContext) -> Vec<NodeId> {
     let LeaderContext { placement, health, settings, rounds, .. } = context;
     if rounds.is_cut_known {
@@ -108,15 +109,34 @@ pub(super) fn list_required_stores(context: LeaderContext) -> Vec<NodeId> {
     }
     let has_read_error =
         |it: &NodeId| health.is_up(*it) && health.stores[it].status.read_error.is_some();
+    let stores = placement.topology.list_nodes(Role::Store);
     if settings.manager.cold_start_needs_all_stores {
-        let stores = placement.topology.list_nodes(Role::Store);
         return stores.filter(|it| !health.is_up(*it) || has_read_error(it)).collect();
     }
+    let missing = stores.filter(|it| !health.is_up(*it));
+    let mut required =
+        BTreeSet::from_iter(relies_on_copies(context).then_some(missing).into_iter().flatten());
     let groups = placement.groups.iter();
     let groups =
         groups.filter(|it| it.list_holders().filter(has_read_error).count() >= it.get_quorum());
-    let stores = groups.flat_map(|group| group.list_holders().filter(has_read_error));
-    BTreeSet::from_iter(stores).into_iter().collect()
+    required.extend(groups.flat_map(|group| group.list_holders().filter(has_read_error)));
+    required.into_iter().collect()
+}
+
+/// Returns whether some group has a quorum of running stores, but none has one without the stores whose
+/// files are copies. Those may be older than the last complete snapshot.
+fn relies_on_copies(context: LeaderContext) -> bool {
+    let health = context.health;
+    has_group_quorum(context, |store| health.is_up(store))
+        && !has_group_quorum(context, |it| {
+            health.is_up(it) && !health.stores[&it].status.head.is_copy
+        })
+}
+
+fn has_group_quorum(context: LeaderContext, is_counted: impl Fn(NodeId) -> bool) -> bool {
+    let count_stores =
+        |group: &ReplicaGroup| group.list_holders().filter(|it| is_counted(*it)).count();
+    context.placement.groups.iter().any(|group| count_stores(group) >= group.get_quorum())
 }
 
 fn check_required_stores(context: LeaderContext) -> Result<(), StartError> {
@@ -136,10 +156,7 @@ fn check_required_stores(context: LeaderContext) -> Result<(), StartError> {
 /// runs without them either, so this wait costs nothing.
 fn check_quorum_reported(context: LeaderContext) -> Result<(), StartError> {
     let LeaderContext { placement, health, .. } = context;
-    let has_quorum = |group: &ReplicaGroup| {
-        group.list_holders().filter(|store| health.is_up(*store)).count() >= group.get_quorum()
-    };
-    if placement.groups.iter().any(has_quorum) {
+    if has_group_quorum(context, |store| health.is_up(store)) {
         return Ok(());
     }
     let generation = placement.generation + 1;

@@ -43,6 +43,8 @@ pub struct StoredHead {
     pub open_epochs: BTreeMap<ShardId, EpochSet>,
     /// False while the store rewrites the blocks that its last process may not have synced.
     pub is_synced: bool,
+    /// The store's files are copies, as from a backup, and no leader has confirmed since that it is current.
+    pub is_copy: bool,
 }
 
 /// In `history`, `snapshot` lacks no change up to `tick`. A store has this only in memory. The

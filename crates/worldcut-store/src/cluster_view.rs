@@ -49,6 +49,8 @@ pub(super) struct ClusterView {
     pub idle_tick: IdleTick,
     /// The leader's history lacks snapshots that this store has, so the store takes no part in it.
     pub is_diverged: bool,
+    /// See [`worldcut_protocol::inventory::StoredHead::is_copy`].
+    pub is_copy: bool,
     pub catalog: CatalogFile,
     pub recovery_file: RecoveryFile,
 }
@@ -72,6 +74,7 @@ impl ClusterView {
             completions: Completions::default(),
             idle_tick: IdleTick::default(),
             is_diverged: false,
+            is_copy: false,
             recovery_file: RecoveryFile::open(disk.clone())?,
             catalog: CatalogFile::open(disk, watermark.complete > 0)?,
         })
@@ -204,6 +207,7 @@ impl ClusterView {
         };
         requirements.placement = placement.clone();
         requirements.is_confirmed = directive.is_confirmed;
+        self.is_copy &= !directive.is_confirmed;
         requirements.candidate = directive.candidate;
         repairer.is_schedule_due |= requirements.record_handoff(directive.complete);
         requirements.record_complete(now, directive.complete);

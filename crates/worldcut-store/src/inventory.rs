@@ -86,6 +86,7 @@ impl ClusterView {
                 .fold(self.recovery_file.get_checkpoint().version.snapshot, Epoch::max),
             open_epochs: open_epochs.collect(),
             is_synced: writer.unconfirmed.is_empty(),
+            is_copy: self.is_copy,
         }
     }
 

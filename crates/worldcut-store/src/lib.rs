@@ -359,6 +359,16 @@ impl Store {
         self.maintenance.remove_unused_files(now, &mut self.archive.files, &self.view, effects);
     }
 
+    /// Declares that the store's files are copies, which may be outdated. Call it before the first input.
+    pub fn mark_as_copy(&mut self) {
+        self.view.is_copy = true;
+    }
+
+    /// Returns whether the store follows a leader whose catalog is known to be current.
+    pub fn is_confirmed(&self) -> bool {
+        self.view.requirements.as_ref().is_some_and(|requirements| requirements.is_confirmed)
+    }
+
     /// Returns the topology of the newest placement that the store has received.
     pub fn get_topology(&self) -> Option<&Arc<Topology>> {
         self.view.placement.as_ref().map(|placement| &placement.topology)

@@ -1,11 +1,18 @@
-# A cold start from old disks does not wait for a late current one (open)
+# A cold start from old disks does not wait for a late current one (partly open)
 
 **Found by** the design of [histories](../../decisions/histories.md), and shown on real processes by an independent model tester of clients' records.
 
 **How it shows.** Three of four machines start from old disk images, and the fourth starts 10 s later. The world resumes from the old state, and blocks with a
 fork when the fourth returns.
 
-**Why no fix exists.** Take two runs. In the first, the cluster stops at the instant of the images, and the fourth machine dies. In the second, it plays on,
+**Fix, for copies of files.** A store writes the inode and creation time of its file `file-id` into that file, once it follows a leader whose catalog is confirmed. A copy has another inode or time, so the store
+reports `is_copy` until it follows such a leader again. A cold start needs two stores of one group, because one of any two has the last complete snapshot. Copies no longer count for that: without two originals in some group,
+it waits for every store. The file identifies itself and not its directory, since a restore may keep the directory.
+
+**Cost.** A cluster that is copied to other hosts while one machine is dead needs `manager recover --accept-data-loss`. So does a cold start without a machine on a file system whose inodes change at a reboot.
+A copy that an earlier release made has no such file. Neither it nor a restore that leaves the unchanged `file-id` in place, as `rsync` into the existing directory does, is noticed.
+
+**Why no fix exists for images of volumes.** Take two runs. In the first, the cluster stops at the instant of the images, and the fourth machine dies. In the second, it plays on,
 and the three disks are put back. The three machines have the same bytes and receive the same messages in both. The first run must resume without an operator, so
 the second does too, after whatever finite wait.
 
@@ -16,8 +23,8 @@ the second does too, after whatever finite wait.
 | Compare the snapshot's time with the clock | A long downtime looks the same, and safety would depend on clocks. |
 | A mark of a clean `down` | An image can have that mark, and a power failure has none. |
 | Ask clients, gateways or the backup location | They have no disk, may be absent, or lag by a push. Each is one more witness that may be late. |
-| Wait for every store if a directory is a copy, by its inode | Not tried. It would cover copies of files, but no image of a volume, and a move to other hosts with one dead machine would need an operator. |
+| The inode and creation time of a file | An image has the same ones. |
 
 What holds: the late store keeps its data, the fork is reported, and the branch that is given up keeps its last and its retained snapshots.
 
-**Test.** `known_issue_a_cold_start_from_old_disks_does_not_wait_for_the_current_store` is expected to fail.
+**Tests.** `a_cold_start_from_copied_directories_waits_for_the_other_store_once` shows the fix. For images, `known_issue_a_cold_start_from_old_disks_does_not_wait_for_the_current_store` is expected to fail.

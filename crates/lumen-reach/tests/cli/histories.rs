@@ -255,8 +255,9 @@ fn restores_connections_and_the_last_payment_outlive_every_catalog_twice() {
     assert_eq!(cluster.get_gold_gain(&payee), 5);
 }
 
-#[test]
-fn a_late_store_that_proves_a_fork_stops_the_world_until_its_branch_is_chosen() {
+/// Returns a stopped cluster in which only store-2 has a payment, and its payer and payee. The other stores
+/// and the managers have copies of their earlier files.
+fn stop_with_outdated_copies() -> (TestCluster, [Value; 2]) {
     let cluster = start_cluster();
     let [payer, payee] = cluster.find_characters();
     let [data, images] = ["data", "images"].map(|name| cluster.get_directory().join(name));
@@ -268,6 +269,33 @@ fn a_late_store_that_proves_a_fork_stops_the_world_until_its_branch_is_chosen() 
     for node in ["manager-0", "manager-1", "manager-2", "store-0", "store-1"] {
         std::fs::remove_dir_all(data.join(node)).unwrap();
         std::fs::rename(images.join(node), data.join(node)).unwrap();
+    }
+    (cluster, [payer, payee])
+}
+
+#[test]
+fn a_cold_start_from_copied_directories_waits_for_the_other_store_once() {
+    let (cluster, [payer, payee]) = stop_with_outdated_copies();
+    start_nodes(&cluster, |node| node["name"] != "store-2");
+    let get_reason = || cluster.run_json("status")["reason"].to_string();
+    wait_until(|| get_reason().contains("the cold start waits for store-2"));
+    cluster.run_command("node start store-2");
+    wait_until(|| get_reason().contains("but the catalog"));
+    cluster.run_command("manager recover");
+    assert_eq!(cluster.get_gold_gain(&payee), 4);
+
+    cluster.connect_player(&payer).pay_durably(&payee, 1);
+    cluster.run_command("down");
+    start_nodes(&cluster, |node| node["name"] != "store-2");
+    cluster.connect_player(&payer).pay_durably(&payee, 1);
+}
+
+#[test]
+fn a_late_store_that_proves_a_fork_stops_the_world_until_its_branch_is_chosen() {
+    let (cluster, [payer, payee]) = stop_with_outdated_copies();
+    // The stores then cannot tell their files from originals, as on the image of a volume.
+    for store in ["store-0", "store-1"] {
+        _ = std::fs::remove_file(cluster.get_directory().join("data").join(store).join("file-id"));
     }
     start_nodes(&cluster, |node| node["name"] != "store-2");
     cluster.connect_player(&payer).pay_durably(&payee, 10);

@@ -1,6 +1,10 @@
-//! Identifies the data directory of a store or a manager, so that a backup can detect a clone.
+//! Identifies the files of a store or a manager, so that a backup can detect a clone, and a cold start
+//! a data directory that was restored from a copy.
 
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
@@ -10,13 +14,51 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::NodeProcess;
 
 impl NodeProcess {
-    /// Hashes the inode and the creation time of the node's data directory. A reboot can change the
-    /// number of its device.
     pub(super) fn compute_disk_id(&self) -> Result<u64> {
         let path = self.cluster.get_data_directory(self.config.id);
         let metadata =
             path.metadata().with_context(|| format!("cannot stat {}", path.display()))?;
-        let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(xxh3_64(&codec::encode(&(metadata.ino(), created))))
+        Ok(compute_file_id(&metadata))
+    }
+}
+
+/// Hashes the inode and the creation time of a file. A reboot can change the number of its device.
+fn compute_file_id(metadata: &Metadata) -> u64 {
+    let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    xxh3_64(&codec::encode(&(metadata.ino(), created)))
+}
+
+/// A file that contains its own id, which a copy of it does not.
+pub(super) struct CopyDetector(PathBuf);
+
+impl CopyDetector {
+    pub(super) fn new(data_directory: &Path) -> Self {
+        Self(data_directory.join("file-id"))
+    }
+
+    /// Returns false if the file is missing or empty, as after an earlier release, and true if it is
+    /// unreadable.
+    pub(super) fn is_copy(&self) -> bool {
+        let compare_ids = || {
+            let (bytes, id) = (fs::read(&self.0)?, compute_file_id(&self.0.metadata()?));
+            io::Result::Ok(!bytes.is_empty() && bytes != id.to_le_bytes())
+        };
+        compare_ids().unwrap_or_else(|error| error.kind() != ErrorKind::NotFound)
+    }
+
+    /// Makes the directory count as an original. This blocks.
+    pub(super) fn record_original(&self) -> Result<()> {
+        let write_id = || {
+            let mut file =
+                File::options().write(true).create(true).truncate(false).open(&self.0)?;
+            let bytes = compute_file_id(&file.metadata()?).to_le_bytes();
+            if fs::read(&self.0).is_ok_and(|stored| stored == bytes) {
+                return Ok(());
+            }
+            file.write_all(&bytes)?;
+            file.set_len(bytes.len() as u64)?;
+            file.sync_all()
+        };
+        write_id().with_context(|| format!("cannot write {}", self.0.display()))
     }
 }

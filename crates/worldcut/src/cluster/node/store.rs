@@ -8,13 +8,25 @@ use tokio::task::spawn_local;
 use worldcut_store::Store;
 
 use super::NodeProcess;
+use super::disk_id::CopyDetector;
 use crate::runtime::{Driver, block_on};
 
 impl NodeProcess {
     /// Runs `store`, and follows the topology of its placements.
-    pub(super) fn run_store(&self, store: Store) -> Result<()> {
+    pub(super) fn run_store(&self, mut store: Store) -> Result<()> {
+        let detector = CopyDetector::new(&self.cluster.get_data_directory(self.config.id));
+        if detector.is_copy() {
+            tracing::warn!("the store's files are copies, so they may be outdated");
+            store.mark_as_copy();
+        }
+        let mut detector = Some(detector);
         let (sender, receiver) = watch::channel(None);
-        let publish_topology = move |store: &mut Store| {
+        let follow_store = move |store: &mut Store| {
+            if let Some(detector) = detector.take_if(|_| store.is_confirmed()) {
+                std::thread::spawn(move || {
+                    detector.record_original().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+                });
+            }
             let topology = store.get_topology();
             if topology.map(Arc::as_ptr) != sender.borrow().as_ref().map(Arc::as_ptr) {
                 sender.send_replace(topology.cloned());
@@ -25,7 +37,7 @@ impl NodeProcess {
                 Driver::bind(store, &self.config, &self.cluster.credentials, &self.hooks).await?;
             driver.set_disk_id(self.compute_disk_id()?);
             spawn_local(self.clone().follow_topology(receiver));
-            Ok(spawn_local(driver.run(publish_topology)).await?)
+            Ok(spawn_local(driver.run(follow_store)).await?)
         })
     }
 }
