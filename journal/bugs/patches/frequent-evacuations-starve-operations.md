@@ -10,6 +10,10 @@
 | A group lacked a replica for three minutes after two of its machines had restarted. | It had four members, and its unfinished copies were in the racks of the returned stores, so those added no rack. | A returned store replaces an unfinished copy in its own rack. |
 | At SIGTERM, `status` told the operator to keep the disks of drained machines and to add a machine. | Stopping machines count as drained. | That warning leaves them out. |
 
+**Simulated afterwards,** once, with 125 machines, an evacuation every 4 s, and standbys that take 16 s for a shard's first check and 2 s for a later load
+(`a_patch_is_prepared_and_activated_beside_frequent_evacuations`). The last `patch prepare` ended after 46 s. An activation that followed at once began after **15 s**, for a target of 10.
+That is the length of one first check, which a moved shard needs until every shard has had one.
+
 **Still open.** A refill brings each server one shard of that size at a time, and [needed further fixes](../servers-and-transport/refill-leaves-servers-overfull.md). A shard that moves during its first check is read again.
 That group was then in two zones, and its copy into the third took 74 s after the zone's return.
 
