@@ -15,7 +15,9 @@ Only the first evaluation that proposes a change has any effect.
 | SIGTERM to a third of the machines, and then to all | 56 ms | Not repeated |
 | A zone's loss, and its return | 72 ms, 160 ms | Not repeated |
 
-The steps of `patch prepare` that remain each commit and send a placement of 4,000 nodes. An optimized build was not timed here. It took 41 ms for the refill that took 160 ms above.
+**Still open.** With the manager and the protocol optimized, at a load average of 60 to 90, the longest steps were 52 ms for the drains, 49 ms for SIGTERM, 32 to 52 ms for the zone's loss, and **64 to 97 ms** for its return
+(three runs), against a target of 50. About four steps of the return exceed it. A flat profile showed no single cause. That build ran `patch prepare` only for its first second, with 36 ms.
+A test of these would be a test of time, so there is none.
 
 **Test.** `many_costly_requests_are_evaluated_in_turns`.
 
