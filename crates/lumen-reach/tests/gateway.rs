@@ -505,13 +505,17 @@ async fn a_reconnect_does_not_reset_the_rate_limit() {
 
 #[tokio::test]
 async fn a_connection_above_the_rate_limit_gets_pongs_while_its_pings_are_unread() {
-    let world = World::start_with_setting("gateway.max_frames_per_s = 1").await;
-    let mut socket = world.log_in(get_character(0)).await;
-    for _ in 0..300 {
-        socket.submit_action(build_payment()).await;
-    }
-    for _ in 0..3 {
-        socket.receive_frame("pong").await;
+    // One long pause, and many short ones.
+    for (rate, frame_count) in [(1, 300), (600, 6_000)] {
+        let world = World::start_with_setting(&format!("gateway.max_frames_per_s = {rate}")).await;
+        let mut socket = world.log_in(get_character(0)).await;
+        for _ in 0..frame_count {
+            socket.stream.feed(Message::Pong(Default::default())).await.unwrap();
+        }
+        socket.stream.flush().await.unwrap();
+        for _ in 0..3 {
+            socket.receive_frame("pong").await;
+        }
     }
 }
 

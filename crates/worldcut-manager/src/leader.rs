@@ -483,7 +483,7 @@ fn build_directive(
         has_no_clients: context.health.has_no_clients(),
         enforced_bans: None,
         job_isolation_tick: (recovery.quarantine.interruptions)
-            .get_isolation_tick(context.health.clock),
+            .get_isolation_tick(context.health.clock, rounds.tick),
         send_time,
     }
 }

@@ -54,15 +54,19 @@ impl Quarantine {
             HandlerFault::Interrupted { tick, generation, end } => {
                 let first_epoch =
                     placement.map_or(1, |it| it.lineage.locate_generation(generation).first_epoch);
-                let is_object_new = can_change_id(handler.object)
-                    && handler.object.get_serial() >= get_serial_offset(generation, first_epoch);
+                let is_new = |HandlerId { object, .. }: &HandlerId| {
+                    can_change_id(*object)
+                        && object.get_serial() >= get_serial_offset(generation, first_epoch)
+                };
+                let callers = end.jobs.iter().flatten().map(|job| job.handler);
                 let interruption = Interruption {
                     handler: Some(handler).filter(|_| !end.has_only_jobs),
                     jobs: end.jobs.into_iter().flatten().collect(),
+                    new_job_tags: callers.filter(is_new).map(|caller| caller.tag).collect(),
                     tick,
                     generation,
                     incarnation,
-                    is_object_new,
+                    is_object_new: is_new(&handler),
                     has_exited: end.has_exited,
                 };
                 let fatal = &self.fatal_handlers;

@@ -64,6 +64,11 @@ impl HandlerId {
         (Self::FIRST_SYSTEM_TAG..Self::FIRST_KIND_TAG).contains(&self.tag)
     }
 
+    /// Returns whether the tag is that of a system, or one that a tick handler can have.
+    pub fn may_run_in_each_tick(self) -> bool {
+        self.tag >= Self::FIRST_SYSTEM_TAG
+    }
+
     pub fn is_quarantined(self, quarantined: &BTreeSet<Self>) -> bool {
         let objects = [self.object, Self::ALL_OBJECTS, Self::ALL_OBJECTS_BY_OPERATOR];
         !quarantined.is_empty()
@@ -106,6 +111,9 @@ pub enum HandlerFault {
     /// was killed.
     Interrupted { tick: Tick, generation: Generation, end: ProcessEnd },
 }
+
+/// The ticks in a job's longest running time.
+pub const MAX_JOB_TICKS: Tick = 600;
 
 /// What else is known of a process that has ended without notice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

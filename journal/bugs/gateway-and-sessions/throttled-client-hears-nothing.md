@@ -7,6 +7,7 @@
 **Cause.** After a burst of 256 frames the gateway read nothing for 4.3 s, so no `ping` was answered. At still lower rates it would have closed the client as silent too.
 
 **Fix.** While a socket waits for the rate limit, the reader acts as if it had sent a `ping` every 500 ms.
+My first version timed each pause alone, so a second tester found the same loss at 600 frames a second, where no pause is that long.
 
 **Test.** `a_connection_above_the_rate_limit_gets_pongs_while_its_pings_are_unread`.
 

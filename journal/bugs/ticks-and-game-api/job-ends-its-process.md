@@ -17,6 +17,15 @@ or in any jobs within 20 ticks, the directive makes every server start no job fo
 - A job is blamed at its third end, if it was the only job and the interrupted handler is no replay. The delay also lets a snapshot save a new job and its caller, so their ids stop changing.
 - Once some code is known to be fatal, the ends that it explains count against nothing else.
 
+**A second tester broke that in four ways.**
+
+| Fault | Correction |
+|---|---|
+| With a five-minute interval, the isolation expired before the replay had reached its tick. A fatal job or handler then caused rollbacks without end, and no job ran for a minute at a time. | It lasts until 30 s after that tick, and stops only the jobs that could run until then. |
+| Long jobs outlast a rollback on every server, so a fatal handler ended one server after another. | A replayed handler is blamed unless one job may have run at each of its ends. |
+| A player tried a fatal action three times beside a long job, and the job was blamed. | It is not, if the last three ends had one handler that is no system, tick handler or input. |
+| Three ordinary kills quarantined a long job. | Kills need six. |
+
 **Rejected.** Isolating after the first end would slow the jobs after every ordinary crash. Probing with temporary quarantines needs no new field, but a new leader would keep them for good.
 A list of suspects in the placement would spare the other jobs, and change a stored format for a minute's gain.
 
@@ -25,6 +34,7 @@ fatal timer. Nothing else was. A rollback can overtake the supervisor's report, 
 
 **Tests.** `a_job_that_ends_in_immediate_exit_is_quarantined` and its twin for a kill, on real processes. `a_fatal_job_is_isolated_and_neither_a_handler_nor_another_job_is_blamed`,
 `a_fatal_handler_is_quarantined_although_jobs_always_run`, `jobs_are_isolated_only_if_the_same_job_or_the_same_ticks_repeat`, and `isolated_jobs_wait_for_their_tick_and_then_run_one_at_a_time`.
+`an_isolation_lasts_until_a_long_replay_has_reached_its_tick` and the three tests after it cover the corrections.
 
-**Cost.** At least three rollbacks, which `known_issue_a_job_that_ends_in_immediate_exit_is_quarantined_by_rollback_1` shows. The whole cluster has a quarter of its job threads for a minute.
-A fatal handler beside jobs can cost further rollbacks. Three outside kills that all interrupt one long job quarantine it, since they look like the out-of-memory killer. The directive and the report have a new field each.
+**Cost.** Kills need three more rollbacks than exits. At least three rollbacks, which `known_issue_a_job_that_ends_in_immediate_exit_is_quarantined_by_rollback_1` shows. The whole cluster has a quarter of its job threads for a minute.
+A fatal handler beside jobs can cost further rollbacks. Six outside kills that all interrupt one long job quarantine it, since they look like the out-of-memory killer. The directive and the report have a new field each.

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use worldcut_protocol::ids::ShardId;
+use worldcut_protocol::ids::{ShardId, Tick};
 use worldcut_protocol::node::{GAME_JOB_THREAD_COUNT, JobClass, Time};
 use worldcut_protocol::protocol::traffic::Pressure;
-use worldcut_protocol::quarantine::{HandlerId, RunningJob};
+use worldcut_protocol::quarantine::{HandlerId, MAX_JOB_TICKS, RunningJob};
 
 use super::{Effects, Event, JobResult, Server};
 use crate::api::{Error, JOB_TIMEOUT, JobOutput, MAX_MESSAGE_BYTES, Result, decode_job_handler};
@@ -13,6 +13,9 @@ use crate::world::{Dispatcher, Value};
 
 /// The most that the results of the running jobs, and of those that have just ended, add to a queue.
 const RESERVED_QUEUE_BYTES: usize = 2 * GAME_JOB_THREAD_COUNT * MAX_MESSAGE_BYTES;
+
+/// No job starts in this many ticks before an isolation. They include its delay after the interruption.
+const ISOLATION_LEAD_TICKS: Tick = MAX_JOB_TICKS + MAX_JOB_TICKS / 10;
 
 /// The jobs that occupy a thread. They outlast a rollback, since nothing can interrupt them.
 #[derive(Default)]
@@ -73,8 +76,9 @@ impl Server {
     fn compute_max_job_count(&self) -> usize {
         match self.directive.and_then(|(_, directive)| directive.job_isolation_tick) {
             _ if !self.has_space_for_results() => 0,
-            Some(first_tick) => usize::from(self.executor.tick >= first_tick),
-            None => GAME_JOB_THREAD_COUNT,
+            Some(first_tick) if self.executor.tick >= first_tick => 1,
+            Some(first_tick) if self.executor.tick + ISOLATION_LEAD_TICKS >= first_tick => 0,
+            _ => GAME_JOB_THREAD_COUNT,
         }
     }
 

@@ -202,6 +202,9 @@ fn waiting_replies_do_not_count_toward_the_size_limit_of_their_object() {
         world.run_handler(player, |cx| write_receipt(cx, 1)).unwrap();
         let fill = |cx: &mut Context| (0..40).try_for_each(|_| write_receipt(cx, 512 << 10));
         assert_eq!(world.run_handler(player, fill).unwrap_err().code, Error::LIMIT_EXCEEDED);
+        let start_job =
+            |cx: &mut Context| cx.start_job(GenerateText { byte_count: 1 }, RecordText).map(drop);
+        assert_eq!(world.run_handler(player, start_job).unwrap_err().code, Error::OVERLOADED);
         set_fault(&mut world, false);
         world.run_ticks(100);
         assert_eq!(world.get_balance(player, Currency::GOLD), 40, "{is_quarantined}");

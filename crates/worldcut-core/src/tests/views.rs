@@ -178,6 +178,31 @@ fn a_policy_hides_objects_and_its_priority_precedes_distance() {
     assert_eq!(list_seen(&mut world), json!([observer, rogue, boss]));
 }
 
+#[test]
+fn a_panic_of_the_policy_hides_only_its_pair() {
+    let mut world = TestWorld::new(|game| {
+        register(game);
+        game.add_system(|zone| zone.refresh_views(RADIUS, 3));
+        game.set_view_policy(|observer, other| {
+            if observer.find::<Detection>(()).is_some() && other.get_kind() == "boss" {
+                std::panic::resume_unwind(Box::new(()));
+            }
+            Some(0)
+        });
+    });
+    let [faulty, other, boss] = [("player", 50.0), ("player", 51.0), ("boss", 53.0)]
+        .map(|(kind, x)| create_player(&mut world, kind, Position { x, y: 50.0 }));
+    set_component(&mut world, faulty, (), Detection);
+    world.run_ticks(3);
+    for (observer, expected) in
+        [(faulty, json!([faulty, other])), (other, json!([other, faulty, boss]))]
+    {
+        let view = take_last_view(&mut world, observer);
+        let ids = view.as_array().unwrap().iter().map(|object| object["id"].clone());
+        assert_eq!(Json::from_iter(ids), expected);
+    }
+}
+
 /// In quadratic time, the zone and the client would each move about 10 TB.
 #[test]
 fn edits_of_many_rows_take_linear_time() {

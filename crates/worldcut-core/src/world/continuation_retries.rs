@@ -12,9 +12,11 @@ use worldcut_protocol::quarantine::HandlerId;
 use worldcut_protocol::rows::{RowKey, Typed, tag};
 use worldcut_protocol::transfers::Cause;
 
+use super::dispatch::sum_waiting_bytes;
 use super::{Dispatcher, Invocation};
 use crate::api::{
-    Context, Error, MAX_TAG, Message, Origin, Progress, Result, Sender, TimerRow, TypedExt,
+    Context, Error, MAX_OBJECT_BYTES, MAX_TAG, Message, Origin, Progress, Result, Sender, TimerRow,
+    TypedExt,
 };
 
 /// The delay of the first retry. It doubles with each further one, up to [`MAX_DELAY_TICKS`].
@@ -87,7 +89,7 @@ fn borrow_value((tag, version, bytes): &OwnedValue) -> Typed<'_> {
 }
 
 impl Context<'_> {
-    /// Refuses a call with the continuation `continuation_tag` if this object has too many retries.
+    /// Refuses a call with the continuation `continuation_tag` if too many replies wait in this object.
     /// An exchange in which this object or a callee has had effects must finish, and is not refused.
     pub(crate) fn check_retry_capacity(&self, continuation_tag: u32) -> Result<()> {
         if self.executor.staging.progress >= Progress::CallerChanged {
@@ -100,6 +102,8 @@ impl Context<'_> {
         };
         if has_retries(continuation_tag, continuation_tag, MAX_RETRIES_PER_TYPE)
             || has_retries(0, u32::MAX, MAX_RETRIES_PER_OBJECT)
+            || self.object.get_byte_count() > MAX_OBJECT_BYTES
+                && sum_waiting_bytes(self) > MAX_OBJECT_BYTES
         {
             let message = format!("object {} has too many failed continuations to retry", self.id);
             return Err(Error::new(Error::OVERLOADED, message));

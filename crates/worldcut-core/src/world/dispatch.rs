@@ -469,7 +469,7 @@ impl Context<'_> {
 
 /// Returns the size of the object's suspended messages and retries of continuations.
 #[cold]
-fn sum_waiting_bytes(context: &Context) -> usize {
+pub(super) fn sum_waiting_bytes(context: &Context) -> usize {
     let sum_bytes = |first: RowKey| {
         let rows = context.object.list_rows(first).take_while(|(key, _)| key.tag == first.tag);
         rows.map(|(_, row)| get_row_bytes(Some(row))).sum::<usize>()

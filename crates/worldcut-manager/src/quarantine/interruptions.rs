@@ -8,14 +8,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use worldcut_protocol::ids::{Generation, Incarnation, Tick};
-use worldcut_protocol::quarantine::{HandlerId, RunningJob};
+use worldcut_protocol::quarantine::{HandlerId, MAX_JOB_TICKS, RunningJob};
 
 /// A fatal handler ends this many processes on the same object, within [`MAX_REPLAY_TICKS`] of the
-/// world's time. A fatal job ends as many.
+/// world's time. A fatal job ends as many by exits.
 const FATAL_INTERRUPTION_COUNT: usize = 3;
 const MAX_REPLAY_TICKS: Tick = 20;
 /// An object that no snapshot has gets another id in each replay. A handler is therefore also fatal if it is
 /// interrupted on this many new objects, in as many generations: within [`MAX_REPLAY_TICKS`], or by exits.
+/// A job needs as many kills, since it runs long enough for each ordinary one to interrupt it.
 const FATAL_GENERATION_COUNT: usize = 6;
 const MAX_REMEMBERED_INTERRUPTIONS: usize = 4096;
 /// Isolated jobs start this long after the interruption, so a handler that they interrupt is no replay.
@@ -26,6 +27,8 @@ const ISOLATION_DURATION: Duration = Duration::from_secs(60);
 pub(super) struct Interruption {
     pub handler: Option<HandlerId>,
     pub jobs: Vec<RunningJob>,
+    /// The tags of those `jobs` whose caller was created in `generation`.
+    pub new_job_tags: Vec<u32>,
     pub tick: Tick,
     pub generation: Generation,
     pub incarnation: Incarnation,
@@ -51,6 +54,12 @@ impl Interruption {
     fn has_tag(&self, tag: u32) -> bool {
         self.handler.is_some_and(|handler| handler.tag == tag)
     }
+
+    /// Returns whether `job`, which is one of `other`, may have run here too.
+    fn may_have_job(&self, other: &Self, job: &RunningJob) -> bool {
+        self.jobs.iter().any(|it| it.handler == job.handler)
+            || [self, other].iter().all(|it| it.new_job_tags.contains(&job.handler.tag))
+    }
 }
 
 #[derive(Default)]
@@ -63,8 +72,10 @@ pub(crate) struct Interruptions {
 
 impl Interruptions {
     /// See [`worldcut_protocol::protocol::control::Directive::job_isolation_tick`].
-    pub(crate) fn get_isolation_tick(&self, clock: Duration) -> Option<Tick> {
-        self.isolation.filter(|(_, end)| clock < *end).map(|(tick, _)| tick)
+    /// The replay up to that tick can take as long as the interval between snapshots.
+    pub(crate) fn get_isolation_tick(&self, clock: Duration, world_tick: Tick) -> Option<Tick> {
+        let (tick, end) = self.isolation?;
+        (clock < end || world_tick < tick + MAX_JOB_TICKS).then_some(tick)
     }
 
     /// Returns the handler or job that `interruption` shows to be fatal, and whether it is on all objects.
@@ -80,44 +91,60 @@ impl Interruptions {
         self.entries.truncate(MAX_REMEMBERED_INTERRUPTIONS);
         self.entries.iter_mut().for_each(|entry| entry.retain_fatal(fatal));
         let last = &self.entries[0];
-        if last.jobs.is_empty() {
-            return self.check_handler(last);
+        let verdict = self.check_handler(last);
+        if verdict.is_some() || last.jobs.is_empty() {
+            return verdict;
         }
         let mut replays =
             self.entries.iter().filter(|it| it.generation != last.generation && it.is_near(last));
         let has_replayed_handler =
             last.handler.is_some_and(|handler| replays.clone().any(|it| it.has_tag(handler.tag)));
-        let repeat_count = last.jobs.iter().map(|job| self.count_generations(last, job)).max()?;
-        if repeat_count > 1 || replays.any(|it| !it.jobs.is_empty()) {
+        let repeats = last.jobs.iter().map(|job| self.list_job_repeats(last, job));
+        let repeats = repeats.max_by_key(Vec::len)?;
+        let must_isolate = repeats.len() > 1 || replays.any(|it| !it.jobs.is_empty());
+        // Only a system or a tick handler is likely to be running at each end by chance.
+        let recent = || repeats.iter().take(FATAL_INTERRUPTION_COUNT);
+        let has_repeated_handler = last.handler.is_some_and(|handler| {
+            !handler.may_run_in_each_tick() && recent().all(|it| it.has_tag(handler.tag))
+        });
+        let is_fatal = last.jobs.len() == 1
+            && !(has_replayed_handler || has_repeated_handler)
+            && (repeats.iter().filter(|it| it.has_exited).count() >= FATAL_INTERRUPTION_COUNT
+                || repeats.len() >= FATAL_GENERATION_COUNT);
+        if must_isolate {
             self.isolation = Some((last.tick + JOB_DELAY_TICKS, clock + ISOLATION_DURATION));
         }
-        let is_only_cause = last.jobs.len() == 1 && !has_replayed_handler;
-        (is_only_cause && repeat_count >= FATAL_INTERRUPTION_COUNT)
-            .then_some((last.jobs[0].handler, false))
+        is_fatal.then_some((last.jobs[0].handler, false))
     }
 
-    /// Like [`Self::record_interruption`], if `last` has no job.
+    /// Like [`Self::record_interruption`], for the handler. A job that explains the same ends excuses it.
     fn check_handler(&self, last: &Interruption) -> Option<(HandlerId, bool)> {
         let handler = last.handler?;
         let entries = self.entries.iter().filter(|it| it.has_tag(handler.tag));
         let repeats = entries.clone().filter(|it| it.handler == last.handler && it.is_near(last));
+        let is_repeated = |job| repeats.clone().all(|it| it.may_have_job(last, job));
+        if last.jobs.iter().any(is_repeated) {
+            return None;
+        }
         let (objects, generations): (BTreeSet<_>, BTreeSet<_>) = entries
             .filter(|it| it.is_object_new && (it.is_near(last) || it.has_exited && last.has_exited))
             .map(|it| (it.handler, it.generation))
             .unzip();
-        let is_fatal_on_all = objects.len().min(generations.len()) >= FATAL_GENERATION_COUNT;
+        let is_fatal_on_all =
+            last.jobs.is_empty() && objects.len().min(generations.len()) >= FATAL_GENERATION_COUNT;
         (is_fatal_on_all || repeats.count() >= FATAL_INTERRUPTION_COUNT)
             .then_some((handler, is_fatal_on_all))
     }
 
-    /// Counts the generations in which `job`, which is one of `last`, has been interrupted.
-    fn count_generations(&self, last: &Interruption, job: &RunningJob) -> usize {
+    /// Lists an interruption of `job`, which is one of `last`, for each generation that has any.
+    fn list_job_repeats(&self, last: &Interruption, job: &RunningJob) -> Vec<&Interruption> {
+        let mut generations = BTreeSet::new();
         let entries = self.entries.iter().filter(|entry| {
             // A job that no snapshot has is started again with another key.
             let may_be_restart =
                 entry.tick.abs_diff(last.tick) <= JOB_DELAY_TICKS + MAX_REPLAY_TICKS;
             entry.jobs.iter().any(|it| it == job || it.handler == job.handler && may_be_restart)
         });
-        BTreeSet::from_iter(entries.map(|entry| entry.generation)).len()
+        entries.filter(|entry| generations.insert(entry.generation)).collect()
     }
 }

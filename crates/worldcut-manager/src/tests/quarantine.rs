@@ -183,8 +183,18 @@ fn report_end(
     handler: Option<HandlerId>,
     keys: &[u64],
 ) -> (Vec<HandlerId>, Option<u64>) {
+    report_exit_or_kill(cluster, (generation, tick), handler, keys, true)
+}
+
+fn report_exit_or_kill(
+    cluster: &mut Cluster,
+    (generation, tick): (Generation, u64),
+    handler: Option<HandlerId>,
+    keys: &[u64],
+    has_exited: bool,
+) -> (Vec<HandlerId>, Option<u64>) {
     let jobs = std::array::from_fn(|index| keys.get(index).copied().map(build_job));
-    let end = ProcessEnd { jobs, has_only_jobs: handler.is_none(), has_exited: false };
+    let end = ProcessEnd { jobs, has_only_jobs: handler.is_none(), has_exited };
     let report = HandlerReport {
         server: to_server(0),
         incarnation: generation.into(),
@@ -199,13 +209,55 @@ fn report_end(
 #[test]
 fn a_fatal_job_is_isolated_and_neither_a_handler_nor_another_job_is_blamed() {
     let cluster = &mut Cluster::launch(3, 3);
-    assert_eq!(report_end(cluster, (1, 100), Some(HANDLER), &[1, 2]), (vec![], None));
-    assert_eq!(report_end(cluster, (2, 101), Some(HANDLER), &[1, 2]), (vec![], Some(141)));
+    let system = Some(HandlerId { tag: HandlerId::compute_system_tag("long"), ..HANDLER });
+    assert_eq!(report_end(cluster, (1, 100), system, &[1, 2]), (vec![], None));
+    assert_eq!(report_end(cluster, (2, 101), system, &[1, 2]), (vec![], Some(141)));
     // The next owner had started both before it got the directive.
-    assert_eq!(report_end(cluster, (3, 102), Some(HANDLER), &[1, 2]), (vec![], Some(142)));
-    assert_eq!(report_end(cluster, (4, 500), Some(HANDLER), &[2]).0, [build_job(2).handler]);
+    assert_eq!(report_end(cluster, (3, 102), system, &[1, 2]), (vec![], Some(142)));
+    assert_eq!(report_end(cluster, (4, 500), system, &[2]).0, [build_job(2).handler]);
+    cluster.edit_server_status(to_server(1), |status| status.tick = 1_700);
     cluster.run_for(60 * SECOND);
     assert_eq!(cluster.newest.job_isolation_tick, None);
+}
+
+#[test]
+fn an_isolation_lasts_until_a_long_replay_has_reached_its_tick() {
+    let cluster = &mut Cluster::launch(3, 3);
+    report_end(cluster, (1, 2_000), None, &[1]);
+    report_end(cluster, (2, 2_000), None, &[1]);
+    for (tick, expected) in [(2_040, Some(2_040)), (2_700, None)] {
+        cluster.edit_server_status(to_server(1), move |status| status.tick = tick);
+        cluster.run_for(70 * SECOND);
+        assert_eq!(cluster.newest.job_isolation_tick, expected);
+    }
+}
+
+#[test]
+fn a_fatal_handler_is_quarantined_at_once_beside_the_different_jobs_of_each_server() {
+    let cluster = &mut Cluster::launch(3, 3);
+    let results = [1, 2, 3].map(|it| report_end(cluster, (it, 100), Some(HANDLER), &[it.into()]).0);
+    assert_eq!(results, [vec![], vec![], vec![HANDLER]]);
+}
+
+#[test]
+fn a_long_job_is_not_blamed_for_a_handler_that_runs_at_each_end() {
+    let cluster = &mut Cluster::launch(3, 3);
+    for generation in 1..10 {
+        let time = (generation, 100 * u64::from(generation));
+        assert_eq!(report_end(cluster, time, Some(HANDLER), &[7]).0, []);
+    }
+}
+
+#[test]
+fn a_job_is_blamed_for_three_exits_or_six_kills() {
+    let counts = [true, false].map(|has_exited| {
+        let cluster = &mut Cluster::launch(3, 3);
+        (1..10).find(|generation| {
+            let time = (*generation, 100 * u64::from(*generation));
+            !report_exit_or_kill(cluster, time, None, &[7], has_exited).0.is_empty()
+        })
+    });
+    assert_eq!(counts, [Some(3), Some(6)]);
 }
 
 #[test]

@@ -79,8 +79,8 @@ pub struct Directive {
     /// The newest list for which a command may have returned. Servers drop the actions and inputs of
     /// a gateway with an older one.
     pub enforced_bans: Option<super::bans::BanRevision>,
-    /// Processes keep ending while jobs run. To show the cause, each server starts no job before this
-    /// tick, and then one at a time.
+    /// Processes keep ending while jobs run. To show the cause, each server starts no job that could
+    /// run until this tick, and then one at a time.
     pub job_isolation_tick: Option<Tick>,
     /// On the leader's clock.
     pub send_time: Time,

@@ -35,6 +35,8 @@ pub(super) struct InputState {
     burst: Option<(Instant, u32)>,
     /// It is in [`Reader::postponed`].
     is_postponed: bool,
+    /// When the client gets a `pong`, if the socket has not been drained by then.
+    pong_time: Option<Instant>,
     /// A `hello` has had a valid token.
     pub is_authenticated: bool,
     /// The certificate that has signed that token, if it is an operator's.
@@ -138,10 +140,15 @@ impl Reader {
 
     fn read_socket(&mut self, now: Instant, mailbox: &Mailbox) -> Interruption {
         let state = &mut *mailbox.input.borrow_mut();
-        if let Some((start, _)) = state.burst.filter(|(start, _)| *start > now) {
-            // Its pings are unread, so neither side may take the other for silent.
+        // The pings in a backlog are unread, so neither side may take the other for silent.
+        let pong_time = state.pong_time.filter(|_| state.is_postponed);
+        if pong_time.is_some_and(|time| now >= time) {
             state.silent_period_count = 0;
             self.inputs.extend(state.is_authenticated.then_some(Input::Ping));
+        }
+        state.pong_time =
+            pong_time.filter(|time| now < *time).or(Some(now + THROTTLED_PONG_PERIOD));
+        if let Some((start, _)) = state.burst.filter(|(start, _)| *start > now) {
             return Interruption::Postponed(start.min(now + THROTTLED_PONG_PERIOD));
         }
         let limits = (Role::Server, self.shared.settings.max_frame_bytes);

@@ -105,6 +105,14 @@ fn isolated_jobs_wait_for_their_tick_and_then_run_one_at_a_time() {
     assert_eq!(fixture.poll_jobs(JOB_TIMEOUT).len(), 2);
 }
 
+#[test]
+fn jobs_run_as_usual_long_before_the_tick_of_their_isolation() {
+    let mut fixture = Fixture::new(6);
+    let directive = Directive { job_isolation_tick: Some(1_000), ..Default::default() };
+    fixture.server.directive = Some((fixture.server.config.id, directive));
+    assert_eq!(fixture.poll_jobs(Time::ZERO).len(), GAME_JOB_THREAD_COUNT);
+}
+
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = 3, reply = String, crate = crate::api)]
 struct Generate;

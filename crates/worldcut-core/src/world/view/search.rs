@@ -1,5 +1,7 @@
 //! Chooses the objects of each player's view.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::topology::{Position, WorldMap};
 
@@ -16,6 +18,8 @@ const MIN_SEARCH_RADIUS: f32 = 1.0;
 const ROUND_BUDGET: usize = 1 << 21;
 /// The cost of one call of the view policy, in the same unit.
 const POLICY_COST: usize = 16;
+/// A panic of the policy hides its candidate. Unwinding is slow, so this many hide the observer's rest.
+const MAX_POLICY_PANICS: usize = 4;
 /// Each search ranks this many candidates for each object of a frame at no cost, so that an even crowd
 /// of any size stays within the budget.
 const FREE_CANDIDATE_RATIO: usize = 4;
@@ -193,10 +197,15 @@ impl<'a> Search<'a> {
         let (game, shard) = (self.game, self.shard);
         let object = shard.table.get_object(player).expect("a player has a connection row");
         let observer = Observer { id: player, position: center, object };
+        let mut panic_count = 0;
         self.ranks.retain_mut(|rank| {
+            if panic_count >= MAX_POLICY_PANICS {
+                return false;
+            }
             let ((id, position), distance) = (self.found[get_index(*rank)], get_distance(*rank));
-            let priority =
-                policy(&observer, &Candidate { id, position, distance, game, shard, space });
+            let candidate = Candidate { id, position, distance, game, shard, space };
+            let priority = catch_unwind(AssertUnwindSafe(|| policy(&observer, &candidate)));
+            let priority = priority.inspect_err(|_| panic_count += 1).ok().flatten();
             priority.map(|priority| *rank |= u64::from(!priority) << PRIORITY_SHIFT).is_some()
         });
     }
