@@ -138,8 +138,10 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Drills used up a backup's generations](bugs/backup/drills-use-up-generations.md)
 - [A fence stopped the backups of the cluster to which a location was returned](bugs/backup/fence-blocks-returned-location.md)
 - [The follower stopped copying for good after a rotation of credentials](bugs/backup/follower-keeps-old-credentials.md)
+- [The memory of `backup follow` kept growing](bugs/backup/follower-memory-grows.md)
 - [A follower stopped at a lost snapshot, and segments outlived their copies](bugs/backup/follower-stops-at-lost-snapshot.md)
 - [After an unmount, the follower wrote to the local disk and reported success](bugs/backup/follower-writes-below-mount-point.md)
+- [`backup follow` uploaded a full snapshot twice (partly fixed)](bugs/backup/full-snapshot-uploaded-twice.md)
 - [A missing segment or a damaged pack went unnoticed](bugs/backup/missing-segment-passes-verify.md)
 - [A push of the original cluster was refused as a clone's](bugs/backup/original-refused-as-clone.md)
 - [One of two concurrent prunes reported damage in an intact backup](bugs/backup/overlapping-prunes-report-damage.md)
@@ -164,7 +166,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [`--accept-data-loss` refused although retained snapshots were intact](bugs/catalog-reconstruction/accept-data-loss-refused.md)
 - [`--accept-data-loss` passed over whole snapshots](bugs/catalog-reconstruction/accept-data-loss-skips-snapshots.md)
 - [The catalog gained operations without a new version](bugs/catalog-reconstruction/catalog-version-not-raised.md)
-- [A cold start from old disks does not wait for a late current one (open)](bugs/catalog-reconstruction/cold-start-from-old-disks.md)
+- [A cold start from old disks does not wait for a late current one (partly open)](bugs/catalog-reconstruction/cold-start-from-old-disks.md)
 - [A `manager recover` that had failed took effect later](bugs/catalog-reconstruction/failed-recover-takes-effect.md)
 - [A store that returned after a recovery blocked the world again](bugs/catalog-reconstruction/fork-found-again.md)
 - [A data directory of format 1 joined any world (partly open)](bugs/catalog-reconstruction/format-1-joins-any-world.md)
@@ -239,6 +241,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A host that started between an edit of `transport.mode` and `down` was cut off](bugs/commands/new-host-uses-edited-transport-mode.md)
 - [A `machine restart` that overlapped another, or an undrain, rolled the world back](bugs/commands/overlapping-restarts-roll-back.md)
 - [The machines of a quorum stopped 2 s before their timeout](bugs/commands/quorum-stops-before-timeout.md)
+- [`machine ready` succeeded before the machine had the transfer log](bugs/commands/ready-before-transfer-log.md)
 - [A removal dropped a misreading store that had a snapshot's last copy](bugs/commands/removal-drops-misread-last-copy.md)
 - [`machine remove` never ended if every other server was drained](bugs/commands/removal-leaves-drained-servers.md)
 - [`machine remove` did not report the nodes that a hung disk kept running](bugs/commands/removal-misses-hung-machine.md)
@@ -252,6 +255,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [With one of three machines dead and another's disk full, the replacement never finished](bugs/commands/replace-waits-for-failing-disk.md)
 - [With two of three machines dead, the replacement of one never finished](bugs/commands/replace-waits-for-other-dead-machine.md)
 - [A request that met its supervisor's exit waited for 130 s](bugs/commands/request-at-supervisor-exit.md)
+- [`resource show` failed for a large value, and `resource` hung without an operator's certificate](bugs/commands/resource-show-fails.md)
 - [`machine restart` killed a drained server that had shards again](bugs/commands/restart-kills-reloaded-server.md)
 - [`machine restart` killed a second voter](bugs/commands/restart-kills-second-voter.md)
 - [`machine restart` started nodes after `down` had succeeded](bugs/commands/restart-undoes-down.md)
@@ -285,8 +289,9 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A departing leader chose a successor with a slow disk](bugs/consensus/removed-leader-chooses-slow-voter.md)
 - [`machine restart` could not install a higher `manager.voter_count`](bugs/consensus/restart-refuses-more-voters.md)
 - [`machine restart` waited for a voter that no leader would promote](bugs/consensus/restart-waits-for-impossible-voter.md)
-- [A voter with a slow disk blocks the next election (open)](bugs/consensus/slow-voter-blocks-election.md)
+- [A voter with a slow disk blocked the next election](bugs/consensus/slow-voter-blocks-election.md)
 - [A starved leader detected a lost zone after 9.7 s](bugs/consensus/starved-leader-delays-rollback.md)
+- [Requests from many machines held the leader's thread for over a second](bugs/consensus/waiting-requests-hold-leader.md)
 
 ## Bugs: credentials
 
@@ -321,11 +326,14 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 ## Bugs: gateway and sessions
 
+- [One broken link kept some players waiting for 12 s](bugs/gateway-and-sessions/broken-link-holds-players.md)
 - [A client never learned that the action which destroyed its actor was durable](bugs/gateway-and-sessions/destroyed-actor-outcome.md)
 - [An eviction hid the actions that old disks had lost](bugs/gateway-and-sessions/eviction-hides-lost-actions.md)
 - [A full gateway answered no health check](bugs/gateway-and-sessions/full-gateway-answers-no-health-check.md)
 - [A gateway was ready while the world was blocked](bugs/gateway-and-sessions/gateway-ready-while-blocked.md)
+- [The idle client of a destroyed actor was told after up to 25 s](bugs/gateway-and-sessions/idle-client-of-destroyed-actor.md)
 - [An invented `resume` passed `gateway.max_players`](bugs/gateway-and-sessions/invented-resume-passes-limit.md)
+- [A kicked client that lagged missed its error](bugs/gateway-and-sessions/kicked-client-misses-error.md)
 - [Large replies exhausted a server](bugs/gateway-and-sessions/large-replies.md)
 - [A session that old disks had lost was reported as evicted](bugs/gateway-and-sessions/lost-session-reported-as-evicted.md)
 - [A player that disconnected while it migrated stayed online](bugs/gateway-and-sessions/migrating-player-stays-online.md)
@@ -343,6 +351,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A server that skipped ticks omitted its checks of connections](bugs/gateway-and-sessions/skipped-connection-checks.md)
 - [Stalled readers made a gateway close a client that reads](bugs/gateway-and-sessions/stalled-readers-fill-gateway.md)
 - [Clients that stopped reading kept the others from acting](bugs/gateway-and-sessions/stalled-readers.md)
+- [A throttled client took its gateway for silent](bugs/gateway-and-sessions/throttled-client-hears-nothing.md)
 - [A destroying action that finished after a cold start had an unknown outcome](bugs/gateway-and-sessions/tombstone-refused-after-cold-start.md)
 - [Unread updates made a gateway close a client that reads](bugs/gateway-and-sessions/unread-updates-close-reader.md)
 
@@ -358,6 +367,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A player's text forged log lines](bugs/monitoring/player-text-forges-log-lines.md)
 - [The quorum metric ignored full disks](bugs/monitoring/quorum-metric-full-disks.md)
 - [A saved offer turned provisional again on the play page](bugs/monitoring/saved-offer-turns-provisional.md)
+- [The dashboard missed the rollback after a failed `down`, and counted one after a long `down --push`](bugs/monitoring/shutdown-result-was-inferred.md)
 - [`status` calls a running world blocked in a directory that lacks the new authority](bugs/monitoring/status-for-refused-directory.md)
 - [`status` listed a voter whose demotion was under way](bugs/monitoring/status-lists-demoted-voter.md)
 - [`status` printed `-0% busy`, and called retired servers down](bugs/monitoring/status-of-empty-and-retired-servers.md)
@@ -376,7 +386,9 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [New engine messages changed the stored type hash](bugs/patches/engine-types-change-type-hash.md)
 - [The first write of a value could stall its server until a rollback](bugs/patches/first-write-traces-slowly.md)
 - [Frequent evacuations held a patch's preload and a zone's refill](bugs/patches/frequent-evacuations-starve-operations.md)
+- [A hung patch was not reversed while the machines for the peak were off](bugs/patches/hung-patch-is-not-reversed.md)
 - [In an idle world, an outdated store's pin still skipped the check before an upgrade](bugs/patches/idle-outdated-pin-skips-upgrade-check.md)
+- [A build that was only prepared, or had been replaced, got shards](bugs/patches/inactive-build-gets-shards.md)
 - [A server that could not read an arriving shard held up drains](bugs/patches/incompatible-owner-blocks-drain.md)
 - [The check of a patch missed keys, and values after a validated one](bugs/patches/layout-gaps.md)
 - [Servers with different stored types ran one world](bugs/patches/mixed-binaries.md)
@@ -395,6 +407,9 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A server that missed a patch of code rejoined with the old code](bugs/patches/replaced-build-rejoins.md)
 - [A component with a version could not be retired](bugs/patches/retired-versioned-component.md)
 - [Trying a build on one machine, and reverting it, ended a quarantine](bugs/patches/reverted-patch-releases-quarantine.md)
+- [A prepared patch changes the transport's mode (open)](bugs/patches/standbys-change-transport.md)
+- [A patch made a restart's drain permanent, and a replacement copied standbys](bugs/patches/standbys-in-restarts-and-replacements.md)
+- [Three starts went wrong around a live patch](bugs/patches/starts-after-patch-and-power-failure.md)
 - [An index that could not be built passed the patch check](bugs/patches/unbuildable-index.md)
 - [Values committed that could not be read back, or read back as others](bugs/patches/unreadable-values.md)
 - [Three ways around the check before an engine's upgrade](bugs/patches/upgrade-check-skipped.md)
@@ -430,6 +445,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 - [A cold start was reported as a restore to the client of a destroyed actor](bugs/restores-and-admin/cold-start-reports-restore.md)
 - [Repeated `snapshot create` delayed a restore](bugs/restores-and-admin/created-snapshots-delay-restore.md)
+- [Each election restarted a restore's wait](bugs/restores-and-admin/elections-postpone-restore.md)
 - [A passed-on error hid that its sender had committed](bugs/restores-and-admin/error-hides-commit.md)
 - [An action was reported as failed although its transfer happened](bugs/restores-and-admin/failure-after-commit.md)
 - [`snapshot history` omitted a component with the name of another](bugs/restores-and-admin/history-same-name.md)
@@ -438,9 +454,10 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Queued full snapshots ran one by one](bugs/restores-and-admin/queued-full-snapshots.md)
 - [A plan's `recreate` was decided before its earlier `destroy` had run](bugs/restores-and-admin/recreation-precedes-destruction.md)
 - [A failed `repair move --escrow` released the escrow](bugs/restores-and-admin/repair-move-checks-old-snapshot.md)
+- [A client could put any operator's name on a repair](bugs/restores-and-admin/repair-records-any-name.md)
 - [A second `object restore` destroyed an item for good](bugs/restores-and-admin/repeated-restore-destroys-item.md)
 - [Frequent requested snapshots shortened the retained day](bugs/restores-and-admin/requested-cuts-shorten-retention.md)
-- [A plan that reset an item could leave it destroyed (partly open)](bugs/restores-and-admin/reset-leaves-item-destroyed.md)
+- [A plan that reset an item could leave it destroyed](bugs/restores-and-admin/reset-leaves-item-destroyed.md)
 - [`object restore` mints gold that another object holds, and omitted item data (partly fixed)](bugs/restores-and-admin/restoration-mints-currency.md)
 - [A restore during the rewrite of lost shards destroyed the only copy of the world](bugs/restores-and-admin/restore-during-rewrite.md)
 - [A restore could free shards that only the servers had](bugs/restores-and-admin/restore-frees-only-copy.md)
@@ -463,6 +480,8 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 ## Bugs: sdks
 
+- [The C library blocked on DNS, and aborted in an exit handler](bugs/sdks/c-library-threads.md)
+- [The C and C# SDKs could drop a subscription's changes behind a gap](bugs/sdks/changes-behind-a-gap-dropped.md)
 - [One exception in a callback ended a C# session](bugs/sdks/csharp-callback-ends-session.md)
 - [The C# SDK paid 64 for `0100`](bugs/sdks/csharp-sdk-accepts-javascript.md)
 - [The SDKs reported a revoked action as durable after the notice of the restore](bugs/sdks/durable-after-revocation.md)
@@ -505,11 +524,15 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Each read of a local socket zeroed the rest of its frame's buffer](bugs/servers-and-transport/local-read-zeroes-frame.md)
 - [Over 1 GiB of messages in flight to one shard stopped saving](bugs/servers-and-transport/messages-in-flight-exceed-frame.md)
 - [Misses and standbys exceeded the memory limit](bugs/servers-and-transport/misses-exceed-memory-limits.md)
+- [A gateway listened on only one address of its name](bugs/servers-and-transport/name-with-two-addresses.md)
+- [A new leader admitted a partitioned server, which cost another rollback](bugs/servers-and-transport/new-leader-admits-partitioned-server.md)
 - [Faults of gateways alone caused a rollback](bugs/servers-and-transport/one-way-route-to-leader.md)
 - [Retransmissions to an unreachable peer put healthy machines on probation](bugs/servers-and-transport/outage-counts-as-loss.md)
 - [A handler's panic waited for a blocked log](bugs/servers-and-transport/panic-blocks-on-log.md)
+- [The other members of a parent control group did not count toward its memory limit](bugs/servers-and-transport/parent-control-group-memory.md)
 - [A paused or isolated survivor continued an unfinished `manager recover`](bugs/servers-and-transport/paused-survivor.md)
 - [Probation could exhaust the other machines' memory](bugs/servers-and-transport/probation-ignores-memory.md)
+- [Servers stayed overfull after a zone's return](bugs/servers-and-transport/refill-leaves-servers-overfull.md)
 - [A healthy machine stayed slow until its gateway restarted](bugs/servers-and-transport/retransmission-sample-never-expires.md)
 - [Lost durable actions looked like an eviction](bugs/servers-and-transport/revocation-reported-as-eviction.md)
 - [A rollback gave a shard to a server that could not reach its stores](bugs/servers-and-transport/rollback-ignores-store-links.md)
@@ -529,19 +552,22 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 - [A base replaced deltas that no store had, and their transfer records were lost](bugs/store/base-replaces-unsent-deltas.md)
 - [A full store with one busy shard never compacted again](bugs/store/busy-shard-stops-compaction.md)
+- [After a fork, a store served cold rows of the other branch](bugs/store/cached-view-of-abandoned-epoch.md)
 - [A store that is low on space deletes intact layers after long misreads at its start](bugs/store/cold-start-misread-deletes-layers.md)
 - [Past corruption of every first frame stopped saving until the log rotated](bugs/store/corrupt-first-frames-stop-saving.md)
 - [A corrupt last write counted as a torn one](bugs/store/corrupt-last-write.md)
-- [A damaged segment of the transfer log can stay unrepaired (open)](bugs/store/damaged-segment-is-not-repaired.md)
+- [A damaged segment of the transfer log stayed unrepaired](bugs/store/damaged-segment-is-not-repaired.md)
 - [Stores that started on each other's volumes erased the world](bugs/store/exchanged-volumes-are-erased.md)
 - [One fast clock expired the whole transfer log](bugs/store/fast-clock-expired-transfer-log.md)
 - [An export never finished while one store's reads failed](bugs/store/fetch-stays-with-unreadable-store.md)
+- [Failing fetches bypassed the backoff of a verification](bugs/store/fetches-bypass-verification-backoff.md)
 - [A full store stayed full after every snapshot was deleted](bugs/store/full-store-stays-full.md)
 - [One hung disk stopped rollbacks, restores, rebuilds and backups](bugs/store/hung-disk-blocks-fetches.md)
 - [A hung read probe was no disk error](bugs/store/hung-read-probe.md)
 - [Damaged files that a store kept made its disk count as failing](bugs/store/kept-damage-counts-as-failing-reads.md)
 - [A store removed the files of a volume that was mounted after its start](bugs/store/late-mount-loses-files.md)
 - [A server kept asking the stores that a group had when its load began](bugs/store/load-ignores-new-store.md)
+- [One retained snapshot without a quorum kept every damaged file (partly open)](bugs/store/lost-pin-keeps-damaged-files.md)
 - [A store took the loss of an acknowledged write for a torn one](bugs/store/lost-write-taken-for-torn.md)
 - [A store that was low on space deleted the layers after a misread one](bugs/store/low-space-misread-deletes-layers.md)
 - [A store took a misread for a torn write, and deleted an intact file](bugs/store/misread-deletes-intact-file.md)
@@ -550,6 +576,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A misread record file counted as damaged, and was overwritten](bugs/store/misread-record-files.md)
 - [Misses competed with play after a large loss or a patch](bugs/store/misses-saturate-hosts.md)
 - [`manager recover` lost a durable payment although a sync marker proved that a file was missing](bugs/store/missing-file-despite-marker.md)
+- [Two stores without space to move the blocks behind a damaged frame stop saving (open)](bugs/store/no-space-behind-damaged-frame.md)
 - [Drains, removals and new disks lost transfer records](bugs/store/planned-operations-lose-transfers.md)
 - [An empty frame hid that every delta failed](bugs/store/probe-hides-failing-writes.md)
 - [Transient read errors in an oversized file fill a store](bugs/store/read-errors-fill-low-store.md)
@@ -557,7 +584,9 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A store's refill was quadratic in the retained snapshots](bugs/store/refill-quadratic-in-snapshots.md)
 - [A slow store held a new world's bases twice](bugs/store/repair-duplicates-first-bases.md)
 - [Repair ignored its rate limit between infrequent snapshots](bugs/store/repair-ignores-rate-limit.md)
+- [A full snapshot or a drain that did not fit waited for good](bugs/store/request-that-does-not-fit-hangs.md)
 - [Returned disks deleted a named snapshot's last copies](bugs/store/returned-disk-deletes-snapshot.md)
+- [A second loss during a repair stops saving (open)](bugs/store/second-loss-during-repair.md)
 - [A slow store never collected garbage](bugs/store/slow-store-keeps-garbage.md)
 - [A store that stayed behind never fetched retained snapshots](bugs/store/slow-store-repairs-no-pins.md)
 - [A snapshot in three or more pieces counted as lost](bugs/store/snapshot-in-three-pieces.md)
@@ -577,6 +606,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 ## Bugs: subscriptions
 
 - [A gateway that could not reach a server froze its subscriptions, and gave new subscribers old rows](bugs/subscriptions/broken-link-freezes-subscriptions.md)
+- [A bulk change to many subscribed objects was encoded in one step](bugs/subscriptions/bulk-change-stalls-tick.md)
 - [A row that clients could not receive was reported as removed](bugs/subscriptions/existing-row-reported-as-removed.md)
 - [An input ran twice after another session of its actor had sent one](bugs/subscriptions/input-runs-twice-after-other-login.md)
 - [Each retry made the queued keyframe obsolete, so subscriptions stayed stale for good](bugs/subscriptions/keyframe-retries-freeze-subscriptions.md)
@@ -591,9 +621,12 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The benchmark took a complete snapshot for incomplete](bugs/tests/bench-base-before-restore.md)
 - [A bot of the demo sometimes never accepted an offer](bugs/tests/bot-misses-offer.md)
 - [The checker waited for the end of a correct warning](bugs/tests/checker-awaits-end-of-memory-warning.md)
+- [The simulator required a cut that a second recovery had abandoned](bugs/tests/checker-keeps-abandoned-recovered-cut.md)
 - [Two checks excused more than their cause explains](bugs/tests/checks-excuse-too-much.md)
+- [Several tests had lost strictness in a fix](bugs/tests/checks-lost-strictness.md)
 - [Disk stalls outranked the paused server in a test of the dashboard](bugs/tests/dashboard-test-disk-stalls.md)
 - [A test ran `down` during a rollback](bugs/tests/down-test-during-rollback.md)
+- [Injected faults had no proof of their effect, and four had little or none](bugs/tests/faults-without-proof-of-effect.md)
 - [Three stored formats had no committed archive](bugs/tests/formats-without-archive.md)
 - [A patch test could not remove its cluster directory](bugs/tests/patch-test-cannot-remove-directory.md)
 - [A test of `up` stopped the world before its types were fixed](bugs/tests/patch-test-precedes-first-snapshot.md)
@@ -601,6 +634,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [An old client's move to another gateway displaced a newer login](bugs/tests/replaced-client-test-race.md)
 - [Three replaced tests no longer covered their symptoms](bugs/tests/replaced-tests-missed-symptoms.md)
 - [A test of `backup push` assumed that the leader stays](bugs/tests/resume-test-assumes-one-leader.md)
+- [The simulator excused any number of rollbacks after one fault](bugs/tests/rollbacks-excused-without-limit.md)
 - [A test of token keys stopped its own player's gateway](bugs/tests/rotation-test-stops-its-gateway.md)
 - [The simulated operator chose a history that was not offered](bugs/tests/simulator-chooses-unlisted-history.md)
 - [The simulator demanded snapshots that its own disaster had destroyed](bugs/tests/simulator-destroyed-pins.md)
@@ -622,9 +656,12 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 - [Two action types could share a tag](bugs/ticks-and-game-api/actions-share-a-tag.md)
 - [Background threads took the cores of tick threads](bugs/ticks-and-game-api/background-threads-delay-ticks.md)
+- [A handler's first panic stopped the ticks while its backtrace was resolved](bugs/ticks-and-game-api/backtrace-stops-ticks.md)
 - [An object that migrated in every tick never caught up](bugs/ticks-and-game-api/constant-migration-never-catches-up.md)
+- [A cut ran a second long system before the heartbeat](bugs/ticks-and-game-api/cut-runs-second-long-system.md)
 - [A rollback lost the rest of the tick that its snapshot had interrupted](bugs/ticks-and-game-api/cut-truncates-tick.md)
 - [A load that resumed only deferred handlers dropped the count of skipped ticks](bugs/ticks-and-game-api/deferred-handlers-drop-skipped-count.md)
+- [A continuation was dropped although its handler had written after the call](bugs/ticks-and-game-api/effects-after-call-are-missed.md)
 - [Effects vanished without an error](bugs/ticks-and-game-api/effects-vanish-without-error.md)
 - [Events of two types could not be told apart](bugs/ticks-and-game-api/events-share-a-name.md)
 - [Eviction walked the whole journal at each step](bugs/ticks-and-game-api/eviction-walks-journal.md)
@@ -634,15 +671,20 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Unclaimed assets made `repair` fail at random](bugs/ticks-and-game-api/full-zone-object-blocks-calls.md)
 - [Generic event types shared a name](bugs/ticks-and-game-api/generic-event-names.md)
 - [Two long handlers rolled the world back](bugs/ticks-and-game-api/heartbeat-after-long-handler.md)
+- [A hot handler grew a nonresident object beyond its size limit (partly open)](bugs/ticks-and-game-api/hot-handler-passes-size-limit.md)
 - [The id of a failed handler was generated again](bugs/ticks-and-game-api/id-of-failed-handler.md)
 - [A server that a gateway started before the directive lost an idle world's time](bugs/ticks-and-game-api/idle-tick-before-directive.md)
 - [Commits of the idle tick starved every snapshot](bugs/ticks-and-game-api/idle-ticks-starve-snapshots.md)
 - [A new leader did not know that the world was idle](bugs/ticks-and-game-api/idle-world-after-leader-change.md)
 - [An idle world lost its time](bugs/ticks-and-game-api/idle-world-loses-time.md)
-- [A job that ends its process without notice is not quarantined (open)](bugs/ticks-and-game-api/job-ends-its-process.md)
+- [A job that ended its process without notice was not quarantined](bugs/ticks-and-game-api/job-ends-its-process.md)
+- [The results of jobs exhausted a server's memory](bugs/ticks-and-game-api/job-results-exhaust-memory.md)
 - [A keyed initializer could not migrate its object for a hot request](bugs/ticks-and-game-api/keyed-initializer-of-hot-request.md)
 - [The migration of a large object stalls the tick thread](bugs/ticks-and-game-api/large-migration-stalls-ticks.md)
+- [Splits did not relieve a cell whose ticks were late (partly open)](bugs/ticks-and-game-api/late-cell-migrates-slowly.md)
+- [A new space repeated ticks for a member that had arrived first, and an empty one could tick](bugs/ticks-and-game-api/late-space-repeats-ticks.md)
 - [A large ledger stalled ticks at each snapshot](bugs/ticks-and-game-api/ledger-stalls-ticks.md)
+- [A rate limit with the longest period limited nothing](bugs/ticks-and-game-api/longest-rate-period-overflows.md)
 - [A fatal handler on a new object was never quarantined](bugs/ticks-and-game-api/new-objects-escape-quarantine.md)
 - [A continuation whose first run was overloaded stranded its escrow](bugs/ticks-and-game-api/overloaded-continuation-strands-escrow.md)
 - [A game's own `ClientDisconnected` timer held back the real ones](bugs/ticks-and-game-api/own-presence-timer-delays-reports.md)
@@ -658,21 +700,29 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A slow commit rolled the world back without end](bugs/ticks-and-game-api/slow-commit-escapes-watchdog.md)
 - [Slow continuations delayed unrelated players](bugs/ticks-and-game-api/slow-continuations.md)
 - [A space system saw a member twice in one tick](bugs/ticks-and-game-api/space-system-repeats-tick.md)
+- [A zone's split did not end in an evicting world](bugs/ticks-and-game-api/split-stalls-with-eviction.md)
 - [An outdated leader overwrote the stores' idle tick](bugs/ticks-and-game-api/stale-leader-overwrites-idle-tick.md)
 - [A system's handler canceled the ticks that its object had missed](bugs/ticks-and-game-api/system-cancels-missed-ticks.md)
 - [A system saw a migrating player twice in one tick](bugs/ticks-and-game-api/system-sees-object-twice.md)
 - [A system that spun after a panic was never quarantined](bugs/ticks-and-game-api/system-spin-after-panic.md)
 - [`TestWorld` called a destroyed actor's durable actions lost](bugs/ticks-and-game-api/test-world-loses-durable-actions.md)
+- [After `TestWorld::roll_back`, a migrating object could skip a tick](bugs/ticks-and-game-api/test-world-skips-tick-after-rollback.md)
 - [An object's tick decreased when it migrated to a zone that was behind](bugs/ticks-and-game-api/tick-decreases-in-migration.md)
 - [An object's tick went back after a pause](bugs/ticks-and-game-api/tick-goes-backward.md)
 - [A server panicked at a late tick](bugs/ticks-and-game-api/tick-starts-before-the-last.md)
 - [A timer waited for itself after a rollback](bugs/ticks-and-game-api/timer-waits-for-itself.md)
+- [The timers and messages of an action escape its player's share (open)](bugs/ticks-and-game-api/timers-escape-player-share.md)
 - [An unpredicted handler stretches a tick gap](bugs/ticks-and-game-api/unpredicted-handler.md)
+- [Waiting replies locked their object above its size limit](bugs/ticks-and-game-api/waiting-replies-fill-object.md)
+- [A wall-clock timer prefetched no evicted object](bugs/ticks-and-game-api/wall-clock-timer-not-prefetched.md)
 
 ## Bugs: transfer log
 
+- [Two branches of a fork disagree on one epoch of their common history (open)](bugs/transfer-log/branches-disagree-on-an-epoch.md)
 - [A forward step of the clock expired records a day early](bugs/transfer-log/clock-step-expires-records.md)
+- [The records of a failed write counted as a copy](bugs/transfer-log/failed-write-counts-as-copy.md)
 - [`transfers follow` forgot the stores' addresses after a pause of its consumer](bugs/transfer-log/follower-forgets-stores.md)
+- [`transfers follow` held a whole epoch in memory](bugs/transfer-log/follower-holds-whole-epoch.md)
 - [`transfers follow` moved its cursor past records that existed](bugs/transfer-log/follower-passes-existing-records.md)
 - [`transfers follow` stalled silently after `machine readdress`](bugs/transfer-log/follower-stalls-after-readdress.md)
 - [`transfers follow` waited for a damaged segment that nothing named](bugs/transfer-log/follower-waits-for-unnamed-segment.md)
@@ -694,9 +744,11 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Views kept a destroyed object for seconds after a dense shard moved](bugs/views/moved-dense-shard-keeps-stale-mirrors.md)
 - [Handlers found no neighbors after their shard had moved](bugs/views/moved-shard-hides-neighbors.md)
 - [A notification replaced the recorded size of a keyframe](bugs/views/notification-resets-keyframe-size.md)
+- [A panic of the view policy stopped the views of a whole shard](bugs/views/policy-panic-stops-shard.md)
 - [Edits of a view took quadratic time](bugs/views/quadratic-view-edits.md)
 - [Slow handlers stopped views](bugs/views/slow-handlers-stop-views.md)
 - [A keyframe on a slow link cost reconnects, or never arrived](bugs/views/slow-keyframes.md)
+- [A slow view policy in a crowd reached the watchdog](bugs/views/slow-policy-reaches-watchdog.md)
 - [A split hid neighbors in a game without views](bugs/views/split-hides-neighbors.md)
 - [A stall just after a slow keyframe caused another reconnect](bugs/views/stall-after-keyframe-reconnects.md)
 - [Views paused for four slow handlers after a shard move](bugs/views/view-gap-after-handoff.md)
