@@ -8,8 +8,11 @@
 are noticed separately. Rollbacks for a rewrite do not count, since they follow from faults of the stores.
 
 **What it showed (open).** One of about 3,300 seeds, 4223, exceeded that. A store restarted with a corrupt `recovery` file before the world's first snapshot, and took no write for 30 s.
-The other two reported each layer as incomplete, and the leader banned the two healthy servers in turn, five times. A failing disk at the same moment does not do that, and the cause
-is not traced. Until it is, rollbacks to snapshot 0 do not count. They undo no durable action.
+The other two reported each layer as incomplete, and the leader banned the two healthy servers in turn, five times.
+
+A server writes one base at a time, and each waits 3 s for a silent store (`drop_failed_uploads`). Meanwhile the deltas of its other shards have no base. The leader excuses that
+while most servers stall, but after a crash one server has every shard, and is banned before it has finished. A rewrite could remember the silent store, and wait for it only once.
+That has not been tried, so rollbacks to snapshot 0 do not count yet. They undo no action. `known_issue_a_silent_store_causes_no_rollback_during_the_creation` shows it.
 
 **Test.** `a_fault_explains_one_rollback_for_each_of_its_servers`, and every random schedule.
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::Role;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_sim::{Fault, Plan, StopMode};
+use worldcut_sim::{Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;
 
@@ -195,4 +195,25 @@ fn a_restore_revokes_later_actions_and_can_be_undone() -> Result {
     }
     assert_eq!(simulation.finish()?.rollback_count, 2);
     Ok(())
+}
+
+/// Counts the rollbacks after a server crashes during the world's creation, while one store is up
+/// and answers no write.
+fn count_rollbacks_of_creation() -> Result<usize> {
+    let mut plan = Plan { server_count: 2, shards_per_server: 4, ..Plan::without_faults(1) };
+    plan.settings.failure.timeout_ms = 500;
+    let mut simulation = Simulation::new(plan);
+    simulation
+        .hold_messages(|_, to, message| to == STORES[0] && matches!(message, Message::Write(_)));
+    wait_for_held_message(&mut simulation)?;
+    simulation.inject_fault(Fault::Stop(vec![SERVERS[0]], StopMode::Crash), milliseconds(300));
+    simulation.run_for(Duration::from_secs(30))?;
+    Ok(simulation.get_status()?.rollbacks.len())
+}
+
+#[test]
+#[should_panic(expected = "rollbacks for one crash")]
+fn known_issue_a_silent_store_causes_no_rollback_during_the_creation() {
+    let count = count_rollbacks_of_creation().unwrap();
+    assert!(count <= 1, "{count} rollbacks for one crash");
 }
