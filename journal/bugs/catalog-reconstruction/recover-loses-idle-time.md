@@ -15,3 +15,5 @@ The recovery takes the highest one of the history and snapshot that it continues
 
 **Still open** if no catalog with the newest snapshot survives and every store has restarted. Only the stores' disks remain then, and saving the tick there would break the promise that they write nothing for an
 idle world. The wall clock cannot tell idle time from downtime, so it would fire timers early. The test is `known_issue_an_idle_world_keeps_its_time_without_any_catalog_if_every_store_restarts`.
+
+**Later,** the stores came to save the tick once a minute, which bounds the loss. `an_idle_world_loses_under_a_minute_without_any_catalog_if_every_store_restarts` replaced that test.

@@ -19,3 +19,5 @@ between a renewal and the signal that follows it is not covered. That kill costs
 
 **Open.** `known_issue_a_restart_that_is_paused_just_before_a_kill_omits_it_without_its_lease` shows that case. A further check only moves the pause, since a signal carries no condition.
 The node itself would have to check the lease and exit, which needs a new request and does not end a node that hangs. That was not attempted.
+
+**Later,** the supervisor took over the kill, and that test passes. A pause of the supervisor itself stays open: `known_issue_a_supervisor_that_is_paused_just_before_a_kill_causes_no_rollback`.

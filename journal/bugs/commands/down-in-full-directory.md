@@ -13,3 +13,5 @@
 **Cost.** Where one supervisor has several simulated machines, `down --machine` on a full disk leaves the others unsupervised, and logs that it ends it.
 
 **Open.** `known_issue_down_of_one_machine_on_a_full_disk_keeps_a_shared_supervisor` shows that cost. A supervisor learns of a stop only from the markers, and a second channel without files was not attempted.
+
+**Fixed later.** Only the supervisor stops nodes now, and needs no file for it. The test is `local_stops_create_no_file_and_keep_a_shared_supervisor_until_the_last`.

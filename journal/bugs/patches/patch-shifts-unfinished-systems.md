@@ -22,3 +22,5 @@ That also holds for the last cut of a `down`, which a rollback would make fail.
 `known_issue_a_patch_omits_no_system_that_was_too_slow_for_the_cut` shows the open case.
 
 **Cost.** A cut that falls between two systems waits for the rest of that zone's.
+
+**Fixed later.** Systems can have names, and another build refuses a snapshot between two that share one. The test is `a_patch_omits_no_system_that_was_too_slow_for_the_cut`.

@@ -22,3 +22,5 @@ A request carries no time, so the leader cannot distinguish such a repeat from a
 
 **Measured cost.** The leader scans the results linearly. In an independent model tester's loop of creations and deletions on 32 connections, the rate fell from 300 to 65 creations a second,
 and 30,060 finished in 240 s, against 98,560 before the fix. `catalog.log` reached 1.9 MB.
+
+**Fixed later.** Such a repeat now fails. The test is `a_repeat_has_no_effect_after_its_result_has_expired`.

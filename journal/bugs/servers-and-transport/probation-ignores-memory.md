@@ -15,3 +15,5 @@ would get. The factor is an assumption, not a measurement. Machines that share a
 
 Machines that share a router return to it half a second after each stall, and their incoming messages always go through it. Avoiding it needs a hold-down in both the
 nodes and the neighboring routers, which was not attempted. It delays notices, and loses nothing. `known_issue_machines_leave_a_shared_router_that_stalls` shows it.
+
+**Fixed later.** The test is `machines_leave_a_shared_router_that_stalls`.

@@ -12,3 +12,5 @@ with their disks, and the log lacked epochs 43 to 49 for good.
 **Tests.** `stores_that_have_missed_two_rollbacks_extract_their_last_complete_epochs`.
 
 **Limit.** The gap remains if every store with those deltas is down for more than 32 such generations.
+
+**Later,** [that limit was removed](../transfer-log/generation-ends-trimmed-by-count.md).

@@ -21,3 +21,5 @@ In the tester's fuzzer, 105 of 74,828 sightings were 10 to 79 ticks old, against
 **Also open**, found by another independent model tester: an object that crosses out of the moving shard, and is destroyed a tick later, stayed in views for 36 to 47 ticks.
 By the code, the shard's new server has no `departures`, so it ignores `EndDeparture`. It could forward that as a `Removal`; there was no time to try that.
 It has no test: twelve orders of those steps in `TestWorld`, without split zones, did not show it.
+
+**Both were fixed later.** The tests are `a_mirror_follows_its_object_while_a_dense_shard_moves` and `an_object_that_leaves_a_moving_shard_and_is_then_gone_disappears_within_a_round`.
