@@ -14,7 +14,6 @@ use worldcut_protocol::patch::PatchStage;
 use worldcut_protocol::protocol::control::{LoadFailure, ServerStatus};
 
 use super::catalog::{Catalog, Change};
-use super::generations::MISSING_MAJORITY_TIMEOUTS;
 use super::health::{Health, ServerRecord};
 use super::join_names;
 use super::links::Statuses;
@@ -158,8 +157,8 @@ pub(super) fn list_refused_programs(catalog: &Catalog, health: &Health) -> BTree
     let mut refused = &catalog.replaced_programs - &returning;
     if !returning.is_empty() {
         let is_returning = |it: &&ServerStatus| list_hashes(it).any(|it| returning.contains(&it));
-        let others = list_live_servers(catalog, health).filter(|(_, it)| !is_returning(it));
-        refused.extend(others.filter_map(|(_, status)| status.program_hash));
+        let others = list_live_servers(catalog, health).filter(|it| !is_returning(it));
+        refused.extend(others.filter_map(|status| status.program_hash));
     }
     let inactive = list_inactive_programs(catalog, health, &refused);
     &refused | &inactive
@@ -170,33 +169,38 @@ pub(super) fn list_refused_programs(catalog: &Catalog, health: &Health) -> BTree
 fn list_returning_programs(catalog: &Catalog, health: &Health) -> BTreeSet<u64> {
     let replaced = &catalog.replaced_programs;
     let is_replaced = |it: &ServerStatus| list_hashes(it).any(|hash| replaced.contains(&hash));
-    if catalog.type_lock == TypeLock::Closed && !catalog.needs_reconstruction
-        || !list_surviving_members(catalog, health).all(is_replaced)
-    {
+    if !is_lock_open(catalog) || !list_surviving_members(catalog, health).all(is_replaced) {
         return BTreeSet::new();
     }
+    replaced.iter().copied().filter(|hash| has_majority(catalog, health, *hash)).collect()
+}
+
+fn is_lock_open(catalog: &Catalog) -> bool {
+    catalog.type_lock != TypeLock::Closed || catalog.needs_reconstruction
+}
+
+/// Returns whether most servers have the program or executable `hash`. Members that are down count too.
+fn has_majority(catalog: &Catalog, health: &Health, hash: u64) -> bool {
     let members = catalog.placement.iter().flat_map(|placement| placement.members.keys());
     let absent_count = members.filter(|member| !health.is_up(**member)).count();
-    let live_count = list_live_servers(catalog, health).count();
-    let has_majority = |hash: &u64| {
-        let live = list_live_servers(catalog, health);
-        let servers = live.filter(|(_, it)| list_hashes(it).any(|own| own == *hash));
-        let uptimes = Vec::from_iter(servers.map(|(server, _)| health.get_uptime(server)));
-        // While the start waits for the absent members, they may yet come with the same build.
-        let is_waiting = uptimes.iter().any(|it| *it <= health.timeout * MISSING_MAJORITY_TIMEOUTS);
-        2 * uptimes.len() > live_count + if is_waiting { 0 } else { absent_count }
-    };
-    replaced.iter().copied().filter(has_majority).collect()
+    let live = || list_live_servers(catalog, health);
+    let count = live().filter(|status| list_hashes(status).any(|own| own == hash)).count();
+    2 * count > live().count() + absent_count
+}
+
+/// Returns whether servers that have yet to start can still decide which build runs the world.
+pub(super) fn is_build_undecided(LeaderContext { catalog, health, .. }: LeaderContext) -> bool {
+    is_lock_open(catalog) && list_surviving_members(catalog, health).next().is_none()
 }
 
 /// Lists the servers that are up, without standbys.
 fn list_live_servers<'a>(
     catalog: &'a Catalog,
     health: &'a Health,
-) -> impl Iterator<Item = (NodeId, &'a ServerStatus)> {
+) -> impl Iterator<Item = &'a ServerStatus> {
     let is_standby = |it| catalog.placement.as_ref().is_some_and(|last| last.is_standby(it));
     let live = health.servers.iter().filter(move |(it, _)| health.is_up(**it) && !is_standby(**it));
-    live.map(|(server, record)| (*server, &record.status))
+    live.map(|(_, record)| &record.status)
 }
 
 fn list_surviving_members<'a>(
@@ -210,7 +214,7 @@ fn list_surviving_members<'a>(
 }
 
 /// Keeps one build in the world until a prepared patch is activated. That is the members' build, and
-/// without members the old one, unless every server that could join has the patch's.
+/// without members the old one, unless most servers have the patch's and none that could join has another.
 fn list_inactive_programs(
     catalog: &Catalog,
     health: &Health,
@@ -221,18 +225,20 @@ fn list_inactive_programs(
     let Some(patch) = patch.filter(|it| matches!(it.stage, Preparing | Pausing | Checking)) else {
         return BTreeSet::new();
     };
-    let candidates =
-        list_live_servers(catalog, health).map(|(_, status)| status).filter(|status| {
-            catalog.get_fixed_type_hash().is_none_or(|hash| status.type_hash == Some(hash))
-                && !list_hashes(status).any(|hash| replaced.contains(&hash))
-        });
+    let candidates = list_live_servers(catalog, health).filter(|status| {
+        catalog.get_fixed_type_hash().is_none_or(|hash| status.type_hash == Some(hash))
+            && !list_hashes(status).any(|hash| replaced.contains(&hash))
+    });
     let candidates = BTreeSet::from_iter(candidates.filter_map(|status| status.program_hash));
     let members = list_surviving_members(catalog, health);
     let members = BTreeSet::from_iter(members.filter_map(|status| status.program_hash));
     let prepared = BTreeSet::from([patch.program_hash]);
     if members == prepared {
         &candidates - &prepared
-    } else if members.contains(&patch.program_hash) || members.is_empty() && candidates == prepared
+    } else if members.contains(&patch.program_hash)
+        || members.is_empty()
+            && candidates == prepared
+            && has_majority(catalog, health, patch.program_hash)
     {
         BTreeSet::new()
     } else {
@@ -240,25 +246,37 @@ fn list_inactive_programs(
     }
 }
 
-/// Returns the change that keeps the servers of [`list_inactive_programs`] out after an abort.
+/// Returns the change that keeps the servers of [`list_inactive_programs`] out after an abort. Those with
+/// the members' executable may join, since any server reads the edited parameters at its next start.
 pub(super) fn replace_inactive_programs(context: LeaderContext) -> Option<Change> {
-    let replaced = &context.catalog.replaced_programs;
-    let inactive = list_inactive_programs(context.catalog, context.health, replaced);
+    let LeaderContext { catalog, health, .. } = context;
+    let replaced = &catalog.replaced_programs;
+    let members = list_surviving_members(catalog, health);
+    let executables = BTreeSet::from_iter(members.filter_map(|status| status.executable_hash));
+    let others = list_live_servers(catalog, health)
+        .filter(|status| status.executable_hash.is_none_or(|hash| !executables.contains(&hash)));
+    let others = BTreeSet::from_iter(others.filter_map(|status| status.program_hash));
+    let inactive = &list_inactive_programs(catalog, health, replaced) & &others;
     (!inactive.is_empty()).then(|| Change::SetReplacedPrograms(replaced | &inactive))
 }
 
 /// Returns whether `server` is up and no standby, and lacks the catalog's fixed type hash or has a
 /// refused program.
-pub(super) fn has_other_types(context: LeaderContext, server: NodeId) -> bool {
+fn is_refused(context: LeaderContext, server: NodeId) -> bool {
     let LeaderContext { catalog, placement, health, .. } = context;
     describe_mismatch(server, catalog.get_fixed_type_hash(), health).is_some()
         && !placement.is_standby(server)
 }
 
+/// Returns whether `server` is refused, and only another executable can change that.
+pub(super) fn has_other_types(context: LeaderContext, server: NodeId) -> bool {
+    is_refused(context, server) && !is_build_undecided(context)
+}
+
 /// Returns why the world cannot start, given that no server can join, if some have other types.
 pub(super) fn describe_refused_servers(context: LeaderContext) -> Option<String> {
     let servers = context.placement.list_active_servers();
-    let refused = Vec::from_iter(servers.filter(|server| has_other_types(context, *server)));
+    let refused = Vec::from_iter(servers.filter(|server| is_refused(context, *server)));
     let names = join_names(&refused);
     let type_hash = context.catalog.get_fixed_type_hash();
     let has_world_types = |server: &NodeId| {

@@ -325,7 +325,7 @@ pub(super) fn build_next_generation(
 }
 
 /// A start waits this many failure timeouts if most of the owners are missing.
-pub(super) const MISSING_MAJORITY_TIMEOUTS: u32 = 10;
+const MISSING_MAJORITY_TIMEOUTS: u32 = 10;
 
 pub(super) fn check_readiness(
     context: LeaderContext,
@@ -358,6 +358,10 @@ pub(super) fn check_readiness(
         member_plan.joining.iter().map(|server| health.get_uptime(*server)).min()
     else {
         let refusal = builds::describe_refused_servers(context);
+        let is_early = health.clock <= health.timeout * MISSING_MAJORITY_TIMEOUTS;
+        if refusal.is_some() && is_early && builds::is_build_undecided(context) {
+            return Err(StartError::Waiting("waiting for most servers".into()));
+        }
         return Err(escalate(refusal.unwrap_or("no server is up".into())));
     };
     // Servers start at different times, and the first few may not have the memory for every shard.

@@ -12,3 +12,6 @@ have been why no snapshot completed. The elapsed time could have come with each 
 **Test.** `a_change_of_the_leader_does_not_extend_the_wait_of_a_restore`.
 
 **Cost.** One entry in the managers' log for each second of the wait. Leaders that each last less than a failure timeout still postpone it.
+
+**The fix caused a loss,** which a second tester found. If a commit took over a second, the next record was always due, and requests precede completions. So `before-restore-of-ID` lacked the play since the last snapshot.
+The period now starts at the record's commit (`a_restore_lets_the_replaced_world_be_saved_although_commits_take_over_a_second`).

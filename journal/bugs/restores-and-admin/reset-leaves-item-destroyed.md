@@ -21,3 +21,6 @@ A destruction that one such action cannot cover now fails before any effect: sev
 **Tests.** `a_destruction_is_undone_if_its_recreation_in_another_object_fails`, `an_item_is_destroyed_and_recreated_in_another_object_in_one_epoch`, `a_destruction_fails_unless_one_action_can_recreate_its_items`, `large_items_are_reset_by_several_destructions`.
 
 **Cost.** A second engine message. The transfer log has a send and a receipt before such a destruction, and some plans need a `destroy` for each target.
+
+**Currency in the same `destroy`** went to the other object, which destroyed it. A second tester found that `object restore` read that as a payment, and took the amount from that object.
+The currency now returns, and the source destroys it (`a_reset_in_another_object_records_no_payment_to_it`).

@@ -20,6 +20,7 @@ const UNHASHED_TAGS: &[u32] = &[
     MAX_TAG + 131,
     MAX_TAG + 147,
     MAX_TAG + 148,
+    MAX_TAG + 149,
     MAX_TAG + 226,
     MAX_TAG + 227,
     MAX_TAG + 228,

@@ -146,3 +146,31 @@ fn a_destruction_is_undone_if_its_recreation_in_another_object_fails() {
         assert_eq!(outcomes, expected_outcome.as_slice());
     }
 }
+
+#[test]
+fn a_reset_in_another_object_records_no_payment_to_it() {
+    let (mut world, [source, target]) = create_world();
+    let fund = |context: &mut Context| {
+        context.mint_currency(Currency::GOLD, 5, 0)?;
+        context.mint_item(Sword(7), 0)
+    };
+    let item = world.run_handler(source, fund).unwrap();
+    world.take_snapshot();
+    let assets = json!({"currency": 0, "amount": 5, "items": [item]});
+    let recreation = json!({"item": item, "tag": 1, "row": [0, 2],
+        "scanned_snapshot": 0, "scanned_generation": world.executor.generation});
+    let repairs = json!([
+        {"id": 1, "object": source, "description": "", "change": {"repair": {"destroy": assets}}},
+        {"id": 2, "object": target, "description": "", "change": {"recreate": recreation}},
+    ]);
+    let action =
+        json!({"kind": "apply_repairs", "operator": "o", "ticket": "t", "repairs": repairs});
+    world.submit_action(OPERATOR, action);
+    let records = super::transfers::summarize_records(&mut world);
+    let sum_gold = |counterparty| {
+        let records = records.iter().filter(|it| (it.0, it.1) == (source, counterparty));
+        records.map(|(_, _, gold, _)| gold).sum::<i128>()
+    };
+    assert_eq!([Some(target), None].map(sum_gold), [0, -5], "{records:?}");
+    assert_eq!([source, target].map(|id| world.get_balance(id, Currency::GOLD)), [0, 0]);
+}

@@ -46,7 +46,9 @@ fn list_records(world: &mut TestWorld) -> Vec<Record<'_>> {
 }
 
 /// Returns the object, the counterparty, the signed gold and the number of items of each record.
-fn summarize_records(world: &mut TestWorld) -> Vec<(ObjectId, Option<ObjectId>, i128, usize)> {
+pub(super) fn summarize_records(
+    world: &mut TestWorld,
+) -> Vec<(ObjectId, Option<ObjectId>, i128, usize)> {
     Vec::from_iter(list_records(world).into_iter().map(
         |Record { object, movement, amounts, items, .. }| {
             let gold: u64 = amounts.iter().map(|(_, amount)| amount).sum();

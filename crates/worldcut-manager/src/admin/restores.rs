@@ -34,6 +34,8 @@ pub(super) struct RestoreProgress {
     save_deadline: Option<Duration>,
     /// When this leader's wait began, and how long earlier leaders had waited.
     save_start: Option<(Duration, Duration)>,
+    /// The duration that the catalog has, and when this leader first saw it.
+    last_record: Option<(Duration, Duration)>,
     /// Until when no snapshot completes, so that the stores can confirm the newest one.
     pause_deadline: Option<Duration>,
     /// The request has waited for another request's restore of the same snapshot.
@@ -127,7 +129,12 @@ impl Evaluator<'_> {
             epoch = epoch.max(catalog.newest.id + 1);
         }
         let elapsed = inherited_duration + (health.clock - start_time);
-        let is_record_due = elapsed >= recorded_duration + SAVE_RECORD_PERIOD;
+        // The period starts at a record's commit, or slow commits would leave no time for a completion.
+        let last_record =
+            progress.last_record.filter(|(duration, _)| *duration == recorded_duration);
+        let (_, commit_time) =
+            *progress.last_record.insert(last_record.unwrap_or((recorded_duration, health.clock)));
+        let is_record_due = health.clock >= commit_time + SAVE_RECORD_PERIOD;
         let operation = Operation::Saving { elapsed_ms: elapsed.as_millis() as u64 };
         (catalog.newest.id < epoch).then(|| match is_record_due {
             true => Step::Propose(vec![Change::SetOperation(key, operation)]),

@@ -364,7 +364,9 @@ fn a_restore_readmits_no_replaced_build_beside_a_member_with_another() {
 
 #[test]
 fn after_a_shutdown_a_replaced_build_returns_only_on_most_servers_and_then_alone() {
-    for (replaced_count, expected_members) in [(1, vec![1, 2, 3]), (3, vec![0, 1, 2])] {
+    for (replaced_count, expected_members) in
+        [(1, vec![1, 2, 3]), (2, vec![2, 3]), (3, vec![0, 1, 2])]
+    {
         let mut cluster = launch_with_prepared_program(2);
         restart_with_program(&mut cluster, 0..1, 2);
         cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
@@ -374,11 +376,41 @@ fn after_a_shutdown_a_replaced_build_returns_only_on_most_servers_and_then_alone
         nodes.for_each(|node| cluster.start_node(node));
         restart_with_program(&mut cluster, 0..replaced_count, 2);
         cluster.run_for(30 * SECOND);
-        if replaced_count == 1 {
+        if replaced_count < 3 {
             cluster.expect_blocked("a patch has replaced the binary of server-0");
+            // `up` would restart it from the other executable, although more may follow with this one.
+            assert!(!cluster.get_status().nodes[&to_server(0)].has_other_types);
         }
         restart_with_program(&mut cluster, replaced_count..4, 1);
         cluster.expect_progress(SECOND);
         assert_eq!(list_members(&cluster), expected_members);
     }
+}
+
+#[test]
+fn a_crash_of_all_members_gives_no_shard_to_one_server_with_the_prepared_build() {
+    let mut cluster = launch_with_prepared_program(2);
+    restart_with_program(&mut cluster, 0..1, 2);
+    cluster.run_for(30 * SECOND);
+    (1..4).for_each(|index| cluster.kill_node(to_server(index)));
+    cluster.run_for(5 * SECOND);
+    restart_with_program(&mut cluster, 1..4, 1);
+    assert_eq!(list_members(&cluster), [1, 2, 3]);
+}
+
+#[test]
+fn a_server_with_the_parameters_of_an_aborted_patch_joins() {
+    let mut cluster = launch_with_prepared_program(2);
+    for (index, program_hash) in [2, 1, 1, 1].into_iter().enumerate() {
+        cluster.edit_server_status(to_server(index as u32), move |status| {
+            (status.program_hash, status.type_hash) = (Some(program_hash), Some(1));
+            status.executable_hash = Some(9);
+        });
+    }
+    cluster.start_node(to_server(0));
+    cluster.run_for(8 * SECOND);
+    assert_eq!(list_members(&cluster), [1, 2, 3]);
+    cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
+    cluster.run_for(8 * SECOND);
+    assert_eq!(list_members(&cluster), [0, 1, 2, 3]);
 }

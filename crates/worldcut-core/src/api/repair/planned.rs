@@ -152,7 +152,8 @@ struct ResetItems {
     recreations: Vec<PlannedRepair>,
 }
 
-/// Destroys the attached assets, and applies `recreations`. A failure refunds the assets unchanged.
+/// Destroys the attached items, and applies `recreations`. A failure refunds them unchanged. Attached
+/// currency always returns, so that the transfer log shows no payment.
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = MAX_TAG + 148, crate = crate::api)]
 struct ReplaceAssets {
@@ -160,6 +161,11 @@ struct ReplaceAssets {
     ticket: String,
     recreations: Vec<PlannedRepair>,
 }
+
+/// The continuation of [`ReplaceAssets`].
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = MAX_TAG + 149, reply = bool, crate = crate::api)]
+struct FinishReset(FinishMove);
 
 pub(super) fn register_planned_repairs(game: &mut Game) {
     game.add_operator_action("apply_repairs", |context, batch: ApplyRepairs| {
@@ -170,6 +176,7 @@ pub(super) fn register_planned_repairs(game: &mut Game) {
     game.add_engine_continuation(finish_move);
     game.add_engine_handler(reset_items);
     game.add_engine_handler(replace_assets);
+    game.add_engine_continuation(finish_reset);
     game.add_engine_handler(mint_item);
     game.add_engine_continuation(finish_recreation);
 }
@@ -321,12 +328,28 @@ fn reset_items(
         return context.reply(true);
     };
     let assets = select_assets(transfer.currency, transfer.amount, &transfer.items);
-    context.call_then(transfer.to, request, &assets, FinishMove { id, transfer })
+    context.call_then(transfer.to, request, &assets, FinishReset(FinishMove { id, transfer }))
+}
+
+fn finish_reset(
+    context: &mut Context,
+    FinishReset(finish): FinishReset,
+    reply: Result<()>,
+) -> Outcome<FinishReset> {
+    let Transfer { currency, amount, .. } = finish.transfer;
+    if reply.is_ok() {
+        let key = RowKey::new(tag::APPLIED_REPAIR, finish.id);
+        let record: RepairRecord = context.decode_row(key)?.expect("the reset has written it");
+        context.set_repair_note(&record.operator, &record.ticket);
+        context.destroy_assets(Pocket::Main, &[Asset::Amount(currency, amount)], REPAIR_REASON)?;
+    }
+    finish_move(context, finish, reply)
 }
 
 fn replace_assets(context: &mut Context, request: ReplaceAssets) -> Outcome<ReplaceAssets> {
     context.set_repair_note(&request.operator, &request.ticket);
-    context.destroy_assets(Pocket::Attached, &[Asset::All], REPAIR_REASON)?;
+    let items = Vec::from_iter(context.list_items(Pocket::Attached).map(Asset::Item));
+    context.destroy_assets(Pocket::Attached, &items, REPAIR_REASON)?;
     stage_recreations(context, request)?;
     context.reply(())
 }

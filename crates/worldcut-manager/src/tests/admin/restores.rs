@@ -125,6 +125,24 @@ fn a_change_of_the_leader_does_not_extend_the_wait_of_a_restore() {
 }
 
 #[test]
+fn a_restore_lets_the_replaced_world_be_saved_although_commits_take_over_a_second() {
+    let mut cluster = Cluster::launch(3, 3);
+    let id = create_named(&mut cluster, "old");
+    let managers = cluster.list_followers().into_iter().chain([cluster.get_leader()]);
+    cluster
+        .disk_delays
+        .extend(Vec::from_iter(managers).into_iter().map(|it| (it, SECOND * 11 / 10)));
+    cluster.run_for(5 * SECOND);
+    let cut = cluster.newest.cut;
+    let save_s = (0..15).find(|_| {
+        cluster.ask_managers(1, &AdminRequest::RestoreSnapshot { id });
+        cluster.run_for(SECOND);
+        cluster.newest.complete > cut
+    });
+    assert!(save_s.is_some(), "no snapshot after {cut} has completed");
+}
+
+#[test]
 fn a_superseded_restore_fails_and_does_not_count_for_a_request_to_restore_once() {
     let mut cluster = Cluster::launch(3, 3);
     let [first, second] = ["first", "second"].map(|name| create_named(&mut cluster, name));
