@@ -179,10 +179,14 @@ fn is_lock_open(catalog: &Catalog) -> bool {
     catalog.type_lock != TypeLock::Closed || catalog.needs_reconstruction
 }
 
-/// Returns whether most servers have the program or executable `hash`. Members that are down count too.
+/// Returns whether most servers have the program or executable `hash`. Those that are down count too,
+/// if they are members or have run under this leader.
 fn has_majority(catalog: &Catalog, health: &Health, hash: u64) -> bool {
-    let members = catalog.placement.iter().flat_map(|placement| placement.members.keys());
-    let absent_count = members.filter(|member| !health.is_up(**member)).count();
+    let absent_count = catalog.placement.as_ref().map_or(0, |placement| {
+        let is_known =
+            |it: &NodeId| placement.members.contains_key(it) || health.servers.contains_key(it);
+        placement.list_active_servers().filter(|it| is_known(it) && !health.is_up(*it)).count()
+    });
     let live = || list_live_servers(catalog, health);
     let count = live().filter(|status| list_hashes(status).any(|own| own == hash)).count();
     2 * count > live().count() + absent_count

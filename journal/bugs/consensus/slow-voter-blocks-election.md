@@ -18,8 +18,9 @@ the candidate postpones its own timeout and its supporters'. No vote counts befo
 
 - That alone elected nobody among four voters. Pre-votes also waited for the write, which released one to each of two candidates at the same instant, so they split every vote. A pre-vote promises nothing, and now leaves at once.
 - My first version postponed every voter's timeout. A voter that returned meanwhile never got the request again, and could not campaign either.
+- A second tester's returning voter had an old log, so its own campaign failed, and the election waited 9 s for a hung disk. The candidate now repeats its request to the silent voters.
 
 **Tests.** `a_voter_with_a_slow_disk_blocks_no_election`, its two variants, and `a_voter_whose_disk_became_slow_after_the_last_entry_blocks_no_election` were expected failures.
-`a_pending_vote_does_not_delay_an_election_among_the_other_voters` fails with the first version.
+`a_pending_vote_does_not_delay_an_election_among_the_other_voters` fails with the first version, and the test after it with the second.
 
 **Cost.** Two new messages between managers, sent only during such an election.

@@ -6,10 +6,11 @@
 use std::collections::BTreeSet;
 
 use raft::StateRole;
-use raft::prelude::MessageType;
+use raft::prelude::{Message as RaftMessage, MessageType};
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::node::Effects;
 
+use super::image::Protobuf;
 use super::{PeerMessage, RaftNode, send_to_peer, to_node_id, to_raft_id};
 use crate::Event;
 
@@ -35,7 +36,7 @@ impl RaftNode {
     }
 
     /// Postpones the supporters' timeouts if the pending votes complete a majority. If a majority
-    /// has already answered, or another voter returns, a new election among those is quicker.
+    /// has already answered, a new election among those is quicker.
     pub(crate) fn record_pending_vote(
         &mut self,
         voter: NodeId,
@@ -59,6 +60,9 @@ impl RaftNode {
         let voters = self.list_voters();
         let is_majority = |count: usize| count > voters.len() / 2;
         let supporters = Vec::from_iter(voters.iter().filter(is_supporter));
+        let silent_voters =
+            voters.iter().filter(|it| !is_supporter(it) && get_answer(it).is_none());
+        let silent_voters = Vec::from_iter(silent_voters.copied());
         if is_majority(supporters.len())
             && !is_majority(voters.iter().filter_map(get_answer).count())
         {
@@ -67,6 +71,22 @@ impl RaftNode {
             }
             self.extend_election(term);
         }
+        silent_voters.into_iter().for_each(|voter| self.repeat_vote_request(voter, effects));
+    }
+
+    /// The library asks each voter once. One that has missed that may lack the log to campaign itself.
+    fn repeat_vote_request(&self, voter: NodeId, effects: &mut Effects<Event>) {
+        let raft = &self.node.raft;
+        let mut request = RaftMessage {
+            from: raft.id,
+            to: to_raft_id(voter),
+            term: raft.term,
+            index: raft.raft_log.last_index(),
+            log_term: raft.raft_log.last_term(),
+            ..Default::default()
+        };
+        request.set_msg_type(MessageType::MsgRequestVote);
+        send_to_peer(voter, &PeerMessage::Raft(Box::new(Protobuf(request))), effects);
     }
 
     pub(crate) fn extend_election(&mut self, term: u64) {

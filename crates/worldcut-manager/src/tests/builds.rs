@@ -414,3 +414,18 @@ fn a_server_with_the_parameters_of_an_aborted_patch_joins() {
     cluster.run_for(8 * SECOND);
     assert_eq!(list_members(&cluster), [0, 1, 2, 3]);
 }
+
+#[test]
+fn servers_that_have_stopped_in_turn_count_against_a_replaced_build() {
+    let mut cluster = launch_with_prepared_program(2);
+    restart_with_program(&mut cluster, 0..2, 2);
+    cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
+    cluster.kill_node(to_server(2));
+    cluster.run_for(8 * SECOND);
+    assert_eq!(list_members(&cluster), [3]);
+    cluster.run_request(AdminRequest::AllowTypeChange { suspension_ms: None });
+    cluster.kill_node(to_server(3));
+    cluster.run_for(30 * SECOND);
+    restart_with_program(&mut cluster, 2..4, 1);
+    assert_eq!(list_members(&cluster), [2, 3]);
+}

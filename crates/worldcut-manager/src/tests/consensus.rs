@@ -233,6 +233,23 @@ fn a_pending_vote_does_not_delay_an_election_among_the_other_voters() {
     assert!(cluster.newest.complete > complete, "the election still waits for {slow_voter}");
 }
 
+#[test]
+fn a_pending_vote_does_not_delay_an_election_after_a_voter_with_an_old_log_has_returned() {
+    let mut cluster = Cluster::new(1, 5, 3).with_voter_count(5).create_world();
+    cluster.run_for(5 * SECOND);
+    let followers = list_voting_followers(&mut cluster);
+    let (slow_voter, cut_off_voter) = (followers[2], followers[3]);
+    cluster.disconnect(cut_off_voter, |_| true);
+    cluster.run_for(SECOND / 2);
+    cluster.disk_delays.insert(slow_voter, 9 * SECOND);
+    cluster.kill_node(cluster.get_leader());
+    cluster.run_for(2 * SECOND);
+    let complete = cluster.newest.complete;
+    cluster.broken_links.clear();
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.newest.complete > complete, "the election still waits for {slow_voter}");
+}
+
 fn check_election_with_slow_voter(machine_count: u32, voter_count: usize) {
     let mut cluster = launch_with_slow_voter(machine_count, voter_count);
     cluster.kill_node(cluster.get_leader());
