@@ -19,7 +19,7 @@ A second tester broke my first version in five ways:
 - A crash of all members gave the world to one refused server with the prepared build. That build now needs a majority too.
 - After an aborted patch of parameters, every restarted server was refused. An abort no longer lists a program with the members' executable.
 
-**Tests.** `servers_that_have_stopped_in_turn_count_against_a_replaced_build`, `a_crash_of_all_members_gives_no_shard_to_one_server_with_the_prepared_build`, `a_server_with_the_parameters_of_an_aborted_patch_joins`, `after_a_shutdown_a_replaced_build_returns_only_on_most_servers_and_then_alone`, `the_build_of_a_prepared_patch_joins_no_running_world_even_after_an_abort`, `a_cold_start_with_a_prepared_patch_runs_one_build`, `a_restore_readmits_no_replaced_build_beside_a_member_with_another` and
+**Tests.** `servers_that_have_stopped_in_turn_count_against_a_replaced_build`, `a_crash_of_all_members_gives_no_shard_to_one_server_with_the_prepared_build`, `a_server_with_the_parameters_of_an_aborted_patch_joins`, `after_a_shutdown_a_replaced_build_returns_only_on_most_servers_and_then_alone`, `the_build_of_a_prepared_patch_joins_no_running_world_even_after_an_abort`, `a_cold_start_with_a_prepared_patch_runs_one_build`, `an_open_lock_readmits_no_replaced_build_beside_a_member_with_another` and
 `server_add_with_the_prepared_binary_starts_the_active_build`.
 
 **Cost.** While a patch of parameters is prepared, a server that restarts with the new ones stays out until the activation. The leader scans the servers twice more in each step of a patch.

@@ -351,13 +351,12 @@ fn a_cold_start_with_a_prepared_patch_runs_one_build() {
 }
 
 #[test]
-fn a_restore_readmits_no_replaced_build_beside_a_member_with_another() {
+fn an_open_lock_readmits_no_replaced_build_beside_a_member_with_another() {
     let mut cluster = launch_with_prepared_program(2);
     restart_with_program(&mut cluster, 1..4, 2);
     cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
-    let request = AdminRequest::CreateSnapshot { is_full: false, is_retained: true, name: None };
-    let AdminReply::Snapshot(snapshot) = cluster.run_request(request) else { unreachable!() };
-    cluster.run_request(AdminRequest::RestoreSnapshot { id: snapshot.id });
+    // A restore opens the lock too, but only until its first snapshot.
+    cluster.run_request(AdminRequest::AllowTypeChange { suspension_ms: None });
     cluster.run_for(8 * SECOND);
     assert_eq!(list_members(&cluster), [0]);
 }

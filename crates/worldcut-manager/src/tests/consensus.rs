@@ -241,9 +241,12 @@ fn a_pending_vote_does_not_delay_an_election_after_a_voter_with_an_old_log_has_r
     let (slow_voter, cut_off_voter) = (followers[2], followers[3]);
     cluster.disconnect(cut_off_voter, |_| true);
     cluster.run_for(SECOND / 2);
-    cluster.disk_delays.insert(slow_voter, 9 * SECOND);
     cluster.kill_node(cluster.get_leader());
-    cluster.run_for(2 * SECOND);
+    // Its first slow write is that of its vote.
+    cluster.run_for(SECOND / 10);
+    cluster.disk_delays.insert(slow_voter, 9 * SECOND);
+    cluster.run_for(SECOND);
+    cluster.expect_no_progress(SECOND);
     let complete = cluster.newest.complete;
     cluster.broken_links.clear();
     cluster.run_for(3 * SECOND);

@@ -134,7 +134,11 @@ fn a_restore_lets_the_replaced_world_be_saved_although_commits_take_over_a_secon
         .extend(Vec::from_iter(managers).into_iter().map(|it| (it, SECOND * 11 / 10)));
     cluster.run_for(5 * SECOND);
     let cut = cluster.newest.cut;
-    let save_s = (0..15).find(|_| {
+    cluster.edit_server_status(to_server(0), |status| status.parts.clear());
+    let save_s = (0..18).find(|elapsed_s| {
+        if *elapsed_s == 6 {
+            cluster.status_edits.clear();
+        }
         cluster.ask_managers(1, &AdminRequest::RestoreSnapshot { id });
         cluster.run_for(SECOND);
         cluster.newest.complete > cut
