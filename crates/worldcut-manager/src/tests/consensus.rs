@@ -245,7 +245,7 @@ fn a_pending_vote_does_not_delay_an_election_after_a_voter_with_an_old_log_has_r
     // Its first slow write is that of its vote.
     cluster.run_for(SECOND / 10);
     cluster.disk_delays.insert(slow_voter, 9 * SECOND);
-    cluster.run_for(SECOND);
+    cluster.run_for(3 * SECOND);
     cluster.expect_no_progress(SECOND);
     let complete = cluster.newest.complete;
     cluster.broken_links.clear();
