@@ -250,18 +250,16 @@ fn list_inactive_programs(
     }
 }
 
-/// Returns the change that keeps the servers of [`list_inactive_programs`] out after an abort. Those with
-/// the members' executable may join, since any server reads the edited parameters at its next start.
-pub(super) fn replace_inactive_programs(context: LeaderContext) -> Option<Change> {
+/// Returns the change that lists the aborted `program_hash` as replaced, unless a member runs its
+/// executable. Any server reads edited parameters at its next start.
+pub(super) fn replace_aborted_program(context: LeaderContext, program_hash: u64) -> Option<Change> {
     let LeaderContext { catalog, health, .. } = context;
-    let replaced = &catalog.replaced_programs;
-    let members = list_surviving_members(catalog, health);
-    let executables = BTreeSet::from_iter(members.filter_map(|status| status.executable_hash));
-    let others = list_live_servers(catalog, health)
-        .filter(|status| status.executable_hash.is_none_or(|hash| !executables.contains(&hash)));
-    let others = BTreeSet::from_iter(others.filter_map(|status| status.program_hash));
-    let inactive = &list_inactive_programs(catalog, health, replaced) & &others;
-    (!inactive.is_empty()).then(|| Change::SetReplacedPrograms(replaced | &inactive))
+    let statuses = health.servers.values().map(|record| &record.status);
+    let aborted = statuses.filter(|status| status.program_hash == Some(program_hash));
+    let hashes = BTreeSet::from_iter(aborted.flat_map(list_hashes));
+    let mut members = list_surviving_members(catalog, health).flat_map(list_hashes);
+    let replaced = &catalog.replaced_programs | &[program_hash].into();
+    (!members.any(|hash| hashes.contains(&hash))).then_some(Change::SetReplacedPrograms(replaced))
 }
 
 /// Returns whether `server` is up and no standby, and lacks the catalog's fixed type hash or has a

@@ -18,7 +18,7 @@ pub(super) fn count_rewrites(context: LeaderContext, rewrite_id: u64) -> (u64, u
     (finished.count() as u64, owners.len() as u64)
 }
 
-/// Fails the orders of the running rewrite, if the stores with space for it are no quorum of some group.
+/// Fails the orders of the running rewrite, if the live stores with space for it are no quorum of some group.
 pub(super) fn fail_refused_rewrite(context: LeaderContext) -> Option<Vec<Change>> {
     let LeaderContext { catalog, placement, health, .. } = context;
     let rewrite_id = catalog.get_rewrite_id()?;
@@ -27,7 +27,8 @@ pub(super) fn fail_refused_rewrite(context: LeaderContext) -> Option<Vec<Change>
     };
     let stores = placement.groups.iter().find_map(|group| {
         let stores = Vec::from_iter(group.stores.iter().filter(has_refused));
-        let lacks_quorum = group.stores.len() - stores.len() < group.get_quorum();
+        let usable = group.stores.iter().filter(|it| !health.is_lost(**it) && !has_refused(it));
+        let lacks_quorum = usable.count() < group.get_quorum();
         (lacks_quorum && !stores.is_empty()).then_some(stores)
     })?;
     let message = format!(

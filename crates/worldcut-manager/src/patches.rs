@@ -329,7 +329,10 @@ fn swap_servers(context: LeaderContext, stage: PatchStage) -> Option<(Placement,
     let LeaderContext { catalog, placement, health, .. } = context;
     let states = list_standby_states(context).into_iter();
     // The successor of a server that is no member may be partitioned too, so it needs the probes.
-    let states = states.filter(|(server, ..)| placement.members.contains_key(server));
+    // A reversal takes every old server, since the new build may have failed on any.
+    let is_reversal = stage == PatchStage::Preparing;
+    let states =
+        states.filter(|(server, ..)| is_reversal || placement.members.contains_key(server));
     let joining = states.filter(|(.., it)| *it == StandbyState::Ready || it.is_loading());
     let joining = BTreeSet::from_iter(joining.map(|(_, standby, _)| standby));
     let mut changes = vec![Change::SetTypeHash(health.servers[joining.first()?].status.type_hash)];

@@ -9,7 +9,7 @@ use worldcut_protocol::protocol::admin::Conflict;
 use worldcut_protocol::topology::{MachineIndex, NodeAddress, Topology};
 
 use super::{Evaluator, NOT_STARTED, Step, StepResult, check_unblocked};
-use crate::builds::{allow_hashes, replace_inactive_programs};
+use crate::builds::{allow_hashes, replace_aborted_program};
 use crate::catalog::{Change, Operation, RequestKey, edit_placement};
 use crate::join_names;
 use crate::observations::LeaderContext;
@@ -220,7 +220,7 @@ impl<'a> Evaluator<'a> {
             }
             Some(_) => {
                 let mut changes = vec![edit_patch(self.context.placement, retire)];
-                changes.extend(replace_inactive_programs(self.context));
+                changes.extend(replace_aborted_program(self.context, program_hash));
                 finish_request(key, changes)
             }
         }

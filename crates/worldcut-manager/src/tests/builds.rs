@@ -428,3 +428,11 @@ fn servers_that_have_stopped_in_turn_count_against_a_replaced_build() {
     restart_with_program(&mut cluster, 2..4, 1);
     assert_eq!(list_members(&cluster), [2, 3]);
 }
+
+#[test]
+fn the_build_of_an_aborted_patch_does_not_join_later() {
+    let mut cluster = launch_with_prepared_program(2);
+    cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
+    restart_with_program(&mut cluster, 0..1, 2);
+    assert_eq!(list_members(&cluster), [1, 2, 3]);
+}

@@ -243,7 +243,7 @@ fn a_pending_vote_does_not_delay_an_election_after_a_voter_with_an_old_log_has_r
     cluster.run_for(SECOND / 2);
     cluster.kill_node(cluster.get_leader());
     // Its first slow write is that of its vote.
-    cluster.run_for(SECOND / 10);
+    cluster.run_for(SECOND / 50);
     cluster.disk_delays.insert(slow_voter, 9 * SECOND);
     cluster.run_for(3 * SECOND);
     cluster.expect_no_progress(SECOND);

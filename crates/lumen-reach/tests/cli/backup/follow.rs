@@ -16,10 +16,20 @@ pub(super) struct Follower {
 }
 
 impl Follower {
+    pub(super) const INTERVAL: &str = "300ms";
+
     /// Returns once the backup has a snapshot.
     pub(super) fn start(cluster: &TestCluster, location: &impl fmt::Display) -> Self {
-        let mut command =
-            cluster.build_command(&format!("backup follow {location} --interval 300ms --json"));
+        Self::start_with_interval(cluster, location, Self::INTERVAL)
+    }
+
+    pub(super) fn start_with_interval(
+        cluster: &TestCluster,
+        location: &impl fmt::Display,
+        interval: &str,
+    ) -> Self {
+        let mut command = cluster
+            .build_command(&format!("backup follow {location} --interval {interval} --json"));
         let warnings = NamedTempFile::new().unwrap();
         command.stderr(warnings.reopen().unwrap());
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();

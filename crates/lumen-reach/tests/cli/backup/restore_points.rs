@@ -13,11 +13,17 @@ use crate::support::{copy_directory, expect_success};
 /// Returns an idle cluster, two of its characters, its backup, and the follower that has brought
 /// that up to date.
 fn follow_idle_world() -> (TestCluster, [Value; 2], TestBackup, Follower) {
+    follow_idle_world_with_interval(Follower::INTERVAL)
+}
+
+fn follow_idle_world_with_interval(
+    interval: &str,
+) -> (TestCluster, [Value; 2], TestBackup, Follower) {
     let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
     // This retains a snapshot, which a running follower would push.
     let characters = cluster.find_characters();
     wait_until(|| get_leader_status(&cluster).unchanged_since.is_some());
-    let follower = Follower::start(&cluster, &backup);
+    let follower = Follower::start_with_interval(&cluster, &backup, interval);
     (cluster, characters, backup, follower)
 }
 
@@ -169,10 +175,25 @@ fn a_followers_push_repairs_silent_corruption() {
 fn a_follower_of_an_idle_world_repairs_silent_corruption() {
     let (cluster, characters, backup, mut follower) = follow_idle_world();
     let id = find_newest_copy_id(&backup).into();
-    faults::corrupt_silently(&list_layers(backup.0.path(), &id)[0]);
+    list_layers(backup.0.path(), &id).iter().for_each(|path| faults::corrupt_silently(path));
     follower.wait_for_snapshot(pay_until_idle(&cluster, &characters, 1));
     wait_until(|| follower.read_warnings().contains("checksum"));
-    cluster.run_command(&format!("backup verify {backup}"));
+    wait_until(|| is_backup_valid(&cluster, &backup));
+}
+
+fn is_backup_valid(cluster: &TestCluster, backup: &TestBackup) -> bool {
+    cluster.build_command(&format!("backup verify {backup}")).output().unwrap().status.success()
+}
+
+#[test]
+#[should_panic(expected = "the follower has extended a corrupt copy")]
+fn known_issue_a_follower_of_an_idle_world_finds_silent_corruption() {
+    // The scrub starts after 60 intervals.
+    let (cluster, characters, backup, mut follower) = follow_idle_world_with_interval("5s");
+    let id = find_newest_copy_id(&backup).into();
+    list_layers(backup.0.path(), &id).iter().for_each(|path| faults::corrupt_silently(path));
+    follower.wait_for_snapshot(pay_until_idle(&cluster, &characters, 1));
+    assert!(is_backup_valid(&cluster, &backup), "the follower has extended a corrupt copy");
 }
 
 #[test]
