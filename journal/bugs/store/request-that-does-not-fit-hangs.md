@@ -14,3 +14,6 @@ A drain fails once its machine has had a replica that no store takes for ten fai
 **Tests.** `a_full_snapshot_that_does_not_fit_is_refused` and `a_drain_whose_replicas_do_not_fit_is_refused`.
 
 **Cost.** The bases that were finished stay, beside the old ones that retained snapshots need. An unfinished one becomes garbage after a minute.
+
+**A lost store counted as one with space,** as a second tester found. With three machines, one down and one full, the request still hung. Only live stores count now
+(`a_full_snapshot_fails_if_one_store_is_full_and_another_is_lost`).

@@ -75,6 +75,19 @@ fn concurrent_named_requests_get_one_snapshot_each() {
 }
 
 #[test]
+fn a_full_snapshot_fails_if_one_store_is_full_and_another_is_lost() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.kill_node(super::to_store(2));
+    cluster.edit_server_status(to_server(1), |status| status.finished_rewrite_id = 0);
+    let request = build_create_request(true, "full");
+    cluster.ask_managers(1, &request);
+    cluster.run_for(SECOND);
+    let rewrite_id = cluster.newest.rewrite_id;
+    cluster.edit_store_status(super::to_store(0), move |it| it.refused_rewrite_id = rewrite_id);
+    expect_failure(cluster.finish_request(1, request), "does not fit");
+}
+
+#[test]
 fn a_full_snapshot_waits_for_every_rewrite_and_fails_on_a_rollback() {
     let mut cluster = Cluster::launch(3, 3);
     for (request_id, is_rolled_back) in [(1, false), (2, true)] {
