@@ -78,6 +78,7 @@ fn concurrent_named_requests_get_one_snapshot_each() {
 fn a_full_snapshot_fails_if_one_store_is_full_and_another_is_lost() {
     let mut cluster = Cluster::launch(3, 3);
     cluster.kill_node(super::to_store(2));
+    cluster.run_for(5 * SECOND);
     cluster.edit_server_status(to_server(1), |status| status.finished_rewrite_id = 0);
     let request = build_create_request(true, "full");
     cluster.ask_managers(1, &request);
