@@ -10,7 +10,10 @@ reports `is_copy` until it follows such a leader again. A cold start needs two s
 it waits for every store. The file identifies itself and not its directory, since a restore may keep the directory.
 
 **Cost.** A cluster that is copied to other hosts while one machine is dead needs `manager recover --accept-data-loss`. So does a cold start without a machine on a file system whose inodes change at a reboot.
-A copy that an earlier release made has no such file. Neither it nor a restore that leaves the unchanged `file-id` in place, as `rsync` into the existing directory does, is noticed.
+A copy that an earlier release made has no such file. It is not noticed.
+
+A second tester restored with `rsync` and `cp` into the existing directory, which left the unchanged `file-id` in its inode, and lost the actions again. The store now replaces that file at each start and each minute
+(`an_earlier_copy_is_detected_although_it_is_restored_into_the_same_inode`). A copy from after the last replacement still passes.
 
 **Why no fix exists for images of volumes.** Take two runs. In the first, the cluster stops at the instant of the images, and the fourth machine dies. In the second, it plays on,
 and the three disks are put back. The three machines have the same bytes and receive the same messages in both. The first run must resume without an operator, so

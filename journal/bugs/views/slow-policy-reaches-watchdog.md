@@ -12,3 +12,5 @@ an unchecked one could show an object that the policy now hides. It keeps its tu
 **Test.** `a_slow_policy_stays_far_below_the_watchdog_and_every_player_gets_its_turn`.
 
 **Cost.** One reading of the clock for each player. A pause of the process during a refresh can delay searches by a round, and in a crowd whose players take turns it can stop their frames until those turns. One search is never divided, so a policy that takes over a second for one player still reaches the watchdog.
+
+A second tester reached the watchdog again with `failure.timeout_ms = 500`, since the limits were constants. Each is now at most an eighth of that timeout.

@@ -173,8 +173,10 @@ impl Server {
     pub fn new(config: NodeConfig, game: Arc<Game>) -> Self {
         row_eviction::check_limit(&config.settings.server, &game);
         let NodeConfig { id, incarnation, defects, .. } = config;
+        let mut executor = Executor::new(id, config.topology.map, incarnation, defects);
+        executor.process.failure_timeout = config.settings.failure.get_timeout();
         Self {
-            executor: Executor::new(id, config.topology.map, incarnation, defects),
+            executor,
             config,
             game,
             directive: None,

@@ -122,7 +122,9 @@ fn the_players_of_a_crowd_take_turns_and_only_entering_objects_wait_for_one() {
 #[test]
 fn a_slow_policy_stays_far_below_the_watchdog_and_every_player_gets_its_turn() {
     // The second one is too slow even to check the objects that the players already see.
-    for call_time in [15, 100].map(Duration::from_micros) {
+    for (call_us, timeout_ms) in [(15, 2_000), (100, 2_000), (15, 800)] {
+        let (call_time, timeout) =
+            (Duration::from_micros(call_us), Duration::from_millis(timeout_ms));
         let (mut world, mut groups) = create_crowd();
         run_rounds(&mut world, CYCLE_ROUNDS);
         check_all_views(&mut world, &groups);
@@ -131,14 +133,16 @@ fn a_slow_policy_stays_far_below_the_watchdog_and_every_player_gets_its_turn() {
         }
         let read_clock = move || call_time * POLICY_CALL_COUNT.get() as u32;
         world.run_system(ShardId(0), |zone| {
-            zone.dispatcher.executor.process.clock = Arc::new(read_clock)
+            let process = &mut zone.dispatcher.executor.process;
+            (process.clock, process.failure_timeout) = (Arc::new(read_clock), timeout);
         });
         let search_time = call_time * (GROUP_COUNT * GROUP_SIZE) as u32;
-        let searches_per_round = (250 / search_time.as_millis() as usize).max(1);
+        let searches_per_round =
+            (timeout_ms as usize / 8 / search_time.as_millis() as usize).max(1);
         for _ in 0..GROUP_COUNT * PLAYERS_PER_GROUP / searches_per_round {
             world.run_ticks(2);
             let round_time = call_time * POLICY_CALL_COUNT.take() as u32;
-            assert!(round_time < Duration::from_millis(750), "a round has taken {round_time:?}");
+            assert!(round_time < timeout * 3 / 8, "a round has taken {round_time:?}");
         }
         check_all_views(&mut world, &groups);
     }

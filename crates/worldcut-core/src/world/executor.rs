@@ -52,6 +52,8 @@ pub(crate) struct ProcessState {
     pub game_counters: CounterValues,
     /// See [`crate::server::Server::set_clock`]. Only the budgets of unsaved work may read it.
     pub clock: Clock,
+    /// `failure.timeout_ms`, of which the watchdog's timeout is a fraction.
+    pub failure_timeout: Duration,
 }
 
 /// A rollback resets every field but `process`, `server` and `map`.
@@ -132,6 +134,7 @@ impl Executor {
             unix_time: Duration::ZERO,
             game_counters: CounterValues::new(),
             clock: Arc::new(|| Duration::ZERO),
+            failure_timeout: Duration::MAX,
         };
         Self {
             process,

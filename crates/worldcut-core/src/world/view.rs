@@ -28,7 +28,7 @@ use super::grid::{BucketChanges, BucketSet};
 use crate::api::MAX_VIEW_RADIUS;
 
 /// Under a view policy, a round's searches take about this long at most, and so do its checks of the
-/// other observers' objects. Both together stay well within the watchdog's timeout.
+/// other observers' objects. An eighth of the failure timeout also limits each, so both stay well within the watchdog's.
 const MAX_POLICY_TIME: Duration = Duration::from_millis(250);
 
 /// What a zone's players were sent in the last round.
@@ -85,11 +85,12 @@ impl Dispatcher<'_> {
         views.records.prefetch_records();
         let read_clock =
             || game.view_policy.as_ref().map_or(Duration::ZERO, |_| (executor.process.clock)());
-        let (mut deadline, mut may_search) = (read_clock() + MAX_POLICY_TIME, true);
+        let policy_time = MAX_POLICY_TIME.min(executor.process.failure_timeout / 8);
+        let (mut deadline, mut may_search) = (read_clock() + policy_time, true);
         for (player, center, attachment) in self.list_observers(views) {
             let now = read_clock();
             if may_search && (!search.has_budget() || now > deadline) {
-                (deadline, may_search) = (now + MAX_POLICY_TIME, false);
+                (deadline, may_search) = (now + policy_time, false);
             }
             let (stream, last_round) = views.streams.entry(player).or_default();
             let is_new = *last_round == 0 || stream.attachment != attachment;

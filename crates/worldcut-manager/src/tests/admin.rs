@@ -77,13 +77,17 @@ fn concurrent_named_requests_get_one_snapshot_each() {
 #[test]
 fn a_full_snapshot_fails_if_one_store_is_full_and_another_is_lost() {
     let mut cluster = Cluster::launch(3, 3);
-    cluster.kill_node(super::to_store(2));
-    cluster.run_for(5 * SECOND);
-    cluster.edit_server_status(to_server(1), |status| status.finished_rewrite_id = 0);
+    let (sender, rewrite_ids) = std::sync::mpsc::channel();
+    cluster.edit_server_status(to_server(1), move |status| {
+        sender.send(std::mem::take(&mut status.finished_rewrite_id)).unwrap();
+    });
     let request = build_create_request(true, "full");
     cluster.ask_managers(1, &request);
     cluster.run_for(SECOND);
-    let rewrite_id = cluster.newest.rewrite_id;
+    let rewrite_id = rewrite_ids.try_iter().last().unwrap();
+    assert!(rewrite_id > 0);
+    cluster.kill_node(super::to_store(2));
+    cluster.run_for(5 * SECOND);
     cluster.edit_store_status(super::to_store(0), move |it| it.refused_rewrite_id = rewrite_id);
     expect_failure(cluster.finish_request(1, request), "does not fit");
 }

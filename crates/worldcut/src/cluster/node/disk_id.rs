@@ -29,6 +29,7 @@ fn compute_file_id(metadata: &Metadata) -> u64 {
 }
 
 /// A file that contains its own id, which a copy of it does not.
+#[derive(Clone)]
 pub(super) struct CopyDetector(PathBuf);
 
 impl CopyDetector {
@@ -46,19 +47,33 @@ impl CopyDetector {
         compare_ids().unwrap_or_else(|error| error.kind() != ErrorKind::NotFound)
     }
 
-    /// Makes the directory count as an original. This blocks.
+    /// Makes the directory count as an original. The file gets a new id, so that an earlier copy is
+    /// also detected if it is restored into this file. This blocks.
     pub(super) fn record_original(&self) -> Result<()> {
         let write_id = || {
-            let mut file =
-                File::options().write(true).create(true).truncate(false).open(&self.0)?;
-            let bytes = compute_file_id(&file.metadata()?).to_le_bytes();
-            if fs::read(&self.0).is_ok_and(|stored| stored == bytes) {
-                return Ok(());
-            }
-            file.write_all(&bytes)?;
-            file.set_len(bytes.len() as u64)?;
-            file.sync_all()
+            let temporary_path = self.0.with_extension("new");
+            let mut file = File::create(&temporary_path)?;
+            file.write_all(&compute_file_id(&file.metadata()?).to_le_bytes())?;
+            file.sync_all()?;
+            fs::rename(temporary_path, &self.0)
         };
         write_id().with_context(|| format!("cannot write {}", self.0.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_copy_is_detected_although_it_is_restored_into_the_same_inode() {
+        let directory = tempfile::tempdir().unwrap();
+        let detector = CopyDetector::new(directory.path());
+        detector.record_original().unwrap();
+        let copy = fs::read(&detector.0).unwrap();
+        detector.record_original().unwrap();
+        assert!(!detector.is_copy());
+        fs::write(&detector.0, copy).unwrap();
+        assert!(detector.is_copy());
     }
 }

@@ -1,6 +1,7 @@
 //! Runs a store, which also keeps its machine's `topology.json` current.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::sync::watch;
@@ -11,6 +12,9 @@ use super::NodeProcess;
 use super::disk_id::CopyDetector;
 use crate::runtime::{Driver, block_on};
 
+/// A restore into the existing directory is detected if the copy is at least this much older.
+const FILE_ID_PERIOD: Duration = Duration::from_secs(60);
+
 impl NodeProcess {
     /// Runs `store`, and follows the topology of its placements.
     pub(super) fn run_store(&self, mut store: Store) -> Result<()> {
@@ -19,10 +23,12 @@ impl NodeProcess {
             tracing::warn!("the store's files are copies, so they may be outdated");
             store.mark_as_copy();
         }
-        let mut detector = Some(detector);
+        let mut next_record_time = Instant::now();
         let (sender, receiver) = watch::channel(None);
         let follow_store = move |store: &mut Store| {
-            if let Some(detector) = detector.take_if(|_| store.is_confirmed()) {
+            if store.is_confirmed() && Instant::now() >= next_record_time {
+                next_record_time = Instant::now() + FILE_ID_PERIOD;
+                let detector = detector.clone();
                 std::thread::spawn(move || {
                     detector.record_original().unwrap_or_else(|error| tracing::warn!("{error:#}"));
                 });
