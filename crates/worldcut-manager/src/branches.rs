@@ -116,6 +116,8 @@ impl<'a> Branches<'a> {
                 .into_iter()
                 .filter_map(|(store, status)| Some((store, status, status.inventory.as_deref()?))),
         );
+        let copies = statuses.iter().filter(|(_, status, _)| status.head.is_copy);
+        let copies = BTreeSet::from_iter(copies.map(|(store, ..)| *store));
         // A guess uses every placement, and the guesses for lower epochs.
         statuses.sort_by_key(|(_, status, inventory)| {
             inventory.catalog_copy.placement.is_none().then_some(status.newest_known.1)
@@ -138,6 +140,10 @@ impl<'a> Branches<'a> {
             }
             inventories.insert(store, inventory);
             witnesses.extend(status.read_error.is_none().then_some(store));
+        }
+        // Copied files may be outdated, so they say nothing about a store that is missing.
+        if topology.list_nodes(Role::Store).any(|store| !witnesses.contains(&store)) {
+            witnesses = &witnesses - &copies;
         }
         // An empty catalog is no alternative to what a store has.
         let is_empty = |it: &Branch| it.generation == 0 && !inventories.is_empty();
@@ -365,7 +371,7 @@ impl<'a> Branches<'a> {
         }
         Err(format!(
             "durable actions after snapshot {} may be only on {}, which are down, have empty disks \
-             or cannot read all their files; start or repair them, or give those actions up with \
+             or copied files, or cannot read all their files; start or repair them, or give those actions up with \
              `manager recover --accept-data-loss`",
             branch.snapshot,
             join_names(missing)

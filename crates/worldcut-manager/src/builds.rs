@@ -257,7 +257,9 @@ pub(super) fn replace_aborted_program(context: LeaderContext, program_hash: u64)
     let statuses = health.servers.values().map(|record| &record.status);
     let aborted = statuses.filter(|status| status.program_hash == Some(program_hash));
     let hashes = BTreeSet::from_iter(aborted.flat_map(list_hashes));
-    let mut members = list_surviving_members(catalog, health).flat_map(list_hashes);
+    // A member that has restarted still shows its executable.
+    let members = context.placement.members.keys().filter_map(|it| health.servers.get(it));
+    let mut members = members.flat_map(|record| list_hashes(&record.status));
     let replaced = &catalog.replaced_programs | &[program_hash].into();
     (!members.any(|hash| hashes.contains(&hash))).then_some(Change::SetReplacedPrograms(replaced))
 }

@@ -14,6 +14,7 @@ A copy that an earlier release made has no such file. It is not noticed.
 
 A second tester restored with `rsync` and `cp` into the existing directory, which left the unchanged `file-id` in its inode, and lost the actions again. The store now replaces that file at each start and each minute
 (`an_earlier_copy_is_detected_although_it_is_restored_into_the_same_inode`). A copy from after the last replacement still passes.
+That tester also found that `manager recover` took copies as proof. They are none while another store is missing (`a_recovery_from_copied_directories_waits_for_the_other_store`).
 
 **Why no fix exists for images of volumes.** Take two runs. In the first, the cluster stops at the instant of the images, and the fourth machine dies. In the second, it plays on,
 and the three disks are put back. The three machines have the same bytes and receive the same messages in both. The first run must resume without an operator, so

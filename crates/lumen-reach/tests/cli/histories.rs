@@ -291,6 +291,19 @@ fn a_cold_start_from_copied_directories_waits_for_the_other_store_once() {
 }
 
 #[test]
+fn a_recovery_from_copied_directories_waits_for_the_other_store() {
+    let (cluster, [_, payee]) = stop_with_outdated_copies();
+    for manager in ["manager-0", "manager-1", "manager-2"] {
+        std::fs::remove_dir_all(cluster.get_directory().join("data").join(manager)).unwrap();
+    }
+    start_nodes(&cluster, |node| node["name"] != "store-2");
+    cluster.expect_error("manager recover", "--accept-data-loss");
+    cluster.run_command("node start store-2");
+    cluster.run_command("manager recover");
+    assert_eq!(cluster.get_gold_gain(&payee), 4);
+}
+
+#[test]
 fn a_late_store_that_proves_a_fork_stops_the_world_until_its_branch_is_chosen() {
     let (cluster, [payer, payee]) = stop_with_outdated_copies();
     // The stores then cannot tell their files from originals, as on the image of a volume.

@@ -436,3 +436,16 @@ fn the_build_of_an_aborted_patch_does_not_join_later() {
     restart_with_program(&mut cluster, 0..1, 2);
     assert_eq!(list_members(&cluster), [1, 2, 3]);
 }
+
+#[test]
+fn an_abort_during_a_cold_start_does_not_refuse_the_edited_parameters() {
+    let mut cluster = launch_with_prepared_program(2);
+    cluster.kill_all();
+    let nodes = cluster.list_all().into_iter().filter(|node| node.role != Role::Server);
+    nodes.for_each(|node| cluster.start_node(node));
+    restart_with_program(&mut cluster, 0..2, 2);
+    cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
+    restart_with_program(&mut cluster, 2..4, 2);
+    assert_eq!(list_members(&cluster), [0, 1, 2, 3]);
+    cluster.expect_progress(SECOND);
+}
