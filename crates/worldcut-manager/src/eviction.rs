@@ -145,20 +145,21 @@ impl Evictions {
     ) -> Vec<(Link, ProbePath)> {
         let reports = LinkReports { statuses, generation: context.placement.generation };
         let health = context.health;
-        let links = self.link_tests.reconcile(reports, health);
+        let links = self.link_tests.reconcile(reports, &context.placement.topology, health);
         let broken = self.link_tests.list_broken_links(health);
         self.partition_time =
             (!broken.is_empty()).then(|| self.partition_time.unwrap_or(health.clock));
         // The delay lets the other servers' tests finish, so that one rollback covers them all.
-        if self.partition_time.is_some_and(|time| health.clock >= time + health.timeout / 4) {
+        let delay = health.timeout / if self.link_tests.is_testing_siblings() { 2 } else { 4 };
+        if self.partition_time.is_some_and(|time| health.clock >= time + delay) {
             self.ban_partitioned_servers(context, reports, broken);
         }
         let paths = [ProbePath::Link(Lane::Control), ProbePath::Reference];
         links.into_iter().flat_map(|link| paths.map(|path| (link, path))).collect()
     }
 
-    /// Bans an end of each `broken` link. Only some links are tested, so all `reports` choose the
-    /// end: the one that has the most silent peers.
+    /// Bans an end of each `broken` link, and of its broken siblings. Only some links are tested, so
+    /// all `reports` choose the end: the one that has the most silent peers.
     fn ban_partitioned_servers(
         &mut self,
         context: LeaderContext,
@@ -166,11 +167,12 @@ impl Evictions {
         mut broken: BTreeSet<Link>,
     ) {
         let mut silent = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-        for server in reports.statuses.keys().copied() {
-            for peer in reports.list_silent_peers(server) {
-                silent.entry(server).or_default().insert(peer);
-                silent.entry(peer).or_default().insert(server);
-            }
+        broken.extend(self.link_tests.list_broken_siblings(&broken, &context.placement.topology));
+        let reported = (reports.statuses.keys())
+            .flat_map(|server| reports.list_silent_peers(*server).map(|peer| (*server, peer)));
+        for (server, peer) in reported.chain(broken.iter().copied()) {
+            silent.entry(server).or_default().insert(peer);
+            silent.entry(peer).or_default().insert(server);
         }
         loop {
             let ends = broken.iter().flat_map(|link| [link.0, link.1]);

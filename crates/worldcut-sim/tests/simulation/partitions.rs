@@ -48,6 +48,51 @@ fn a_lasting_one_way_partition_costs_one_rollback_at_most() -> Result {
     Ok(())
 }
 
+/// Returns the rollbacks and the excluded servers after an outage between the last two of four
+/// machines. It affects `server_count` of the three servers of each, and only one link has traffic at first.
+fn partition_machines(server_count: usize) -> Result<(u64, Vec<NodeId>)> {
+    let plan = Plan { machine_count: 4, server_count: 12, ..Plan::without_faults(4) };
+    let mut simulation = start_cluster(Plan { player_count: 24, has_views: false, ..plan })?;
+    let placement = simulation.get_placement().clone();
+    let get_machine = |server: NodeId| placement.topology.get_machine(server).unwrap();
+    let list_servers = |machine| {
+        let servers = placement.members.keys().copied().filter(|it| get_machine(*it) == machine);
+        Vec::from_iter(servers.take(server_count))
+    };
+    let find_player = |server| {
+        let get_shard = |index| simulation.get_plan().get_player(index).get_home();
+        (0..24).find(|index| placement.shards[get_shard(*index).to_index()].server == server)
+    };
+    let [senders, receivers] = [2, 3].map(list_servers);
+    let [payers, payees] = [&senders, &receivers]
+        .map(|servers| Vec::from_iter(servers.iter().map(|it| find_player(*it).unwrap())));
+    let outage = Outage::between(senders, receivers);
+    simulation.inject_fault(Fault::Outage(outage), Duration::from_secs(20));
+    for (payer, payee) in payers.into_iter().zip(payees) {
+        submit_payment(&mut simulation, payer, payee);
+        simulation.run_for(Duration::from_secs(5))?;
+    }
+    let members = &simulation.get_placement().members;
+    let excluded = placement.members.keys().copied().filter(|it| !members.contains_key(it));
+    let excluded = Vec::from_iter(excluded);
+    assert!(excluded.iter().all(|it| get_machine(*it) == get_machine(excluded[0])), "{excluded:?}");
+    Ok((simulation.finish()?.rollback_count, excluded))
+}
+
+#[test]
+fn a_partition_of_two_machines_costs_one_rollback_although_most_of_its_links_are_idle() -> Result {
+    let (rollback_count, excluded) = partition_machines(3)?;
+    assert_eq!((rollback_count, excluded.len()), (1, 3), "{excluded:?}");
+    Ok(())
+}
+
+#[test]
+fn a_partition_of_two_servers_excludes_no_other_server_of_their_machines() -> Result {
+    let (rollback_count, excluded) = partition_machines(1)?;
+    assert_eq!((rollback_count, excluded.len()), (1, 1), "{excluded:?}");
+    Ok(())
+}
+
 /// Crashes the leader while an outage keeps a server out. The only warning `observation_s` later
 /// must be `expected_warning`, and the server must return without a second rollback.
 fn check_exclusion_across_leaders(
