@@ -1,8 +1,8 @@
 //! Tells a cluster from a copy of its files.
 //!
 //! Both continue the newest copy after a cold start, but only the original's nodes have the data
-//! directories that they had at the last push. A leader does not know the directory of a store that
-//! has been down since before its election, so the managers' directories count too.
+//! directories that they had at the last push or segment. A leader does not know the directory of a store
+//! that has been down since before its election, so the managers' directories count too.
 
 use std::collections::BTreeSet;
 

@@ -16,6 +16,7 @@ use worldcut_protocol::lineage::HistoryId;
 use worldcut_protocol::protocol::admin::{ClusterState, SnapshotInfo};
 
 use super::check::RollingCheck;
+use super::clones::collect_disk_ids;
 use super::directory::describe_unmounted;
 use super::manifest::{FORMAT_VERSION, compute_fingerprint};
 use super::objects::catch_unreadable;
@@ -63,6 +64,8 @@ struct Tail {
     copy_check: RollingCheck,
     /// The quarantined tags and the banned players that a restore of `end` gets.
     restrictions: (Vec<u32>, BTreeSet<ObjectId>),
+    /// The disks that the copy and the segments list.
+    disk_ids: BTreeSet<u64>,
     /// The highest id that the backup has had. A restore must return no earlier snapshot.
     min_id: Epoch,
 }
@@ -174,9 +177,15 @@ impl Follower {
 
         let (end_id, status) = (tail.end.get_snapshot().id, admin.get_status().await?);
         // Only a running world proves that the leader's catalog is current.
-        let has_new_restrictions = status.state == ClusterState::Running
-            && tail.restrictions != read_restrictions(admin, &present).await?;
-        if has_new_restrictions && present.get_snapshot().id <= end_id {
+        let is_running = status.state == ClusterState::Running;
+        // A cluster that has begun another history since `present` was opened may be a clone.
+        let history = status.placement.as_ref().map(|it| it.lineage.get_current().id);
+        let is_checked = history == self.checked_history;
+        let disk_ids = if is_checked { collect_disk_ids(&status) } else { BTreeSet::new() };
+        let has_new_metadata = is_running
+            && (!disk_ids.is_subset(&tail.disk_ids)
+                || tail.restrictions != read_restrictions(admin, &present).await?);
+        if has_new_metadata && present.get_snapshot().id <= end_id {
             present = admin.open_new_snapshot().await?;
         }
         let present_id = present.get_snapshot().id;
@@ -185,7 +194,7 @@ impl Follower {
         let lost_ids = status.get_replicas().map(|it| it.list_unavailable_snapshots());
         ids.retain(|id| lost_ids.as_ref().is_none_or(|lost_ids| !lost_ids.contains(id)));
         let has_changed = status.unchanged_since.is_none_or(|id| id > end_id);
-        if has_changed || has_new_restrictions || is_final || end_id < tail.min_id {
+        if has_changed || has_new_metadata || is_final || end_id < tail.min_id {
             ids.insert(present_id);
         }
         let mut may_push = true;
@@ -194,7 +203,9 @@ impl Follower {
                 let reader = admin.open_snapshot(Some(id)).await?;
                 // The push of a retained snapshot would upload the rewritten shards again.
                 let stops_at_bases = may_push && reader.get_snapshot().is_retained;
-                match self.extend_tail(cluster, admin, &mut tail, reader, stops_at_bases).await? {
+                let extension =
+                    self.extend_tail(cluster, admin, &mut tail, reader, &disk_ids, stops_at_bases);
+                match extension.await? {
                     Some(byte_count) => report.uploaded_bytes += byte_count,
                     None => {
                         (self.checked_history, may_push) = (None, false);
@@ -329,6 +340,7 @@ impl Follower {
             objects,
             copy_check,
             restrictions,
+            disk_ids: manifest.disk_ids,
             min_id: point.last_id.max(self.copied_id),
         })
     }
@@ -371,6 +383,7 @@ impl Follower {
         admin: &AdminClient,
         tail: &mut Tail,
         to: SnapshotReader,
+        disk_ids: &BTreeSet<u64>,
         stops_at_bases: bool,
     ) -> Result<Option<u64>> {
         let cluster_id = cluster.directory.read_id()?;
@@ -386,12 +399,14 @@ impl Follower {
             lineage: to.placement.lineage.clone(),
             quarantined_tags,
             banned_actors,
+            new_disk_ids: disk_ids - &tail.disk_ids,
             layers,
         };
         let link = (compute_key(&tail.end), compute_key(&to));
         let objects = self.backup.write_segment(&cluster_id, &link, &segment).await?;
         let byte_count = objects.iter().map(|(_, size)| size).sum();
         tail.objects.insert(segment.snapshot.id, objects);
+        tail.disk_ids.extend(disk_ids);
         tail.end = to;
         Ok(Some(byte_count))
     }

@@ -31,6 +31,9 @@ pub(super) struct Segment {
     pub quarantined_tags: Vec<u32>,
     #[serde(default)]
     pub banned_actors: BTreeSet<ObjectId>,
+    /// The cluster's disks that neither the copy nor an earlier segment lists; see [`super::clones`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub new_disk_ids: BTreeSet<u64>,
     pub layers: PackedLayers,
 }
 
@@ -61,6 +64,7 @@ impl Manifest {
         self.segments.push(segment.layers);
         (self.snapshot, self.config) = (segment.snapshot, segment.config);
         self.banned_actors = segment.banned_actors;
+        self.disk_ids.extend(segment.new_disk_ids);
         (self.lineage, self.quarantined_tags) = (Some(segment.lineage), segment.quarantined_tags);
     }
 }

@@ -4,6 +4,7 @@ use std::process::Command;
 
 use worldcut::cluster::{Cluster, Signal};
 
+use super::follow::Follower;
 use super::{IDLE_OPTIONS, TestBackup};
 use crate::support::{TestCluster, copy_directory, expect_success};
 
@@ -117,4 +118,19 @@ fn a_take_over_refuses_an_original_that_has_kept_running() {
     original.run_command("snapshot create");
     original.expect_error(&format!("backup push {backup}"), "not in this cluster's history");
     backup.push_from(&clone);
+}
+
+#[test]
+fn a_followed_cluster_that_has_replaced_every_machine_since_its_copy_is_no_clone() {
+    let (cluster, backup) = (TestCluster::start(""), TestBackup::new());
+    // The follower starts its second push only after 60 intervals.
+    let mut follower = Follower::start_with_interval(&cluster, &backup, "2s");
+    for index in 0..4 {
+        cluster.run_command(&format!("machine replace machine-{index}"));
+    }
+    follower.wait_for_present(&cluster);
+    drop(follower);
+    cluster.run_command("down");
+    cluster.run_command("up --detach");
+    backup.push_from(&cluster);
 }
