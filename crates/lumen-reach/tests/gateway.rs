@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
-use worldcut::cluster::{Cluster, Config};
+use worldcut::cluster::{Cluster, Config, Signal};
 use worldcut::token::TokenKey;
 use worldcut_protocol::ids::{NodeId, ObjectId, Role, ShardId};
 use worldcut_protocol::protocol::bans::Sanction;
@@ -517,6 +517,40 @@ async fn a_connection_above_the_rate_limit_gets_pongs_while_its_pings_are_unread
             socket.receive_frame("pong").await;
         }
     }
+}
+
+#[tokio::test]
+async fn a_connection_with_many_bytes_of_unanswered_actions_waits_and_loses_none() {
+    /// They take 32 MiB, which exceeds the gateway's limit and the buffers of TCP together.
+    const ACTION_COUNT: u64 = 800;
+    let settings = "failure.timeout_ms = 60_000\ngateway.max_frames_per_s = 1_000_000";
+    let world = World::start_with_setting(settings).await;
+    let (mut sink, mut frames) = world.log_in(get_character(0)).await.stream.split();
+    let signal_servers = |signal| {
+        for node in (0..2).map(|index| NodeId::new(Role::Server, index)) {
+            world.cluster.signal_node(node, signal).unwrap();
+        }
+    };
+    let mut receive_frames = async |frame_type: &str, mut count: u64| {
+        while count > 0 {
+            let message = tokio::time::timeout(TIMEOUT, frames.next()).await.unwrap();
+            let frame: Value =
+                serde_json::from_slice(&message.unwrap().unwrap().into_data()).unwrap_or_default();
+            assert_ne!(frame["type"], "error", "{frame}");
+            count -= u64::from(frame["type"] == frame_type);
+        }
+    };
+    signal_servers(Signal::STOP);
+    let writer = tokio::spawn(async move {
+        let action = json!({"kind": "inspect", "padding": "x".repeat(40 << 10)});
+        for seq in 1..=ACTION_COUNT {
+            sink.send(build_action(seq, action.clone()).to_string().into()).await.unwrap();
+        }
+    });
+    receive_frames("pong", 4).await;
+    assert!(!writer.is_finished(), "the gateway has read every action");
+    signal_servers(Signal::CONT);
+    receive_frames("result", ACTION_COUNT).await;
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
@@ -177,16 +178,8 @@ impl Worker {
         let mut timer = pin!(start_read_timer(self.timeouts.get_ping_delay()));
         let mut is_ping_unanswered = false;
         loop {
-            if let Some(ClientFrame::Ping) = control_frame {
-                self.timeouts.record_ping(self.start_time.elapsed());
-            }
-            if let Err(interruption) = self.send_frames(&mut socket, control_frame.take()).await {
-                // The gateway may have said why it closed, and a reconnect may then be wrong.
-                let deadline = Instant::now() + LAST_FRAME_TIMEOUT;
-                while let Ok(Ok(frame)) = timeout_at(deadline, receive_frame(&mut socket)).await {
-                    self.handle_frame(frame)?;
-                }
-                return Err(interruption);
+            while let Ok(command) = self.commands.try_recv() {
+                self.run_command(command);
             }
             tokio::select! {
                 biased;
@@ -195,15 +188,18 @@ impl Worker {
                     is_ping_unanswered = false;
                     timer.set(start_read_timer(self.timeouts.get_ping_delay()));
                 }
-                frame = receive_frame(&mut socket) => {
-                    let frame = frame?;
+                exchange = exchange_frames(&mut socket, &mut control_frame, &mut self.session) => {
+                    let frame = match exchange {
+                        Ok(frame) => frame?,
+                        Err(error) => return self.read_last_frames(&mut socket, error).await,
+                    };
                     self.record_frame(&frame);
                     if frame.proves_liveness() {
                         is_ping_unanswered = false;
                         timer.set(start_read_timer(self.timeouts.get_ping_delay()));
                     }
                     if matches!(frame, GatewayFrame::Pong) && self.timeouts.is_keepalive_due(self.start_time.elapsed()) {
-                        control_frame = Some(ClientFrame::Ping);
+                        control_frame = Some(self.start_ping());
                     }
                     if let GatewayFrame::Affinity(hint) = &frame
                         && let Some(handshake) = self.follow_hint(hint.clone())
@@ -217,7 +213,7 @@ impl Worker {
                         self.timeouts.record_silence();
                         return Err(Interruption::Retry("the gateway is silent".into()));
                     }
-                    control_frame = Some(ClientFrame::Ping);
+                    control_frame = Some(self.start_ping());
                     timer.set(start_read_timer(self.timeouts.get_ping_delay()));
                 }
                 command = self.commands.recv() => {
@@ -256,8 +252,8 @@ impl Worker {
     ) -> Result<(), Interruption> {
         self.check_client()?;
         self.session.set_token(self.token.borrow().clone());
-        let hello = self.session.start_move(hint);
-        self.send_frames(&mut target, Some(hello)).await?;
+        let hello = Message::text(self.session.start_move(hint).encode());
+        timeout(self.options.silence_timeout, target.send(hello)).await??;
         let answer = tokio::select! {
             biased;
             answer = receive_frame(&mut target) => answer?,
@@ -305,21 +301,23 @@ impl Worker {
         self.timeouts.record_frame(self.start_time.elapsed(), kind, byte_count);
     }
 
-    /// Writes everything that is ready, in as few packets as possible.
-    async fn send_frames(
+    fn start_ping(&mut self) -> ClientFrame {
+        self.timeouts.record_ping(self.start_time.elapsed());
+        ClientFrame::Ping
+    }
+
+    /// Handles the frames that remain after a write has failed with `interruption`. The gateway may
+    /// have said why it closed, and a reconnect may then be wrong.
+    async fn read_last_frames(
         &mut self,
         socket: &mut WebSocket,
-        control_frame: Option<ClientFrame>,
-    ) -> Result<(), Interruption> {
-        while let Ok(command) = self.commands.try_recv() {
-            self.run_command(command);
+        interruption: Interruption,
+    ) -> Result<Infallible, Interruption> {
+        let deadline = Instant::now() + LAST_FRAME_TIMEOUT;
+        while let Ok(Ok(frame)) = timeout_at(deadline, receive_frame(socket)).await {
+            self.handle_frame(frame)?;
         }
-        let action_frames = std::iter::from_fn(|| self.session.poll_frame());
-        for frame in control_frame.into_iter().chain(action_frames) {
-            let message = Message::text(frame.encode());
-            timeout(self.options.silence_timeout, socket.feed(message)).await??;
-        }
-        Ok(timeout(self.options.silence_timeout, socket.flush()).await??)
+        Err(interruption)
     }
 
     fn run_command(&mut self, command: Command) {
@@ -409,6 +407,26 @@ fn open_socket(
 fn start_read_timer(duration: Duration) -> impl Future<Output = ()> {
     let last_part = duration / 5;
     sleep(duration - last_part).then(move |()| sleep(last_part))
+}
+
+/// Sends `control_frame` and the frames of `session` until a frame arrives, since a gateway that reads
+/// slowly needs its output read meanwhile. The outer error is a write's. Cancelling it loses no frame.
+async fn exchange_frames(
+    socket: &mut WebSocket,
+    control_frame: &mut Option<ClientFrame>,
+    session: &mut Session,
+) -> Result<Result<GatewayFrame, Interruption>, Interruption> {
+    poll_fn(|context| {
+        while socket.poll_ready_unpin(context)?.is_ready() {
+            let Some(frame) = control_frame.take().or_else(|| session.poll_frame()) else {
+                _ = socket.poll_flush_unpin(context)?;
+                break;
+            };
+            socket.start_send_unpin(Message::text(frame.encode()))?;
+        }
+        pin!(receive_frame(socket)).poll(context).map(Ok)
+    })
+    .await
 }
 
 /// Skips messages that the client ignores. Cancelling it loses no frame.

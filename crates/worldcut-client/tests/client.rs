@@ -90,6 +90,19 @@ async fn a_failed_write_does_not_hide_the_error_that_preceded_it() {
 }
 
 #[tokio::test]
+async fn a_client_reads_results_while_its_gateway_reads_no_actions() {
+    let (client, _listener, mut socket) = connect_client().await;
+    // These 40 MB exceed the buffers of TCP.
+    let mut action = client.submit(&0).await.unwrap();
+    for _ in 0..200 {
+        tokio::task::unconstrained(client.submit(&"x".repeat(200_000))).await.unwrap();
+    }
+    confirm_first_action(&mut socket, 9).await;
+    let outcome = tokio::time::timeout(Duration::from_secs(30), action.wait_for_outcome()).await;
+    assert!(matches!(outcome, Ok(Outcome::Durable(_))), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn tls_does_not_depend_on_the_default_provider_of_the_process() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("wss://{}", listener.local_addr().unwrap());

@@ -222,6 +222,8 @@ impl Clients {
             ClientEvent::Input(id) => self.deliver_input(id, cluster),
             ClientEvent::Ping(id) if self.is_current(id) => self.send_ping(id, cluster),
             ClientEvent::Output(id, Output::Flush) => self.send_input(id, Input::Flushed, cluster),
+            // No simulated client has megabytes of actions without a result.
+            ClientEvent::Output(_, Output::SetReadingPaused(_)) => {}
             ClientEvent::Output(id, output) if self.is_current(id) => {
                 return self.handle_output(id, output, cluster, checker);
             }

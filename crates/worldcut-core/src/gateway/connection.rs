@@ -14,7 +14,7 @@ use super::cluster_state::ClusterState;
 use super::context::Context;
 use super::inputs::PendingInput;
 use super::outbox::Outbox;
-use super::session::{Session, build_malformed_error};
+use super::session::{MAX_CONNECTION_ACTION_BYTES, Session, build_malformed_error};
 use super::window::Window;
 use super::{Identity, SocketId};
 
@@ -51,6 +51,11 @@ impl Connection {
     pub(super) fn get_action_bytes(&self) -> usize {
         let window = self.session.as_ref().and_then(|session| session.window.as_ref());
         window.map_or(0, Window::get_byte_count)
+    }
+
+    /// Returns whether its further frames must wait for results.
+    pub(super) fn is_full(&self) -> bool {
+        self.get_action_bytes() > MAX_CONNECTION_ACTION_BYTES
     }
 
     /// Returns the bytes of the results that its client has not acknowledged.

@@ -134,6 +134,8 @@ pub enum Output {
     Frame(GatewayFrame),
     /// Answer with [`Input::Flushed`] once the socket has taken every earlier frame.
     Flush,
+    /// Stop reading the socket, or continue. The inputs that were already read are still handled.
+    SetReadingPaused(bool),
 }
 
 /// The state machine of a gateway. After each [`Node::poll`], the driver also takes
@@ -228,6 +230,7 @@ impl Gateway {
         let (cluster, outbox, tickets) = (&self.cluster, &mut self.outbox, &mut self.tickets);
         let (old_id, old_deadline) = (connection.get_id(), connection.get_deadline());
         let old_result_bytes = connection.get_result_bytes();
+        let was_full = connection.is_full();
         let answer_delay = &mut self.answer_delay;
         let mut context = Context { now, socket, cluster, outbox, tickets, answer_delay };
         let result = update(connection, &mut context);
@@ -244,6 +247,9 @@ impl Gateway {
         self.result_byte_count = self.result_byte_count + result_bytes - old_result_bytes;
         if old_result_bytes == 0 || result_bytes < old_result_bytes {
             connection.unacknowledged_since = now;
+        }
+        if connection.is_full() != was_full {
+            self.outbox.set_reading_paused(socket, !was_full);
         }
         if connection.has_unsent_requests() {
             self.dirty.insert(socket);

@@ -45,6 +45,10 @@ impl Outbox {
         self.outputs.push((socket, Output::Flush));
     }
 
+    pub(super) fn set_reading_paused(&mut self, socket: SocketId, is_paused: bool) {
+        self.outputs.push((socket, Output::SetReadingPaused(is_paused)));
+    }
+
     pub(super) fn send_frame(&mut self, socket: SocketId, frame: GatewayFrame) {
         self.outputs.push((socket, Output::Frame(frame)));
     }

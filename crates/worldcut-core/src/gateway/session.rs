@@ -29,9 +29,10 @@ use super::subscriptions::Subscriptions;
 use super::view_relay::ViewRelay;
 use super::window::{Slot, Window};
 
-/// The most bytes of actions without a result, for one connection and for the whole gateway.
-const MAX_CONNECTION_ACTION_BYTES: usize = 4 << 20;
+/// A socket is not read while its connection has more bytes of actions without a result.
+pub(super) const MAX_CONNECTION_ACTION_BYTES: usize = 4 << 20;
 
+/// The most bytes of actions without a result for the whole gateway.
 pub(super) const MAX_GATEWAY_ACTION_BYTES: usize = 256 << 20;
 
 /// After this many bytes of results, further ones wait until the socket has taken them. A
@@ -271,7 +272,7 @@ impl Session {
             return self.queue_repeat(seq, context);
         }
         let json = action.into_bytes();
-        check_capacity(window, json.len())?;
+        check_capacity(window)?;
         context.outbox.action_byte_count += json.len();
         window.push_action(context.now, json);
         Ok(())
@@ -493,15 +494,11 @@ fn repeat_result(window: &Window, seq: u64, context: &mut Context) -> usize {
     estimate_frame_bytes(result)
 }
 
-fn check_capacity(window: &Window, byte_count: usize) -> Result<(), GatewayError> {
-    let message = if window.get_next_seq() - window.get_ack_seq() > MAX_UNACKNOWLEDGED_ACTIONS {
-        describe_unacknowledged_limit()
-    } else if window.get_byte_count() + byte_count > MAX_CONNECTION_ACTION_BYTES {
-        format!("the connection has {MAX_CONNECTION_ACTION_BYTES} bytes of actions without results")
-    } else {
-        return Ok(());
-    };
-    Err(GatewayError::new(ErrorCode::Overloaded, message))
+fn check_capacity(window: &Window) -> Result<(), GatewayError> {
+    if window.get_next_seq() - window.get_ack_seq() > MAX_UNACKNOWLEDGED_ACTIONS {
+        return Err(GatewayError::new(ErrorCode::Overloaded, describe_unacknowledged_limit()));
+    }
+    Ok(())
 }
 
 fn decode_result(

@@ -284,6 +284,7 @@ impl<S: Write> Mailbox<S> {
             Output::Flush => {
                 self.update_state(|state| state.unflushed_byte_count = Some(byte_count))
             }
+            Output::SetReadingPaused(is_paused) => self.input.borrow_mut().is_paused = *is_paused,
             Output::Frame(GatewayFrame::Error(error)) => self.set_error(error.clone()),
             Output::Frame(GatewayFrame::Update(_)) if is_lagging => {}
             Output::Frame(frame) => {

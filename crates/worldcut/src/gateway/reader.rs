@@ -26,6 +26,9 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 const MAX_READS_PER_TURN: usize = 4;
 /// A client whose frames wait for `gateway.max_frames_per_s` gets a `pong` with this period.
 const THROTTLED_PONG_PERIOD: Duration = Duration::from_millis(500);
+/// A paused socket is checked with this period. At the default `gateway.max_frames_per_s`, its
+/// connection still has actions to send at the next check.
+const PAUSE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 
 /// What a socket's task and the reader know of its input.
 #[derive(Default)]
@@ -37,6 +40,8 @@ pub(super) struct InputState {
     is_postponed: bool,
     /// When the client gets a `pong`, if the socket has not been drained by then.
     pong_time: Option<Instant>,
+    /// See [`worldcut_core::gateway::Output::SetReadingPaused`].
+    pub is_paused: bool,
     /// A `hello` has had a valid token.
     pub is_authenticated: bool,
     /// The certificate that has signed that token, if it is an operator's.
@@ -72,7 +77,7 @@ pub(super) struct Reader {
     buffer: Vec<u8>,
     /// Those of the socket that is being read.
     inputs: Vec<Input>,
-    /// The sockets that have used up their turn or exceeded their rate limit. TCP makes their clients wait.
+    /// The sockets that are paused, or have used up their turn or exceeded their rate limit. TCP makes their clients wait.
     postponed: BTreeSet<(Instant, SocketId)>,
 }
 
@@ -150,6 +155,9 @@ impl Reader {
             pong_time.filter(|time| now < *time).or(Some(now + THROTTLED_PONG_PERIOD));
         if let Some((start, _)) = state.burst.filter(|(start, _)| *start > now) {
             return Interruption::Postponed(start.min(now + THROTTLED_PONG_PERIOD));
+        }
+        if state.is_paused {
+            return Interruption::Postponed(now + PAUSE_CHECK_PERIOD);
         }
         let limits = (Role::Server, self.shared.settings.max_frame_bytes);
         // The first turn of the loop handles the frames that an earlier call has left.
