@@ -152,6 +152,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A push judged the newest copy, and a restore took the end of its segments](bugs/backup/push-ignores-segments.md)
 - [A `recovered-ID` copy used up a day of `backup prune --keep-daily`](bugs/backup/recovered-copy-counts-as-day.md)
 - [Backups took generation 0 of a `recovered-ID` snapshot for its real one](bugs/backup/recovered-copy-has-generation-zero.md)
+- [`backup follow` took its own cluster for a clone](bugs/backup/replaced-machines-taken-for-clone.md)
 - [A restore of the old cluster's copy told clients the opposite of the truth](bugs/backup/restore-after-take-over.md)
 - [A restored backup had shards of a new world](bugs/backup/restore-creates-shards.md)
 - [`backup restore` depended on the newest manifest and on every recent claim](bugs/backup/restore-reads-only-newest.md)
@@ -334,6 +335,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The idle client of a destroyed actor was told after up to 25 s](bugs/gateway-and-sessions/idle-client-of-destroyed-actor.md)
 - [An invented `resume` passed `gateway.max_players`](bugs/gateway-and-sessions/invented-resume-passes-limit.md)
 - [A kicked client that lagged missed its error](bugs/gateway-and-sessions/kicked-client-misses-error.md)
+- [A bulk submission of large actions ended in `lost`](bugs/gateway-and-sessions/large-pipelined-actions-lost.md)
 - [Large replies exhausted a server](bugs/gateway-and-sessions/large-replies.md)
 - [A session that old disks had lost was reported as evicted](bugs/gateway-and-sessions/lost-session-reported-as-evicted.md)
 - [A player that disconnected while it migrated stayed online](bugs/gateway-and-sessions/migrating-player-stays-online.md)
@@ -518,6 +520,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A replaced client missed its error, and displaced the newer login](bugs/servers-and-transport/fragment-pings-hide-replaced.md)
 - [A disk that another program filled stopped the manager on it](bugs/servers-and-transport/full-disk-stops-manager.md)
 - [250 servers on one host have tick gaps when a machine crashes](bugs/servers-and-transport/gaps-at-a-crash-of-250-servers.md)
+- [One broken link between two machines cost several rollbacks](bugs/servers-and-transport/idle-links-roll-back-again.md)
 - ["Idle, all saved" was shown with an action unsaved](bugs/servers-and-transport/idle-while-unsaved.md)
 - [A server that was cut off scanned every unacknowledged batch](bugs/servers-and-transport/isolated-server-scans-every-batch.md)
 - [Loading a 12 MB world took 2.7 GB](bugs/servers-and-transport/load-decodes-every-backlog.md)

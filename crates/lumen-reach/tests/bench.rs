@@ -110,6 +110,7 @@ fn run_hook_events(events: &str, expected_effects: &[(&str, &str)]) -> u64 {
     report["rollbacks"].as_u64().unwrap()
 }
 
+#[track_caller]
 fn wait_until(mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while !condition() {
@@ -346,7 +347,11 @@ fn a_killed_benchmark_leaves_no_process_and_no_directory() {
     let directory = root.path().join("cluster");
     let pause = r#"event=[{at_s=0, kind="pause", target="server:0"}]"#;
     let mut bench = start_bench(&directory, &["--set", "duration_s=600", "--set", pause]);
-    wait_until(|| directory.join("worker-0.recording").exists());
+    let has_started = || directory.join("worker-0.recording").exists();
+    wait_until(|| has_started() || bench.try_wait().unwrap().is_some());
+    if !has_started() {
+        panic!("the benchmark has ended: {}", get_error(&bench.wait_with_output().unwrap()));
+    }
     let cluster = Cluster::open(&directory).unwrap();
     let get_pid = |node| sysinfo::Pid::from_u32(cluster.get_pid(node).unwrap().unwrap());
     let pids: Vec<_> = cluster.list_nodes(None).unwrap().into_iter().map(get_pid).collect();
