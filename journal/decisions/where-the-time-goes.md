@@ -85,3 +85,11 @@ the part of each, so much of that is probably another server's seal.
 - The worst window had a host with 2.7 cores of steal time, which took 1.1 s to report a cut while it was being emptied.
 
 [Later commits](leaving-slow-hosts.md#cold-rows) address the creation and the leader's machine, and have not run at this size. Whether quick evacuations gain or lose with 2 GB on each server is open: only an alternation at full size can say.
+
+## Both builds on the same hosts
+
+Two questions need the full size, since they depend on 2 GB of cold rows for each server and on 125 separate hosts:
+
+1. Is the main number of `7198be44`, 2,077 ms against 711, a regression, or did its hosts cause it? `051e3d73` and then `1cc75bad` run the main job on the same hosts, each on a fresh world.
+2. Do the operations meet their targets with `1cc75bad`? They are a killed leader, SIGTERM to six machines, `patch prepare` on every machine, a zone's loss and return, and `patch activate`.
+   The open figures are the activation's delay, the longest `prepare`, the shards of each server three minutes after the zone's return, false warnings, and `durable` and the tick rate after the activation.
