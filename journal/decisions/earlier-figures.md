@@ -133,3 +133,37 @@ A tenth of the hosts lost half a core or more to the hypervisor, and the worst 1
 - The report names the load generator as a limit too: in the worst case, a load host sent 1% of its actions over 302 ms late.
 - For the cold restart every node was killed, and each page cache dropped. The time runs from the first `up` until the leader logged that the world runs,
   without players. The hypervisor's cache may have held data.
+
+## The customer's world at 7198be44
+
+All 330 s of `customer.toml`: 250 servers, 30 million objects of 17 kB, 40,000 players with 10 view updates/s each, 80,000 actions/s,
+2 million cross-server messages/s, and 20 ms of sliced game logic a tick. A machine is lost at 70 s, and a full snapshot starts at 140 s. Eighty load hosts ran the players.
+Each commit ran once, and all 27.7 million actions became durable. **The two runs had different hosts, so they show neither a gain nor its absence.**
+
+| | `7198be44` | `051e3d73` | Target |
+|---|---|---|---|
+| Share of the hosts' time with 0.8 cores of steal time or more | 13% | 3% | |
+| Main number, ms | **2,077** | **711** | 250 |
+| p99 to `durable` in the median window, ms | **528** | **416** | 250 |
+| Median to `durable`, and to the result, ms | 234, 39 | 197, 35 | |
+| Resume after the loss, s | **4.0** | **3.2** | 2.5 |
+| The full snapshot, s | **314** | 268 | 300 |
+| Tick gaps above 100 ms | **655** | **506** | 0 |
+
+- A round waits for the slowest host: [the journal](where-the-time-goes.md) has its steps. The worst window had a host that lost 2.7 cores, and fell silent while it was emptied.
+- Both reports name the load generator as a limit in two windows.
+
+## Operations on the customer's world at 7198be44
+
+The same worlds, hosts and load, afterwards. The steps overlap in their effects, and all actions became durable. Times to `durable` are the highest p99 of a window.
+
+| Step | `7198be44` | `051e3d73` | Target |
+|---|---|---|---|
+| The leader is killed | No rollback; 0.5 s | No rollback; 0.4 s | |
+| SIGTERM to six machines | Exit status 0 after 11 to 25 s; **0.83 s** | Exit status 1; 1.6 s | 0; 1.5 times the median window |
+| `patch prepare` on every machine at once | The leader stayed. The commands took 46 to 290 s; **1.8 s** | 43 failed, and the leader changed 37 times; 5.6 s | No failure; 1.5 times the median window |
+| A zone is cut off for 50 s, with that patch prepared | Rollback after 2.5 s; play after 4.1 s; then **up to 2.4 s** | 9.7 s; 19 s; 11 s | 3 s; 6 s; 1 s |
+| The zone returns | Three zones in every group after 88 s. **1 to 15 shards a server after three minutes** | Unbalanced for good | Balanced in three minutes |
+| `patch activate` | Began after **32 s**, and paused for **1.1 s**; then **1.2 s**, and **11 ticks/s** | 59 s; 0.6 s; 7.5 s; 10 ticks/s | 10 s; 1 s; twice the median window; 19.8 |
+
+Fifteen `patch prepare` commands were still waiting when their zone was cut off, and failed then.

@@ -3,7 +3,7 @@
 The main job is the customer's world: 250 servers, 30 million objects (519 GB), 40,000 players and 2.1 million cross-server messages a second, for 330 s.
 A machine is cut off at 70 s, and a full snapshot starts at 140 s. It runs on 125 virtual hosts of 4 cores, with 80 load hosts of 2. No host is selected or replaced.
 Their processors differ up to twofold, the hypervisor withholds a varying share of their time, and their network is a tunnel that runs on their own cores.
-The measured builds only add log lines with each server's times in every eighth round.
+The builds of the first two runs only add log lines with each server's times in every eighth round.
 
 ## `051e3d73`
 
@@ -84,7 +84,7 @@ the part of each, so much of that is probably another server's seal.
 - The leader changed before the load began, and its new machine kept its shards. That host was saturated, and in one sample its router waited for a core 60% of the time.
 - The worst window had a host with 2.7 cores of steal time, which took 1.1 s to report a cut while it was being emptied.
 
-[Later commits](leaving-slow-hosts.md#cold-rows) address the creation and the leader's machine, and have not run at this size. Whether quick evacuations gain or lose with 2 GB on each server is open: only an alternation at full size can say.
+[Later commits](leaving-slow-hosts.md#cold-rows) address the creation and the leader's machine, and ran in the comparison below.
 
 ## Both builds on the same hosts
 
@@ -93,3 +93,31 @@ Two questions need the full size, since they depend on 2 GB of cold rows for eac
 1. Is the main number of `7198be44`, 2,077 ms against 711, a regression, or did its hosts cause it? `051e3d73` and then `1cc75bad` run the main job on the same hosts, each on a fresh world.
 2. Do the operations meet their targets with `1cc75bad`? They are a killed leader, SIGTERM to six machines, `patch prepare` on every machine, a zone's loss and return, and `patch activate`.
    The open figures are the activation's delay, the longest `prepare`, the shards of each server three minutes after the zone's return, false warnings, and `durable` and the tick rate after the activation.
+
+Each build ran once, with the whole job and without the log lines of rounds. [The manual](../../docs/performance-cluster.md#the-customers-world) has the tables. No run broke a rule on history or durability.
+
+**The hosts explain much of the first gap, but a regression remains possible.** `051e3d73` had 1,362 ms here, where 14% of the hosts' time had 0.8 cores of steal time or more. It had 711 ms with 3%.
+`1cc75bad` had 1,485 ms, and its medians were half as long again: 850 ms against 571 for a window's p99, and 378 against 259 for an action. Its share was 20%, thirteen minutes later.
+So the same hosts are no control either. Ten minutes after that the share was 6 to 12%, and undisturbed windows of the same world had 244 to 414 ms. Separating the builds needs several short alternations.
+
+| In the 330 s | `1cc75bad` | `051e3d73` |
+|---|---|---|
+| Machines put on probation | 70, of which 46 ended another's | 27 |
+| Shards moved | 854 | 362 |
+| Misses of cold rows; their p99, ms | 295,000; 1,182 | 102,000; 253 |
+| Busy cores of the median host, tunnel included | 2.54 | 2.51 |
+
+The gain of [quick evacuations](leaving-slow-hosts.md) with small objects did not appear. A fifth of the hosts were slow at a time, and only an eighth may be empty, so some owner was always slow.
+Each swap at the limit moved 4 GB, often to the machine that it had just released. I suspect that this costs more than it gains, but did not run without it.
+
+**The operations meet some of their targets.** The activation begins after 2.3 s, for 32 before, and a zone's rollback and resume are in time. What stands in the way of the rest:
+
+| Miss | Measurement |
+|---|---|
+| 2.6 s to `durable` during `patch prepare` | It came while the standbys started and joined. The hosts had 1.6 idle cores, more than before, and the leader's thread rose from 0.33 cores to 0.74. Not traced. |
+| Commands of up to 285 s | After 125 s, 69 of 250 standbys were ready. The zone's loss then gave the remaining servers more shards to load. |
+| 1.1 to 1.8 s after the zone's loss | 144 servers had all 2,000 shards, and the run had 2.0 million misses. |
+| 12 shards on a server after three minutes | The maximum stayed at 16 for 110 s after the return, while standbys loaded and evacuations went on. |
+| 17.0 ticks/s after the activation | 4.7 million misses. A host's idle cores fell from 1.3 to 0.4, and were back at 1.0 after 100 s. |
+
+The report's median time to the rollback's `sync` was 388 ms, which a failure timeout of 2 s rules out. Each worker counts from its own first unanswered action, and the lost machine had so few shards that most had none until later.
