@@ -355,6 +355,8 @@ fn a_killed_benchmark_leaves_no_process_and_no_directory() {
     let cluster = Cluster::open(&directory).unwrap();
     let get_pid = |node| sysinfo::Pid::from_u32(cluster.get_pid(node).unwrap().unwrap());
     let pids: Vec<_> = cluster.list_nodes(None).unwrap().into_iter().map(get_pid).collect();
+    // An open `Cluster` rewrites a missing `trust-copy.json`, which would fail the removal.
+    drop(cluster);
     let mut system = sysinfo::System::new().unwrap();
     let mut list_states = || {
         system.refresh_processes(sysinfo::ProcessesToUpdate::Some(&pids), true);

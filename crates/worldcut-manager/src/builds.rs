@@ -180,7 +180,8 @@ fn is_lock_open(catalog: &Catalog) -> bool {
 }
 
 /// Returns whether most servers have the program or executable `hash`. Those that are down count too,
-/// if they are members or have run under this leader.
+/// if they are members or have run under this leader. Most members must have it as well, or servers that
+/// were refused before a shutdown could outvote the last ones to stop.
 fn has_majority(catalog: &Catalog, health: &Health, hash: u64) -> bool {
     let absent_count = catalog.placement.as_ref().map_or(0, |placement| {
         let is_known =
@@ -188,8 +189,13 @@ fn has_majority(catalog: &Catalog, health: &Health, hash: u64) -> bool {
         placement.list_active_servers().filter(|it| is_known(it) && !health.is_up(*it)).count()
     });
     let live = || list_live_servers(catalog, health);
-    let count = live().filter(|status| list_hashes(status).any(|own| own == hash)).count();
-    2 * count > live().count() + absent_count
+    let has_hash = |status: &ServerStatus| list_hashes(status).any(|own| own == hash);
+    let members = catalog.placement.iter().flat_map(|placement| placement.members.keys());
+    let is_supporter = |it: &&NodeId| health.is_up(**it) && has_hash(&health.servers[it].status);
+    let (supporter_count, member_count) =
+        (members.clone().filter(is_supporter).count(), members.count());
+    2 * live().filter(|status| has_hash(status)).count() > live().count() + absent_count
+        && (member_count == 0 || 2 * supporter_count > member_count)
 }
 
 /// Returns whether servers that have yet to start can still decide which build runs the world.

@@ -15,7 +15,7 @@ A second tester broke my first version in six ways:
 
 - It ignored absent members for 10 `T`, but the start waits that long only if *over* half are missing. So half of the servers could undo a patch.
 - After those 10 `T`, `up` restarted an early server from the patch's executable, which reversed a staggered undo. The status now calls no server refused until the build is decided.
-- Machines that stop in turn leave the members, so two refused servers outvoted the last one. Every server that has run under the leader now counts. A change of the leader in between forgets them.
+- Machines that stop in turn leave the members, so two refused servers outvoted the last one. Every server that has run under the leader now counts. A third tester restarted the managers in between, so most members must have the build too.
 - A crash of all members gave the world to one refused server with the prepared build. That build now needs a majority too.
 - An abort listed the build only if a refused server was up at that moment, and `up` replaces those within a second.
 - After an aborted patch of parameters, every restarted server was refused. An abort no longer lists a program with the members' executable. A third tester found that this must include members that have restarted.

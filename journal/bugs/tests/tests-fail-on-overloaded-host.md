@@ -38,3 +38,6 @@ A temporary directory in memory would also remove the disk's stalls, but no proc
 | "a click selects the nearest character…" | A character that had returned was not drawn. | Not traced. The new tab gets another character if the closed one still holds its lock, which the test now reports at once. |
 
 At load averages of 70 to 100, one run each of the dashboard's suite and of the play page's two TLS variants showed none of these.
+
+**`a_killed_benchmark_leaves_no_process_and_no_directory`** failed in one whole run, and then in 12 of 114 parallel ones. The test's own open `Cluster` rewrote `trust-copy.json` while the benchmark's cleaner removed the directory.
+It now closes that first, with the same assertions and limits.

@@ -425,6 +425,9 @@ fn servers_that_have_stopped_in_turn_count_against_a_replaced_build() {
     cluster.run_request(AdminRequest::AllowTypeChange { suspension_ms: None });
     cluster.kill_node(to_server(3));
     cluster.run_for(30 * SECOND);
+    // The next leader has never heard of server-2.
+    cluster.kill_node(cluster.get_leader());
+    cluster.run_for(30 * SECOND);
     restart_with_program(&mut cluster, 2..4, 1);
     assert_eq!(list_members(&cluster), [2, 3]);
 }
