@@ -179,13 +179,14 @@ impl<'a> Timeline<'a> {
         let lost_fraction =
             f64::from(self.count_lost_servers(event)) / f64::from(self.server_count);
         let quantile = 1.0 - 0.01 * if lost_fraction > 0.0 { lost_fraction.min(1.0) } else { 1.0 };
+        // A worker with no player on the lost servers notices an outside fault late.
+        let stall_s = self.list_recoveries(first).map(|recovery| recovery.start_s).reduce(f64::min);
+        let fault_s = stall_s.filter(|_| event.is_external).unwrap_or(event.interval.start_s);
         let measure_ms = |quantile, get_times: fn(&Recovery) -> &[f64]| {
             let mut durations_s = Vec::new();
             for ClientSummary { recoveries, .. } in self.clients {
-                if let (Some(first), Some(last)) = (recoveries.get(&first), recoveries.get(&last)) {
-                    let start_s =
-                        if event.is_external { first.start_s } else { event.interval.start_s };
-                    durations_s.extend(get_times(last).iter().map(|time_s| time_s - start_s));
+                if let (Some(_), Some(last)) = (recoveries.get(&first), recoveries.get(&last)) {
+                    durations_s.extend(get_times(last).iter().map(|time_s| time_s - fault_s));
                 }
             }
             get_quantile(durations_s, quantile).map(|duration_s| duration_s * 1e3)

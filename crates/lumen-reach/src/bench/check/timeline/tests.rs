@@ -145,3 +145,18 @@ fn resume_times_count_from_the_fault_or_else_from_the_stall() {
         assert!((12.8..13.0).contains(&outage.end_s), "{outage:?}");
     }
 }
+
+#[test]
+fn the_resume_after_an_outside_fault_counts_from_the_first_stall_of_any_worker() {
+    let mut late_clients = create_recovering_clients();
+    late_clients[0].recoveries.values_mut().for_each(|recovery| recovery.start_s += 1.0);
+    let event = EventRecord { is_external: true, ..create_event(Impact::Terminates, &[1], 5.0) };
+    let (cluster, settings) = (create_run(event, &[(10.2, &[1])]), Settings::default());
+    let measure_median = |clients: &[ClientSummary]| {
+        Timeline::new(&cluster, clients, &settings, SERVER_COUNT).report_events()[0]
+            .median_resume_ms
+    };
+    let [mixed, punctual] = [late_clients, create_recovering_clients()]
+        .map(|clients| Vec::from_iter(clients.into_iter().chain(create_recovering_clients())));
+    assert_eq!(measure_median(&mixed), measure_median(&punctual));
+}
