@@ -212,6 +212,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 ## Bugs: commands
 
+- [The benchmark understated the resume after an outside fault](bugs/commands/bench-understates-resume.md)
 - [A failed verification exited with 0 on a closed pipe](bugs/commands/closed-output.md)
 - [Commands could wait for good](bugs/commands/commands-without-deadline.md)
 - [Concurrent additions all succeeded, and added one machine](bugs/commands/concurrent-additions.md)

@@ -139,10 +139,13 @@ impl Interruptions {
     /// Lists an interruption of `job`, which is one of `last`, for each generation that has any.
     fn list_job_repeats(&self, last: &Interruption, job: &RunningJob) -> Vec<&Interruption> {
         let mut generations = BTreeSet::new();
+        // An isolation postpones a job, which then ends its process later by its running time.
+        let is_postponed = (self.isolation)
+            .is_some_and(|(tick, _)| (tick..=tick + MAX_JOB_TICKS).contains(&last.tick));
         let entries = self.entries.iter().filter(|entry| {
             // A job that no snapshot has is started again with another key.
-            let may_be_restart =
-                entry.tick.abs_diff(last.tick) <= JOB_DELAY_TICKS + MAX_REPLAY_TICKS;
+            let may_be_restart = is_postponed
+                || entry.tick.abs_diff(last.tick) <= JOB_DELAY_TICKS + MAX_REPLAY_TICKS;
             entry.jobs.iter().any(|it| it == job || it.handler == job.handler && may_be_restart)
         });
         entries.filter(|entry| generations.insert(entry.generation)).collect()

@@ -249,6 +249,23 @@ fn a_long_job_is_not_blamed_for_a_handler_that_runs_at_each_end() {
 }
 
 #[test]
+fn an_unsaved_job_is_blamed_although_its_isolation_postpones_its_end() {
+    let cluster = &mut Cluster::launch(3, 3);
+    let handler = build_job(1).handler;
+    // The job runs for 60 ticks, and has another key in each generation.
+    for (generation, tick) in [(1, 100), (2, 100), (3, 200)] {
+        let job = RunningJob { handler, key: generation.into() };
+        let jobs = std::array::from_fn(|index| (index == 0).then_some(job));
+        let end = ProcessEnd { jobs, has_only_jobs: true, has_exited: true };
+        let fault = HandlerFault::Interrupted { tick, generation, end };
+        let (server, incarnation) = (to_server(0), generation.into());
+        let report = HandlerReport { server, incarnation, handler, fault };
+        cluster.run_request(AdminRequest::ReportHandler(report));
+    }
+    assert_eq!(cluster.get_placement().quarantined, [handler].into());
+}
+
+#[test]
 fn a_job_is_blamed_for_three_exits_or_six_kills() {
     let counts = [true, false].map(|has_exited| {
         let cluster = &mut Cluster::launch(3, 3);
