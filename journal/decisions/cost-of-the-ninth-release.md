@@ -18,3 +18,16 @@
 
 The quietest pair has the same main number, and 1.5% more CPU time. A resume takes about 30 ms longer, probably because a loaded shard now waits for its mirrors.
 The longest gap of `customer-slice` grew in both valid runs, which [quieter runs](server-cost.md#the-ninth-release) did not repeat. The lower priority of misses shows neither a gain nor a cost here.
+
+## After the later fixes
+
+`customer-slice` with its crash, in three alternations on a quiet machine of 32 cores, with the profile `quick`. All six runs were valid.
+
+| | `db51e6be` | `051e3d73` |
+|---|---|---|
+| Main number, ms | 31 / 162 / 31 | 31 / 32 / 30 |
+| Longest tick gap, ms | 73 / 72 / 56 | 63 / 67 / 62 |
+| Resume after the crash, ms | 174 / 223 / 174 | 173 / 147 / 172 |
+| Cores | 7.0 / 7.2 / 7.0 | 7.0 / 6.9 / 6.9 |
+
+The run with 162 ms is not traced. Its host was as quiet as the others', and its results were on time, so only snapshots were late.

@@ -75,7 +75,8 @@ class Player:
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     cluster = Cluster(tmp_path_factory.mktemp("cluster"))
-    with cluster.run_nodes():
+    # Shards at a handoff's last cut run no action until a snapshot, which `pause_snapshots` stops.
+    with cluster.run_nodes("manager.balance=false"):
         yield cluster
 
 

@@ -267,7 +267,10 @@ pub(super) fn replace_aborted_program(context: LeaderContext, program_hash: u64)
     let members = context.placement.members.keys().filter_map(|it| health.servers.get(it));
     let mut members = members.flat_map(|record| list_hashes(&record.status));
     let replaced = &catalog.replaced_programs | &[program_hash].into();
-    (!members.any(|hash| hashes.contains(&hash))).then_some(Change::SetReplacedPrograms(replaced))
+    // A leader that has heard no member cannot tell a patch of parameters from one of code.
+    let is_known = context.placement.members.keys().any(|it| health.servers.contains_key(it));
+    (is_known && !members.any(|hash| hashes.contains(&hash)))
+        .then_some(Change::SetReplacedPrograms(replaced))
 }
 
 /// Returns whether `server` is up and no standby, and lacks the catalog's fixed type hash or has a

@@ -26,7 +26,7 @@ or in any jobs within 20 ticks, the directive makes every server start no job fo
 | A player tried a fatal action three times beside a long job, and the job was blamed. | It is not, if the last three ends had one handler that is no system, tick handler or input. |
 | Three ordinary kills quarantined a long job. | Kills need six. |
 
-A third tester's unsaved job ran for 3 s, so each isolation moved its end out of the ticks that count as a repeat, and it cost over seven rollbacks. An end during an isolation now matches its caller's earlier ones at any distance.
+A third tester's unsaved job ran for 3 s, so each isolation moved its end out of the ticks that count as a repeat, and it cost over seven rollbacks. An end during an isolation now also matches the ends that began that isolation. At any distance, as I first had it, a fourth tester's old kills counted against a healthy job.
 
 **Rejected.** Isolating after the first end would slow the jobs after every ordinary crash. Probing with temporary quarantines needs no new field, but a new leader would keep them for good.
 A list of suspects in the placement would spare the other jobs, and change a stored format for a minute's gain.
@@ -36,7 +36,7 @@ fatal timer. Nothing else was. A rollback can overtake the supervisor's report, 
 
 **Tests.** `a_job_that_ends_in_immediate_exit_is_quarantined` and its twin for a kill, on real processes. `a_fatal_job_is_isolated_and_neither_a_handler_nor_another_job_is_blamed`,
 `a_fatal_handler_is_quarantined_although_jobs_always_run`, `jobs_are_isolated_only_if_the_same_job_or_the_same_ticks_repeat`, and `isolated_jobs_wait_for_their_tick_and_then_run_one_at_a_time`.
-`an_isolation_lasts_until_a_long_replay_has_reached_its_tick` and the four tests after it cover the corrections.
+`an_isolation_lasts_until_a_long_replay_has_reached_its_tick` and the five tests after it cover the corrections.
 
 **Cost.** Kills need three more rollbacks than exits. At least three rollbacks, which `known_issue_a_job_that_ends_in_immediate_exit_is_quarantined_by_rollback_1` shows. The whole cluster has a quarter of its job threads for a minute.
 A fatal handler beside jobs can cost further rollbacks. Six outside kills that all interrupt one long job quarantine it, since they look like the out-of-memory killer. The directive and the report have a new field each.

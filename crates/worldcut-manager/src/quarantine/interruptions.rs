@@ -140,12 +140,14 @@ impl Interruptions {
     fn list_job_repeats(&self, last: &Interruption, job: &RunningJob) -> Vec<&Interruption> {
         let mut generations = BTreeSet::new();
         // An isolation postpones a job, which then ends its process later by its running time.
-        let is_postponed = (self.isolation)
-            .is_some_and(|(tick, _)| (tick..=tick + MAX_JOB_TICKS).contains(&last.tick));
+        let isolation_tick = self.isolation.map(|(tick, _)| tick);
+        let isolation_tick =
+            isolation_tick.filter(|it| (*it..=it + MAX_JOB_TICKS).contains(&last.tick));
         let entries = self.entries.iter().filter(|entry| {
             // A job that no snapshot has is started again with another key.
-            let may_be_restart = is_postponed
-                || entry.tick.abs_diff(last.tick) <= JOB_DELAY_TICKS + MAX_REPLAY_TICKS;
+            let mut ticks = isolation_tick.into_iter().chain([last.tick]);
+            let may_be_restart =
+                ticks.any(|it| entry.tick.abs_diff(it) <= JOB_DELAY_TICKS + MAX_REPLAY_TICKS);
             entry.jobs.iter().any(|it| it == job || it.handler == job.handler && may_be_restart)
         });
         entries.filter(|entry| generations.insert(entry.generation)).collect()

@@ -442,13 +442,15 @@ fn the_build_of_an_aborted_patch_does_not_join_later() {
 
 #[test]
 fn an_abort_during_a_cold_start_does_not_refuse_the_edited_parameters() {
-    let mut cluster = launch_with_prepared_program(2);
-    cluster.kill_all();
-    let nodes = cluster.list_all().into_iter().filter(|node| node.role != Role::Server);
-    nodes.for_each(|node| cluster.start_node(node));
-    restart_with_program(&mut cluster, 0..2, 2);
-    cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
-    restart_with_program(&mut cluster, 2..4, 2);
-    assert_eq!(list_members(&cluster), [0, 1, 2, 3]);
-    cluster.expect_progress(SECOND);
+    for early_count in [0, 2] {
+        let mut cluster = launch_with_prepared_program(2);
+        cluster.kill_all();
+        let nodes = cluster.list_all().into_iter().filter(|node| node.role != Role::Server);
+        nodes.for_each(|node| cluster.start_node(node));
+        restart_with_program(&mut cluster, 0..early_count, 2);
+        cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
+        restart_with_program(&mut cluster, early_count..4, 2);
+        assert_eq!(list_members(&cluster), [0, 1, 2, 3]);
+        cluster.expect_progress(SECOND);
+    }
 }

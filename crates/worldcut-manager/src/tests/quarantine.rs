@@ -250,19 +250,29 @@ fn a_long_job_is_not_blamed_for_a_handler_that_runs_at_each_end() {
 
 #[test]
 fn an_unsaved_job_is_blamed_although_its_isolation_postpones_its_end() {
+    // The job runs for 60 ticks.
+    assert!(is_caller_blamed(&[100, 100, 200], true));
+}
+
+#[test]
+fn earlier_kills_of_its_callers_other_jobs_do_not_count_against_a_postponed_job() {
+    assert!(!is_caller_blamed(&[100, 1_000, 2_000, 3_000, 3_000, 3_100], false));
+}
+
+/// Reports an end in each of `ticks`, each in a job of one caller with another key.
+fn is_caller_blamed(ticks: &[u64], has_exited: bool) -> bool {
     let cluster = &mut Cluster::launch(3, 3);
     let handler = build_job(1).handler;
-    // The job runs for 60 ticks, and has another key in each generation.
-    for (generation, tick) in [(1, 100), (2, 100), (3, 200)] {
-        let job = RunningJob { handler, key: generation.into() };
+    for (generation, &tick) in (1..).zip(ticks) {
+        let job = RunningJob { handler, key: u64::from(generation) };
         let jobs = std::array::from_fn(|index| (index == 0).then_some(job));
-        let end = ProcessEnd { jobs, has_only_jobs: true, has_exited: true };
+        let end = ProcessEnd { jobs, has_only_jobs: true, has_exited };
         let fault = HandlerFault::Interrupted { tick, generation, end };
         let (server, incarnation) = (to_server(0), generation.into());
         let report = HandlerReport { server, incarnation, handler, fault };
         cluster.run_request(AdminRequest::ReportHandler(report));
     }
-    assert_eq!(cluster.get_placement().quarantined, [handler].into());
+    cluster.get_placement().quarantined.contains(&handler)
 }
 
 #[test]
