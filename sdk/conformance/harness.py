@@ -136,8 +136,23 @@ class Cluster:
     @contextmanager
     def pause_snapshots(self) -> Iterator[None]:
         """Pauses every store, so that actions get results but do not become durable."""
-        with self.pause_nodes("store-0", "store-1", "store-2"):
-            yield
+        while True:
+            wait_until(self._are_shards_settled)
+            with self.pause_nodes("store-0", "store-1", "store-2"):
+                if self._are_shards_settled():
+                    yield
+                    return
+
+    def _are_shards_settled(self) -> bool:
+        """A shard that moves to an empty server, or lacks cold rows, needs the stores to run."""
+        status = self.get_status()
+        probations = " ".join(text for text in status["warnings"] if "on probation" in text)
+        return all(
+            (node.get("shard_count") or node["name"] in probations)
+            and not node.get("nonresident_object_count")
+            for node in status["nodes"]
+            if node["role"] == "server" and node["up"]
+        )
 
     def _find_pids(self, names: Sequence[str]) -> list[int]:
         nodes = self.get_status()["nodes"]

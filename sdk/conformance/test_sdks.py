@@ -75,7 +75,7 @@ class Player:
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     cluster = Cluster(tmp_path_factory.mktemp("cluster"))
-    # Shards at a handoff's last cut run no action until a snapshot, which `pause_snapshots` stops.
+    # `pause_snapshots` can tell when a refill is due, but not another move.
     with cluster.run_nodes("manager.balance=false"):
         yield cluster
 

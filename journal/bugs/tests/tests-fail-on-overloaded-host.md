@@ -42,5 +42,5 @@ At load averages of 70 to 100, one run each of the dashboard's suite and of the 
 **`a_killed_benchmark_leaves_no_process_and_no_directory`** failed in one whole run, and then in 12 of 114 parallel ones. The test's own open `Cluster` rewrote `trust-copy.json` while the benchmark's cleaner removed the directory.
 It now closes that first, with the same assertions and limits.
 
-**`test_a_killed_server_undoes_provisional_results`** once got no result in 60 s. The leader's log shows why: the refill of the server that the previous case had killed reached its last cut just as this case paused every store.
-The moved shards then rightly waited for a snapshot. The cluster of `test_sdks.py` now runs without the balancer, so its cases no longer meet a handoff by chance. Their faults, assertions and limits are the same.
+**`test_a_killed_server_undoes_provisional_results`** once got no result in 60 s. The leader's log shows why: a move of four shards, after the previous case's kill, reached its last cut just as this case paused every store.
+The moved shards then rightly waited for a snapshot. The cluster of `test_sdks.py` now runs without the balancer, and `pause_snapshots` waits until no refill is due, since those happen even so. The cases' faults, assertions and limits are the same.

@@ -26,7 +26,7 @@ or in any jobs within 20 ticks, the directive makes every server start no job fo
 | A player tried a fatal action three times beside a long job, and the job was blamed. | It is not, if the last three ends had one handler that is no system, tick handler or input. |
 | Three ordinary kills quarantined a long job. | Kills need six. |
 
-A third tester's unsaved job ran for 3 s, so each isolation moved its end out of the ticks that count as a repeat, and it cost over seven rollbacks. An end during an isolation now also matches the ends that began that isolation. At any distance, as I first had it, a fourth tester's old kills counted against a healthy job.
+A third tester's unsaved job ran for 3 s, so each isolation moved its end out of the ticks that count as a repeat, and it cost over seven rollbacks. An end during an isolation now also matches all ends since the first of consecutive isolations. At any distance, as I first had it, a fourth tester's old kills counted against a healthy job.
 
 **Rejected.** Isolating after the first end would slow the jobs after every ordinary crash. Probing with temporary quarantines needs no new field, but a new leader would keep them for good.
 A list of suspects in the placement would spare the other jobs, and change a stored format for a minute's gain.

@@ -68,6 +68,8 @@ pub(crate) struct Interruptions {
     entries: VecDeque<Interruption>,
     /// The tick from which isolated jobs start, and the end of the isolation.
     isolation: Option<(Tick, Duration)>,
+    /// See [`Self::find_first_isolated_tick`].
+    first_isolated_tick: Tick,
 }
 
 impl Interruptions {
@@ -112,6 +114,7 @@ impl Interruptions {
             && (repeats.iter().filter(|it| it.has_exited).count() >= FATAL_INTERRUPTION_COUNT
                 || repeats.len() >= FATAL_GENERATION_COUNT);
         if must_isolate {
+            self.first_isolated_tick = self.find_first_isolated_tick(last).unwrap_or(last.tick);
             self.isolation = Some((last.tick + JOB_DELAY_TICKS, clock + ISOLATION_DURATION));
         }
         is_fatal.then_some((last.jobs[0].handler, false))
@@ -136,18 +139,21 @@ impl Interruptions {
             .then_some((handler, is_fatal_on_all))
     }
 
+    /// Returns the tick of the end that began the isolations, if `last` may be of a job that they postponed.
+    fn find_first_isolated_tick(&self, last: &Interruption) -> Option<Tick> {
+        let (tick, _) = self.isolation?;
+        (tick..=tick + MAX_JOB_TICKS).contains(&last.tick).then_some(self.first_isolated_tick)
+    }
+
     /// Lists an interruption of `job`, which is one of `last`, for each generation that has any.
     fn list_job_repeats(&self, last: &Interruption, job: &RunningJob) -> Vec<&Interruption> {
         let mut generations = BTreeSet::new();
-        // An isolation postpones a job, which then ends its process later by its running time.
-        let isolation_tick = self.isolation.map(|(tick, _)| tick);
-        let isolation_tick =
-            isolation_tick.filter(|it| (*it..=it + MAX_JOB_TICKS).contains(&last.tick));
+        let first_tick = self.find_first_isolated_tick(last).unwrap_or(last.tick);
+        let margin = JOB_DELAY_TICKS + MAX_REPLAY_TICKS;
         let entries = self.entries.iter().filter(|entry| {
             // A job that no snapshot has is started again with another key.
-            let mut ticks = isolation_tick.into_iter().chain([last.tick]);
             let may_be_restart =
-                ticks.any(|it| entry.tick.abs_diff(it) <= JOB_DELAY_TICKS + MAX_REPLAY_TICKS);
+                (first_tick.saturating_sub(margin)..=last.tick + margin).contains(&entry.tick);
             entry.jobs.iter().any(|it| it == job || it.handler == job.handler && may_be_restart)
         });
         entries.filter(|entry| generations.insert(entry.generation)).collect()

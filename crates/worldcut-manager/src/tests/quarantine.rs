@@ -252,6 +252,7 @@ fn a_long_job_is_not_blamed_for_a_handler_that_runs_at_each_end() {
 fn an_unsaved_job_is_blamed_although_its_isolation_postpones_its_end() {
     // The job runs for 60 ticks.
     assert!(is_caller_blamed(&[100, 100, 200], true));
+    assert!(is_caller_blamed(&[100, 100, 200, 300, 400, 500], false));
 }
 
 #[test]
