@@ -18,6 +18,7 @@ use super::health::{Health, ServerRecord};
 use super::join_names;
 use super::links::Statuses;
 use super::observations::LeaderContext;
+use super::patches::edit_patch;
 
 /// A world that still completes snapshots this long after a shutdown opened the lock was not shut down.
 const SHUTDOWN_TIMEOUT_MS: u64 = 60_000;
@@ -136,7 +137,23 @@ pub(super) fn record_programs(context: LeaderContext) -> Option<Vec<Change>> {
     let known = &context.catalog.known_programs;
     let hashes = list_reported_hashes(context.health).filter(|hash| !known.contains(hash));
     let hashes = BTreeSet::from_iter(hashes);
-    (!hashes.is_empty()).then(|| vec![Change::AddKnownPrograms(hashes)])
+    let change = (!hashes.is_empty()).then_some(Change::AddKnownPrograms(hashes));
+    Some(vec![change.or_else(|| record_code_change(context))?])
+}
+
+/// Returns the change that sets [`Patch::changes_code`], which an abort needs if the members are down.
+///
+/// [`Patch::changes_code`]: worldcut_protocol::patch::Patch::changes_code
+fn record_code_change(context: LeaderContext) -> Option<Change> {
+    let LeaderContext { catalog, placement, health, .. } = context;
+    let patch = placement.patch.as_ref();
+    let patch = patch.filter(|it| it.stage == PatchStage::Preparing && !it.changes_code)?;
+    let mut statuses = health.servers.values().map(|record| &record.status);
+    let new = statuses.find(|it| it.program_hash == Some(patch.program_hash))?.executable_hash?;
+    let mut members = list_surviving_members(catalog, health).peekable();
+    let differs = |status: &ServerStatus| status.executable_hash.is_some_and(|old| old != new);
+    (members.peek().is_some() && members.all(differs))
+        .then(|| edit_patch(placement, |patch| patch.changes_code = true))
 }
 
 /// Returns the change with which the builds of the `joining` servers replace all others.
@@ -263,14 +280,18 @@ pub(super) fn replace_aborted_program(context: LeaderContext, program_hash: u64)
     let statuses = health.servers.values().map(|record| &record.status);
     let aborted = statuses.filter(|status| status.program_hash == Some(program_hash));
     let hashes = BTreeSet::from_iter(aborted.flat_map(list_hashes));
-    // A member that has restarted still shows its executable.
-    let members = context.placement.members.keys().filter_map(|it| health.servers.get(it));
-    let mut members = members.flat_map(|record| list_hashes(&record.status));
-    let replaced = &catalog.replaced_programs | &[program_hash].into();
-    // A leader that has heard no member cannot tell a patch of parameters from one of code.
-    let is_known = context.placement.members.keys().any(|it| health.servers.contains_key(it));
-    (is_known && !members.any(|hash| hashes.contains(&hash)))
-        .then_some(Change::SetReplacedPrograms(replaced))
+    let has_build = |status: &ServerStatus| list_hashes(status).any(|hash| hashes.contains(&hash));
+    let is_unused = if context.placement.patch.as_ref().is_some_and(|patch| patch.changes_code) {
+        !list_surviving_members(catalog, health).any(has_build)
+    } else {
+        // A member that has restarted still shows its executable. Without any member, a patch of
+        // parameters looks like one of code.
+        let members = context.placement.members.keys().filter_map(|it| health.servers.get(it));
+        let mut members = members.map(|record| &record.status).peekable();
+        members.peek().is_some() && !members.any(has_build)
+    };
+    is_unused
+        .then(|| Change::SetReplacedPrograms(&catalog.replaced_programs | &[program_hash].into()))
 }
 
 /// Returns whether `server` is up and no standby, and lacks the catalog's fixed type hash or has a
@@ -297,9 +318,15 @@ pub(super) fn describe_refused_servers(context: LeaderContext) -> Option<String>
     };
     (!names.is_empty()).then(|| {
         if refused.iter().all(has_world_types) {
+            let members = context.placement.members.keys().copied();
+            let absent = Vec::from_iter(members.filter(|it| !context.health.is_up(*it)));
+            let remedy = match is_lock_open(context.catalog) && !absent.is_empty() {
+                true => format!("also start {}, which ran it last", join_names(&absent)),
+                false => "start most servers with this one after `down`".into(),
+            };
             return format!(
                 "a patch has replaced the binary of {names}; start them with the binary that last \
-                 ran the world, or start most servers with this one after `down`"
+                 ran the world, or {remedy}"
             );
         }
         format!(

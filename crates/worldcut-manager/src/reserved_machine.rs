@@ -128,6 +128,7 @@ mod tests {
             standbys,
             preload: 1,
             checked_snapshot: None,
+            changes_code: false,
             stage,
             failure: None,
         };

@@ -454,3 +454,62 @@ fn an_abort_during_a_cold_start_does_not_refuse_the_edited_parameters() {
         cluster.expect_progress(SECOND);
     }
 }
+
+#[test]
+fn an_abort_during_a_cold_start_refuses_the_code_of_the_patch() {
+    for early_count in [0, 1] {
+        let mut cluster = launch_with_prepared_program(2);
+        let start_with_code = |cluster: &mut Cluster, indices: Range<u32>, hash: u64| {
+            for server in indices.map(to_server) {
+                cluster.edit_server_status(server, move |status| {
+                    (status.program_hash, status.type_hash) = (Some(hash), Some(1));
+                    status.executable_hash = Some(hash + 10);
+                });
+                cluster.start_node(server);
+            }
+            cluster.run_for(8 * SECOND);
+        };
+        start_with_code(&mut cluster, 0..4, 1);
+        start_with_code(&mut cluster, 0..1, 2);
+        start_with_code(&mut cluster, 0..1, 1);
+        cluster.kill_all();
+        let nodes = cluster.list_all().into_iter().filter(|node| node.role != Role::Server);
+        nodes.for_each(|node| cluster.start_node(node));
+        start_with_code(&mut cluster, 0..early_count, 2);
+        cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
+        start_with_code(&mut cluster, 0..2, 2);
+        start_with_code(&mut cluster, 2..4, 1);
+        assert_eq!(list_members(&cluster), [2, 3], "early_count {early_count}");
+        cluster.expect_progress(SECOND);
+    }
+}
+
+/// Returns a cluster whose machines have stopped in turn, and whose other servers then start with a
+/// replaced build.
+fn undo_patch_without_last_member() -> Cluster {
+    let mut cluster = launch_with_prepared_program(2);
+    cluster.run_request(AdminRequest::AbortPatch { program_hash: 2 });
+    for server in (0..3).map(to_server) {
+        cluster.kill_node(server);
+        cluster.run_for(8 * SECOND);
+    }
+    cluster.run_request(AdminRequest::AllowTypeChange { suspension_ms: None });
+    cluster.kill_node(to_server(3));
+    restart_with_program(&mut cluster, 0..3, 2);
+    cluster.run_for(30 * SECOND);
+    cluster
+}
+
+#[test]
+fn a_blocked_undo_names_the_absent_members() {
+    let mut cluster = undo_patch_without_last_member();
+    cluster.expect_blocked("also start server-3, which ran it last");
+    restart_with_program(&mut cluster, 3..4, 2);
+    assert_eq!(list_members(&cluster), [0, 1, 2, 3]);
+}
+
+#[test]
+#[should_panic(expected = "the undo is blocked")]
+fn known_issue_most_servers_undo_a_patch_without_the_last_member() {
+    assert_eq!(list_members(&undo_patch_without_last_member()), [0, 1, 2], "the undo is blocked");
+}
