@@ -97,3 +97,16 @@ snapshot for each evacuation. The smallest design is a return handoff that start
 - Each return stops its shards and moves their clients again.
 
 It would buy the rows from 35 or 40 points to 30 in the table above. That was too little for a protocol change that could not be tested at full size first.
+
+## Three policies at full size
+
+[One run of each build](where-the-time-goes.md#both-builds-on-the-same-hosts) left a question that needs 2 GB of cold rows for each server and 125 separate hosts with real steal time:
+**which rule for probations gives the shortest time to `durable` when shards are large?**
+
+| Policy | Rule |
+|---|---|
+| A | That of the sections above. |
+| B | No probation ends early at the limit, and a released machine gets no shards for 30 s. |
+| C | Steal time starts no probation. It still counts in the choice of targets and of the leader. |
+
+The leader of an experimental build changes the policy every 80 s, five times each, during one run of the main job's load on one world. No host is selected.
