@@ -10,7 +10,7 @@
 
 **Rejected.** Returning the escrow: the engine cannot tell a fee from the item of an auction that a component still lists. Leaving the action pending, as a quarantine does: the manual promises an answer, and a panic that nobody repairs would block every caller up the chain. Keeping the call's row: its object could never be destroyed, so its dungeon would never close.
 
-**Still open.** The assets of the callee's reply are in `Main` between the attempts, and can be spent. Holding them back would strand them under a lasting panic. A continuation that returns `Err` has decided, and is not repeated.
+**Limits.** The assets of the callee's reply [wait in escrow](retry-loses-reply-assets.md) between the attempts. A continuation that returns `Err` has decided, and is not repeated.
 
 **Regression**, found by an independent model tester. 500 monsters whose continuation panicked in each tick slowed their server to 9 ticks/s within 40 s, because nothing bounded the retries. A retry that returned `overloaded` was also dropped, with its escrow. The delay now doubles from 3 s to 60 s, and a temporary error is retried unless it is the stored reply. An object with 32 retries of one type, or 256 in total, is refused new exchanges with `overloaded`; dropping retries instead could strand a callee's escrow. The timer's id has the continuation's tag, so the count decodes no row. Exchanges that are already under way can exceed the limits. The cost: a repair takes up to 60 s to finish an exchange, and 32 panics on a shared object stop that kind of exchange there until a patch. The tests are `the_retries_of_an_object_are_limited_and_back_off_and_all_finish_after_a_patch` and `a_retry_that_is_overloaded_runs_again`.
 

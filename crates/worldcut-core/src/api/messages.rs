@@ -136,6 +136,7 @@ impl Context<'_> {
     /// quarantined, the reply and its assets wait. If it panics, cannot commit, or returns an
     /// `overloaded` or `quarantined` that is not its reply, after an earlier step had effects, the
     /// caller gets `incomplete`, and it runs again until it commits or returns another `Err`.
+    /// The reply's assets wait in an escrow pocket between those attempts.
     /// An object with 32 such retries of `C`, or 256 in total, gets `overloaded` for a new exchange.
     pub fn call_then<M: Message, C: Message>(
         &mut self,

@@ -9,6 +9,7 @@ use worldcut_protocol::protocol::traffic::Pressure;
 use super::*;
 use crate::api::{Asset, Error, Outcome, Stored};
 use crate::compatibility::CompatibilityReport;
+use crate::world::ContinuationRetry;
 
 const GOLD: Currency = Currency::GOLD;
 const ORE: Currency = Currency(1);
@@ -324,4 +325,66 @@ fn a_continuation_that_quotes_its_temporary_reply_does_not_run_again() {
     let error = world.run_action(player, json!({"kind": "craft", "guild": guild})).unwrap_err();
     assert!(error.message.contains("the guild has no ore"), "{error}");
     assert!(world.shards[0].table.indexes.timers.is_empty());
+}
+
+/// Returns a world whose player has run `craft` with a continuation that panics, and that player.
+fn create_world_with_retry() -> (TestWorld, ObjectId) {
+    let (mut world, player, guild) = create_world();
+    install_game(&mut world, FAULTY_CONTINUATIONS[0]);
+    world.run_action(player, json!({"kind": "craft", "guild": guild})).unwrap_err();
+    (world, player)
+}
+
+#[test]
+fn no_other_handler_can_spend_the_assets_of_a_reply_that_waits_for_a_retry() {
+    let (mut world, player) = create_world_with_retry();
+    for shard in [7, 2] {
+        let spend_ore =
+            |cx: &mut Context| cx.destroy_assets(Pocket::Main, &[Asset::Amount(ORE, 1)], 0);
+        let error = world.run_handler(player, spend_ore).unwrap_err();
+        assert_eq!(error.code, Error::INSUFFICIENT_FUNDS);
+        world.run_handler(player, |cx| cx.migrate_to(ShardId(shard))).unwrap();
+        world.take_snapshot();
+        world.roll_back();
+        world.run_ticks(1_500);
+    }
+    install_game(&mut world, forge);
+    world.run_ticks(1_200);
+    assert_eq!((world.list_items(player).len(), world.get_balance(player, ORE)), (1, 0));
+    world.take_snapshot();
+}
+
+#[test]
+fn a_retry_that_ends_with_an_error_leaves_the_assets_of_its_reply_in_the_main_pocket() {
+    let (mut world, player) = create_world_with_retry();
+    assert_eq!(world.get_balance(player, ORE), 0);
+    install_game(&mut world, |_, _, _| Err(Error::new("cracked", "")));
+    world.run_ticks(70);
+    assert_eq!(world.get_balance(player, ORE), 1);
+    assert!(world.shards[0].table.indexes.timers.is_empty());
+}
+
+#[test]
+fn a_continuation_that_rewords_its_temporary_reply_holds_its_refund_for_a_limited_time() {
+    let (mut world, player, guild) = create_world();
+    world.game.add_action("apply", move |cx, apply: Apply| {
+        let item = cx.mint_item((), 0)?;
+        cx.call_then(guild, TakeOre, &[Asset::Amount(GOLD, apply.fee), Asset::Item(item)], apply)
+    });
+    world.game.add_continuation(|_, _: Apply, reply: Result<()>| {
+        Err(Error::new(reply.unwrap_err().code, "the guild is closed"))
+    });
+    world.set_quarantine::<TakeOre>(true);
+    world.run_action(player, json!({"kind": "apply", "fee": 5})).unwrap_err();
+    for expected in [(INITIAL_AMOUNT - 5, 0), (INITIAL_AMOUNT, 1), (INITIAL_AMOUNT, 1)] {
+        world.run_ticks(1_600);
+        assert_eq!((world.get_balance(player, GOLD), world.list_items(player).len()), expected);
+    }
+}
+
+#[test]
+fn a_retry_of_version_0_stays_readable() {
+    // `Sender::Player`, an empty continuation with tag 3, an empty reply with tag 9, and 60 ticks.
+    let retry = ContinuationRetry::upgrade_from(0, &[0, 3, 0, 0, 0, 9, 0, 0, 60]).unwrap();
+    assert_eq!((retry.get_continuation().tag, retry.get_reply().unwrap().tag), (3, 9));
 }

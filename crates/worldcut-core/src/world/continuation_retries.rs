@@ -4,19 +4,21 @@
 //! Only that continuation can end the exchange: it may have the one key of an escrow pocket. It becomes
 //! a timer together with its reply, so it is saved, migrates, and is checked by patches. No retry is
 //! dropped to bound their number: an object that has too many cannot start further exchanges.
+//!
+//! The assets of the reply wait in an escrow pocket, where no other handler can spend them.
 
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::codec::Slice;
 use worldcut_protocol::ids::Tick;
 use worldcut_protocol::quarantine::HandlerId;
-use worldcut_protocol::rows::{RowKey, Typed, tag};
+use worldcut_protocol::rows::{AttachedAssets, RowKey, Typed, tag};
 use worldcut_protocol::transfers::Cause;
 
 use super::dispatch::sum_waiting_bytes;
 use super::{Dispatcher, Invocation};
 use crate::api::{
-    Context, Error, MAX_OBJECT_BYTES, MAX_TAG, Message, Origin, Progress, Result, Sender, TimerRow,
-    TypedExt,
+    Asset, Context, Error, MAX_OBJECT_BYTES, MAX_TAG, Message, Origin, Pocket, Progress, Result,
+    Sender, TimerRow, TypedExt, decode_stored,
 };
 
 /// The delay of the first retry. It doubles with each further one, up to [`MAX_DELAY_TICKS`].
@@ -44,7 +46,7 @@ type OwnedValue = (u32, u16, Vec<u8>);
 
 /// The message of the timer.
 #[derive(Serialize, Deserialize, Message)]
-#[worldcut(tag = MAX_TAG + 131, crate = crate::api)]
+#[worldcut(tag = MAX_TAG + 131, version = 1, upgrade = upgrade_retry, crate = crate::api)]
 pub(crate) struct ContinuationRetry {
     sender: Sender,
     continuation: OwnedValue,
@@ -52,6 +54,13 @@ pub(crate) struct ContinuationRetry {
     reply: Result<OwnedValue, (String, String)>,
     /// The time since the previous attempt.
     delay_ticks: Tick,
+    /// The pocket with the assets of the reply, unless they are in the main one.
+    escrow: Option<Pocket>,
+}
+
+/// Version 0 has no `escrow`. A zero byte encodes `None`.
+fn upgrade_retry(_version: u16, bytes: &[u8]) -> Result<ContinuationRetry> {
+    decode_stored(&[bytes, &[0]].concat())
 }
 
 impl ContinuationRetry {
@@ -63,6 +72,7 @@ impl ContinuationRetry {
             continuation: copy_value(continuation),
             reply,
             delay_ticks: FIRST_DELAY_TICKS,
+            escrow: None,
         }
     }
 
@@ -72,6 +82,12 @@ impl ContinuationRetry {
         let is_repeated =
             |reply: &Error| reply.code == error.code && error.message.contains(&*reply.message);
         !error.is_temporary() || reply.as_ref().is_err_and(is_repeated)
+    }
+
+    /// Returns whether `error` most likely rewords the callee's, so that no attempt will ever commit.
+    fn is_reworded_error(&self, error: &Error) -> bool {
+        self.delay_ticks == MAX_DELAY_TICKS
+            && self.reply.as_ref().is_err_and(|(code, _)| *code == error.code)
     }
 
     pub(crate) fn get_continuation(&self) -> Typed<'_> {
@@ -110,19 +126,39 @@ impl Context<'_> {
         }
         Ok(())
     }
+
+    /// Starts the timer for the next attempt.
+    fn write_retry(&mut self, retry: &ContinuationRetry) {
+        let indexes = self.generate_internal_id()..;
+        let mut keys = indexes.map(|index| build_retry_key(retry.continuation.0, index));
+        let key = keys.find(|key| self.object.get_row(*key).is_none()).expect("the range is open");
+        let (due, mut buffer) = (self.get_tick() + retry.delay_ticks, Vec::new());
+        let message = self.game.encode_value(retry, &mut buffer);
+        self.write_row(key, &TimerRow { due, message });
+    }
+
+    /// Moves the assets of a reply from `escrow` to the main pocket.
+    fn release_reply_assets(&mut self, escrow: Option<Pocket>) -> Result<()> {
+        escrow.map_or(Ok(()), |escrow| self.move_assets(escrow, Pocket::Main, &[Asset::All]))
+    }
 }
 
 impl Dispatcher<'_> {
-    /// Starts the timer for the next attempt, on the object at `slot`.
-    pub(super) fn schedule_retry(&mut self, slot: usize, retry: ContinuationRetry) {
+    /// Schedules the first retry on the object at `slot`, whose main pocket has just received `attached`.
+    pub(super) fn schedule_retry(
+        &mut self,
+        slot: usize,
+        mut retry: ContinuationRetry,
+        attached: &AttachedAssets,
+    ) {
         self.execute_engine_step(Invocation::new(slot, Sender::Timer, Origin::Discard), |cx| {
-            let indexes = cx.generate_internal_id()..;
-            let mut keys = indexes.map(|index| build_retry_key(retry.continuation.0, index));
-            let key =
-                keys.find(|key| cx.object.get_row(*key).is_none()).expect("the range is open");
-            let (due, mut buffer) = (cx.get_tick() + retry.delay_ticks, Vec::new());
-            let message = cx.game.encode_value(&retry, &mut buffer);
-            cx.write_row(key, &TimerRow { due, message });
+            if !attached.is_empty() {
+                let amounts = attached.amounts.iter().map(|it| Asset::Amount(it.0, it.1));
+                let items = attached.items.iter().map(|(item, _)| Asset::Item(*item));
+                let escrow = *retry.escrow.insert(cx.create_escrow());
+                cx.move_assets(Pocket::Main, escrow, &Vec::from_iter(amounts.chain(items)))?;
+            }
+            cx.write_retry(&retry);
             Ok(())
         });
     }
@@ -130,7 +166,8 @@ impl Dispatcher<'_> {
     /// Fires the timer with `key`, whose `message` is a [`ContinuationRetry`]. Its caller has had an
     /// answer, so assets that the continuation attaches go to the sender as a credit.
     pub(super) fn retry_continuation(&mut self, slot: usize, key: RowKey, message: Typed) {
-        let retry: ContinuationRetry = message.decode().expect("only the engine writes retries");
+        let mut retry: ContinuationRetry =
+            message.decode().expect("only the engine writes retries");
         let (game, object) = (self.game, self.shard.table.get_slot(slot).0);
         let continuation = retry.get_continuation();
         if self.executor.check_quarantine(HandlerId { object, tag: continuation.tag }).is_err() {
@@ -139,17 +176,31 @@ impl Dispatcher<'_> {
         self.shard.table.write_row(object, key, None);
         let invocation = Invocation::new(slot, retry.sender, Origin::Discard);
         let is_final = |error: &Error| ContinuationRetry::is_final_error(error, &retry.get_reply());
-        let mut has_final_error = false;
+        let (mut has_final_error, mut has_reworded_error) = (false, false);
         let result =
             self.execute_handler(invocation.with_cause(Cause::Timer), |cx: &mut Context| {
                 cx.executor.staging.progress = Progress::CalleeCommitted;
-                game.run_continuation(cx, continuation, retry.get_reply())
-                    .inspect_err(|error| has_final_error = is_final(error))?;
+                cx.release_reply_assets(retry.escrow)?;
+                game.run_continuation(cx, continuation, retry.get_reply()).inspect_err(
+                    |error| {
+                        has_final_error = is_final(error);
+                        has_reworded_error = retry.is_reworded_error(error);
+                    },
+                )?;
                 cx.conclude_step()
             });
-        if result.is_err() && !has_final_error {
-            let delay_ticks = MAX_DELAY_TICKS.min(2 * retry.delay_ticks);
-            self.schedule_retry(slot, ContinuationRetry { delay_ticks, ..retry });
+        if result.is_ok() {
+            return;
         }
+        self.execute_engine_step(Invocation::new(slot, Sender::Timer, Origin::Discard), |cx| {
+            if has_final_error || has_reworded_error {
+                cx.release_reply_assets(retry.escrow.take())?;
+            }
+            if !has_final_error {
+                retry.delay_ticks = MAX_DELAY_TICKS.min(2 * retry.delay_ticks);
+                cx.write_retry(&retry);
+            }
+            Ok(())
+        });
     }
 }

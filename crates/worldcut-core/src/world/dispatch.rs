@@ -168,7 +168,7 @@ impl Dispatcher<'_> {
             self.executor.process.hints.record_shard(callee, callee_shard);
             let reply =
                 outcome.map_err(|(code, text)| Error::new(code.to_owned(), text.to_owned()));
-            return self.finish_call(slot, call_id, reply, envelope.trace.get_cause());
+            return self.finish_call(slot, call_id, reply, envelope);
         }
         None
     }
@@ -193,8 +193,9 @@ impl Dispatcher<'_> {
         slot: usize,
         reply_id: u64,
         reply: Result<Typed>,
-        cause: Cause,
+        envelope: &Envelope,
     ) -> Option<u32> {
+        let cause = envelope.trace.get_cause();
         let (id, object) = self.shard.table.get_slot(slot);
         let (reply_id, row) = find_call(object, reply_id).expect("each call has exactly one reply");
         let (progress, call_id) = Progress::from_reply(reply_id, reply.as_ref().err());
@@ -221,7 +222,7 @@ impl Dispatcher<'_> {
                         return error;
                     }
                     let retry = ContinuationRetry::new(call.sender, continuation, reply);
-                    self.schedule_retry(slot, retry);
+                    self.schedule_retry(slot, retry, &envelope.attached);
                     let message = format!("a continuation will run again after: {error}");
                     Error::new(Error::INCOMPLETE, message)
                 })
