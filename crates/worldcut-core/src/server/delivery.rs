@@ -105,6 +105,8 @@ impl Server {
     fn accept_border_sets(&mut self, sets: Vec<BorderSet>) {
         for set in sets {
             if let Some(owned) = self.shards.get_mut(&set.to) {
+                let reply = set.build_probe_reply().filter(|_| self.executor.owns_shard(set.to));
+                self.executor.border_sets.extend(reply);
                 owned.shard.mirrors.accept_set(set);
             }
         }

@@ -42,7 +42,8 @@ const ROUND_COPY_COUNT: usize = 1024;
 const STARTUP_ROUNDS: u64 = 10;
 /// A neighbor counts as backlogged for this many rounds after its [`packets::Content::Backlog`].
 const BACKLOG_ROUNDS: u64 = 3;
-/// [`DEPARTURE_TICKS`] and [`STARTUP_ROUNDS`] are this many times as long for a backlogged neighbor.
+/// [`DEPARTURE_TICKS`] and [`STARTUP_ROUNDS`] are this many times as long for a backlogged neighbor, and
+/// the latter also for one that answers no probe.
 const BACKLOG_FACTOR: u64 = 5;
 /// Neighbors that run answer within this many rounds.
 const PROMPT_ROUNDS: u64 = 4;
@@ -67,6 +68,8 @@ pub(crate) struct Mirrors {
     is_awaited: bool,
     /// The server's tick at the last round of that wait.
     startup_round_tick: Option<Tick>,
+    /// The round of the first [`packets::Content::ProbeReply`] of each neighbor.
+    probe_reply_rounds: BTreeMap<ShardId, u64>,
     /// The radius of the last round that the game has asked for.
     view_radius: Option<f32>,
     sources: BTreeMap<ShardId, Source>,
@@ -128,9 +131,7 @@ impl Mirrors {
             let unknown = Vec::from_iter(self.list_unknown_neighbors());
             self.missed.extend(unknown.into_iter().map(|shard| (shard, None)));
         } else if !self.is_complete {
-            let is_complete = self.list_unknown_neighbors().all(|shard| {
-                self.round_count > STARTUP_ROUNDS * get_wait_factor(&self.backlogs, shard)
-            });
+            let is_complete = self.list_unknown_neighbors().all(|shard| self.is_overdue(shard));
             self.is_complete = is_complete;
         }
         if self.is_complete && self.backlogs.is_empty() && std::mem::take(&mut self.has_moved) {

@@ -226,3 +226,52 @@ fn game_code_observes_the_same_with_and_without_moves() {
         assert_eq!((difference, actual.len()), (None, expected.len()), "seed {seed}");
     }
 }
+
+/// Moves shard 0 and `neighbor` at one cut, and starts the latter `poll_count` polls later.
+fn check_move_beside_silent_shard(neighbor: ShardId, poll_count: u32) {
+    let trace = Trace::default();
+    let mut cluster = Cluster::start(&trace);
+    let tails = cluster.cut_shards();
+    cluster.reload_shard(ShardId(0), tails[0].clone());
+    let silent = cluster.server.shards.shift_remove(&neighbor).unwrap();
+    trace.lock().unwrap().clear();
+    cluster.run_polls(poll_count);
+    cluster.server.shards.insert(neighbor, silent);
+    cluster.reload_shard(neighbor, tails[neighbor.to_index()].clone());
+    cluster.run_polls(200);
+    assert!(cluster.server.shards.values().all(|owned| !owned.shard.mirrors.is_awaited()));
+    let counts = BTreeSet::from_iter(trace.lock().unwrap().iter().map(|it| it.3));
+    assert_eq!(counts, [1].into(), "a guard has missed its neighbor");
+}
+
+#[test]
+fn a_moved_shard_waits_for_a_neighbor_that_is_silent_for_over_a_second() {
+    (1..SHARD_COUNT).for_each(|neighbor| check_move_beside_silent_shard(ShardId(neighbor), 900));
+}
+
+#[test]
+#[should_panic(expected = "a guard has missed its neighbor")]
+fn known_issue_a_moved_shard_waits_for_a_neighbor_that_is_silent_for_six_seconds() {
+    check_move_beside_silent_shard(ShardId(1), 3_000);
+}
+
+#[test]
+fn a_moved_shard_waits_only_a_second_for_neighbors_that_refresh_no_views() {
+    let mut game = Game::new(Default::default());
+    game.add_system(|zone| {
+        if zone.get_shard() == ShardId(0) {
+            zone.refresh_views(30.0, 1);
+        }
+    });
+    let mut server = start_server_with_map(game, WorldMap::new(SHARD_COUNT.into(), 1));
+    server.executor.owners = vec![server.config.id; SHARD_COUNT.into()];
+    server.set_clock(Arc::new(|| Duration::ZERO));
+    let mut cluster = Cluster { server, now: Time::ZERO };
+    cluster.run_until(FIRST_TICK);
+    cluster.drain_shard(ShardId(0), 0);
+    let is_awaited = [450, 150].map(|poll_count| {
+        cluster.run_polls(poll_count);
+        cluster.server.shards[&ShardId(0)].shard.mirrors.is_awaited()
+    });
+    assert_eq!(is_awaited, [true, false]);
+}

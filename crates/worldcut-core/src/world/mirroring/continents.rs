@@ -90,13 +90,13 @@ impl Shard {
         continent: ObjectId,
     ) -> Option<(&mut CellMirrors, LocalMap<'_>)> {
         self.table.indexes.spaces.get_cell(continent)?;
-        let Mirrors { cells, tick_count, has_moved, .. } = &mut self.mirrors;
+        let Mirrors { cells, tick_count, has_moved, is_awaited, .. } = &mut self.mirrors;
         let cell = cells.entry(continent).or_insert_with(|| CellMirrors {
             mirrors: Mirrors { has_moved: *has_moved, ..Mirrors::default() },
             reported: IndexMap::default(),
             last_round_tick: 0,
         });
-        cell.mirrors.tick_count = *tick_count;
+        (cell.mirrors.tick_count, cell.mirrors.is_awaited) = (*tick_count, *is_awaited);
         Some((cell, LocalMap { shard: self.id, table: &self.table, continent: Some(continent) }))
     }
 }

@@ -40,6 +40,19 @@ pub(super) enum Content {
     /// The changes of the round `version`, for a receiver that is due a full set. That set may be postponed,
     /// or keep the old copies, so the receiver applies them to whatever copies it has.
     Interim { version: Version, delta: Delta },
+    /// The sender runs no game code until it has the receiver's set, which is late.
+    Probe,
+    /// The sender is on a server that runs it, whether or not the game refreshes its views.
+    ProbeReply,
+}
+
+impl BorderSet {
+    /// Returns what the server that runs `self.to` answers at once, if anything.
+    #[inline]
+    pub(crate) fn build_probe_reply(&self) -> Option<Self> {
+        let Self { to, from, continent, content: Content::Probe } = *self else { return None };
+        Some(Self { to: from, from: to, continent, content: Content::ProbeReply })
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -71,6 +71,10 @@ impl Mirrors {
                 }
             }
             Content::Interim { version, delta } => self.apply_interim_delta(from, version, delta),
+            Content::Probe => self.accept_content(from, to, Content::Request { missed: None }),
+            Content::ProbeReply => {
+                _ = self.probe_reply_rounds.entry(from).or_insert(self.round_count)
+            }
             Content::Request { missed } => {
                 // A full set after `missed` may still be on its way.
                 if let Some(subscriber) = self.subscribers.get_mut(&from)

@@ -138,6 +138,7 @@ impl Mirrors {
         for (to, missed) in std::mem::take(&mut mirrors.missed) {
             send(to, Content::Request { missed });
         }
+        mirrors.list_probed_neighbors().for_each(|to| send(to, Content::Probe));
         if own_changes.is_none() {
             mirrors.subscribers.values_mut().for_each(|subscriber| subscriber.version = None);
         }

@@ -1,12 +1,16 @@
 //! Fetches the mirrors of a shard that has been loaded or rolled back, before any game code runs there.
 //!
 //! Until then the server runs only rounds for that shard, which later makes up for its missed ticks.
+//! Probes tell a neighbor that refreshes no views from one that is paused or still loading.
 
 use worldcut_protocol::codec;
-use worldcut_protocol::ids::{ObjectId, Tick};
+use worldcut_protocol::ids::{ObjectId, ShardId, Tick};
 use worldcut_protocol::rows::RowKey;
 
-use super::{BACKLOG_FACTOR, DEPARTURE_TICKS, Mirrors, ROUND_COPY_COUNT, STARTUP_ROUNDS};
+use super::{
+    BACKLOG_FACTOR, DEPARTURE_TICKS, Mirrors, PROMPT_ROUNDS, ROUND_COPY_COUNT, STARTUP_ROUNDS,
+    get_wait_factor,
+};
 use crate::world::{Dispatcher, Shard, Value};
 
 /// The ticks between two rounds of a shard that waits.
@@ -30,6 +34,26 @@ impl Mirrors {
     /// Returns whether each neighbor's first set has arrived, or is overdue.
     fn has_first_sets(&self) -> bool {
         self.is_complete || self.list_unknown_neighbors().next().is_none()
+    }
+
+    /// Returns whether the shard has waited long enough for the first set of `neighbor`.
+    pub(super) fn is_overdue(&self, neighbor: ShardId) -> bool {
+        let reply_round = self.probe_reply_rounds.get(&neighbor);
+        let has_had_time = reply_round.is_some_and(|it| self.round_count > it + PROMPT_ROUNDS);
+        let factor = match self.is_awaited && !has_had_time {
+            true => BACKLOG_FACTOR,
+            false => get_wait_factor(&self.backlogs, neighbor),
+        };
+        self.round_count > STARTUP_ROUNDS * factor
+    }
+
+    /// Lists the neighbors whose first set is late, and whose server has not been heard from.
+    pub(super) fn list_probed_neighbors(&self) -> impl Iterator<Item = ShardId> {
+        let is_late = self.is_awaited && self.round_count > PROMPT_ROUNDS;
+        let unknown = is_late.then(|| self.list_unknown_neighbors()).into_iter().flatten();
+        unknown.filter(|it| {
+            !self.backlogs.contains_key(it) && !self.probe_reply_rounds.contains_key(it)
+        })
     }
 
     /// Returns the number of copies after which a round starts no further full set.
