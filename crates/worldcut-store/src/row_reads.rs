@@ -29,6 +29,8 @@ const MAX_CACHE_BYTES: u64 = 256 << 20;
 /// A chunk of listed objects ends at this count, or with the object that takes it past this size.
 const LISTED_OBJECTS_PER_CHUNK: usize = 32;
 const LISTED_BYTES_PER_CHUNK: u64 = 2 << 20;
+/// A stream of rows that compress well has a chunk for each this many bytes after decompression.
+const DECODED_BYTES_PER_CHUNK: u64 = 8 << 20;
 /// A page that is not the last of its layer has at least this size after decompression.
 const MIN_PAGE_BYTES: u64 = 32 << 10;
 
@@ -143,16 +145,17 @@ impl View {
         let mut sizes =
             Vec::from_iter(ranges.iter().map(|it| unread_share + self.sum_collapsed_bytes(it)));
         let indexes = self.blocks.iter().filter_map(|block| block.entry.pages.as_deref());
-        for pages in indexes.filter(|index| self.is_read(index)).map(|index| &index.pages) {
+        for page_index in indexes.filter(|index| self.is_read(index)) {
+            let pages = &page_index.pages;
             let Some((first, last)) = pages.first().zip(pages.last()) else { continue };
             if !overlaps(&ranges, first.first_object, last.last_object) {
                 continue;
             }
             // A page ends as soon as it is full, so only its last object can be large.
-            for page in pages {
+            for (page, size) in page_index.list_size_estimates() {
                 if let Ok(index) = ranges.binary_search_by_key(&page.last_object, |it| *it.start())
                 {
-                    sizes[index] += MIN_PAGE_BYTES.max(page.length.into());
+                    sizes[index] += MIN_PAGE_BYTES.max(size);
                 }
             }
         }
@@ -180,14 +183,25 @@ impl View {
         }
     }
 
-    /// Returns about how many stored bytes hold the matching rows from object `first` on.
-    fn estimate_bytes(&self, first: ObjectId) -> u64 {
-        let is_needed = |index: &PageIndex| {
+    /// Lists the blocks that may hold matching rows from object `first` on.
+    fn list_blocks_from(&self, first: ObjectId) -> impl Iterator<Item = &Arc<StoredBlock>> {
+        let is_needed = move |index: &PageIndex| {
             self.is_read(index) && index.pages.last().is_some_and(|it| it.last_object >= first)
         };
-        let blocks =
-            self.blocks.iter().filter(|it| it.entry.pages.as_deref().is_none_or(is_needed));
-        blocks.map(|block| u64::from(block.entry.length)).sum()
+        self.blocks.iter().filter(move |it| it.entry.pages.as_deref().is_none_or(is_needed))
+    }
+
+    /// Returns about how many stored bytes hold the matching rows from object `first` on.
+    fn estimate_bytes(&self, first: ObjectId) -> u64 {
+        self.list_blocks_from(first).map(|block| u64::from(block.entry.length)).sum()
+    }
+
+    /// Returns the number of chunks that the pages of those rows need after decompression.
+    fn count_decoded_chunks(&self, first: ObjectId) -> u64 {
+        let indexes = self.list_blocks_from(first).filter_map(|it| it.entry.pages.as_deref());
+        let sizes = indexes.flat_map(PageIndex::list_size_estimates).map(|(_, size)| size);
+        // No chunk ends within a page.
+        sizes.map(|size| size.min(DECODED_BYTES_PER_CHUNK)).sum::<u64>() / DECODED_BYTES_PER_CHUNK
     }
 }
 
@@ -316,7 +330,8 @@ impl RowStream {
             }
             ObjectSet::From(first) => {
                 let byte_count = view.estimate_bytes(first);
-                let chunk_count = byte_count.div_ceil(target_chunk_bytes).max(1);
+                let min_count = view.count_decoded_chunks(first).max(1);
+                let chunk_count = byte_count.div_ceil(target_chunk_bytes).max(min_count);
                 (ChunkPlan::From(first, OnceLock::new()), chunk_count, byte_count / chunk_count)
             }
         };

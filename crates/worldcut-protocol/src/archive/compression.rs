@@ -11,7 +11,7 @@ use crate::codec::DecodeError;
 /// Smaller inputs are mostly a tail's digests, which LZ4 does not shrink.
 const MIN_COMPRESSED_BYTES: usize = 512;
 /// One byte of LZ4 extends a match by at most this many bytes.
-const MAX_LZ4_RATIO: usize = 255;
+pub(super) const MAX_LZ4_RATIO: usize = 255;
 
 #[derive(Default)]
 pub(super) struct Compressor(Option<Box<CompressTable>>);

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::compression::{Compressor, decompress_bytes, get_decompressed_size};
+use super::compression::{Compressor, MAX_LZ4_RATIO, decompress_bytes, get_decompressed_size};
 use super::sections::{self, Sections};
 use super::{Block, Change, HotTags, LayerId, LayerWriter, Tail, TailScope};
 use crate::codec::{self, DecodeError};
@@ -74,6 +74,21 @@ impl PageIndex {
         }
         let offset = (bytes.as_ptr().addr() - block.bytes.as_ptr().addr()) as u32;
         Ok(Some(Self { hot_tags: codec::decode(hot_tags)?, is_cold, offset, pages }))
+    }
+
+    /// Lists each page with an estimate of its decoded size, which is not stored.
+    ///
+    /// A block ends with the page that fills it, so the others share its target size. Only the ratio of
+    /// the compression bounds the last one.
+    pub fn list_size_estimates(&self) -> impl Iterator<Item = (&Page, u64)> {
+        (1..).zip(&self.pages).map(|(count, page)| {
+            let length = page.length as usize;
+            let max_size = if page.is_compressed { length * MAX_LZ4_RATIO } else { length };
+            let share = LayerWriter::TARGET_BLOCK_BYTES / self.pages.len();
+            let size =
+                if count < self.pages.len() { share.clamp(length, max_size) } else { max_size };
+            (page, size as u64)
+        })
     }
 
     /// Lists each page with the range of its stored bytes in the block.

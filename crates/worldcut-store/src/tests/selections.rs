@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use worldcut_protocol::archive::{
-    Block, FetchEvent, HotTags, LayerId, ObjectSet, RowFilter, RowQuery, Selection, ShardImage,
+    Block, Change, FetchEvent, HotTags, LayerId, ObjectSet, Operation, PagedWriter, RowFilter,
+    RowQuery, Selection, ShardImage,
 };
 use worldcut_protocol::bulk::Budget;
+use worldcut_protocol::codec::Slice;
 use worldcut_protocol::disk::MemoryDisk;
 use worldcut_protocol::ids::{Epoch, MAX_SHARD_COUNT, ObjectId};
 use worldcut_protocol::lineage::HistoryId;
@@ -201,6 +203,39 @@ fn a_read_of_large_listed_objects_has_chunks_of_bounded_size() {
     let sizes = Vec::from_iter(blocks.iter().map(Block::get_decoded_size));
     assert!(sizes.len() > 1 && sizes.iter().all(|size| *size < 3 << 20), "{sizes:?}");
     assert!(can_select(&mut cluster, &[0, 1, 2], to, &selection));
+}
+
+/// Returns the decoded size of each chunk of a read of `objects`, of which 24 have one row of `row_bytes` zeros.
+fn measure_chunks_of_zeros(row_bytes: usize, objects: ObjectSet) -> Vec<usize> {
+    let mut cluster = Cluster::with_shard_count(1, 1);
+    let (layer, row) = (cluster.build_snapshot(true)[0].layer, vec![0; row_bytes]);
+    let (mut writer, key) = (PagedWriter::new(layer, get_hot_tags()), RowKey::new(COLD_TAG, 0));
+    let mut blocks = Vec::from_iter((1..=24).map(get_object).filter_map(|object| {
+        writer.push_change(&Change { object, key, operation: Operation::Put(Slice(&row)) })
+    }));
+    writer.finish(&Default::default(), &mut blocks);
+    cluster.send_write(&[0, 1, 2], &blocks);
+    cluster.complete = layer.to;
+    let selection = select_cold_rows(objects, layer.to);
+    let blocks = fetch_blocks(&mut cluster, &[0, 1, 2], layer.to, &selection).unwrap();
+    let sizes = Vec::from_iter(blocks.iter().map(Block::get_decoded_size));
+    assert_eq!(sizes.iter().sum::<usize>() / row_bytes, 24);
+    sizes
+}
+
+#[test]
+fn a_read_of_listed_rows_that_compress_well_has_chunks_of_bounded_size() {
+    for row_bytes in [300_000, 900_000, 2_500_000] {
+        let objects = ObjectSet::Listed((1..=24).map(get_object).collect());
+        let sizes = measure_chunks_of_zeros(row_bytes, objects);
+        assert!(sizes.iter().all(|size| *size < 3 << 20), "{sizes:?}");
+    }
+}
+
+#[test]
+fn a_stream_of_rows_that_compress_well_has_chunks_of_bounded_size() {
+    let sizes = measure_chunks_of_zeros(2_500_000, ObjectSet::From(ObjectId(0)));
+    assert!(sizes.iter().all(|size| *size < 16 << 20), "{sizes:?}");
 }
 
 #[test]
