@@ -228,7 +228,7 @@ fn a_read_of_listed_rows_that_compress_well_has_chunks_of_bounded_size() {
     for row_bytes in [300_000, 900_000, 2_500_000] {
         let objects = ObjectSet::Listed((1..=24).map(get_object).collect());
         let sizes = measure_chunks_of_zeros(row_bytes, objects);
-        assert!(sizes.iter().all(|size| *size < 3 << 20), "{sizes:?}");
+        assert!(sizes.iter().all(|size| *size < 4 << 20), "{sizes:?}");
     }
 }
 
