@@ -19,6 +19,14 @@ A system is one function for the whole zone, and that would repeat its other eff
 A prototype ran the systems again for each missed tick, with every other object hidden. It passed the test below. But a system that first
 reads its zone's object, as the sample game's does, then saw nothing, and with that object visible its handler ran three times in one tick. That is worse.
 
+No fix keeps the other promises. A handler can migrate its object to any zone, and the message can be delayed for any time below the failure timeout. Let the source start a migration after tick `t`. A system of tick `t + 1` must see the object in one of three ways:
+
+| Where | What that breaks |
+|---|---|
+| In the target, in its regular run | The target cannot know that no migration is on its way, so each tick waits for every server. One pause of 100 ms then breaks the limit on tick gaps everywhere. |
+| In the target, later | Its system has already run for that tick, and may run only once. |
+| In the source, which keeps the object until an agreed tick | The handover at that tick is a message again, with the same choice. The object also stays in a zone that its handler has left. |
+
 **Test.** `no_tick_sees_a_migrating_object_twice`.
 `a_tick_handler_sees_each_tick_once_however_its_object_migrates` has the missed ticks.
 `known_issue_systems_see_an_object_that_migrates_to_an_earlier_shard_in_each_tick` shows the open case.

@@ -79,6 +79,18 @@ fn the_systems_that_a_patch_adds_run_in_each_occupied_space_that_is_not_paused()
 }
 
 #[test]
+#[should_panic(expected = "the space has stayed paused")]
+fn known_issue_a_system_that_the_upgrade_of_the_engine_adds_runs_in_an_idle_space() {
+    let mut world = TestWorld::new(|_| {});
+    let [room, member] = create_room(&mut world, 1, 0);
+    // The earlier engine stored both an idle and a paused space like this.
+    world.shards[1].table.write_row(room, RowKey::TICKING, None);
+    install_patch(&mut world, 1, register);
+    world.run_ticks(2);
+    assert_eq!(list_visits(&mut world, member), [1, 2], "the space has stayed paused");
+}
+
+#[test]
 fn a_continent_pauses_all_its_cells_in_whatever_order_they_hear_of_it() {
     for seed in 0..10 {
         let mut world = TestWorld::with_options(register, Json::Null, WorldMap::new(16, 1), seed);

@@ -204,6 +204,12 @@ fn a_system_sees_a_migrating_object_only_in_the_ticks_that_its_zones_run_with_it
 }
 
 #[test]
+#[should_panic(expected = "a system has missed the object")]
+fn known_issue_systems_see_an_object_that_migrates_to_an_earlier_shard_in_each_tick() {
+    assert_eq!(migrate_to_earlier_shard()[1], [1, 2, 3], "a system has missed the object");
+}
+
+#[test]
 fn the_quarantine_of_a_named_system_follows_it_when_a_patch_reorders_the_systems() {
     for names in [["wages", "taxes"], ["taxes", "wages"]] {
         let mut world = TestWorld::new(|game| {
