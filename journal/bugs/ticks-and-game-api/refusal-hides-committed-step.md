@@ -11,3 +11,17 @@
 **Tests.** `a_refused_call_is_incomplete_exactly_if_its_handler_has_other_effects`.
 
 **Cost.** A counter for each staged write. Such actions now fail with `incomplete`, which clients do not repeat. An action with a rate limit and no effect can now fail where a large reply has no capacity.
+
+## The same through `reply_error`
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** An action destroyed a fee, and called a quarantined handler. Its continuation changed nothing, and passed the error to `reply_error`. The client got `quarantined`, and with `Err` it got `incomplete`.
+
+**Cause.** After an earlier step of the same object, `reply_error` kept the code, since its step may be a refund. That also held for a step without effects, which cannot be one.
+
+**Fix.** Such a step's error is qualified as a returned one is.
+
+**Test.** `an_error_reply_without_a_refund_never_says_that_the_first_step_had_no_effect`.
+
+**Cost.** None. The engine still takes any effect of the continuation for a complete refund.

@@ -9,7 +9,7 @@
 **Fix.** The step that schedules the first retry moves them to a new escrow pocket, which the retry names. Each attempt moves them back within its own commit, so a failure leaves them held. A final error releases them.
 
 A game that replaces its callee's `overloaded` or `quarantined` by one with its own text follows the manual, and is retried until a patch. Its refund must not wait that long. An attempt
-that still returns the code of its reply at the longest delay, 153 s after the first, therefore releases the assets. If that error was real for all that time, they can be spent as before.
+that still returns the code of its reply at the longest delay, 153 s after the first, therefore releases the assets, unless the engine has refused one of its own calls.
 
 **Rejected.** Keeping the envelope as a suspended row: no operator could take the assets out, and the retry would have to record their receipt a second time.
 

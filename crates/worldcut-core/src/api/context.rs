@@ -248,7 +248,7 @@ impl<'a> Context<'a> {
         if executor.staging.counters.count_unique_ids() - earlier_count >= MAX_IDS_PER_EPOCH {
             let message =
                 format!("shard {shard} has generated {MAX_IDS_PER_EPOCH} ids since the last cut");
-            return Err(Error::new(Error::OVERLOADED, message));
+            return Err(executor.refuse_call(message));
         }
         let first_epoch = executor.lineage.get_current().first_epoch;
         let serial = get_serial_offset(executor.generation, first_epoch) + counter;

@@ -130,7 +130,7 @@ impl Context<'_> {
             self.executor.check_quarantine(handler)?;
             let message =
                 format!("zone {} has {job_count} unfinished jobs of {job_bytes} bytes", shard.id);
-            return Err(Error::new(Error::OVERLOADED, message));
+            return Err(self.executor.refuse_call(message));
         }
         let continuation = game.encode_value(&continuation, &mut continuation_buffer);
         self.await_reply(Some(continuation), |context, call_id| {

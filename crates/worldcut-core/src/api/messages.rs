@@ -359,7 +359,7 @@ impl Context<'_> {
             (false, _) => Pressure::Full,
             (true, None) => Pressure::High,
             (true, Some(0)) => {
-                return Err(Error::new(Error::OVERLOADED, "the zone has used this tick's sends"));
+                return Err(executor.refuse_call("the zone has used this tick's sends"));
             }
             (true, Some(_)) => Pressure::Elevated,
         };
@@ -389,9 +389,9 @@ impl Context<'_> {
         let executor = &*self.executor;
         let remote = executor.congested.get(&executor.owners[destination.to_index()]);
         if executor.pressure.max(remote.copied().unwrap_or_default()) >= limit {
-            Err(Error::new(Error::OVERLOADED, "a server's queues are full"))
+            Err(executor.refuse_call("a server's queues are full"))
         } else if flows.iter().any(|flow| executor.congested_flows.get(flow) >= Some(&limit)) {
-            Err(Error::new(Error::OVERLOADED, "the object or the message type has a backlog"))
+            Err(executor.refuse_call("the object or the message type has a backlog"))
         } else {
             Ok(())
         }
@@ -450,6 +450,13 @@ impl Context<'_> {
                         error = staging.progress.qualify_committed_error(error).truncate();
                     }
                     staging.progress = staging.progress.max(Progress::CallerChanged);
+                } else {
+                    // A step without effects has refunded nothing.
+                    error = staging
+                        .progress
+                        .widen_for_origin(self.origin)
+                        .qualify_error(error)
+                        .truncate();
                 }
                 return self.answer_origin(Err(&error));
             }

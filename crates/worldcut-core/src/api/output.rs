@@ -159,7 +159,7 @@ impl Context<'_> {
             >= MAX_OUTBOX_BYTES
         {
             let message = format!("the outbox of shard {} is full", self.shard.id);
-            return Err(Error::new(Error::OVERLOADED, message));
+            return Err(self.executor.refuse_call(message));
         }
         let id = self.generate_id()?;
         let event = Event { id, epoch: self.executor.epoch, object: self.id, name, value };

@@ -63,6 +63,16 @@ impl Progress {
         (progress, reply_id & !READ_ONLY_BIT)
     }
 
+    /// Returns this progress as `origin` sees it: for its caller or its client, the object is a callee.
+    pub(crate) fn widen_for_origin(self, origin: Origin) -> Self {
+        match (self, origin) {
+            (Self::CallerChanged, Origin::Caller { .. } | Origin::Action { .. }) => {
+                Self::CalleeCommitted
+            }
+            _ => self,
+        }
+    }
+
     /// Replaces an error that says that nothing happened, if a callee has committed.
     pub(crate) fn qualify_error(self, error: Error) -> Error {
         if self < Self::CalleeCommitted || !ENGINE_CODES.contains(&&*error.code) {

@@ -383,6 +383,52 @@ fn a_continuation_that_rewords_its_temporary_reply_holds_its_refund_for_a_limite
 }
 
 #[test]
+fn a_continuation_runs_again_if_the_engine_refuses_its_own_call_as_it_did_the_callee() {
+    let (mut world, player, guild) = create_world();
+    world.game.add_action("apply", move |cx, apply: Apply| {
+        cx.move_assets(Pocket::Main, Pocket::Escrow(1), &[Asset::Amount(GOLD, apply.fee)])?;
+        cx.call_then(guild, apply, &[], apply)
+    });
+    world.game.add_handler("guild", |cx, _: Apply| cx.call(cx.get_id(), TakeOre, &[]));
+    world.game.add_continuation(move |cx, _: Apply, reply: Result<()>| {
+        cx.move_assets(Pocket::Escrow(1), Pocket::Main, &[Asset::All])?;
+        cx.send(guild, TakeOre, &[])?;
+        cx.reply_error(reply.unwrap_err())
+    });
+    world.submit_action(player, json!({"kind": "apply", "fee": 5}));
+    // Timers wait under pressure on their own server, but not under that of the guild's.
+    let server = world.executor.owners[1];
+    world.executor.congested.insert(server, Pressure::Full);
+    world.run_ticks(3_200);
+    assert_eq!(world.get_balance(player, GOLD), INITIAL_AMOUNT - 5);
+    world.executor.congested.clear();
+    world.run_ticks(1_200);
+    assert_eq!(world.get_balance(player, GOLD), INITIAL_AMOUNT);
+}
+
+#[test]
+fn an_error_reply_without_a_refund_never_says_that_the_first_step_had_no_effect() {
+    let (mut world, player, guild) = create_world();
+    world.game.add_action("apply", move |cx, apply: Apply| {
+        if apply.fee > 0 {
+            cx.destroy_assets(Pocket::Main, &[Asset::Amount(GOLD, apply.fee)], 0)?;
+        }
+        cx.call_then(guild, TakeOre, &[], apply)
+    });
+    world.game.add_continuation(|cx, Apply { fee }, reply: Result<()>| {
+        if fee == 2 {
+            cx.mint_currency(GOLD, fee, 0)?;
+        }
+        cx.reply_error(reply.unwrap_err())
+    });
+    world.set_quarantine::<TakeOre>(true);
+    let codes = [0, 1, 2].map(|fee| {
+        world.run_action(player, json!({"kind": "apply", "fee": fee})).unwrap_err().code
+    });
+    assert_eq!(codes, [Error::QUARANTINED, Error::INCOMPLETE, Error::QUARANTINED]);
+}
+
+#[test]
 fn a_retry_of_version_0_stays_readable() {
     // `Sender::Player`, an empty continuation with tag 3, an empty reply with tag 9, and 60 ticks.
     let retry = ContinuationRetry::upgrade_from(0, &[0, 3, 0, 0, 0, 9, 0, 0, 60]).unwrap();

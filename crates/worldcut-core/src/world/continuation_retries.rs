@@ -76,14 +76,6 @@ impl ContinuationRetry {
         }
     }
 
-    /// Returns whether `error`, which a continuation has returned for `reply`, ends its exchange. A
-    /// temporary one is no decision of the game, unless it repeats `reply`, which no retry changes.
-    pub(super) fn is_final_error(error: &Error, reply: &Result<Typed>) -> bool {
-        let is_repeated =
-            |reply: &Error| reply.code == error.code && error.message.contains(&*reply.message);
-        !error.is_temporary() || reply.as_ref().is_err_and(is_repeated)
-    }
-
     /// Returns whether `error` most likely rewords the callee's, so that no attempt will ever commit.
     fn is_reworded_error(&self, error: &Error) -> bool {
         self.delay_ticks == MAX_DELAY_TICKS
@@ -105,6 +97,16 @@ fn borrow_value((tag, version, bytes): &OwnedValue) -> Typed<'_> {
 }
 
 impl Context<'_> {
+    /// Returns whether `error`, which the continuation has returned for `reply`, ends its exchange. A
+    /// temporary one is no decision of the game, unless it repeats `reply`, which no retry changes.
+    /// The engine can refuse the continuation's own call with the same text.
+    pub(super) fn is_final_error(&self, error: &Error, reply: &Result<Typed>) -> bool {
+        let is_repeated =
+            |reply: &Error| reply.code == error.code && error.message.contains(&*reply.message);
+        !error.is_temporary()
+            || !self.executor.has_refused_call.get() && reply.as_ref().is_err_and(is_repeated)
+    }
+
     /// Refuses a call with the continuation `continuation_tag` if too many replies wait in this object.
     /// An exchange in which this object or a callee has had effects must finish, and is not refused.
     pub(crate) fn check_retry_capacity(&self, continuation_tag: u32) -> Result<()> {
@@ -122,7 +124,7 @@ impl Context<'_> {
                 && sum_waiting_bytes(self) > MAX_OBJECT_BYTES
         {
             let message = format!("object {} has too many failed continuations to retry", self.id);
-            return Err(Error::new(Error::OVERLOADED, message));
+            return Err(self.executor.refuse_call(message));
         }
         Ok(())
     }
@@ -175,16 +177,17 @@ impl Dispatcher<'_> {
         }
         self.shard.table.write_row(object, key, None);
         let invocation = Invocation::new(slot, retry.sender, Origin::Discard);
-        let is_final = |error: &Error| ContinuationRetry::is_final_error(error, &retry.get_reply());
         let (mut has_final_error, mut has_reworded_error) = (false, false);
         let result =
             self.execute_handler(invocation.with_cause(Cause::Timer), |cx: &mut Context| {
                 cx.executor.staging.progress = Progress::CalleeCommitted;
                 cx.release_reply_assets(retry.escrow)?;
+                cx.executor.has_refused_call.set(false);
                 game.run_continuation(cx, continuation, retry.get_reply()).inspect_err(
                     |error| {
-                        has_final_error = is_final(error);
-                        has_reworded_error = retry.is_reworded_error(error);
+                        has_final_error = cx.is_final_error(error, &retry.get_reply());
+                        has_reworded_error =
+                            !cx.executor.has_refused_call.get() && retry.is_reworded_error(error);
                     },
                 )?;
                 cx.conclude_step()

@@ -207,13 +207,13 @@ impl Dispatcher<'_> {
             (self.game, Invocation::new(slot, call.sender, origin).with_cause(cause));
         let result = match call.continuation {
             Some(continuation) => {
-                let is_final = |error: &Error| ContinuationRetry::is_final_error(error, &reply);
                 let mut has_final_error = false;
                 let result = self.execute_handler(invocation, |context| {
                     context.executor.staging.progress = progress;
                     context.attach_refund_after(refund, |cx| {
+                        cx.executor.has_refused_call.set(false);
                         game.run_continuation(cx, continuation, reply.clone())
-                            .inspect_err(|error| has_final_error = is_final(error))
+                            .inspect_err(|error| has_final_error = cx.is_final_error(error, &reply))
                     })?;
                     context.conclude_step()
                 });
@@ -236,13 +236,7 @@ impl Dispatcher<'_> {
             }),
         };
         if let Err(error) = result {
-            // For its own caller or its client, this object is a callee.
-            let progress = match (progress, origin) {
-                (Progress::CallerChanged, Origin::Caller { .. } | Origin::Action { .. }) => {
-                    Progress::CalleeCommitted
-                }
-                _ => progress,
-            };
+            let progress = progress.widen_for_origin(origin);
             self.execute_engine_step(invocation, |context| {
                 context.executor.staging.progress = progress;
                 context.attach_refund_after(refund, |_| Ok(()))?;

@@ -1,5 +1,7 @@
 //! What all the shards of one server share while handlers run.
 
+use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -86,6 +88,8 @@ pub(crate) struct Executor {
     pub quarantined: BTreeSet<HandlerId>,
     /// The handler that [`Self::check_quarantine`] has last refused.
     pub refused_handler: Option<HandlerId>,
+    /// A call of the game API has failed with a temporary error since a continuation has started.
+    pub has_refused_call: Cell<bool>,
     pub watched_task: Option<WatchedTask>,
     pub pressure: Pressure,
     /// The servers that have lately reported an inbox above its limit.
@@ -155,6 +159,7 @@ impl Executor {
             lineage: Lineage::default(),
             quarantined: BTreeSet::new(),
             refused_handler: None,
+            has_refused_call: Cell::new(false),
             watched_task: None,
             pressure: Pressure::Normal,
             congested: BTreeMap::new(),
@@ -225,9 +230,17 @@ impl Executor {
     pub(crate) fn check_quarantine(&mut self, handler: HandlerId) -> Result<()> {
         if handler.is_quarantined(&self.quarantined) {
             self.refused_handler = Some(handler);
+            self.has_refused_call.set(true);
             return Err(Error::new(Error::QUARANTINED, format!("{handler} is quarantined")));
         }
         Ok(())
+    }
+
+    /// Returns the error `overloaded` for a call of the running handler.
+    #[cold]
+    pub(crate) fn refuse_call(&self, message: impl Into<Cow<'static, str>>) -> Error {
+        self.has_refused_call.set(true);
+        Error::new(Error::OVERLOADED, message)
     }
 
     /// Publishes that game code is about to run, unless it is quarantined.

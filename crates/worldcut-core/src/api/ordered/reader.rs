@@ -82,10 +82,7 @@ impl Context<'_> {
 
     fn describe_unbuilt_index<I>(&self) -> Error {
         let name = shorten_type_name(type_name::<I>());
-        Error::new(
-            Error::OVERLOADED,
-            format!("the index {name} of object {} is being built", self.id),
-        )
+        self.executor.refuse_call(format!("the index {name} of object {} is being built", self.id))
     }
 
     fn read_node<I: OrderedIndex>(&self, id: u32) -> &[u8] {

@@ -9,14 +9,14 @@ use std::sync::{Arc, Mutex};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 use worldcut_protocol::codec;
-use worldcut_protocol::ids::{Epoch, ObjectId};
+use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::rows::{RowKey, Typed, tag};
 
 use self::replacement::{Activation, COORDINATOR, Replace, ReplaceInTurn};
 use super::{
     Context, Error, Game, MAX_TAG, Message, Origin, Outcome, Result, Step, Stored, TypedExt, Zone,
 };
-use crate::world::Shard;
+use crate::world::{Executor, Shard};
 
 /// The most bytes in the stored form of a resource that an operator sets.
 pub const MAX_RESOURCE_BYTES: usize = 256 << 10;
@@ -176,7 +176,7 @@ impl Context<'_> {
     /// # Panics
     /// If `R` is not registered with [`Game::add_resource`].
     pub fn get_resource<R: Stored + Send + Sync>(&self) -> Result<Arc<R>> {
-        self.shard.read_resource(self.game, self.executor.epoch)
+        self.shard.read_resource(self.game, self.executor)
     }
 
     /// Replaces the resource `R` in the whole world, as `resource set` does. The handler's reply follows
@@ -208,14 +208,18 @@ impl Context<'_> {
 impl Zone<'_> {
     /// Like [`Context::get_resource`].
     pub fn get_resource<R: Stored + Send + Sync>(&self) -> Result<Arc<R>> {
-        self.dispatcher.shard.read_resource(self.dispatcher.game, self.dispatcher.executor.epoch)
+        self.dispatcher.shard.read_resource(self.dispatcher.game, self.dispatcher.executor)
     }
 }
 
 impl Shard {
-    fn read_resource<R: Stored + Send + Sync>(&self, game: &Game, epoch: Epoch) -> Result<Arc<R>> {
+    fn read_resource<R: Stored + Send + Sync>(
+        &self,
+        game: &Game,
+        executor: &Executor,
+    ) -> Result<Arc<R>> {
         let resource = game.get_resource_type::<R>();
-        let value = match self.find_resource_row(R::TAG, epoch)? {
+        let value = match self.find_resource_row(R::TAG, executor)? {
             Some(ResourceRow { revision, value: Some(stored), .. }) => {
                 let lock_cache =
                     || resource.cache.lock().expect("no game code runs under this lock");
@@ -234,19 +238,24 @@ impl Shard {
         Ok(value.downcast().expect("the default has this type too"))
     }
 
-    /// Returns the row that holds the resource with `type_tag` in `epoch`, if one does.
-    fn find_resource_row(&self, type_tag: u32, epoch: Epoch) -> Result<Option<ResourceRow<'_>>> {
+    /// Returns the row that holds the resource with `type_tag` in the current epoch, if one does.
+    fn find_resource_row(
+        &self,
+        type_tag: u32,
+        executor: &Executor,
+    ) -> Result<Option<ResourceRow<'_>>> {
         let zone = self.table.get_object(ObjectId::from_zone(self.id)).expect("it never migrates");
         let decode_row =
             |key| zone.get_row(key).map(|row| codec::decode::<ResourceRow>(row)).transpose();
         let activation =
             zone.get_row(RowKey::RESOURCE_ACTIVATION).map(|row| codec::decode::<Activation>(row));
-        if let Some(activation) = activation.transpose()?.filter(|it| epoch >= it.first_epoch)
+        if let Some(activation) =
+            activation.transpose()?.filter(|it| executor.epoch >= it.first_epoch)
             && let Some(next) =
                 decode_row(RowKey::NEXT_RESOURCE)?.filter(|next| next.tag == type_tag)
         {
             if !activation.is_decided {
-                return Err(Error::new(Error::OVERLOADED, "the resource is being replaced"));
+                return Err(executor.refuse_call("the resource is being replaced"));
             }
             return Ok(Some(next));
         }

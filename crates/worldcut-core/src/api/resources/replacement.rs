@@ -155,7 +155,7 @@ fn start_replacement(
     &Replace { tag, ref value }: &Replace,
 ) -> Result<()> {
     if cx.read_row(RowKey::RESOURCE_COORDINATOR).is_some() {
-        return Err(Error::new(Error::OVERLOADED, "another resource is being replaced"));
+        return Err(cx.executor.refuse_call("another resource is being replaced"));
     }
     let value = value.as_ref().map(|(version, bytes)| Typed {
         tag,

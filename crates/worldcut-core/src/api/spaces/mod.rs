@@ -337,7 +337,7 @@ impl Context<'_> {
         let staged = staging.new_objects.iter().rfind(|it| (it.0, it.1) == (space, RowKey::SPACE));
         let row = staged.map(|it| &it.2).or_else(|| self.shard.table.get_row(space, RowKey::SPACE));
         let row = row.ok_or_else(|| {
-            Error::new(Error::OVERLOADED, format!("the new space {space} is still in transit"))
+            self.executor.refuse_call(format!("the new space {space} is still in transit"))
         })?;
         Ok((membership, space, codec::decode(row)?))
     }
