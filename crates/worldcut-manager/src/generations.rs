@@ -8,7 +8,7 @@ use worldcut_protocol::defect::Defect;
 use worldcut_protocol::ids::{Epoch, Generation, NodeId, Role, ShardId};
 use worldcut_protocol::lineage::{Cause, HistoryId, Lineage, SnapshotRef};
 use worldcut_protocol::origin::Origin;
-use worldcut_protocol::placement::{Member, Placement};
+use worldcut_protocol::placement::{Member, Placement, RECENT_GENERATION_END_COUNT};
 use worldcut_protocol::protocol::admin::{Conflict, RollbackInfo};
 use worldcut_protocol::protocol::bans::BanList;
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
@@ -28,10 +28,6 @@ use super::{builds, join_names, lost_chains, patches};
 
 /// A second fault within this time halts the world.
 const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
-
-/// The length of [`Placement::generation_ends`] while the transfer log needs no older entry. Every difference
-/// of two placements repeats the list.
-const RECENT_GENERATION_END_COUNT: usize = 32;
 
 const COLD_START: &str = "cold start: no server has survived";
 
@@ -164,6 +160,7 @@ fn build_placement_without(
         patch: None,
         lossless_generation: 0,
         generation_ends: Vec::new(),
+        disputed_epochs: Vec::new(),
     }
 }
 

@@ -282,6 +282,9 @@ fn build_placement(
     let committed = catalog.placement.as_deref().filter(|placement| placement.generation > 0);
     let placements = last_placements.iter().copied().chain(committed);
     let placements = Vec::from_iter(placements);
+    if cause == Cause::Fork {
+        next.record_disputed_epochs(&placements);
+    }
     let known = placements.iter().map(|it| (it.generation, it.first_epoch, it.version));
     for (generation, epoch, version) in servers.chain(stores).chain(gateways).chain(known) {
         next.generation = next.generation.max(generation + SKIPPED_GENERATIONS);

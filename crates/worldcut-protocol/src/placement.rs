@@ -10,6 +10,11 @@ use crate::lineage::{HistoryId, Lineage, SnapshotRef, WorldId};
 use crate::patch::Patch;
 use crate::quarantine::HandlerId;
 use crate::topology::Topology;
+use crate::transfers::EpochRange;
+
+/// The length of [`Placement::generation_ends`] while the transfer log needs no older entry. Every difference
+/// of two placements repeats the list.
+pub const RECENT_GENERATION_END_COUNT: usize = 32;
 
 /// The committed layout of the cluster, as sent to every node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +55,9 @@ pub struct Placement {
     /// A store that has missed them learns from it which of its deltas have records of the transfer log.
     #[serde(default)]
     pub generation_ends: Vec<(Generation, SnapshotRef)>,
+    /// The epochs that one branch of a fork has completed and another has abandoned, in ascending order.
+    #[serde(default)]
+    pub disputed_epochs: Vec<EpochRange>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

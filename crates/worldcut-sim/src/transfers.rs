@@ -158,6 +158,7 @@ impl Simulation {
             if gaps.is_empty() {
                 return self.check_transfer_repairs();
             }
+            let gaps = gaps.subtract(&self.get_placement().build_disputed_coverage());
             let gaps = self.checker.transfer_losses.list_unexcused_gaps(gaps, &log.expired_epochs);
             if gaps.is_empty() {
                 return Ok(());
@@ -205,9 +206,8 @@ impl Simulation {
         let mut actual = Holdings::from_snapshot(parent);
         let later = entries[entries.partition_point(|entry| entry.id.epoch < first)..].iter();
         for entry in later.take_while(|entry| entry.id.epoch <= last.epoch) {
-            if lineage
-                .is_ancestor(SnapshotRef { history: entry.history, epoch: entry.id.epoch }, last)
-            {
+            let epoch = SnapshotRef { history: entry.history, epoch: entry.id.epoch };
+            if self.get_placement().is_ancestor(epoch, last) {
                 actual.apply_entry(entry);
             }
         }

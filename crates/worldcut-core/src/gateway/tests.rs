@@ -107,6 +107,7 @@ impl Fixture {
             patch: None,
             lossless_generation: 0,
             generation_ends: Vec::new(),
+            disputed_epochs: Vec::new(),
             pinned: Default::default(),
             quarantined: Default::default(),
         }

@@ -47,6 +47,7 @@ fn build_placement(topology: &Arc<Topology>) -> Placement {
         patch: None,
         lossless_generation: 0,
         generation_ends: Vec::new(),
+        disputed_epochs: Vec::new(),
         pinned: BTreeSet::new(),
         quarantined: BTreeSet::new(),
     }

@@ -6,6 +6,7 @@
 
 mod copies;
 mod coverage;
+mod disputes;
 mod reader;
 mod record;
 mod record_keys;
@@ -13,6 +14,7 @@ mod trace;
 
 pub use self::copies::Copies;
 pub use self::coverage::{Coverage, Span, list_complete_spans, list_possible_spans};
+pub use self::disputes::EpochRange;
 pub use self::reader::Reader;
 pub use self::record::{Batch, Entry, Key, Movement, Record, RecordId, SectionHeader};
 pub use self::record_keys::RecordKeys;

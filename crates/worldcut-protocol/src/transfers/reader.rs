@@ -50,6 +50,8 @@ pub struct Reader {
     filter: Option<KeyFilter>,
     min_epoch: Epoch,
     missing: Coverage,
+    /// See [`Placement::disputed_epochs`]. These stay missing unless a store has an entry of them.
+    disputed: Coverage,
     sources: BTreeMap<NodeId, Source>,
     timeout: Duration,
     /// How long a source is asked again while it has yet to extract missing epochs.
@@ -78,6 +80,7 @@ impl Reader {
             filter: None,
             min_epoch: epochs.find_last_epoch(),
             missing: epochs,
+            disputed: placement.build_disputed_coverage(),
             sources,
             timeout,
             pending_timeout: timeout,
@@ -106,7 +109,8 @@ impl Reader {
         self.sources.retain(|id, source| {
             *id != store && (other_sources.contains(id) || !source.shards.is_disjoint(&shards))
         });
-        Self { max_request_count: 1, ..self }
+        // A gap that never closes would keep a damaged segment. Other readers still distrust the copy.
+        Self { max_request_count: 1, disputed: Coverage::default(), ..self }
     }
 
     /// Returns the requested epochs that no store has supplied yet.
@@ -247,11 +251,16 @@ impl Reader {
         self.aged_epoch = self.aged_epoch.max(aged_epoch);
         (source.position, source.unreadable) = (next, unreadable);
         source.pending_epoch = source.pending_epoch.into_iter().chain(pending_epoch).min();
-        let (requested, batch) = match request.query {
+        let (requested, mut batch) = match request.query {
             Query::Epochs(epochs) => (Some(epochs), batch.restrict(&self.missing).ok()),
             _ => (None, Some(batch)),
         };
-        if let Some(batch) = &batch {
+        if let Some(batch) = &mut batch {
+            let covered = batch.coverage.clone();
+            batch.remove_unproven_coverage(&self.disputed);
+            // Otherwise the next request would get the same reply.
+            let unproven = covered.subtract(&batch.coverage);
+            source.lacking = Coverage::from_union([&source.lacking, &unproven]);
             self.missing = self.missing.subtract(&batch.coverage);
         }
         if next.is_some() && batch.is_some() {

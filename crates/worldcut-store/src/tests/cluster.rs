@@ -123,6 +123,7 @@ impl Cluster {
             patch: None,
             lossless_generation: 0,
             generation_ends: Vec::new(),
+            disputed_epochs: Vec::new(),
             pinned: BTreeSet::new(),
         };
         let mut random = Pcg64Mcg::seed_from_u64(seed);

@@ -1,7 +1,8 @@
 //! Worlds that continue an epoch which a client's branch had abandoned, as from disks that predate a rollback.
 
 use worldcut_client::Outcome;
-use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::ids::{Role, ShardId};
+use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::RecoveryChoice;
 use worldcut_sim::{DiskImages, Simulation};
@@ -121,12 +122,13 @@ fn a_lost_action_becomes_unknown_if_the_chosen_branch_of_a_fork_has_it() -> Resu
     Ok(())
 }
 
-/// One branch has abandoned the epoch of a payment, and the other has completed it. Returns whether the
-/// world of the branch at `choice_index` has the payment, and whether the log of `source` says so.
-fn compare_log_after_fork(choice_index: usize, source: NodeId) -> Result<(bool, bool)> {
+/// One branch abandons the epoch of a payment, and the other completes it. Returns that epoch, once the
+/// world continues the branch at `choice_index`, and whether the world has the payment.
+fn fork_at_abandoned_epoch(choice_index: usize) -> Result<(Simulation, SnapshotRef, bool)> {
     let mut simulation = start_cluster(build_manual_plan())?;
     pay_durably(&mut simulation, 0)?;
     let epoch = simulation.get_newest_snapshot().epoch + 1;
+    let epoch = SnapshotRef { history: simulation.get_history(), epoch };
     let payment = submit_payment(&mut simulation, 0, 2);
     wait_for_result(&mut simulation, payment)?;
     simulation.set_player_online(0, false);
@@ -136,25 +138,52 @@ fn compare_log_after_fork(choice_index: usize, source: NodeId) -> Result<(bool, 
     let histories = prove_fork(&mut simulation, &images)?;
     let choice = RecoveryChoice::from_history(histories[choice_index]);
     assert_eq!(simulation.finish_recovery(choice)?, Ok(()));
-    let snapshot = take_snapshot(&mut simulation)?;
+    let has_payment = take_snapshot(&mut simulation)?.get_effect(payment).is_some();
     simulation.run_for(milliseconds(6_000))?;
-
-    let (log, lineage) =
-        (simulation.read_transfers(None, Some(source))?, &simulation.get_placement().lineage);
-    assert!(log.missing.clip(epoch..=epoch).is_empty());
-    let has_records = log.list_entries().iter().any(|entry| entry.id.epoch == epoch);
-    let is_revoked = !lineage.is_ancestor(lineage.locate(epoch), lineage.locate(snapshot.epoch));
-    Ok((snapshot.get_effect(payment).is_some(), has_records && !is_revoked))
+    Ok((simulation, epoch, has_payment))
 }
 
 #[test]
-#[should_panic(expected = "left: (false, true)")]
-fn known_issue_a_fork_revokes_the_records_of_an_epoch_that_the_chosen_branch_had_abandoned() {
-    assert_eq!(compare_log_after_fork(0, STORES[1]).unwrap(), (false, false));
+fn the_records_of_a_disputed_epoch_are_revoked_unless_the_chosen_branch_has_completed_it() -> Result
+{
+    for (choice_index, is_completed) in [false, true].into_iter().enumerate() {
+        let (mut simulation, disputed, has_payment) = fork_at_abandoned_epoch(choice_index)?;
+        assert_eq!(has_payment, is_completed);
+        let placement = simulation.get_placement();
+        let newest = placement.lineage.locate(simulation.get_newest_snapshot().epoch);
+        assert_eq!(placement.is_ancestor(disputed, newest), is_completed);
+        assert!(
+            placement.is_ancestor(SnapshotRef { epoch: disputed.epoch - 1, ..disputed }, newest)
+        );
+        // Each reader asks another store first.
+        for _ in STORES {
+            let log = simulation.read_transfers(None, None)?;
+            let entries = log.list_entries();
+            assert_eq!(entries.iter().filter(|it| it.id.epoch == disputed.epoch).count(), 2);
+        }
+        simulation.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "left: (true, false)")]
-fn known_issue_a_late_store_gets_the_records_of_an_epoch_that_only_its_branch_had_abandoned() {
-    assert_eq!(compare_log_after_fork(1, STORES[0]).unwrap(), (true, true));
+fn a_late_store_does_not_prove_that_a_disputed_epoch_has_no_records() -> Result {
+    let (mut simulation, SnapshotRef { history, epoch }, _) = fork_at_abandoned_epoch(1)?;
+    let log = simulation.read_transfers(None, Some(STORES[0]))?;
+    assert!(log.missing.contains(history, ShardId(0), epoch));
+    assert_eq!(log.missing, log.missing.clip(epoch..=epoch));
+    Ok(())
+}
+
+#[test]
+fn a_fork_has_no_disputed_epoch_if_both_branches_have_completed_the_same_ones() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    pay_durably(&mut simulation, 0)?;
+    let images = simulation.copy_disks();
+    force_rollback(&mut simulation, SERVERS[2])?;
+    take_snapshot(&mut simulation)?;
+    let histories = prove_fork(&mut simulation, &images)?;
+    assert_eq!(simulation.finish_recovery(RecoveryChoice::from_history(histories[0]))?, Ok(()));
+    assert_eq!(simulation.get_placement().disputed_epochs, []);
+    Ok(())
 }

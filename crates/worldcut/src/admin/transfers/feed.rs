@@ -17,7 +17,7 @@ use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::ClusterState;
 use worldcut_protocol::protocol::transfers::{Query, TransferReplyBody, TransferRequest};
 use worldcut_protocol::transfers::{
-    Coverage, Entry, Reader, list_complete_spans, list_possible_spans,
+    Coverage, Entry, EpochRange, Reader, list_complete_spans, list_possible_spans,
 };
 
 use super::record::is_revoked;
@@ -49,6 +49,11 @@ pub(crate) struct FeedCursor {
     /// The last epoch of each history.
     epochs: BTreeMap<HistoryId, Epoch>,
     revocations: Vec<Revocation>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    revoked_epochs: Vec<EpochRange>,
+    /// The last known [`Placement::disputed_epochs`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    disputed_epochs: Vec<EpochRange>,
 }
 
 #[derive(Serialize)]
@@ -56,14 +61,61 @@ pub(crate) struct FeedCursor {
 pub(crate) enum FeedLine {
     Transfer(Box<TransferRecord>),
     Gap(TransferGap),
-    /// `revocations` replaces the list of any earlier line, since a restore can undo another.
+    /// It replaces the lists of any earlier line, since a restore can undo another.
     Restore {
         snapshot: Option<Epoch>,
         revocations: Vec<Revocation>,
+        /// Disputed epochs whose records are revoked too.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        revoked_epochs: Vec<EpochRange>,
     },
     Cursor {
         cursor: FeedCursor,
     },
+}
+
+impl FeedCursor {
+    /// Returns a gap for each new range of disputed epochs that the cursor has entered. It may have read them
+    /// from the branch that has no records of them.
+    fn update_disputes(&mut self, placement: &Placement) -> Vec<FeedLine> {
+        let known = std::mem::replace(&mut self.disputed_epochs, placement.disputed_epochs.clone());
+        let ranges = self.disputed_epochs.iter().filter(|range| !known.contains(range));
+        let gaps = ranges.filter_map(|&EpochRange { history, first_epoch, last_epoch }| {
+            let last_epoch = last_epoch.min(*self.epochs.get(&history)?);
+            let shards = placement.topology.map.list_shards().collect();
+            let gap = TransferGap { history, first_epoch, last_epoch, shards, expired: false };
+            (first_epoch <= last_epoch).then_some(FeedLine::Gap(gap))
+        });
+        gaps.collect()
+    }
+
+    /// Returns a line if the set of revoked epochs differs from that of the cursor.
+    fn update_revocations(&mut self, placement: &Placement, complete: Epoch) -> Option<FeedLine> {
+        let lineage = &placement.lineage;
+        let mut last_epochs = self.epochs.clone();
+        for (history, epochs) in list_complete_spans(lineage, complete) {
+            let last_epoch = last_epochs.entry(history).or_default();
+            *last_epoch = (*last_epoch).max(*epochs.end());
+        }
+        last_epochs
+            .retain(|&history, &mut epoch| is_revoked(placement, SnapshotRef { history, epoch }));
+        let revocations = Vec::from_iter(last_epochs.into_keys().map(|history| {
+            let bases = lineage.list_histories().iter().map(|it| it.base);
+            let surviving =
+                bases.filter(|base| base.history == history && !is_revoked(placement, *base));
+            Revocation { history, after_epoch: surviving.map(|base| base.epoch).max().unwrap_or(0) }
+        }));
+        let mut revoked_epochs = placement.disputed_epochs.clone();
+        revoked_epochs.retain(|&EpochRange { history, first_epoch: epoch, .. }| {
+            is_revoked(placement, SnapshotRef { history, epoch })
+        });
+        if (&self.revocations, &self.revoked_epochs) == (&revocations, &revoked_epochs) {
+            return None;
+        }
+        (self.revocations, self.revoked_epochs) = (revocations.clone(), revoked_epochs.clone());
+        let snapshot = lineage.find_last_restore().map(|restore| restore.base.epoch);
+        Some(FeedLine::Restore { snapshot, revocations, revoked_epochs })
+    }
 }
 
 pub(crate) struct TransferFeed {
@@ -159,8 +211,10 @@ impl TransferFeed {
     /// Returns the next lines, or `None` if the cursor has reached the newest known snapshot. It returns no
     /// line, and keeps the cursor, while any store may still supply missing records.
     pub(crate) async fn read_lines(&mut self) -> Result<Option<Vec<FeedLine>>> {
-        if let Some(line) = self.update_revocations() {
-            return Ok(Some(vec![line]));
+        let mut lines = self.cursor.update_disputes(&self.placement);
+        lines.extend(self.cursor.update_revocations(&self.placement, self.complete));
+        if !lines.is_empty() {
+            return Ok(Some(lines));
         }
         let ranges = list_possible_spans(&self.placement.lineage, self.complete);
         let mut unread = ranges.map(|(history, epochs)| {
@@ -225,31 +279,9 @@ impl TransferFeed {
         let entries = batches.iter().flat_map(|batch| Entry::decode_all(&batch.entries));
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
         entries.sort_by_key(|(entry, _)| entry.id);
-        let lineage = &self.placement.lineage;
-        let records = entries.iter().map(|(entry, _)| TransferRecord::from_entry(entry, lineage));
+        let records = entries.iter().map(|(it, _)| TransferRecord::from_entry(it, &self.placement));
         let gaps = TransferGap::list_all(&reader).into_iter().map(FeedLine::Gap);
         Ok(Some(gaps.chain(records.map(|record| FeedLine::Transfer(record.into()))).collect()))
-    }
-
-    /// Returns a line if the set of revoked epochs differs from that of the cursor.
-    fn update_revocations(&mut self) -> Option<FeedLine> {
-        let lineage = &self.placement.lineage;
-        let mut last_epochs = self.cursor.epochs.clone();
-        for (history, epochs) in list_complete_spans(lineage, self.complete) {
-            let last_epoch = last_epochs.entry(history).or_default();
-            *last_epoch = (*last_epoch).max(*epochs.end());
-        }
-        last_epochs
-            .retain(|&history, &mut epoch| is_revoked(lineage, SnapshotRef { history, epoch }));
-        let revocations = Vec::from_iter(last_epochs.into_keys().map(|history| {
-            let bases = lineage.list_histories().iter().map(|it| it.base);
-            let surviving =
-                bases.filter(|base| base.history == history && !is_revoked(lineage, *base));
-            Revocation { history, after_epoch: surviving.map(|base| base.epoch).max().unwrap_or(0) }
-        }));
-        let snapshot = lineage.find_last_restore().map(|restore| restore.base.epoch);
-        let old = std::mem::replace(&mut self.cursor.revocations, revocations.clone());
-        (old != revocations).then_some(FeedLine::Restore { snapshot, revocations })
     }
 
     /// Waits a moment, and asks the next store for its newest complete snapshot.
@@ -304,6 +336,56 @@ impl TransferFeed {
             && newest.placement.world == self.placement.world
         {
             (self.placement, self.complete) = (newest.placement.clone(), newest.get_snapshot().id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+    use worldcut_protocol::lineage::{Cause, History, Lineage};
+    use worldcut_protocol::topology::{Machine, Topology, WorldMap};
+
+    use super::*;
+
+    /// Another branch has abandoned epochs 6 and 7 of history 1, which history 2 continues. An operator
+    /// has then chosen the branch of snapshot `base_epoch`.
+    fn build_forked_placement(base_epoch: Epoch) -> Placement {
+        let mut lineage = Lineage::new(HistoryId(1));
+        for (id, cause, base_epoch) in [(2, Cause::ColdStart, 7), (3, Cause::Fork, base_epoch)] {
+            let (id, base, first_epoch) = (HistoryId(id), lineage.locate(base_epoch), 100 * id);
+            lineage.add_history(History { id, cause, base, first_epoch, ..*lineage.get_current() });
+        }
+        let machines = vec![Machine { host: "localhost".into(), rack: 0 }];
+        let topology = Topology::new(machines, WorldMap::new(1, 1), |_| 0);
+        serde_json::from_value(json!({
+            "version": 1, "generation": 9, "base": base_epoch, "first_epoch": 300, "lineage": lineage,
+            "topology": topology, "members": {}, "shards": [], "groups": [], "pinned": [], "quarantined": [],
+            "disputed_epochs": [{ "history": HistoryId(1), "first_epoch": 6, "last_epoch": 7 }],
+        }))
+        .unwrap()
+    }
+
+    #[test]
+    fn disputed_epochs_are_revoked_while_the_world_continues_the_branch_that_abandoned_them() {
+        let mut cursor = FeedCursor::default();
+        let range = json!([{ "history": HistoryId(1), "first_epoch": 6, "last_epoch": 7 }]);
+        for (base_epoch, expected) in [(30, range), (205, Value::Null)] {
+            let placement = build_forked_placement(base_epoch);
+            let line = json!(cursor.update_revocations(&placement, 300).unwrap());
+            assert_eq!(line["revoked_epochs"], expected);
+            assert!(cursor.update_revocations(&placement, 300).is_none());
+        }
+    }
+
+    #[test]
+    fn a_cursor_that_has_passed_disputed_epochs_gets_one_gap() {
+        let placement = build_forked_placement(205);
+        for (epoch, expected) in [(5, Value::Null), (6, json!(6)), (30, json!(7))] {
+            let epochs = [(HistoryId(1), epoch)].into();
+            let mut cursor = FeedCursor { epochs, ..FeedCursor::default() };
+            assert_eq!(json!(cursor.update_disputes(&placement))[0]["last_epoch"], expected);
+            assert!(cursor.update_disputes(&placement).is_empty());
         }
     }
 }

@@ -7,7 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::{Serialize, Serializer};
 use serde_json::json;
 use worldcut_protocol::ids::{Currency, Epoch, ItemId, ObjectId, ShardId};
-use worldcut_protocol::lineage::{HistoryId, Lineage, SnapshotRef};
+use worldcut_protocol::lineage::{HistoryId, SnapshotRef};
+use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::session::Principal;
 use worldcut_protocol::transfers::{Carrier, Cause, Entry, Movement, Reader, Record};
 
@@ -71,10 +72,10 @@ pub(super) fn format_record_time(unix_time_ms: u64) -> String {
     humantime::format_rfc3339_millis(time).to_string()
 }
 
-/// Returns whether a restore has abandoned `snapshot`.
-pub(super) fn is_revoked(lineage: &Lineage, snapshot: SnapshotRef) -> bool {
-    let head = SnapshotRef { history: lineage.get_current().id, epoch: Epoch::MAX };
-    !lineage.is_ancestor(snapshot, head)
+/// Returns whether a restore or a fork has abandoned `snapshot`.
+pub(super) fn is_revoked(placement: &Placement, snapshot: SnapshotRef) -> bool {
+    let head = SnapshotRef { history: placement.lineage.get_current().id, epoch: Epoch::MAX };
+    !placement.is_ancestor(snapshot, head)
 }
 
 impl TransferRecord {
@@ -107,7 +108,7 @@ impl TransferRecord {
         }
     }
 
-    pub(super) fn from_entry(Entry { history, id, record }: &Entry, lineage: &Lineage) -> Self {
+    pub(super) fn from_entry(Entry { history, id, record }: &Entry, placement: &Placement) -> Self {
         let Record { object, movement, unix_time_ms, handler, cause, note, .. } = *record;
         let (kind, via, reason) = match movement {
             Movement::Send { carrier, .. } => (RecordKind::Send, Some(carrier), None),
@@ -127,7 +128,7 @@ impl TransferRecord {
             handler: to_option(handler),
             cause: Some(cause),
             note: to_option(note),
-            revoked: is_revoked(lineage, snapshot),
+            revoked: is_revoked(placement, snapshot),
             ..Self::new(object, kind, snapshot, unix_time_ms)
         };
         for (currency, amount) in &record.amounts {
@@ -155,8 +156,14 @@ pub(crate) struct TransferGap {
 }
 
 impl TransferGap {
-    pub(super) fn is_revoked(&self, lineage: &Lineage) -> bool {
-        is_revoked(lineage, SnapshotRef { history: self.history, epoch: self.first_epoch })
+    pub(super) fn is_revoked(&self, placement: &Placement) -> bool {
+        // A gap can begin in disputed epochs, and continue in the chosen branch.
+        let Self { history, first_epoch, last_epoch, .. } = *self;
+        let later_epochs = placement.disputed_epochs.iter().map(|it| it.last_epoch + 1);
+        let epochs = later_epochs.filter(|epoch| (first_epoch..=last_epoch).contains(epoch));
+        epochs
+            .chain([first_epoch])
+            .all(|epoch| is_revoked(placement, SnapshotRef { history, epoch }))
     }
 
     /// Lists what the finished `reader` has not found, oldest first.

@@ -60,7 +60,7 @@ impl AdminClient {
     pub(crate) async fn search_transfers(&self, query: TransferQuery) -> Result<TransferReport> {
         let (newest, snapshots) =
             tokio::try_join!(self.open_snapshot(None), self.list_snapshots())?;
-        let (snapshot, lineage) = (newest.get_snapshot().id, &newest.placement.lineage);
+        let (snapshot, placement) = (newest.get_snapshot().id, &newest.placement);
         let find_object = async {
             match query.key {
                 Key::Object(object) => newest.find_object(object).await,
@@ -71,7 +71,7 @@ impl AdminClient {
             matches!(query.key, Key::Object(_))
                 && info.is_retained
                 && info.id < snapshot
-                && !is_revoked(lineage, lineage.locate(info.id))
+                && !is_revoked(placement, placement.lineage.locate(info.id))
         }));
         let min_time_ms = query.min_unix_time_ms;
         let start_time_ms = find_baseline_time(&candidates, newest.get_snapshot(), min_time_ms);
@@ -89,7 +89,7 @@ impl AdminClient {
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         let records = sort_causally(&entries, query.key)
             .into_iter()
-            .map(|entry| TransferRecord::from_entry(entry, lineage));
+            .map(|entry| TransferRecord::from_entry(entry, placement));
         let object = object.map(|object| ObjectRecord { payload: None, ..object });
         let mut report = TransferReport {
             snapshot,
@@ -102,7 +102,7 @@ impl AdminClient {
             }),
         };
 
-        let gaps = report.gaps.iter().filter(|gap| !gap.is_revoked(lineage));
+        let gaps = report.gaps.iter().filter(|gap| !gap.is_revoked(placement));
         let last_gap = gaps.map(|gap| gap.last_epoch).max().unwrap_or(0);
         let baseline = candidates
             .iter()
@@ -133,19 +133,20 @@ impl SnapshotReader {
         object: ObjectId,
         base_id: Epoch,
     ) -> Result<Result<Vec<TransferRecord>, String>> {
-        let (key, lineage) = (Key::Object(object), &self.placement.lineage);
-        if is_revoked(lineage, lineage.locate(base_id)) {
+        let (key, placement) = (Key::Object(object), &self.placement);
+        if is_revoked(placement, placement.lineage.locate(base_id)) {
             return Ok(Err(format!("a restore has revoked snapshot {base_id}")));
         }
         let query = TransferQuery { key, min_unix_time_ms: 0, max_record_count: usize::MAX };
         let filter =
             KeyFilter { key, min_unix_time_ms: u64::MAX, first_required_epoch: base_id + 1 };
         let (entries, gaps) = self.read_entries(&query, filter, base_id + 1).await?;
-        if let Some(gap) = gaps.iter().find(|it| it.last_epoch > base_id && !it.is_revoked(lineage))
+        if let Some(gap) =
+            gaps.iter().find(|it| it.last_epoch > base_id && !it.is_revoked(placement))
         {
             return Ok(Err(gap.to_string()));
         }
-        let decode = |bytes| Ok(TransferRecord::from_entry(&codec::decode(bytes)?, lineage));
+        let decode = |bytes| Ok(TransferRecord::from_entry(&codec::decode(bytes)?, placement));
         let mut records = entries.iter().map(|it| decode(it)).collect::<Result<Vec<_>>>()?;
         records.retain(|record| record.epoch > base_id && !record.revoked);
         Ok(Ok(records))

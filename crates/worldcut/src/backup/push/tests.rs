@@ -73,6 +73,7 @@ async fn a_restored_cluster_continues_its_own_copy_of_a_recovered_snapshot() -> 
             patch: None,
             lossless_generation: 0,
             generation_ends: Vec::new(),
+            disputed_epochs: Vec::new(),
             pinned: BTreeSet::new(),
             quarantined: BTreeSet::new(),
         };
