@@ -369,6 +369,11 @@ impl Store {
         self.view.requirements.as_ref().is_some_and(|requirements| requirements.is_confirmed)
     }
 
+    /// Returns the newest snapshot that the store knows to be complete.
+    pub fn get_complete_epoch(&self) -> Epoch {
+        self.view.requirements.as_ref().map_or(0, |requirements| requirements.complete)
+    }
+
     /// Returns the topology of the newest placement that the store has received.
     pub fn get_topology(&self) -> Option<&Arc<Topology>> {
         self.view.placement.as_ref().map(|placement| &placement.topology)

@@ -5,13 +5,18 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use worldcut_protocol::codec;
+use worldcut_protocol::ids::Epoch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::NodeProcess;
+
+/// The time between two renewals of `file-id` while snapshots complete. The transfer log syncs as often.
+const ACTIVE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);
+const IDLE_RENEWAL_PERIOD: Duration = Duration::from_secs(60);
 
 impl NodeProcess {
     pub(super) fn compute_disk_id(&self) -> Result<u64> {
@@ -61,9 +66,41 @@ impl CopyDetector {
     }
 }
 
+/// Decides when a store calls [`CopyDetector::record_original`]. A restore into the existing directory is
+/// detected if the copy precedes the last call.
+#[derive(Default)]
+pub(super) struct RenewalSchedule {
+    /// Its time, and the newest complete snapshot then.
+    last_renewal: Option<(Instant, Epoch)>,
+}
+
+impl RenewalSchedule {
+    /// Returns whether a renewal is due, and records it if so.
+    pub(super) fn start_renewal(&mut self, now: Instant, complete: Epoch) -> bool {
+        let is_due = self.last_renewal.is_none_or(|(time, epoch)| {
+            now >= time
+                + if epoch == complete { IDLE_RENEWAL_PERIOD } else { ACTIVE_RENEWAL_PERIOD }
+        });
+        if is_due {
+            self.last_renewal = Some((now, complete));
+        }
+        is_due
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_renewal_follows_each_snapshot_within_five_seconds() {
+        let (mut schedule, start_time) = (RenewalSchedule::default(), Instant::now());
+        let get_complete = |second: u64| second.min(7) + u64::from(second >= 100);
+        let renewals = (0..130).filter(|&second| {
+            schedule.start_renewal(start_time + Duration::from_secs(second), get_complete(second))
+        });
+        assert_eq!(Vec::from_iter(renewals), [0, 5, 10, 70, 100]);
+    }
 
     #[test]
     fn an_earlier_copy_is_detected_although_it_is_restored_into_the_same_inode() {

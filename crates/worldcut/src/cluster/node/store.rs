@@ -1,7 +1,8 @@
 //! Runs a store, which also keeps its machine's `topology.json` current.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::thread::JoinHandle;
+use std::time::Instant;
 
 use anyhow::Result;
 use tokio::sync::watch;
@@ -9,11 +10,8 @@ use tokio::task::spawn_local;
 use worldcut_store::Store;
 
 use super::NodeProcess;
-use super::disk_id::CopyDetector;
+use super::disk_id::{CopyDetector, RenewalSchedule};
 use crate::runtime::{Driver, block_on};
-
-/// A restore into the existing directory is detected if the copy is at least this much older.
-const FILE_ID_PERIOD: Duration = Duration::from_secs(60);
 
 impl NodeProcess {
     /// Runs `store`, and follows the topology of its placements.
@@ -23,15 +21,18 @@ impl NodeProcess {
             tracing::warn!("the store's files are copies, so they may be outdated");
             store.mark_as_copy();
         }
-        let mut next_record_time = Instant::now();
+        let (mut schedule, mut renewal) = (RenewalSchedule::default(), None);
         let (sender, receiver) = watch::channel(None);
         let follow_store = move |store: &mut Store| {
-            if store.is_confirmed() && Instant::now() >= next_record_time {
-                next_record_time = Instant::now() + FILE_ID_PERIOD;
+            // Two threads would write the same temporary file.
+            if store.is_confirmed()
+                && renewal.as_ref().is_none_or(JoinHandle::is_finished)
+                && schedule.start_renewal(Instant::now(), store.get_complete_epoch())
+            {
                 let detector = detector.clone();
-                std::thread::spawn(move || {
+                renewal = Some(std::thread::spawn(move || {
                     detector.record_original().unwrap_or_else(|error| tracing::warn!("{error:#}"));
-                });
+                }));
             }
             let topology = store.get_topology();
             if topology.map(Arc::as_ptr) != sender.borrow().as_ref().map(Arc::as_ptr) {
