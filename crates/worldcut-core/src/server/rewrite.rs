@@ -71,6 +71,8 @@ pub(super) struct Rewrite {
     pub needs_repair_cut: bool,
     /// The bases whose evicted rows were invalid. Each one moves the next read to another store.
     pub read_error_count: usize,
+    /// The stores that have delayed a base by [`STALL_TIMEOUT`], and have not answered since.
+    silent_stores: BTreeSet<NodeId>,
 }
 
 struct Base {
@@ -208,6 +210,7 @@ impl Rewrite {
     }
 
     pub(super) fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
+        self.silent_stores.remove(&store);
         let uploads = self.bases.front_mut().and_then(|base| base.uploads.as_mut());
         if let Some(upload) = uploads.and_then(|uploads| uploads.get_mut(&store)) {
             upload.handle_written(now, written);
@@ -464,6 +467,9 @@ impl Server {
             || self.directive.is_some_and(|(_, directive)| directive.is_idle)
             || self.config.settings.snapshot.interval_ms > MAX_AWAITED_INTERVAL_MS;
         let Some(base) = rewrite.bases.front_mut() else {
+            if rewrite.waiting.is_empty() {
+                rewrite.silent_stores.clear();
+            }
             if rewrite.waiting.is_empty() && rewrite.finished_id != rewrite.requested_id {
                 rewrite.finished_id = rewrite.requested_id;
                 self.reporter.request_status();
@@ -488,7 +494,7 @@ impl Server {
             let write = self.run.uploader.build_write(generation, vec![block]);
             uploads.values_mut().for_each(|upload| upload.push_write(write.clone()));
         }
-        drop_failed_uploads(uploads, group, now);
+        drop_failed_uploads(uploads, group, now, &mut rewrite.silent_stores);
         let deadlines = uploads.iter_mut().map(|(store, upload)| upload.poll(now, *store, effects));
         let mut deadline = deadlines.min().unwrap_or(Time::MAX);
         let backlog = uploads.values().map(Upload::get_backlog).max().unwrap_or(0);
@@ -624,10 +630,17 @@ impl Server {
 }
 
 /// Stops writing to stores that left the group or lost a block, and to those that only delay it.
-fn drop_failed_uploads(uploads: &mut BTreeMap<NodeId, Upload>, group: &ReplicaGroup, now: Time) {
+fn drop_failed_uploads(
+    uploads: &mut BTreeMap<NodeId, Upload>,
+    group: &ReplicaGroup,
+    now: Time,
+    silent_stores: &mut BTreeSet<NodeId>,
+) {
     uploads.retain(|store, upload| group.stores.contains(store) && !upload.has_gap);
     let waiting = uploads.values().filter(|upload| upload.get_backlog() == 0);
     if waiting.count() >= group.get_quorum() {
-        uploads.retain(|_, upload| upload.get_stall(now) < STALL_TIMEOUT);
+        let stalled = uploads.iter().filter(|(_, upload)| upload.get_stall(now) >= STALL_TIMEOUT);
+        silent_stores.extend(stalled.map(|(store, _)| *store));
+        uploads.retain(|store, upload| upload.get_backlog() == 0 || !silent_stores.contains(store));
     }
 }

@@ -212,8 +212,7 @@ fn count_rollbacks_of_creation() -> Result<usize> {
 }
 
 #[test]
-#[should_panic(expected = "rollbacks for one crash")]
-fn known_issue_a_silent_store_causes_no_rollback_during_the_creation() {
+fn a_silent_store_causes_no_rollback_during_the_creation() {
     let count = count_rollbacks_of_creation().unwrap();
     assert!(count <= 1, "{count} rollbacks for one crash");
 }
