@@ -66,6 +66,8 @@ struct ReadSlot {
     /// The replies that could not be decoded. Each one moves the next read to another store.
     error_count: usize,
     retry_time: Time,
+    /// No store has accepted the last read, so the next one accepts older snapshots.
+    needs_fallback: bool,
 }
 
 struct Request {
@@ -257,7 +259,14 @@ impl ReadSlot {
             Ok(ReadState::Waiting) => {
                 let is_refused = read.fetch.list_possible_sources().count() < store_count;
                 let delay = if is_unavailable { RETRY_DELAY } else { STALL_DELAY };
-                is_refused && read.snapshot < newest && now >= read.progress_time + delay
+                let is_due = is_refused && now >= read.progress_time + delay;
+                // An error may have been the failed check of an earlier fallback.
+                self.needs_fallback = is_due
+                    && is_unavailable
+                    && !read.is_fallback
+                    && self.error_count == 0
+                    && shard.residency.has_evicted_objects();
+                is_due && read.snapshot < newest || self.needs_fallback
             }
             Ok(ReadState::Finished) => true,
             Err(error) => {
@@ -509,8 +518,13 @@ impl Server {
             ),
         };
         let query = table.residency.build_query(objects, hot_tags);
+        let is_fallback = std::mem::take(&mut loader.slots[index].needs_fallback);
+        let fallback = is_fallback.then(|| table.residency.build_fallback_query(&query)).flatten();
         let stores = loader.rank_stores(self.config.id, shard, index, self.placement.as_ref()?);
-        Some(self.create_read(now, shard, query, snapshot, stores))
+        let min_epoch = query.min_epoch;
+        let mut read = self.create_read(now, shard, fallback.unwrap_or(query), snapshot, stores);
+        (read.min_epoch, read.is_fallback) = (min_epoch, is_fallback);
+        Some(read)
     }
 
     /// Returns a read of the cold rows of `query` in `snapshot`, which prefers `stores` in their order.

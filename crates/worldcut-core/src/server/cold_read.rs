@@ -16,9 +16,11 @@ const DECODED_BATCH_COUNT: usize = 2;
 pub(super) struct ColdRead {
     pub id: u64,
     pub fetch: Fetch,
-    /// The oldest and the newest snapshot from which the rows may come.
+    /// The oldest and the newest snapshot from which the rows may come, unless a checksum proves them.
     pub min_epoch: Epoch,
     pub snapshot: Epoch,
+    /// It has a [fallback query](crate::world::Residency::build_fallback_query), if one exists.
+    pub is_fallback: bool,
     pub queue: DecodeQueue,
     pub start_time: Time,
     /// When the read started, or last received rows.
@@ -48,6 +50,7 @@ impl ColdRead {
             fetch,
             min_epoch: *epochs.start(),
             snapshot: *epochs.end(),
+            is_fallback: false,
             queue: DecodeQueue::new(0, None),
             start_time: now,
             progress_time: now,

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use worldcut_protocol::archive::{BlockError, ColdSize, ObjectSet};
+use worldcut_protocol::archive::{BlockError, ColdSize, ObjectSet, RowQuery};
 use worldcut_protocol::ids::{ObjectId, ShardId};
 use worldcut_protocol::node::{JobClass, Time};
-use worldcut_protocol::placement::ReplicaGroup;
+use worldcut_protocol::placement::{Placement, ReplicaGroup};
 
 use super::cold_read::ColdRead;
 use super::decoding::LoadStep;
@@ -24,6 +24,8 @@ pub(super) struct EvictedRows {
     taken_count: usize,
     /// Since when no store has been able to supply the rows.
     pub failure_time: Option<Time>,
+    /// See [`crate::world::Residency::build_fallback_query`].
+    fallback_query: Option<RowQuery>,
 }
 
 /// Returns rows for the base. It runs in the job that encodes them.
@@ -74,9 +76,30 @@ impl Server {
         let objects = Arc::new(Vec::from_iter(residency.list_missing_sizes()));
         let all_objects = ObjectSet::From(objects.first()?.0);
         let query = residency.build_query(all_objects, self.game.get_hot_tags());
+        let fallback_query = residency.build_fallback_query(&query);
         let error_count = self.run.rewrite.read_error_count;
         let stores = rank_stores(self.config.id, shard, error_count, self.placement.as_ref()?);
         let read = self.create_read(Time::ZERO, shard, query, self.executor.complete, stores);
-        Some(EvictedRows { read, objects, taken_count: 0, failure_time: None })
+        Some(EvictedRows { read, objects, taken_count: 0, failure_time: None, fallback_query })
+    }
+
+    /// Continues the read for the current base with its fallback query, if no store has the newest snapshot.
+    pub(super) fn start_base_fallback(
+        &mut self,
+        now: Time,
+        placement: &Placement,
+        effects: &mut Effects,
+    ) {
+        let (complete, rewrite) = (self.executor.complete, &mut self.run.rewrite);
+        // Each failed check costs the base another cut.
+        let has_failed = rewrite.read_error_epoch == Some(complete);
+        let Some((shard, rows)) = rewrite.get_evicted_rows() else { return };
+        let is_due = !has_failed && rows.read.snapshot == complete && rows.failure_time.is_some();
+        let Some(query) = rows.fallback_query.take_if(|_| is_due) else { return };
+        let stores = rank_stores(self.config.id, shard, 0, placement);
+        let read = self.create_read(now, shard, query, complete, stores);
+        if let Some((_, rows)) = self.run.rewrite.get_evicted_rows() {
+            std::mem::replace(&mut rows.read, read).fetch.cancel(&mut effects.sends);
+        }
     }
 }

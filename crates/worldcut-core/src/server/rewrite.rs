@@ -71,6 +71,8 @@ pub(super) struct Rewrite {
     pub needs_repair_cut: bool,
     /// The bases whose evicted rows were invalid. Each one moves the next read to another store.
     pub read_error_count: usize,
+    /// The newest complete snapshot at the last of those errors.
+    pub read_error_epoch: Option<Epoch>,
     /// The stores that have delayed a base by [`STALL_TIMEOUT`], and have not answered since.
     silent_stores: BTreeSet<NodeId>,
 }
@@ -162,9 +164,15 @@ impl Rewrite {
         self.bases.front().map(|base| base.layer.shard)
     }
 
-    /// Returns the read of the evicted rows of the base that is being written.
+    /// Returns the shard and the evicted rows of the base that is being written.
+    pub(super) fn get_evicted_rows(&mut self) -> Option<(ShardId, &mut EvictedRows)> {
+        let base = self.bases.front_mut()?;
+        Some((base.layer.shard, base.evicted_rows.as_mut()?))
+    }
+
+    /// Returns the read of those rows.
     pub(super) fn get_read(&mut self) -> Option<&mut ColdRead> {
-        Some(&mut self.bases.front_mut()?.evicted_rows.as_mut()?.read)
+        Some(&mut self.get_evicted_rows()?.1.read)
     }
 
     /// Returns the shard whose base waits for rows that no store supplies, and since when.
@@ -450,6 +458,7 @@ impl Server {
         effects: &mut Effects,
     ) -> Time {
         self.start_early_base();
+        self.start_base_fallback(now, placement, effects);
         if let Some(rewrite_id) = self.get_active_rewrite_id() {
             self.run.rewrite.progress.start_clock(now);
             self.announce_rewritten_shards(now, rewrite_id, placement, effects);
@@ -521,6 +530,7 @@ impl Server {
         if let EncoderState::Failed(error) = &base.state {
             tracing::error!(%shard, %error, "cannot read evicted rows from the archive");
             (has_failed, rewrite.read_error_count) = (true, rewrite.read_error_count + 1);
+            rewrite.read_error_epoch = Some(self.executor.complete);
         }
         let is_finished =
             matches!(base.state, EncoderState::Finished) && backlog == 0 && !must_wait;

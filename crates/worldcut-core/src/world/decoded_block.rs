@@ -165,7 +165,7 @@ impl ColdRows {
         let mut images = Vec::new();
         for &(id, size) in objects {
             let rows = self.take_object(id)?;
-            ColdSize::check_rows(size, id, rows.iter().map(|(_, row)| row.len()))?;
+            ColdSize::check_rows(size, id, rows.iter().map(|(key, row)| (*key, &row[..])))?;
             images.extend(rows.into_iter().map(|(key, row)| (id, key, row)));
         }
         Ok(images)

@@ -70,6 +70,7 @@ pub(crate) struct Residency {
     /// The objects that have become resident since the server last took them.
     installed_objects: Vec<ObjectId>,
     has_installed_objects: bool,
+    has_evicted_objects: bool,
     /// The objects that work has needed since the server last took them.
     misses: RefCell<BTreeMap<ObjectId, LoadPriority>>,
     /// The handlers of systems that were refused since the server last took this count.
@@ -97,6 +98,11 @@ impl Residency {
     /// Returns whether any object has become resident since [`Shard::mark_nonresident`].
     pub(crate) fn has_installed_objects(&self) -> bool {
         self.has_installed_objects
+    }
+
+    /// Returns whether some nonresident object may have a checksum.
+    pub(crate) fn has_evicted_objects(&self) -> bool {
+        self.has_evicted_objects
     }
 
     pub(crate) fn count_nonresident(&self) -> usize {
@@ -131,6 +137,28 @@ impl Residency {
         RowQuery { objects, filter: RowFilter::Cold(hot_tags), min_epoch, ancestor_epochs }
     }
 
+    /// Returns a variant of `query` that accepts older snapshots, or `None` if there is none. Only objects
+    /// without a checksum limit its epochs. The rows of the others may have changed, and then fail their check.
+    pub(crate) fn build_fallback_query(&self, query: &RowQuery) -> Option<RowQuery> {
+        let get_bound = |missing: &MissingRows| missing.size.is_none().then_some(missing.min_epoch);
+        let objects = &self.nonresident_objects;
+        let bound = match &query.objects {
+            ObjectSet::From(_) => objects.values().filter_map(get_bound).max(),
+            ObjectSet::Listed(ids) => ids.iter().filter_map(|id| get_bound(objects.get(id)?)).max(),
+        };
+        let min_epoch = bound.unwrap_or(1);
+        let mut ancestor_epochs = self.history.list_ancestors(min_epoch);
+        if bound.is_none() {
+            // The table knows nothing of the epochs before its base.
+            ancestor_epochs.push(min_epoch..=*ancestor_epochs.first()?.start());
+        }
+        (min_epoch < query.min_epoch).then(|| RowQuery {
+            min_epoch,
+            ancestor_epochs,
+            ..query.clone()
+        })
+    }
+
     /// Returns whether `object` lacks cold rows that every complete snapshot from `epoch` on has.
     pub(crate) fn needs_rows_from(&self, object: ObjectId, epoch: Epoch) -> bool {
         self.nonresident_objects.get(&object).is_some_and(|missing| missing.min_epoch <= epoch)
@@ -143,6 +171,7 @@ impl Residency {
         let size = Some(size).filter(|_| {
             !matches!(self.defects.0, Some(Defect::KeepMinEpoch | Defect::EvictUnsavedRows))
         });
+        self.has_evicted_objects = true;
         self.nonresident_objects.insert(object, MissingRows { min_epoch, size });
         *self.min_epoch_counts.entry(min_epoch).or_default() += 1;
     }
@@ -247,7 +276,7 @@ impl Shard {
 
     /// Makes `object` resident with `rows`, which are all of its cold ones in some complete snapshot
     /// from `source_epoch` on. Does nothing if the object may have changed since `source_epoch`.
-    /// Fails, and leaves the object nonresident, if it was evicted with rows of another size.
+    /// Fails, and leaves the object nonresident, if it was evicted with other rows.
     pub(crate) fn install_cold_rows(
         &mut self,
         object: ObjectId,
@@ -259,7 +288,7 @@ impl Shard {
             return Ok(());
         }
         let size = residency.find_missing_size(object);
-        ColdSize::check_rows(size, object, rows.iter().map(|(_, row)| row.len()))?;
+        ColdSize::check_rows(size, object, rows.iter().map(|(key, row)| (*key, &row[..])))?;
         if let Some(min_epoch) = residency.remove_nonresident(object)
             && let Some(set) = residency.resident_set.as_mut().filter(|_| !rows.is_empty())
         {

@@ -8,10 +8,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::codec::DecodeError;
 use crate::ids::{Epoch, ObjectId};
-use crate::rows::tag;
+use crate::rows::{RowKey, tag};
 
 /// The row tags of the components that are hot, in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,19 +49,29 @@ impl FromIterator<u32> for HotTags {
     }
 }
 
-/// The size of an object's cold rows. Its eviction records it, and any rows that replace those must have it.
+/// The size and checksum of an object's cold rows. Its eviction records them, and any rows that replace those
+/// must have them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ColdSize {
     row_count: NonZeroU32,
     byte_count: u32,
+    checksum: u64,
 }
 
 impl ColdSize {
-    /// Returns `None` if there is no row.
-    pub fn from_lengths(row_lengths: impl Iterator<Item = usize>) -> Option<Self> {
-        let (row_count, byte_count) =
-            row_lengths.fold((0, 0), |(count, sum), length| (count + 1, sum + length));
-        Some(Self { row_count: NonZeroU32::new(row_count)?, byte_count: byte_count as u32 })
+    /// Returns `None` if there is no row. `rows` are in ascending order.
+    pub fn from_rows<'a>(rows: impl Iterator<Item = (RowKey, &'a [u8])>) -> Option<Self> {
+        let (mut row_count, mut byte_count, mut checksum) = (0, 0, 0);
+        for (RowKey { tag, key }, bytes) in rows {
+            let header = [checksum, tag.into(), key].map(u64::to_le_bytes);
+            checksum = xxh3_64_with_seed(bytes, xxh3_64(header.as_flattened()));
+            (row_count, byte_count) = (row_count + 1, byte_count + bytes.len());
+        }
+        Some(Self {
+            row_count: NonZeroU32::new(row_count)?,
+            byte_count: byte_count as u32,
+            checksum,
+        })
     }
 
     pub fn get_row_count(self) -> usize {
@@ -71,14 +82,14 @@ impl ColdSize {
         self.byte_count as usize
     }
 
-    /// Fails if the size of `object` is known to be `expected`, and `row_lengths` have another.
-    pub fn check_rows(
+    /// Fails if the size of `object` is known to be `expected`, and `rows` have another.
+    pub fn check_rows<'a>(
         expected: Option<Self>,
         object: ObjectId,
-        row_lengths: impl Iterator<Item = usize>,
+        rows: impl Iterator<Item = (RowKey, &'a [u8])>,
     ) -> Result<(), DecodeError> {
         let Some(expected) = expected else { return Ok(()) };
-        match Self::from_lengths(row_lengths) {
+        match Self::from_rows(rows) {
             Some(actual) if actual == expected => Ok(()),
             actual => Err(DecodeError::new::<Self>(format!(
                 "object {object} was evicted with {expected:?}, but its supplied rows have {actual:?}"
@@ -108,7 +119,7 @@ pub struct RowQuery {
     pub objects: ObjectSet,
     pub filter: RowFilter,
     /// The store may read any complete snapshot of the same history from `min_epoch` up to the
-    /// requested one, so the matching rows must be equal in all of those.
+    /// requested one, so the matching rows must be equal in all of those, or be checked by a [`ColdSize`].
     pub min_epoch: Epoch,
     /// Epochs from which the requested snapshot is known to descend. A store that lacks it reads the
     /// newest of these that it has, since its other epochs may have been abandoned.
@@ -144,5 +155,22 @@ impl RowFilter {
             Self::All => true,
             Self::Cold(hot_tags) => !hot_tags.is_hot(object, row_tag),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_of_the_same_size_with_another_key_or_other_bytes_fail_the_check() {
+        let list_rows = |rows: [(u64, &'static [u8]); 2]| {
+            rows.into_iter().map(|(key, bytes)| (RowKey::new(tag::FIRST_COMPONENT, key), bytes))
+        };
+        let size = ColdSize::from_rows(list_rows([(0, b"a"), (1, b"b")]));
+        let is_accepted = |rows| ColdSize::check_rows(size, ObjectId(1), list_rows(rows)).is_ok();
+        assert!(is_accepted([(0, b"a"), (1, b"b")]));
+        assert!(!is_accepted([(0, b"c"), (1, b"b")]));
+        assert!(!is_accepted([(0, b"a"), (2, b"b")]));
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use worldcut_protocol::ids::{NodeId, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::ClusterState;
+use worldcut_sim::game::Operation;
 use worldcut_sim::{Fault, FaultKind, Plan, Simulation, StopMode};
 
 use crate::lost_chains::check_rewrite;
@@ -84,6 +85,47 @@ fn a_store_that_has_lagged_since_before_a_crash_supplies_the_new_owner() -> Resu
     lose_current_disks(&mut simulation, STORES[2])?;
     simulation.request_snapshot();
     check_rewrite(simulation, 20, 2)
+}
+
+/// Stops the third store before a full snapshot, from which the next owner of shard 1 loads every object.
+/// That owner then evicts them. With `is_changed`, a payment to [`PAYEE`] precedes that snapshot.
+fn evict_rows_of_later_full_snapshot(is_changed: bool) -> Result<Simulation> {
+    const LIMIT_BYTES: usize = 100_000;
+    let plan = Plan { has_views: false, max_padding_bytes: 2 * LIMIT_BYTES, ..build_manual_plan() };
+    let mut simulation = start_cluster(plan.with_resident_limit(LIMIT_BYTES))?;
+    save_and_evict(&mut simulation)?;
+    simulation.power_off(&[STORES[2]]);
+    if is_changed {
+        pay_player(&mut simulation, PAYEE)?;
+    }
+    let request = request_retained_snapshot(&mut simulation, true);
+    wait_for_snapshot(&mut simulation, request)?;
+    force_rollback(&mut simulation, SERVERS[1])?;
+    save_and_evict(&mut simulation)?;
+    let padding = Operation::ResizePadding { byte_count: 2 * LIMIT_BYTES };
+    let action = simulation.submit_action(1, padding);
+    wait_for_result(&mut simulation, action)?;
+    save_and_evict(&mut simulation)?;
+    lose_current_disks(&mut simulation, STORES[2])?;
+    Ok(simulation)
+}
+
+#[test]
+fn a_lagging_store_supplies_the_unchanged_evicted_rows_of_a_later_full_snapshot() -> Result {
+    for has_miss in [false, true] {
+        let mut simulation = evict_rows_of_later_full_snapshot(false)?;
+        if has_miss {
+            pay_player(&mut simulation, PAYEE)?;
+        }
+        simulation.request_snapshot();
+        check_rewrite(simulation, 20, 2)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lagging_store_supplies_no_evicted_object_that_a_later_full_snapshot_has_changed() -> Result {
+    assert_payee_is_not_supplied(evict_rows_of_later_full_snapshot(true)?)
 }
 
 #[test]

@@ -205,7 +205,11 @@ impl Shard {
         let object = self.table.get_object(id);
         let rows = object.into_iter().flat_map(|it| list_cold_rows((id, it), hot_tags));
         let (keys, values): (Vec<_>, Vec<_>) = rows.unzip();
-        let Some(size) = ColdSize::from_lengths(values.iter().map(|it| it.len())) else { return 0 };
+        let Some(size) =
+            ColdSize::from_rows(keys.iter().copied().zip(values.iter().map(|it| &it[..])))
+        else {
+            return 0;
+        };
         self.table.unload_rows(id, &keys);
         self.residency.record_eviction(id, min_epoch, size);
         keys.len()
