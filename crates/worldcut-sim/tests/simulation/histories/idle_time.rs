@@ -65,3 +65,9 @@ fn an_idle_world_loses_under_a_minute_without_any_catalog_if_every_store_restart
         check_recovered_tick(simulation, expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the world resumed at tick")]
+fn known_issue_an_idle_world_keeps_its_last_minute_without_any_catalog_if_every_store_restarts() {
+    check_idle_time(&MANAGERS, &STORES);
+}

@@ -358,12 +358,27 @@ mod tests {
         }
         let machines = vec![Machine { host: "localhost".into(), rack: 0 }];
         let topology = Topology::new(machines, WorldMap::new(1, 1), |_| 0);
-        serde_json::from_value(json!({
-            "version": 1, "generation": 9, "base": base_epoch, "first_epoch": 300, "lineage": lineage,
-            "topology": topology, "members": {}, "shards": [], "groups": [], "pinned": [], "quarantined": [],
-            "disputed_epochs": [{ "history": HistoryId(1), "first_epoch": 6, "last_epoch": 7 }],
-        }))
-        .unwrap()
+        let disputed = EpochRange { history: HistoryId(1), first_epoch: 6, last_epoch: 7 };
+        Placement {
+            version: 1,
+            generation: 9,
+            base: base_epoch,
+            first_epoch: 300,
+            world: None,
+            lineage,
+            topology: topology.into(),
+            members: BTreeMap::new(),
+            shards: Vec::new(),
+            groups: Vec::new(),
+            handoff: None,
+            later_handoffs: Vec::new(),
+            pinned: Default::default(),
+            quarantined: Default::default(),
+            patch: None,
+            lossless_generation: 0,
+            generation_ends: Vec::new(),
+            disputed_epochs: vec![disputed],
+        }
     }
 
     #[test]
