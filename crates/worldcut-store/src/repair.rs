@@ -35,6 +35,8 @@ const SPACE_RETRY_DELAY: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// How long such a failure lowers the snapshot's priority.
 const FAILURE_EXPIRY: Duration = Duration::from_secs(30);
+/// How long a store is reported as unreachable. The next failed repair takes under 2 s.
+const UNREACHABLE_EXPIRY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Target {
@@ -129,6 +131,8 @@ pub(super) struct Repairer {
     retry_times: BTreeMap<(Target, ShardId), Time>,
     /// The pins whose last repair found no source, with the holders that did not answer.
     unavailable_pins: BTreeMap<(Epoch, ShardId), Vec<NodeId>>,
+    /// The stores that have been silent since a repair of a head found no source, with the time of that.
+    unreachable_stores: BTreeMap<NodeId, Time>,
     /// For a target to which no one store has a path, the epoch at which the longest part ends.
     intermediate_epochs: BTreeMap<(Target, ShardId), Epoch>,
     /// For each shard, the first pin that was missing. A refill schedules again after each layer, and
@@ -155,6 +159,7 @@ impl Repairer {
             ended_fetches: Vec::new(),
             retry_times: BTreeMap::new(),
             unavailable_pins: BTreeMap::new(),
+            unreachable_stores: BTreeMap::new(),
             intermediate_epochs: BTreeMap::new(),
             first_missing_pins: BTreeMap::new(),
             rescan_time: Time::ZERO,
@@ -215,9 +220,13 @@ impl Repairer {
                 || matches!(target, Target::Pin(pin) if self.unavailable_pins.contains_key(&(pin, shard)))
         });
         self.intermediate_epochs.retain(|key, _| self.retry_times.contains_key(key));
+        self.unreachable_stores.retain(|_, time| now < *time + UNREACHABLE_EXPIRY);
         let ended = self.repairs.extract_if(.., |_, Repair { shard, target, fetch, .. }| {
             if fetch.is_unavailable() {
                 self.retry_times.insert((*target, *shard), now + RETRY_DELAY);
+                if *target == Target::Head {
+                    self.unreachable_stores.extend(fetch.list_silent_stores().map(|it| (it, now)));
+                }
                 let graph = index.get_graph(*shard);
                 let is_kept = |epoch: &Epoch| target.may_pass(*epoch, graph, requirements);
                 if let Some(epoch) = fetch.nearest_epoch.filter(is_kept) {
@@ -300,6 +309,10 @@ impl Repairer {
     /// Returns the holders that did not answer, if the last repair of `pin` for `shard` found no source.
     pub(super) fn get_silent_sources(&self, shard: ShardId, pin: Epoch) -> Option<&[NodeId]> {
         self.unavailable_pins.get(&(pin, shard)).map(Vec::as_slice)
+    }
+
+    pub(super) fn list_unreachable_stores(&self) -> Vec<NodeId> {
+        self.unreachable_stores.keys().copied().collect()
     }
 
     /// Forgets the answers of the holders, which have changed.
@@ -409,6 +422,7 @@ impl Repairer {
     }
 
     pub(super) fn handle_reply(&mut self, now: Time, from: NodeId, reply: FetchReply) {
+        self.unreachable_stores.remove(&from);
         if let Some(repair) = self.repairs.get_mut(&reply.fetch_id) {
             repair.fetch.handle_reply(now, from, reply);
         }

@@ -55,6 +55,7 @@ impl Store {
                 .transfers
                 .build_status(&self.archive.files.space, self.view.placement.as_deref()),
             has_slow_disk: self.writer.health.is_slow(),
+            unreachable_stores: self.repairer.list_unreachable_stores(),
             refused_rewrite_id: self.writer.get_refused_rewrite_id(),
             disk_error: self.writer.health.error.clone().or_else(|| self.view.describe_fence()),
             read_error: (self.view.catalog.describe_loss()).or_else(|| {

@@ -1,6 +1,6 @@
 //! One decaying score for each store's disk, from 0 for a healthy one to 1.
 //!
-//! The score rises while the disk is slow or has just failed, and decays otherwise, so intermittent
+//! The score rises while the disk is slow or has just failed, or its store reaches no source, and decays otherwise, so intermittent
 //! faults add up. Replicas move only to a clearly better store, so a fault of all disks moves none.
 
 use std::collections::BTreeMap;

@@ -74,7 +74,11 @@ impl StoreHistory {
                 .full_times
                 .get(&store)
                 .is_some_and(|time| clock < *time + ERROR_CLEARING_DELAY);
-            health.stores[&store].status.has_slow_disk
+            let status = &health.stores[&store].status;
+            // A single such peer may be the faulty one.
+            let peers = status.unreachable_stores.iter().filter(|peer| health.is_writable(**peer));
+            status.has_slow_disk
+                || peers.count() >= 2
                 || self.error_times.contains_key(&store) && !is_full
         });
     }

@@ -252,6 +252,12 @@ impl Fetch {
         self.stores.iter().filter(|store| !store.lacks_path).map(|store| store.id)
     }
 
+    /// Lists the stores that have ignored many requests in a row.
+    pub fn list_silent_stores(&self) -> impl Iterator<Item = NodeId> {
+        let silent = self.stores.iter().filter(|it| it.unanswered_count > UNAVAILABLE_PROBE_COUNT);
+        silent.map(|store| store.id)
+    }
+
     /// Returns whether the caller needs nothing more from any store.
     fn is_received(&self) -> bool {
         let has_every_chunk = |stream: &Stream| {

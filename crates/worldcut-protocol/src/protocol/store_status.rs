@@ -48,6 +48,8 @@ pub struct StoreStatus {
     pub transfer_log: TransferLogStatus,
     /// The last write of the log took over `MAX_REPLICA_LAG`, so the store cannot be whole in a busy world.
     pub has_slow_disk: bool,
+    /// The peers that do not answer, and from which the store needs the newest snapshot.
+    pub unreachable_stores: Vec<NodeId>,
     /// The last full snapshot whose bases the store has kept refusing for lack of space, or 0.
     pub refused_rewrite_id: u64,
     /// Why the disk is failing: writes or reads fail, or a job hangs.
