@@ -32,3 +32,6 @@ the second does too, after whatever finite wait.
 What holds: the late store keeps its data, the fork is reported, and the branch that is given up keeps its last and its retained snapshots.
 
 **Tests.** `a_cold_start_from_copied_directories_waits_for_the_other_store_once` shows the fix. For images, `known_issue_a_cold_start_from_old_disks_does_not_wait_for_the_current_store` is expected to fail.
+
+**Later,** the store came to renew `file-id` every 5 s while snapshots complete, so a copy that passes lacks at most about 5 s of play, and not a minute (`a_renewal_follows_each_snapshot_within_five_seconds`).
+That costs one small synced file in that time. No period ends it: `cp -a` can restore every attribute but a file's change time, and `chown` sets that too, so it would make an ordinary cold start wait for a dead machine.

@@ -17,3 +17,6 @@ The recovery takes the highest one of the history and snapshot that it continues
 idle world. The wall clock cannot tell idle time from downtime, so it would fire timers early. The test is `known_issue_an_idle_world_keeps_its_time_without_any_catalog_if_every_store_restarts`.
 
 **Later,** the stores came to save the tick once a minute, which bounds the loss. `an_idle_world_loses_under_a_minute_without_any_catalog_if_every_store_restarts` replaced that test.
+
+**Why the last minute stays.** Two worlds that were idle for different times since the last save leave the same bytes on every surviving disk, so a recovery gives both the same tick. If that is above the saved one,
+one world's timers fire early. Only a synced write in each tick removes the difference, and a shorter period trades it for writes. `known_issue_an_idle_world_keeps_its_last_minute_without_any_catalog_if_every_store_restarts` shows it.

@@ -33,3 +33,6 @@ On `workloads/faults/base.toml`, in three alternating runs on a shared host, the
 the benchmark's time to the next durable action rose from 433 to 1,033 ms (one run each).
 
 **Limits.** A file of an earlier release has no marker, and is judged by its bytes until compaction replaces it. A file that disappeared whole counted as removed, until [a later fix](missing-file-despite-marker.md).
+
+**Two torn logs without markers** still block a cold start, and no safe fix exists. Those two disks have the same bytes as two that acknowledged the frame and then lost its end, with the markers. The third store may lack any
+acknowledged frame, and the catalog may be old, so nothing tells the cases apart. Starting would lose a durable action in the second. `known_issue_a_cold_start_ends_although_two_torn_logs_lack_their_sync_markers` shows it.

@@ -31,6 +31,16 @@ The same holds for a full snapshot. To do better, a server must prove that an ob
 
 `known_issue_a_store_that_has_lagged_since_before_a_full_snapshot_supplies_unchanged_rows` shows it.
 
+**Later: evicted objects.** Their rows have been in memory, so the server can hold the evidence itself. An eviction now records a 64-bit checksum with the size, and every installation checks it.
+If no store accepts a read, a miss or a base tries once more with a *fallback query*, which only the objects without a checksum limit. A mismatch ends that, and the cluster blocks as before.
+The first query stays strict, since the third store is always slightly behind and would fail many checks.
+
+`a_lagging_store_supplies_the_unchanged_evicted_rows_of_a_later_full_snapshot` shows it, and `a_lagging_store_supplies_no_evicted_object_that_a_later_full_snapshot_has_changed` the mismatch.
+It costs 8 bytes for each nonresident object, and a hash at each eviction and miss, which was not measured. The expected failure remains: one object whose rows have never loaded still sets the bound of its shard's base.
+
+**Why no fix exists for a changed object.** While a store is down, a change is on two disks and in memory. Once the changed objects exceed the limit, the server must drop one, exceed the limit, or refuse work.
+Evicting unchanged objects first was worked through, and not built. The clock already evicts the objects that have been idle longest, so that would gain time only where most uses change nothing.
+
 **Tests.** `lagging_replicas.rs`. Its random test loses two disks of a group after any seed, with a limit or in the middle of a lazy load.
 
 **Cost.** One hash insertion for each skipped change during a lazy load, and a longer query. No stored format changes.
