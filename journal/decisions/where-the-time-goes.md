@@ -108,7 +108,7 @@ So the same hosts are no control either. Ten minutes after that the share was 6 
 | Busy cores of the median host, tunnel included | 2.54 | 2.51 |
 
 The gain of [quick evacuations](leaving-slow-hosts.md) with small objects did not appear. A fifth of the hosts were slow at a time, and only an eighth may be empty, so some owner was always slow.
-Each swap at the limit moved 4 GB, often to the machine that it had just released. I suspect that this costs more than it gains, but did not run without it.
+Each swap at the limit moved 4 GB, often to the machine that it had just released. I suspected that this costs more than it gains. [An alternation on quieter hosts](leaving-slow-hosts.md#three-policies-at-full-size) did not confirm that.
 
 **The operations meet some of their targets.** The activation begins after 2.3 s, for 32 before, and a zone's rollback and resume are in time. What stands in the way of the rest:
 
