@@ -193,10 +193,10 @@ fn is_patched(context: LeaderContext, fatal_builds: &BTreeSet<u64>) -> bool {
     let Some(statuses) = statuses.collect::<Option<Vec<_>>>() else { return false };
     let hashes = BTreeSet::from_iter(statuses.iter().map(|status| status.program_hash));
     match Vec::from_iter(hashes)[..] {
-        // In a rolling patch, the last servers get their shards from those that have the patch.
-        [Some(hash)] => {
-            statuses.iter().any(|status| status.has_new_build) && !fatal_builds.contains(&hash)
-        }
+        // An earlier release recorded no fatal build. In a rolling patch, the last servers get their
+        // shards from those that have the patch.
+        [Some(_)] if fatal_builds.is_empty() => statuses.iter().any(|it| it.has_new_build),
+        [Some(hash)] => !fatal_builds.contains(&hash),
         _ => false,
     }
 }

@@ -33,7 +33,8 @@ pub struct HandlerId {
 impl HandlerId {
     /// In format 1, every kind's tick handler had this tag.
     pub const TICK_TAG: u32 = 1 << 30;
-    /// System `n` has this tag plus `n`, unless the game has named it. Its object is the zone's.
+    /// A quarantine that an earlier release stored has this tag plus `n` for system `n`, unless the game
+    /// has named it. A system's object is the zone's.
     pub const FIRST_SYSTEM_TAG: u32 = Self::TICK_TAG + 1;
     const FIRST_NAMED_SYSTEM_TAG: u32 = 3 << 29;
     const FIRST_KIND_TAG: u32 = 1 << 31;

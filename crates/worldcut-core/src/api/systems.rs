@@ -38,8 +38,8 @@ impl Game {
     /// Across patches, the system is identified by its Rust name, which all closures of one function
     /// share. [`Game::add_named_system`] gives it a name of its own.
     pub fn add_system(&mut self, system: impl Fn(&mut Zone) + Send + Sync + 'static) {
-        let (name, tag) = (type_name_of_val(&system), self.get_next_index_tag());
-        self.push_system(format!("system:{}", self.systems.len()), System::new(name, tag, system));
+        let system = self.create_unnamed_system(type_name_of_val(&system), system);
+        self.push_system(format!("system:{}", self.systems.len()), system);
     }
 
     /// Like [`Game::add_system`], with a `name` that identifies the system in every build. Operators
@@ -116,13 +116,20 @@ impl Game {
                 zone.refresh_views(radius, 64);
             }
         };
-        let system = System::new("worldcut::views", self.get_next_index_tag(), refresh_views);
+        let system = self.create_unnamed_system("worldcut::views", refresh_views);
         self.push_system("views".into(), System { is_from_game: false, ..system });
     }
 
-    /// Returns the tag of the next system, if that has no name of its own.
-    fn get_next_index_tag(&self) -> u32 {
-        HandlerId::FIRST_SYSTEM_TAG + self.systems.len() as u32
+    /// Derives the tag from `rust_name` and the number of earlier systems with that name, so that a
+    /// quarantine follows the system when a patch adds or removes others.
+    fn create_unnamed_system(
+        &self,
+        rust_name: &str,
+        run: impl Fn(&mut Zone) + Send + Sync + 'static,
+    ) -> System {
+        let system = System::new(rust_name, 0, run);
+        let count = self.systems.iter().filter(|it| it.name_hash == system.name_hash).count();
+        System { tag: HandlerId::compute_system_tag(&format!("{rust_name}#{count}")), ..system }
     }
 
     fn push_system(&mut self, handler_name: String, system: System) {

@@ -229,6 +229,36 @@ fn the_quarantine_of_a_named_system_follows_it_when_a_patch_reorders_the_systems
     }
 }
 
+fn mint_in_zone<const AMOUNT: u64>(zone: &mut Zone) {
+    let mint = |cx: &mut Context| cx.mint_currency(Currency::GOLD, AMOUNT, 0);
+    zone.run_handler(zone.get_zone_object(), mint).unwrap();
+}
+
+/// Returns the gold that two unnamed systems mint in a tick, while `tag` is quarantined.
+fn mint_beside_quarantine(tag: u32, has_step: bool) -> u64 {
+    let mut world = TestWorld::new(|game| {
+        if has_step {
+            game.add_patch_step("step", |_| Ok(()));
+        }
+        game.add_system(mint_in_zone::<1>);
+        game.add_system(mint_in_zone::<10>);
+    });
+    world.executor.quarantined.insert(HandlerId { object: HandlerId::ALL_OBJECTS, tag });
+    world.run_tick();
+    world.get_balance(ObjectId::from_zone(ShardId(0)), Currency::GOLD)
+}
+
+#[test]
+fn the_quarantine_of_an_unnamed_system_follows_it_when_a_patch_changes_its_index() {
+    let old = TestWorld::new(|game| game.add_system(mint_in_zone::<1>));
+    assert_eq!(mint_beside_quarantine(old.game.systems[0].tag, true), 10);
+}
+
+#[test]
+fn the_quarantine_of_a_system_by_an_earlier_release_applies_by_index() {
+    assert_eq!(mint_beside_quarantine(HandlerId::FIRST_SYSTEM_TAG + 1, false), 1);
+}
+
 #[test]
 #[should_panic(expected = "system:wages is registered twice")]
 fn two_systems_cannot_share_a_name() {

@@ -194,7 +194,11 @@ impl Dispatcher<'_> {
             TickTask::MissedTick(object, tick) => self.run_tick_handler(object, tick),
             TickTask::System(index) => {
                 let (system, object) = (&game.systems[index], ObjectId::from_zone(self.shard.id));
-                if !game.needs_unsplit_zones(system) || self.shard.is_unsplit_zone() {
+                let by_index =
+                    HandlerId { object, tag: HandlerId::FIRST_SYSTEM_TAG + index as u32 };
+                if (!game.needs_unsplit_zones(system) || self.shard.is_unsplit_zone())
+                    && !by_index.is_quarantined(&self.executor.quarantined)
+                {
                     let handler = HandlerId { object, tag: system.tag };
                     self.run_system(handler, |mut zone| (system.run)(&mut zone));
                 }

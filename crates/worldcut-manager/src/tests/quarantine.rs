@@ -382,6 +382,19 @@ fn a_quarantine_ends_once_a_rolling_patch_has_reached_every_owner() {
 }
 
 #[test]
+fn a_quarantine_ends_with_the_return_to_a_snapshot_of_the_previous_build() {
+    let mut cluster = Cluster::launch(3, 3);
+    (0..3).for_each(|index| set_build(&mut cluster, index, 2, true));
+    cluster.run_for(SECOND);
+    assert!(report_handler(&mut cluster, 0, HandlerFault::Fatal));
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+    (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.is_empty());
+}
+
+#[test]
 fn a_quarantine_outlasts_a_reverted_patch_and_a_change_of_leader() {
     let mut cluster = Cluster::launch(3, 3);
     (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));
