@@ -229,7 +229,7 @@ fn the_quarantine_of_a_named_system_follows_it_when_a_patch_reorders_the_systems
     }
 }
 
-fn mint_in_zone<const AMOUNT: u64>(zone: &mut Zone) {
+fn mint_in_zone<const AMOUNT: u64>(zone: &mut crate::api::Zone) {
     let mint = |cx: &mut Context| cx.mint_currency(Currency::GOLD, AMOUNT, 0);
     zone.run_handler(zone.get_zone_object(), mint).unwrap();
 }
