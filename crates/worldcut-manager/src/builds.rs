@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use worldcut_protocol::ids::{Generation, NodeId};
-use worldcut_protocol::patch::PatchStage;
+use worldcut_protocol::patch::{Patch, PatchStage};
+use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::control::{LoadFailure, ServerStatus};
 
 use super::catalog::{Catalog, Change};
@@ -142,8 +143,6 @@ pub(super) fn record_programs(context: LeaderContext) -> Option<Vec<Change>> {
 }
 
 /// Returns the change that sets [`Patch::changes_code`], which an abort needs if the members are down.
-///
-/// [`Patch::changes_code`]: worldcut_protocol::patch::Patch::changes_code
 fn record_code_change(context: LeaderContext) -> Option<Change> {
     let LeaderContext { catalog, placement, health, .. } = context;
     let patch = placement.patch.as_ref();
@@ -247,9 +246,7 @@ fn list_inactive_programs(
     health: &Health,
     replaced: &BTreeSet<u64>,
 ) -> BTreeSet<u64> {
-    use PatchStage::{Checking, Pausing, Preparing};
-    let patch = catalog.placement.as_ref().and_then(|placement| placement.patch.as_ref());
-    let Some(patch) = patch.filter(|it| matches!(it.stage, Preparing | Pausing | Checking)) else {
+    let Some(patch) = catalog.placement.as_deref().and_then(find_prepared_patch) else {
         return BTreeSet::new();
     };
     let candidates = list_live_servers(catalog, health).filter(|status| {
@@ -292,6 +289,40 @@ pub(super) fn replace_aborted_program(context: LeaderContext, program_hash: u64)
     };
     is_unused
         .then(|| Change::SetReplacedPrograms(&catalog.replaced_programs | &[program_hash].into()))
+}
+
+/// Removes from `joining` the servers whose build `checkpoint` lists as replaced, and then those with
+/// a prepared one, unless all have it. A reconstruction chooses its members before it has that catalog.
+pub(super) fn exclude_inactive_builds(
+    joining: &mut BTreeSet<NodeId>,
+    checkpoint: &Catalog,
+    placement: &Placement,
+    health: &Health,
+) -> Result<(), String> {
+    let get_status = |server: &NodeId| &health.servers[server].status;
+    let is_replaced = |server: &NodeId| {
+        list_hashes(get_status(server)).any(|hash| checkpoint.replaced_programs.contains(&hash))
+    };
+    if joining.iter().all(is_replaced) {
+        return Err(format!(
+            "a patch has replaced the binary of {}; start them with the binary that last ran the world",
+            join_names(&*joining)
+        ));
+    }
+    joining.retain(|server| !is_replaced(server));
+    let prepared = find_prepared_patch(placement).map(|patch| patch.program_hash);
+    let is_old =
+        |server: &NodeId| prepared.is_none() || get_status(server).program_hash != prepared;
+    if joining.iter().any(is_old) {
+        joining.retain(is_old);
+    }
+    Ok(())
+}
+
+/// Returns the patch of `placement`, if its build has not started to run the world.
+fn find_prepared_patch(placement: &Placement) -> Option<&Patch> {
+    use PatchStage::{Checking, Pausing, Preparing};
+    placement.patch.as_deref().filter(|it| matches!(it.stage, Preparing | Pausing | Checking))
 }
 
 /// Returns whether `server` is up and no standby, and lacks the catalog's fixed type hash or has a

@@ -154,7 +154,7 @@ impl Quarantine {
     }
 
     /// Returns the program hashes under which the quarantined and the newly fatal handlers were
-    /// fatal. Every server's hash counts for a handler whose process's hash is unknown.
+    /// fatal. If the hash of a handler's process is unknown, that of every server but the standbys counts.
     fn collect_fatal_builds(&self, context: LeaderContext) -> BTreeSet<u64> {
         let LeaderContext { catalog, placement, health, .. } = context;
         let mut hashes = match has_automatic_quarantine(&placement.quarantined) {
@@ -164,7 +164,8 @@ impl Quarantine {
         for handler in &self.fatal_handlers {
             // A new leader may quarantine a handler before any server has reported its hash.
             if !placement.quarantined.contains(handler) || hashes.is_empty() {
-                let statuses = health.servers.values().map(|it| &it.status);
+                let records = health.servers.iter().filter(|(it, _)| !placement.is_standby(**it));
+                let statuses = records.map(|(_, it)| &it.status);
                 match self.reported_builds.get(handler) {
                     Some(hash) => _ = hashes.insert(*hash),
                     None => hashes.extend(statuses.filter_map(|it| it.program_hash)),

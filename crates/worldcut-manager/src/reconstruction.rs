@@ -21,6 +21,7 @@ use worldcut_protocol::topology::Topology;
 use self::adoption::build_catalog;
 use self::discovery::plan_topology_extension;
 use super::branches::{Branch, Branches};
+use super::builds::exclude_inactive_builds;
 use super::catalog::{Catalog, Change, Operation, RetentionReason};
 use super::failover::{Targets, assign_lost_shards};
 use super::generations::{
@@ -173,11 +174,16 @@ pub(super) fn plan_generation(
     let mut next = build_placement(observed, catalog, &branches, branch, cause);
     // The checkpoint of an earlier generation may lack a patch. And no shutdown can open the lock
     // during a reconstruction, so that must not wait for servers with the stored type hash.
-    let fixed_hash = (branches.find_catalog(branch))
+    let checkpoint = (branches.find_catalog(branch))
         .filter(|(version, _)| version.generation == branch.placement.generation)
-        .and_then(|(_, checkpoint)| checkpoint.get_fixed_type_hash())
+        .map(|(_, checkpoint)| checkpoint);
+    let fixed_hash = (checkpoint.and_then(Catalog::get_fixed_type_hash))
         .filter(|hash| !list_live_servers(&next, health, Some(*hash)).joining.is_empty());
-    let member_plan = list_live_servers(&next, health, fixed_hash);
+    let mut member_plan = list_live_servers(&next, health, fixed_hash);
+    if let Some(checkpoint) = checkpoint.filter(|_| fixed_hash.is_some()) {
+        exclude_inactive_builds(&mut member_plan.joining, checkpoint, &next, health)
+            .map_err(StartError::Blocked)?;
+    }
     next.members = member_plan.list_members(health, next.version);
     if next.members.is_empty() {
         return Err(waiting);

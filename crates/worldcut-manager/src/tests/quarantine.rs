@@ -395,6 +395,28 @@ fn a_quarantine_ends_with_the_return_to_a_snapshot_of_the_previous_build() {
 }
 
 #[test]
+fn a_standby_does_not_make_its_build_fatal() {
+    let mut cluster = Cluster::launch(3, 3);
+    (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));
+    cluster.run_for(SECOND);
+    cluster.run_request(AdminRequest::PreparePatch { program_hash: 2, machine: 0, ports: vec![9] });
+    cluster.topology = cluster.get_placement().topology.clone();
+    set_build(&mut cluster, 3, 2, false);
+    cluster.start_node(to_server(3));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_status().nodes[&to_server(3)].is_up);
+    // A supervisor does not know the incarnation of the process that has ended.
+    let (server, fault) = (to_server(0), HandlerFault::Fatal);
+    let report = HandlerReport { server, incarnation: u64::MAX, handler: HANDLER, fault };
+    cluster.run_request(AdminRequest::ReportHandler(report));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+    (0..3).for_each(|index| set_build(&mut cluster, index, 2, true));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.is_empty());
+}
+
+#[test]
 fn a_quarantine_outlasts_a_reverted_patch_and_a_change_of_leader() {
     let mut cluster = Cluster::launch(3, 3);
     (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));

@@ -378,6 +378,35 @@ fn a_server_that_has_missed_a_patch_of_code_gets_no_shard_until_its_program_is_a
 }
 
 #[test]
+fn manager_recover_gives_no_shard_to_a_replaced_build() -> Result {
+    let operator = Operator::start_cluster(Plan { build: Some(Build::Extended), ..build_plan(0) })?;
+    let outdated = NodeId::new(Role::Server, 3);
+    operator.0.use_simulation(|simulation| {
+        simulation.inject_fault(Fault::Pause(vec![outdated]), milliseconds(12_000));
+        simulation.run_for(milliseconds(4_000))
+    })?;
+    assert_eq!(operator.prepare_machines(Build::Corrected, 0..3)?, Ok(()));
+    assert_eq!(operator.activate_patch(Build::Corrected)?, Ok(()));
+    operator.0.use_simulation(|simulation| {
+        simulation.run_for(milliseconds(20_000))?;
+        let mut nodes = simulation.list_nodes();
+        simulation.power_off(&nodes);
+        let managers = Vec::from_iter(nodes.extract_if(.., |it| it.role == Role::Manager));
+        let patched =
+            Vec::from_iter(nodes.extract_if(.., |it| it.role == Role::Server && *it != outdated));
+        simulation.replace_disks(&managers, None);
+        simulation.power_on(&nodes, milliseconds(100));
+        let generation = simulation.get_placement().generation;
+        let refusal = simulation.recover_managers(&managers, None)?.unwrap_err();
+        assert!(refusal.contains("a patch has replaced the binary of server-3"), "{refusal}");
+        assert!(simulation.get_placement().generation <= generation);
+        simulation.power_on(&patched, milliseconds(100));
+        wait_for_completion(simulation)
+    })?;
+    operator.expect_build(Build::Corrected)
+}
+
+#[test]
 fn a_patch_admits_no_successor_of_a_partitioned_server() -> Result {
     let operator = Operator::start_cluster(build_plan(0))?;
     // Each machine has one server, whose standby takes the next free name.
