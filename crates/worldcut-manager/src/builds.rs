@@ -142,17 +142,18 @@ pub(super) fn record_programs(context: LeaderContext) -> Option<Vec<Change>> {
     Some(vec![change.or_else(|| record_code_change(context))?])
 }
 
-/// Returns the change that sets [`Patch::changes_code`], which an abort needs if the members are down.
+/// Returns the change that sets [`Patch::new_executable`], which an abort needs if the members are down.
 fn record_code_change(context: LeaderContext) -> Option<Change> {
     let LeaderContext { catalog, placement, health, .. } = context;
     let patch = placement.patch.as_ref();
-    let patch = patch.filter(|it| it.stage == PatchStage::Preparing && !it.changes_code)?;
+    let patch =
+        patch.filter(|it| it.stage == PatchStage::Preparing && it.new_executable.is_none())?;
     let mut statuses = health.servers.values().map(|record| &record.status);
     let new = statuses.find(|it| it.program_hash == Some(patch.program_hash))?.executable_hash?;
     let mut members = list_surviving_members(catalog, health).peekable();
     let differs = |status: &ServerStatus| status.executable_hash.is_some_and(|old| old != new);
     (members.peek().is_some() && members.all(differs))
-        .then(|| edit_patch(placement, |patch| patch.changes_code = true))
+        .then(|| edit_patch(placement, |patch| patch.new_executable = Some(new)))
 }
 
 /// Returns the change with which the builds of the `joining` servers replace all others.
@@ -276,9 +277,10 @@ pub(super) fn replace_aborted_program(context: LeaderContext, program_hash: u64)
     let LeaderContext { catalog, health, .. } = context;
     let statuses = health.servers.values().map(|record| &record.status);
     let aborted = statuses.filter(|status| status.program_hash == Some(program_hash));
-    let hashes = BTreeSet::from_iter(aborted.flat_map(list_hashes));
+    let executable = context.placement.patch.as_ref().and_then(|patch| patch.new_executable);
+    let hashes = BTreeSet::from_iter(aborted.flat_map(list_hashes).chain(executable));
     let has_build = |status: &ServerStatus| list_hashes(status).any(|hash| hashes.contains(&hash));
-    let is_unused = if context.placement.patch.as_ref().is_some_and(|patch| patch.changes_code) {
+    let is_unused = if executable.is_some() {
         !list_surviving_members(catalog, health).any(has_build)
     } else {
         // A member that has restarted still shows its executable. Without any member, a patch of
@@ -287,8 +289,9 @@ pub(super) fn replace_aborted_program(context: LeaderContext, program_hash: u64)
         let mut members = members.map(|record| &record.status).peekable();
         members.peek().is_some() && !members.any(has_build)
     };
-    is_unused
-        .then(|| Change::SetReplacedPrograms(&catalog.replaced_programs | &[program_hash].into()))
+    let replaced =
+        catalog.replaced_programs.iter().copied().chain([program_hash]).chain(executable);
+    is_unused.then(|| Change::SetReplacedPrograms(replaced.collect()))
 }
 
 /// Removes from `joining` the servers whose build `checkpoint` lists as replaced, and then those with

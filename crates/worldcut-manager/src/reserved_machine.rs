@@ -128,7 +128,7 @@ mod tests {
             standbys,
             preload: 1,
             checked_snapshot: None,
-            changes_code: false,
+            new_executable: None,
             stage,
             failure: None,
         };

@@ -26,9 +26,9 @@ pub struct Patch {
     /// only with `preload`. A standby that gets a further shard checks only the changes since then.
     #[serde(default)]
     pub checked_snapshot: Option<Epoch>,
-    /// The new build has been seen with another executable than the members'.
+    /// The hash of the new build's executable, once it has been seen to differ from the members'.
     #[serde(default)]
-    pub changes_code: bool,
+    pub new_executable: Option<u64>,
     pub stage: PatchStage,
     /// Why the last activation ended in [`PatchStage::Preparing`].
     pub failure: Option<String>,

@@ -53,7 +53,7 @@ impl<'a> Evaluator<'a> {
             standbys: Default::default(),
             preload: catalog.newest.id,
             checked_snapshot: None,
-            changes_code: false,
+            new_executable: None,
             stage: PatchStage::Preparing,
             failure: None,
         });

@@ -480,6 +480,13 @@ fn an_abort_during_a_cold_start_refuses_the_code_of_the_patch() {
         start_with_code(&mut cluster, 0..2, 2);
         start_with_code(&mut cluster, 2..4, 1);
         assert_eq!(list_members(&cluster), [2, 3], "early_count {early_count}");
+        cluster.edit_server_status(to_server(0), |status| {
+            (status.program_hash, status.type_hash) = (Some(3), Some(1));
+            status.executable_hash = Some(12);
+        });
+        cluster.start_node(to_server(0));
+        cluster.run_for(8 * SECOND);
+        assert_eq!(list_members(&cluster), [2, 3], "with other parameters");
         cluster.expect_progress(SECOND);
     }
 }
@@ -512,4 +519,18 @@ fn a_blocked_undo_names_the_absent_members() {
 #[should_panic(expected = "the undo is blocked")]
 fn known_issue_most_servers_undo_a_patch_without_the_last_member() {
     assert_eq!(list_members(&undo_patch_without_last_member()), [0, 1, 2], "the undo is blocked");
+}
+
+#[test]
+#[should_panic(expected = "the old code has joined")]
+fn known_issue_a_server_that_missed_a_stopped_patch_of_code_does_not_join() {
+    let mut cluster = launch_with_type_hash(1);
+    restart_with_program(&mut cluster, 0..4, 1);
+    cluster.run_request(AdminRequest::AllowTypeChange { suspension_ms: None });
+    (0..4).for_each(|index| cluster.kill_node(to_server(index)));
+    restart_with_program(&mut cluster, 0..3, 2);
+    cluster.expect_progress(30 * SECOND);
+    assert_eq!(list_members(&cluster), [0, 1, 2]);
+    restart_with_program(&mut cluster, 3..4, 1);
+    assert_eq!(list_members(&cluster), [0, 1, 2], "the old code has joined");
 }

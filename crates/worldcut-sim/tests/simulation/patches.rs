@@ -397,8 +397,10 @@ fn manager_recover_gives_no_shard_to_a_replaced_build() -> Result {
         simulation.replace_disks(&managers, None);
         simulation.power_on(&nodes, milliseconds(100));
         let generation = simulation.get_placement().generation;
-        let refusal = simulation.recover_managers(&managers, None)?.unwrap_err();
-        assert!(refusal.contains("a patch has replaced the binary of server-3"), "{refusal}");
+        assert_eq!(simulation.recover_managers(&managers, None)?, Ok(()));
+        simulation.run_for(milliseconds(15_000))?;
+        let state = format!("{:?}", simulation.get_status()?.state);
+        assert!(state.contains("a patch has replaced the binary of server-3"), "{state}");
         assert!(simulation.get_placement().generation <= generation);
         simulation.power_on(&patched, milliseconds(100));
         wait_for_completion(simulation)
