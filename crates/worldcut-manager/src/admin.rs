@@ -5,6 +5,7 @@
 
 mod budget;
 mod patches;
+mod preparation;
 mod restart_lease;
 mod restores;
 mod retention_sync;
@@ -24,6 +25,7 @@ use worldcut_protocol::split::MAX_CELL_COUNT;
 use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use self::budget::EvaluationBudget;
+use self::preparation::{Preparation, PreparationSchedule};
 use self::restores::RestoreProgress;
 use self::retention_sync::RetentionSync;
 use super::Event;
@@ -103,6 +105,7 @@ pub(super) struct Admin {
     /// In order of arrival.
     waiting: Vec<WaitingRequest>,
     pub budget: EvaluationBudget,
+    preparation_schedule: PreparationSchedule,
     ordered_versions: OrderedVersions,
     lease_renewal_times: BTreeMap<MachineIndex, Duration>,
     /// Something has changed since the waiting requests were evaluated.
@@ -204,6 +207,8 @@ impl Admin {
             claimed_zones: BTreeSet::new(),
             are_completions_paused: false,
             is_restore_saving: false,
+            preparation: None,
+            preparation_schedule: &mut self.preparation_schedule,
             ordered_versions: &mut self.ordered_versions,
             lease_renewal_times: &mut self.lease_renewal_times,
         });
@@ -232,6 +237,10 @@ impl Admin {
                 }
             }
             is_repeated
+        });
+        let proposal = proposal.or_else(|| {
+            let evaluator = evaluator.as_mut()?;
+            evaluator.preparation.take()?.into_changes(evaluator.preparation_schedule)
         });
         self.budget.remaining_count += usize::from(proposal.is_some());
         self.are_completions_paused = evaluator.is_some_and(|it| it.are_completions_paused);
@@ -270,6 +279,9 @@ struct Evaluator<'a> {
     are_completions_paused: bool,
     /// An earlier request to restore waits for a snapshot that no operator has retained.
     is_restore_saving: bool,
+    /// The requests to prepare a patch that have been evaluated so far.
+    preparation: Option<Preparation<'a>>,
+    preparation_schedule: &'a mut PreparationSchedule,
     ordered_versions: &'a mut OrderedVersions,
     lease_renewal_times: &'a mut BTreeMap<MachineIndex, Duration>,
 }
@@ -413,6 +425,7 @@ impl<'a> Evaluator<'a> {
             AdminRequest::PrepareStop { .. }
             | AdminRequest::CheckDeparture { .. }
             | AdminRequest::GetStatus
+            | AdminRequest::GetSummary
             | AdminRequest::GetTopology
             | AdminRequest::ListSnapshots => {
                 unreachable!("the leader answers reads on arrival")

@@ -13,6 +13,8 @@ use worldcut_protocol::protocol::admin::AdminRequest;
 use super::catalog::RequestKey;
 
 const SPACING_PER_NODE: Duration = Duration::from_micros(20);
+/// The spacing after a status, divided by that after a summary.
+const SUMMARY_SPACING_DIVISOR: u32 = 4;
 /// A list of snapshots does not grow with the cluster.
 const LIST_SPACING: Duration = Duration::from_micros(500);
 
@@ -63,6 +65,7 @@ impl Queries {
         let status_spacing = SPACING_PER_NODE * node_count as u32;
         let spacing = match query.1 {
             AdminRequest::ListSnapshots => status_spacing.min(LIST_SPACING),
+            AdminRequest::GetSummary => status_spacing / SUMMARY_SPACING_DIVISOR,
             _ => status_spacing,
         };
         (self.next_answer_time, self.answer_start) = (now + spacing, Some(now));

@@ -7,7 +7,9 @@ use worldcut_protocol::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::patch::PatchStage;
 use worldcut_protocol::placement::ReplicaGroup;
-use worldcut_protocol::protocol::admin::{BlockedCause, ClusterState, ClusterStatus, NodeStatus};
+use worldcut_protocol::protocol::admin::{
+    BlockedCause, ClusterState, ClusterStatus, ClusterSummary, NodeStatus,
+};
 use worldcut_protocol::protocol::control::LoadFailure;
 
 use super::catalog::Catalog;
@@ -44,6 +46,24 @@ pub(super) fn is_catalog_unverified(observed: &Observations, time_as_leader: Dur
     }
 }
 
+pub(super) fn build_summary(
+    observed: &Observations,
+    recovery: &Recovery,
+    catalog: &Catalog,
+) -> ClusterSummary {
+    let health = &observed.health;
+    let servers = observed.get_topology().list_nodes(Role::Server).filter(|it| health.is_up(*it));
+    let program_hashes =
+        servers.filter_map(|it| Some((it, health.servers.get(&it)?.status.program_hash?)));
+    let states = observed.get_context(catalog).map(patches::list_standby_states);
+    ClusterSummary {
+        state: get_state(observed, recovery, catalog),
+        placement: catalog.placement.clone(),
+        program_hashes: program_hashes.collect(),
+        standbys: states.into_iter().flatten().map(|(_, id, state)| (id, state)).collect(),
+    }
+}
+
 pub(super) fn build_status(
     now: Time,
     observed: &Observations,
@@ -51,6 +71,8 @@ pub(super) fn build_status(
     raft_node: &RaftNode,
 ) -> ClusterStatus {
     let (catalog, health) = (&raft_node.catalog, &observed.health);
+    let ClusterSummary { state, placement, program_hashes, standbys } =
+        build_summary(observed, recovery, catalog);
     let released = planned_stops::list_released_storeless_machines(catalog);
     let build_node_status = |node: NodeId| NodeStatus {
         is_up: match node.role {
@@ -65,11 +87,8 @@ pub(super) fn build_status(
             .is_some_and(|machine| catalog.restart_leases.contains(&machine)),
         is_switched_off: !health.is_up(node)
             && (observed.get_topology().get_machine(node)).is_some_and(|it| released.contains(&it)),
-        program_hash: health
-            .servers
-            .get(&node)
-            .filter(|_| health.is_up(node))
-            .and_then(|it| it.status.program_hash),
+        program_hash: program_hashes.get(&node).copied(),
+        standby: standbys.get(&node).cloned(),
         server: health.servers.get(&node).and_then(|record| record.load.clone()),
         store: health.stores.get(&node).map(|record| record.status.clone()),
         gateway: health.gateways.get(&node).copied(),
@@ -77,10 +96,6 @@ pub(super) fn build_status(
     };
     let nodes = observed.get_topology().nodes.keys();
     let mut nodes: BTreeMap<_, _> = nodes.map(|node| (*node, build_node_status(*node))).collect();
-    let states = observed.get_context(catalog).map(patches::list_standby_states);
-    for (_, standby, state) in states.unwrap_or_default() {
-        nodes.entry(standby).and_modify(|node| node.standby = Some(state));
-    }
     for (gateway, status) in health.list_serving_gateways(observed.get_topology()) {
         let lacks_trust = status.is_none_or(|it| it.trust_hash != observed.trust_hash);
         nodes.entry(gateway).and_modify(|node| node.lacks_trust = lacks_trust);
@@ -91,7 +106,6 @@ pub(super) fn build_status(
         warnings.extend(list_archive_warnings(context));
     }
     let newest = &catalog.newest;
-    let state = get_state(observed, recovery, catalog);
     let running = observed.get_context(catalog).filter(|_| state == ClusterState::Running);
     let removing = observed.get_context(catalog).filter(|_| catalog.target_topology.is_some());
     warnings.extend(running.and_then(describe_low_tick_rate));
@@ -112,7 +126,7 @@ pub(super) fn build_status(
         }),
         voters,
         expected_voter_count: observed.get_voter_count(),
-        placement: catalog.placement.clone(),
+        placement,
         newest_complete_snapshot: newest.id,
         milliseconds_since_snapshot: observed.snapshot_age.get_age_ms(now, newest.id),
         snapshot_interval_ms: observed.config.settings.snapshot.interval_ms,

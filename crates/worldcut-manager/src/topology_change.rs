@@ -92,9 +92,10 @@ pub(super) fn describe_waiting_removal(
     let departing = BTreeSet::from_iter(departing);
     (working.len() < REPLICA_COUNT && !failed.is_empty() && !departing.is_empty()).then(|| {
         let verb = if failed.len() == 1 { "works" } else { "work" };
+        let noun = if working.len() == 1 { "replica" } else { "replicas" };
         format!(
             "cannot finish removing {} until {} {verb} or a machine is added: only {} working \
-             replicas would remain",
+             {noun} would remain",
             join_names(departing),
             join_names(failed),
             working.len()

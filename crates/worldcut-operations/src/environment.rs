@@ -11,7 +11,9 @@ use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterStatus, SnapshotInfo};
+use worldcut_protocol::protocol::admin::{
+    AdminReply, AdminRequest, ClusterStatus, ClusterSummary, SnapshotInfo,
+};
 use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use crate::format_machine;
@@ -35,6 +37,9 @@ pub trait Environment: Sized {
     fn with_addresses(&self, topology: Arc<Topology>) -> Self;
 
     async fn get_status(&self) -> Result<ClusterStatus>;
+
+    /// Returns the part of the status that every machine can ask for at once.
+    async fn get_summary(&self) -> Result<ClusterSummary>;
 
     /// Returns the leader's placement, and makes its topology that of [`Self::get_topology`].
     async fn refresh_topology(&self) -> Result<Arc<Placement>>;

@@ -9,7 +9,7 @@ use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::names::join_names;
 use worldcut_protocol::patch::{PatchStage, StandbyState};
 use worldcut_protocol::placement::Placement;
-use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState, ClusterStatus, Conflict};
+use worldcut_protocol::protocol::admin::{AdminRequest, ClusterState, ClusterSummary, Conflict};
 use worldcut_protocol::topology::MachineIndex;
 
 use crate::Environment;
@@ -17,11 +17,13 @@ use crate::environment::{create_snapshot, list_machine_nodes};
 
 const MIN_POLL_PERIOD: Duration = Duration::from_millis(100);
 const MAX_POLL_PERIOD: Duration = Duration::from_secs(3);
-/// Every machine may run a command at once, and each status takes the leader about a tenth of this
+/// Every machine may run a command at once, and each summary takes the leader a few hundredths of this
 /// for each node.
 const POLL_PERIOD_PER_MACHINE_AND_NODE: Duration = Duration::from_micros(100);
 /// How long a started standby has to report its build to the leader.
 const START_TIMEOUT: Duration = Duration::from_mins(2);
+/// How long a command whose standbys are loading waits for a leader, as when its zone is cut off.
+const LEADER_TIMEOUT: Duration = Duration::from_mins(2);
 
 /// A standby that reports another build for this long is started again. Its report may be about the
 /// process before the last start.
@@ -49,38 +51,39 @@ pub trait PatchEnvironment: Environment {
 pub struct Incompatibility(String);
 
 /// Returns whether every shard's server has `program_hash`, and no patch can change that.
-pub fn is_program_active(status: &ClusterStatus, program_hash: u64) -> bool {
-    status.placement.as_ref().is_some_and(|placement| {
-        let mut owners = placement.shards.iter().map(|shard| status.nodes.get(&shard.server));
+pub fn is_program_active(summary: &ClusterSummary, program_hash: u64) -> bool {
+    summary.placement.as_ref().is_some_and(|placement| {
+        let mut hashes =
+            placement.shards.iter().map(|shard| summary.program_hashes.get(&shard.server));
         placement.get_patch_stage().is_none_or(|stage| stage == PatchStage::Retiring)
-            && owners.all(|owner| owner.is_some_and(|it| it.program_hash == Some(program_hash)))
+            && hashes.all(|hash| hash == Some(&program_hash))
     })
 }
 
-fn compute_poll_period(status: &ClusterStatus) -> Duration {
-    let machine_count = status.placement.as_ref().map_or(0, |it| it.topology.machines.len());
-    (POLL_PERIOD_PER_MACHINE_AND_NODE * (machine_count * status.nodes.len()) as u32)
-        .clamp(MIN_POLL_PERIOD, MAX_POLL_PERIOD)
+fn compute_poll_period(summary: &ClusterSummary) -> Duration {
+    let topology = summary.placement.as_ref().map(|placement| &placement.topology);
+    let pair_count = topology.map_or(0, |it| it.machines.len() * it.nodes.len());
+    (POLL_PERIOD_PER_MACHINE_AND_NODE * pair_count as u32).clamp(MIN_POLL_PERIOD, MAX_POLL_PERIOD)
 }
 
-/// Returns the status once no activation or retirement is in progress, and every owner has reported.
-/// It leaves the directory with that status's topology.
+/// Returns the summary once no activation or retirement is in progress, and every owner has reported.
+/// It leaves the directory with that summary's topology.
 async fn wait_until_settled(
     environment: &impl Environment,
-) -> Result<(ClusterStatus, Arc<Placement>)> {
+) -> Result<(ClusterSummary, Arc<Placement>)> {
     loop {
-        let status = environment.get_status().await?;
-        if let ClusterState::Blocked { reason, .. } = &status.state {
+        let summary = environment.get_summary().await?;
+        if let ClusterState::Blocked { reason, .. } = &summary.state {
             bail!("the cluster is blocked: {reason}");
         }
-        if let Some(placement) = status.placement.clone()
+        if let Some(placement) = summary.placement.clone()
             && placement.get_patch_stage().is_none_or(|stage| stage == PatchStage::Preparing)
-            && status.state == ClusterState::Running
+            && summary.state == ClusterState::Running
         {
             environment.refresh_topology().await?;
-            return Ok((status, placement));
+            return Ok((summary, placement));
         }
-        environment.sleep(compute_poll_period(&status)).await;
+        environment.sleep(compute_poll_period(&summary)).await;
     }
 }
 
@@ -100,15 +103,16 @@ pub async fn prepare_patch(
     for &machine in machines {
         add_standbys(environment, program_hash, machine).await?;
     }
-    let (status, placement) = wait_until_settled(environment).await?;
+    let (summary, placement) = wait_until_settled(environment).await?;
     let is_selected =
         |it: &NodeId| placement.topology.get_machine(*it).is_some_and(|it| machines.contains(&it));
     let standbys = Vec::from_iter(placement.list_standbys().map(|it| it.1).filter(is_selected));
     // A supervisor starts a new node from the executable of its neighbors.
     let mut outdated = standbys.clone();
-    outdated.retain(|it| status.nodes.get(it).and_then(|it| it.program_hash) != Some(program_hash));
+    outdated.retain(|it| summary.program_hashes.get(it) != Some(&program_hash));
     environment.stop_local_nodes(&placement.topology, &outdated).await?;
     environment.start_standbys(&outdated).await?;
+    let environment = &environment.with_timeout(LEADER_TIMEOUT);
     wait_for_standbys(environment, program_hash, &standbys).await.map(|()| true)
 }
 
@@ -140,21 +144,24 @@ async fn wait_for_standbys(
     let mut checked_standbys = BTreeSet::new();
     loop {
         environment.check_standbys()?;
-        let status = environment.get_status().await?;
-        let patch = status.placement.as_ref().and_then(|placement| placement.patch.as_ref());
+        let request_time = environment.get_time();
+        let summary = environment.get_summary().await?;
+        // While this host does not reach the leader, its standbys may not either.
+        running_time += environment.get_time() - request_time;
+        let patch = summary.placement.as_ref().and_then(|placement| placement.patch.as_ref());
         if patch
             .is_none_or(|it| it.program_hash != program_hash || it.stage != PatchStage::Preparing)
         {
-            let status = wait_until_settled(environment).await?.0;
+            let summary = wait_until_settled(environment).await?.0;
             ensure!(
-                is_program_active(&status, program_hash),
+                is_program_active(&summary, program_hash),
                 "another command has aborted or tried to activate the patch"
             );
             return Ok(());
         }
         let (mut stopped, mut loading_counts) = (Vec::new(), Vec::new());
         for standby in standbys {
-            match status.nodes.get(standby).and_then(|node| node.standby.clone()) {
+            match summary.standbys.get(standby).cloned() {
                 Some(StandbyState::Refused(cause)) => return Err(Incompatibility(cause).into()),
                 Some(StandbyState::Down | StandbyState::OtherBuild) => stopped.push(standby),
                 Some(StandbyState::Loading { .. }) if checked_standbys.contains(standby) => {}
@@ -177,9 +184,8 @@ async fn wait_for_standbys(
             join_names(stopped)
         );
         // Another command, such as an `up` of the old build, can start a standby before this one does.
-        let has_other_build = |standby: &NodeId| {
-            status.nodes.get(standby).is_some_and(|it| it.standby == Some(StandbyState::OtherBuild))
-        };
+        let has_other_build =
+            |standby: &NodeId| summary.standbys.get(standby) == Some(&StandbyState::OtherBuild);
         let outdated = Vec::from_iter(standbys.iter().copied().filter(has_other_build));
         if outdated.is_empty() {
             replacement_time = environment.get_time();
@@ -190,7 +196,7 @@ async fn wait_for_standbys(
         }
         let (loaded_counts, shard_counts): (Vec<_>, Vec<_>) = loading_counts.into_iter().unzip();
         environment.report_progress(loaded_counts.iter().sum(), shard_counts.iter().sum());
-        environment.sleep(compute_poll_period(&status)).await;
+        environment.sleep(compute_poll_period(&summary)).await;
     }
 }
 
@@ -200,10 +206,10 @@ async fn wait_for_standbys(
 /// # Errors
 /// If the old build has resumed. The patch then stays prepared.
 pub async fn activate_patch(environment: &impl Environment, own_program_hash: u64) -> Result<()> {
-    let (status, placement) = wait_until_settled(environment).await?;
+    let (summary, placement) = wait_until_settled(environment).await?;
     let Some(program_hash) = placement.patch.as_ref().map(|patch| patch.program_hash) else {
         ensure!(
-            is_program_active(&status, own_program_hash),
+            is_program_active(&summary, own_program_hash),
             "no patch is prepared; run `patch prepare` with the new binary"
         );
         return Ok(());
@@ -215,10 +221,10 @@ pub async fn activate_patch(environment: &impl Environment, own_program_hash: u6
         .send_request(AdminRequest::ActivatePatch { program_hash })
         .await
         .context(context)?;
-    let (status, placement) = wait_until_settled(environment).await?;
+    let (summary, placement) = wait_until_settled(environment).await?;
     let failure = placement.patch.as_ref().and_then(|patch| patch.failure.as_deref());
     ensure!(
-        is_program_active(&status, program_hash),
+        is_program_active(&summary, program_hash),
         "{context}: {}",
         failure.unwrap_or("another command has aborted the patch, or has started other binaries")
     );
@@ -232,9 +238,9 @@ pub async fn abort_patch(environment: &impl Environment) -> Result<bool> {
         return Ok(false);
     };
     environment.send_request(AdminRequest::AbortPatch { program_hash }).await?;
-    let (status, _) = wait_until_settled(environment).await?;
+    let (summary, _) = wait_until_settled(environment).await?;
     ensure!(
-        !is_program_active(&status, program_hash),
+        !is_program_active(&summary, program_hash),
         "the patch is active already; to undo it, prepare and activate the old binary"
     );
     Ok(true)

@@ -38,9 +38,16 @@ pub enum Obstacle {
     #[error("{server} reaches too few other stores of replica group {group}, so saving may pause")]
     BrokenLink { server: NodeId, group: u32 },
     /// `id` is a retained snapshot, or `None` for the newest one.
-    #[error("{remaining_count} replicas would remain of {}", describe_snapshot(*.id))]
+    #[error(
+        "{} would remain of {}",
+        format_count(*.remaining_count, "replica", "replicas"),
+        describe_snapshot(*.id)
+    )]
     Snapshot { remaining_count: usize, id: Option<Epoch> },
-    #[error("{remaining_count} copies would remain of the transfer log of replica group {group}")]
+    #[error(
+        "{} would remain of the transfer log of replica group {group}",
+        format_count(*.remaining_count, "copy", "copies")
+    )]
     Transfers { remaining_count: usize, group: u32 },
     #[error("fewer than two other stores have finished copying replica group {group}")]
     UnfinishedCopy { group: u32 },
@@ -55,6 +62,23 @@ pub enum Obstacle {
     UnverifiedLinks,
 }
 
+fn format_count(count: usize, singular: &str, plural: &str) -> String {
+    format!("{count} {}", if count == 1 { singular } else { plural })
+}
+
 fn describe_snapshot(id: Option<Epoch>) -> String {
     id.map_or("the newest snapshot".into(), |id| format!("snapshot {id}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_remaining_replica_is_in_the_singular() {
+        let describe =
+            |remaining_count| Obstacle::Snapshot { remaining_count, id: Some(2) }.to_string();
+        assert_eq!(describe(1), "1 replica would remain of snapshot 2");
+        assert_eq!(describe(0), "0 replicas would remain of snapshot 2");
+    }
 }

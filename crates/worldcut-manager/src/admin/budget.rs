@@ -49,9 +49,7 @@ fn is_costly(waiting: &WaitingRequest, catalog: &Catalog) -> bool {
         AdminRequest::DrainServer { .. }
         | AdminRequest::DrainForRestart { .. }
         | AdminRequest::RestartLease { action: LeaseAction::Acquire, .. } => true,
-        AdminRequest::PreparePatch { .. } | AdminRequest::SetTopology { .. } => {
-            catalog.find_operation(waiting.key).is_none()
-        }
+        AdminRequest::SetTopology { .. } => catalog.find_operation(waiting.key).is_none(),
         _ => false,
     }
 }

@@ -111,7 +111,13 @@ impl RaftNode {
             self.propose_membership(ConfChangeType::AddLearnerNode, *added);
         } else if let Some(departing) = planner.choose_demotion() {
             match pending.filter(|pending| pending.voter == departing) {
-                _ if departing == leader => self.transfer_leadership(now, self.applied_index),
+                _ if departing == leader => {
+                    self.transfer_leadership(
+                        now,
+                        self.applied_index,
+                        "this manager is to stop voting",
+                    );
+                }
                 Some(pending) if self.is_confirmed(pending.confirmation) => {
                     self.propose_membership(ConfChangeType::AddLearnerNode, departing);
                 }

@@ -265,12 +265,12 @@ impl RaftNode {
 
     /// Hands leadership to another voter, if one is in contact. Those on slow machines come last, and
     /// the rest take turns, so that two slow ones do not pass it back and forth.
-    pub(crate) fn resign(&mut self, now: Time) {
-        self.transfer_leadership(now, 0);
+    pub(crate) fn resign(&mut self, now: Time, reason: &str) {
+        self.transfer_leadership(now, 0, reason);
     }
 
     /// Like [`Self::resign`], but prefers the voters that have acknowledged entry `min_index`.
-    pub(super) fn transfer_leadership(&mut self, now: Time, min_index: u64) {
+    pub(super) fn transfer_leadership(&mut self, now: Time, min_index: u64, reason: &str) {
         let is_peer = |voter: &NodeId| to_raft_id(*voter) != self.node.raft.id;
         let peers = self.list_voters().into_iter().filter(is_peer);
         let peers = peers.filter(|peer| self.is_in_contact(now, *peer));
@@ -286,7 +286,7 @@ impl RaftNode {
             )
         };
         if let Some(successor) = peers.min_by_key(get_rank) {
-            tracing::info!("transferring leadership to {successor}");
+            tracing::info!("transferring leadership to {successor}, since {reason}");
             self.node.transfer_leader(to_raft_id(successor));
         }
     }

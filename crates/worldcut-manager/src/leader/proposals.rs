@@ -98,7 +98,7 @@ impl Leader {
         if !self.has_resigned && health.is_isolated() {
             tracing::warn!("most nodes are silent, so another manager should take over");
             self.has_resigned = true;
-            return raft_node.resign(now);
+            return raft_node.resign(now, "most nodes are silent");
         }
         let is_slow = |manager| is_on_slow_machine(&raft_node.catalog, manager);
         let is_better = |voter| !is_slow(voter) && raft_node.is_in_contact(now, voter);
@@ -113,7 +113,11 @@ impl Leader {
             self.next_resignation_time = now + RESIGNATION_RETRY_DELAY;
             let context = self.observed.get_context(&raft_node.catalog);
             raft_node.avoided_nodes = context.map(list_avoided_nodes).unwrap_or_default();
-            return raft_node.resign(now);
+            let reason = match is_late {
+                true => "this manager's probes return late",
+                false => "this manager's machine is on probation",
+            };
+            return raft_node.resign(now, reason);
         }
         let managers = self.observed.get_topology().list_nodes(Role::Manager);
         let managers: BTreeSet<_> =

@@ -31,6 +31,7 @@ impl Leader {
         while let Some((key, request)) = self.unconfirmed_requests.pop_confirmed(raft_node) {
             match request {
                 AdminRequest::GetStatus
+                | AdminRequest::GetSummary
                 | AdminRequest::ListSnapshots
                 | AdminRequest::CheckDeparture { .. } => {
                     self.queries.add_query(key, request);
@@ -66,7 +67,7 @@ impl Leader {
         }
         let (observed, recovery) = (&self.observed, &self.recovery);
         match request {
-            AdminRequest::GetStatus | AdminRequest::ListSnapshots
+            AdminRequest::GetStatus | AdminRequest::GetSummary | AdminRequest::ListSnapshots
                 if status::is_catalog_unverified(observed, now - self.start_time) =>
             {
                 let reason =
@@ -83,6 +84,10 @@ impl Leader {
                     status.warnings.extend(self.probations.list_warnings(context));
                 }
                 Some(AdminReply::Status(Box::new(status)))
+            }
+            AdminRequest::GetSummary => {
+                let summary = status::build_summary(observed, recovery, &raft_node.catalog);
+                Some(AdminReply::Summary(Box::new(summary)))
             }
             AdminRequest::PrepareStop { machine } => {
                 Some(AdminReply::StopProgress(self.planned_stops.handle_request(

@@ -159,6 +159,20 @@ impl<'a> MemoryPlan<'a> {
         Some(server)
     }
 
+    /// Reserves the memory for each of `shards` on its server, or returns false and reserves none.
+    pub(crate) fn place_all_shards(
+        &mut self,
+        mut shards: impl Iterator<Item = (ShardId, NodeId)>,
+    ) -> bool {
+        let reserved_bytes = self.reserved_bytes.clone();
+        let is_placed =
+            shards.all(|(shard, server)| self.place_shard(shard, [((), server)]).is_some());
+        if !is_placed {
+            self.reserved_bytes = reserved_bytes;
+        }
+        is_placed
+    }
+
     pub(crate) fn has_memory(&self, shard: ShardId, server: NodeId) -> bool {
         #[cfg(test)]
         crate::tests::CANDIDATE_COUNT.set(crate::tests::CANDIDATE_COUNT.get() + 1);

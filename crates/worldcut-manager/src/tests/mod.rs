@@ -18,6 +18,7 @@ mod monitoring;
 mod nodes;
 mod placement;
 mod planned_stops;
+mod preparations;
 mod probation;
 mod quarantine;
 mod reads;

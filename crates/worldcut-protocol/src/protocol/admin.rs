@@ -120,6 +120,8 @@ pub enum AdminRequest {
     AllowProgram { program_hash: u64, executable_hash: u64 },
     /// Asks whether `machines` may leave now. Answered at once by `Obstacles`.
     CheckDeparture { machines: BTreeSet<MachineIndex>, kind: DepartureKind },
+    /// Answered by `Summary`. Whatever every machine may ask at once uses this instead of `GetStatus`.
+    GetSummary,
 }
 
 impl AdminRequest {
@@ -128,6 +130,7 @@ impl AdminRequest {
         !matches!(
             self,
             Self::GetStatus
+                | Self::GetSummary
                 | Self::GetSequence
                 | Self::Once { .. }
                 | Self::GetTopology
@@ -233,6 +236,7 @@ pub enum AdminReply {
         complete: Epoch,
     },
     Obstacles(BTreeSet<Obstacle>),
+    Summary(#[serde(with = "crate::codec::tagged::positional")] Box<ClusterSummary>),
 }
 
 /// A failure after which a new request with the same purpose may succeed.
@@ -283,6 +287,18 @@ pub struct ZoneLossForecast {
     pub missing_disk_bytes: u64,
     /// One message for each of the four conditions above that fails.
     pub shortages: Vec<String>,
+}
+
+/// The part of a [`ClusterStatus`] that is cheap to build: it has no report of any node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterSummary {
+    pub state: ClusterState,
+    /// `None` until the first generation starts.
+    pub placement: Option<Arc<Placement>>,
+    /// The [`NodeStatus::program_hash`] of each server that has one.
+    pub program_hashes: BTreeMap<NodeId, u64>,
+    /// The [`NodeStatus::standby`] of each standby.
+    pub standbys: BTreeMap<NodeId, crate::patch::StandbyState>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterStatus};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterStatus, ClusterSummary};
 use worldcut_protocol::topology::{Machine, MachineIndex, Topology};
 
 use super::{State, SupervisedCluster};
@@ -38,6 +38,8 @@ pub struct SimulatedHost {
     machine: Option<MachineIndex>,
     client: ClientId,
     timeout: Duration,
+    /// See [`Self::with_leader_timeout`].
+    has_leader_timeout: bool,
     replacements: Rc<RefCell<BTreeMap<MachineIndex, Option<Replacement>>>>,
 }
 
@@ -62,8 +64,14 @@ impl SimulatedHost {
             machine,
             client,
             timeout: DEFAULT_TIMEOUT,
+            has_leader_timeout: false,
             replacements: Rc::default(),
         }
+    }
+
+    /// Makes a request to the leader fail if it has no final reply within the timeout.
+    pub fn with_leader_timeout(self) -> Self {
+        Self { has_leader_timeout: true, ..self }
     }
 
     async fn wait_for_value<T>(&self, mut find_value: impl FnMut(&mut State) -> Option<T>) -> T {
@@ -118,8 +126,15 @@ impl Environment for SimulatedHost {
         }
     }
 
+    async fn get_summary(&self) -> Result<ClusterSummary> {
+        match Environment::send_request(self, AdminRequest::GetSummary).await? {
+            AdminReply::Summary(summary) => Ok(*summary),
+            reply => bail!("GetSummary was answered by {reply:?}"),
+        }
+    }
+
     async fn refresh_topology(&self) -> Result<Arc<Placement>> {
-        self.get_status().await?.placement.context("the world has not been created")
+        self.get_summary().await?.placement.context("the world has not been created")
     }
 
     fn get_topology(&self) -> Arc<Topology> {
@@ -129,7 +144,13 @@ impl Environment for SimulatedHost {
     async fn send_request(&self, request: AdminRequest) -> Result<AdminReply> {
         let id = self.cluster.use_simulation(|simulation| simulation.send_admin_request(request));
         let _guard = RequestGuard(&self.cluster, id);
-        match self.wait_for_value(|state| state.simulation.operator.replies.remove(&id)).await {
+        let deadline = self.has_leader_timeout.then(|| self.get_time() + self.timeout);
+        let reply = self.wait_for_value(|state| {
+            let is_late = deadline.is_some_and(|time| state.simulation.get_time() >= time);
+            let failure = is_late.then(|| AdminReply::Failed("no manager is reachable".into()));
+            state.simulation.operator.replies.remove(&id).or(failure)
+        });
+        match reply.await {
             AdminReply::Failed(message) => bail!(message),
             AdminReply::Conflict(conflict) => Err(conflict.into()),
             reply => Ok(reply),

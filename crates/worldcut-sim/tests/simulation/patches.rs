@@ -1,5 +1,6 @@
 //! Live patches under load, with a fault at each stage.
 
+mod commands;
 mod contended_hosts;
 mod lazy_standbys;
 mod machines;
@@ -87,8 +88,8 @@ impl Operator {
 
     /// Also checks that no patch is in progress, and that each server's standby has left.
     fn expect_build(&self, build: Build) -> Result {
-        let status = self.0.use_simulation(Simulation::get_status)?;
-        assert!(is_program_active(&status, self.hash_program(build)), "{build:?} is not active");
+        let summary = self.0.run_procedure(self.0.connect_host(None).get_summary())?.unwrap();
+        assert!(is_program_active(&summary, self.hash_program(build)), "{build:?} is not active");
         let server_count = self.0.use_simulation(|it| it.get_plan().server_count) as usize;
         assert_eq!((self.list_servers().len(), self.get_stage()), (server_count, None));
         Ok(())

@@ -13,7 +13,8 @@ use worldcut_protocol::ids::ObjectId;
 use worldcut_protocol::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{
-    AdminReply, AdminRequest, ClusterState, ClusterStatus, RecoveryChoice, SnapshotInfo,
+    AdminReply, AdminRequest, ClusterState, ClusterStatus, ClusterSummary, RecoveryChoice,
+    SnapshotInfo,
 };
 use worldcut_protocol::protocol::bans::Sanction;
 use worldcut_protocol::protocol::trust::Trust;
@@ -53,6 +54,7 @@ pub struct AdminClient {
     timeout: Duration,
     step_timeout: Duration,
     shared_status: Option<Arc<SharedRequest<AdminReply>>>,
+    shared_summary: Option<Arc<SharedRequest<AdminReply>>>,
 }
 
 impl AdminClient {
@@ -65,6 +67,7 @@ impl AdminClient {
             timeout: DEFAULT_TIMEOUT,
             step_timeout: DEFAULT_STEP_TIMEOUT,
             shared_status: None,
+            shared_summary: None,
         }
     }
 
@@ -83,27 +86,49 @@ impl AdminClient {
         Self { progress, ..self.clone() }
     }
 
-    /// Returns a client for many concurrent tasks, which has one request for the status in flight.
+    /// Returns a client for many concurrent tasks, which has one request for the status in flight, and one for the summary.
     /// The leader queues only a few for each tool, so a busy one could drop every repeat of another.
     pub(super) fn with_shared_status(&self) -> Self {
-        Self { shared_status: Some(Arc::new(SharedRequest::new())), ..self.clone() }
+        let [shared_status, shared_summary] =
+            [(); 2].map(|()| Some(Arc::new(SharedRequest::new())));
+        Self { shared_status, shared_summary, ..self.clone() }
     }
 
     /// Returns the leader's status of the cluster and of each node.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
-        let request = self.send_request(AdminRequest::GetStatus);
-        let reply = match &self.shared_status {
-            Some(shared) => shared.get_reply(request).await,
-            None => request.await,
+        match self.send_query(AdminRequest::GetStatus, self.shared_status.as_deref()).await? {
+            AdminReply::Status(status) => Ok(*status),
+            reply => Err(describe_unexpected(reply)),
+        }
+    }
+
+    /// Returns the part of the status that costs the leader little.
+    pub(crate) async fn get_summary(&self) -> Result<ClusterSummary> {
+        match self.send_query(AdminRequest::GetSummary, self.shared_summary.as_deref()).await? {
+            AdminReply::Summary(summary) => Ok(*summary),
+            reply => Err(describe_unexpected(reply)),
+        }
+    }
+
+    /// Returns the reply to `request`, and uses the addresses of its placement from then on.
+    async fn send_query(
+        &self,
+        request: AdminRequest,
+        shared: Option<&SharedRequest<AdminReply>>,
+    ) -> Result<AdminReply> {
+        let reply = match shared {
+            Some(shared) => shared.get_reply(self.send_request(request)).await?,
+            None => self.send_request(request).await?,
         };
-        let status = match reply? {
-            AdminReply::Status(status) => *status,
-            reply => return Err(describe_unexpected(reply)),
+        let placement = match &reply {
+            AdminReply::Status(status) => status.placement.as_ref(),
+            AdminReply::Summary(summary) => summary.placement.as_ref(),
+            _ => None,
         };
-        if let Some(placement) = &status.placement {
+        if let Some(placement) = placement {
             self.connection.set_topology(placement.topology.clone());
         }
-        Ok(status)
+        Ok(reply)
     }
 
     /// Waits for a snapshot that is cut after this call. With `is_full`, every server first
@@ -313,7 +338,7 @@ impl AdminClient {
         let mut unblocked_at = Instant::now();
         loop {
             sleep(STATUS_PERIOD).await;
-            match self.get_status().await?.state {
+            match self.get_summary().await?.state {
                 ClusterState::Blocked { reason, .. } => {
                     ensure!(unblocked_at.elapsed() < self.timeout, "{BLOCKED_PREFIX}{reason}")
                 }

@@ -27,7 +27,7 @@ pub use diff::{ChangeKind, ObjectChange, ObjectState};
 pub(crate) use http::build_router;
 pub use ledger::{LedgerLine, RepairedComponent, WorldLedger};
 pub(crate) use listener::build_server;
-pub(crate) use placement::require_placement;
+pub(crate) use placement::{require_placement, unwrap_placement};
 pub use reader::SnapshotReader;
 pub use records::{Assets, ComponentRow, LedgerRecord, MessageRecord, ObjectRecord, Record};
 pub(crate) use repairs::{RepairPlan, SourceObject, Withdrawal, set_operator_name};

@@ -6,13 +6,13 @@ use serde_json::json;
 use worldcut_core::api::Game;
 use worldcut_protocol::ids::NodeId;
 use worldcut_protocol::patch::{PatchStage, StandbyState};
-use worldcut_protocol::protocol::admin::ClusterStatus;
+use worldcut_protocol::protocol::admin::ClusterSummary;
 use worldcut_protocol::topology::MachineIndex;
 
 use super::Options;
 use super::arguments::parse_machine;
 use super::output::{format_table, print_result, start_progress};
-use crate::admin::{AdminClient, require_placement};
+use crate::admin::{AdminClient, unwrap_placement};
 use crate::cluster::{Cluster, format_machine};
 
 #[derive(Subcommand)]
@@ -49,7 +49,7 @@ pub(super) async fn run_command(
                 false => "This binary runs the world already.",
             }
         }
-        PatchCommand::Status => return print_status(options, &admin.get_status().await?, None),
+        PatchCommand::Status => return print_status(options, &admin.get_summary().await?, None),
         PatchCommand::Activate => {
             cluster
                 .get_operations()
@@ -62,12 +62,12 @@ pub(super) async fn run_command(
             false => "No patch is in progress.",
         },
     };
-    print_status(options, &admin.get_status().await?, Some(summary))
+    print_status(options, &admin.get_summary().await?, Some(summary))
 }
 
 /// Without `--json`, a `summary` replaces the status.
-fn print_status(options: &Options, status: &ClusterStatus, summary: Option<&str>) -> Result<()> {
-    let placement = require_placement(status)?;
+fn print_status(options: &Options, status: &ClusterSummary, summary: Option<&str>) -> Result<()> {
+    let placement = unwrap_placement(status.placement.as_ref(), &status.state)?;
     let patch = placement.patch.as_deref();
     let stage = match placement.get_patch_stage() {
         None => "none",
@@ -79,16 +79,8 @@ fn print_status(options: &Options, status: &ClusterStatus, summary: Option<&str>
     };
     let describe_server = |server: NodeId| {
         let standby = patch.and_then(|patch| patch.standbys.get(&server));
-        let (state, detail) = match standby.and_then(|it| status.nodes.get(it)?.standby.as_ref()) {
-            None => ("unprepared", String::new()),
-            Some(StandbyState::Down) => ("down", String::new()),
-            Some(StandbyState::OtherBuild) => ("other_build", String::new()),
-            Some(StandbyState::Loading { loaded_count, shard_count }) => {
-                ("loading", format!("{loaded_count} of {shard_count} shards"))
-            }
-            Some(StandbyState::Ready | StandbyState::Following) => ("ready", String::new()),
-            Some(StandbyState::Refused(cause)) => ("refused", cause.clone()),
-        };
+        let state = standby.and_then(|standby| status.standbys.get(standby));
+        let (state, detail) = describe_standby(state, placement.get_patch_stage());
         let machine = format_machine(placement.topology.nodes[&server].machine);
         let standby = standby.map(NodeId::to_string).unwrap_or_default();
         [machine, server.to_string(), standby, state.into(), detail]
@@ -111,4 +103,40 @@ fn print_status(options: &Options, status: &ClusterStatus, summary: Option<&str>
         }
     };
     print_result(options, report, text)
+}
+
+/// Returns the name of a standby's `state`, and its details.
+fn describe_standby(
+    state: Option<&StandbyState>,
+    stage: Option<PatchStage>,
+) -> (&'static str, String) {
+    let is_retiring = stage == Some(PatchStage::Retiring);
+    match state {
+        None if is_retiring => ("retired", String::new()),
+        None => ("unprepared", String::new()),
+        Some(StandbyState::Down) if is_retiring => ("retired", String::new()),
+        Some(_) if is_retiring => ("retiring", String::new()),
+        Some(StandbyState::Down) => ("down", String::new()),
+        Some(StandbyState::OtherBuild) => ("other_build", String::new()),
+        Some(StandbyState::Loading { loaded_count, shard_count }) => {
+            ("loading", format!("{loaded_count} of {shard_count} shards"))
+        }
+        Some(StandbyState::Ready | StandbyState::Following) => ("ready", String::new()),
+        Some(StandbyState::Refused(cause)) => ("refused", cause.clone()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_old_servers_of_an_active_patch_are_not_listed_as_failed_standbys() {
+        let describe_states = |stage| {
+            let states = [StandbyState::OtherBuild, StandbyState::Down];
+            states.map(|state| describe_standby(Some(&state), Some(stage)).0)
+        };
+        assert_eq!(describe_states(PatchStage::Preparing), ["other_build", "down"]);
+        assert_eq!(describe_states(PatchStage::Retiring), ["retiring", "retired"]);
+    }
 }

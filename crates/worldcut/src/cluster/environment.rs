@@ -12,7 +12,7 @@ use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::node::Time;
 use worldcut_protocol::placement::Placement;
 use worldcut_protocol::protocol::Message;
-use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterStatus};
+use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest, ClusterStatus, ClusterSummary};
 use worldcut_protocol::topology::{MachineIndex, Topology};
 
 use super::{Cluster, format_machine, is_present, read_file, remove_if_present, write_durably};
@@ -57,6 +57,10 @@ impl Environment for CommandEnvironment<'_> {
 
     async fn get_status(&self) -> Result<ClusterStatus> {
         self.admin.get_status().await
+    }
+
+    async fn get_summary(&self) -> Result<ClusterSummary> {
+        self.admin.get_summary().await
     }
 
     async fn refresh_topology(&self) -> Result<Arc<Placement>> {

@@ -12,7 +12,7 @@ use worldcut_protocol::topology::Topology;
 
 use super::topology_file::{StoredTopology, decode_topology, encode_topology};
 use super::{Cluster, TOPOLOGY_FILE, check_host, read_file, write_durably};
-use crate::admin::{AdminClient, require_placement};
+use crate::admin::{AdminClient, unwrap_placement};
 
 impl Cluster {
     /// Records the `topology` that the leader has just reported.
@@ -67,7 +67,8 @@ impl Cluster {
 
     /// Copies the managers' topology, which supersedes this directory's, into the directory.
     pub async fn refresh_topology(&self, admin: &AdminClient) -> Result<Arc<Placement>> {
-        let placement = require_placement(&admin.get_status().await?)?;
+        let summary = admin.get_summary().await?;
+        let placement = unwrap_placement(summary.placement.as_ref(), &summary.state)?;
         self.save_topology(placement.topology.clone())?;
         Ok(placement)
     }

@@ -70,8 +70,8 @@ impl NodeProcess {
 
     /// The directory's topology may be an outdated one, and so may that of a blocked cluster.
     async fn confirm_retirement(&self) -> Result<bool> {
-        let status = self.cluster.connect_admin().await?.get_status().await?;
-        let placement = status.placement.filter(|_| status.state == ClusterState::Running);
+        let summary = self.cluster.connect_admin().await?.get_summary().await?;
+        let placement = summary.placement.filter(|_| summary.state == ClusterState::Running);
         Ok(placement.is_some_and(|placement| self.is_retired_in(&placement.topology)))
     }
 }

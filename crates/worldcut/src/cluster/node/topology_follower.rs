@@ -85,9 +85,9 @@ impl NodeProcess {
                     .await;
             }
             let addresses = Arc::new(merge_topology(&old, &announced).topology);
-            let status =
-                AdminClient::new(addresses, &self.cluster.credentials).get_status().await?;
-            announced = status.placement.context("the leader has no placement")?.topology.clone();
+            let summary =
+                AdminClient::new(addresses, &self.cluster.credentials).get_summary().await?;
+            announced = summary.placement.context("the leader has no placement")?.topology.clone();
             let new =
                 StoredTopology { topology: Topology::clone(&announced), has_new_hosts: false };
             let cluster = self.cluster.clone();

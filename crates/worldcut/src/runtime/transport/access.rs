@@ -88,6 +88,7 @@ pub(super) fn may_request(
     };
     match request {
         AdminRequest::GetStatus
+        | AdminRequest::GetSummary
         | AdminRequest::GetSequence
         | AdminRequest::GetTopology
         | AdminRequest::ListSnapshots
