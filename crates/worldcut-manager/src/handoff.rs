@@ -265,13 +265,14 @@ impl Handoffs {
     }
 
     /// Takes at least one move for each target from the queue, and drops those that no longer fit.
-    /// A move stays queued while either server lacks cold rows, and so understates its memory.
+    /// A move stays queued while its shard lacks cold rows, or any shard of either server does on the
+    /// target's host, whose memory is then understated.
     fn take_batch(&mut self, context: LeaderContext) -> Moves {
         let LeaderContext { placement, health, .. } = context;
-        let is_resident = |server| {
-            let status = health.get_member_status(placement, server);
-            status.is_some_and(|status| status.residency.partial_shards.is_empty())
-        };
+        let topology = &placement.topology;
+        let list_partial_shards =
+            |server| Some(&health.get_member_status(placement, server)?.residency.partial_shards);
+        let get_host = |server| Some(&topology.machines.get(&topology.get_machine(server)?)?.host);
         let get_source = |shard: ShardId| placement.shards[shard.to_index()].server;
         let mut shard_counts = BTreeMap::<NodeId, usize>::new();
         placement.shards.iter().for_each(|it| *shard_counts.entry(it.server).or_default() += 1);
@@ -280,7 +281,11 @@ impl Handoffs {
         batch.sort_by_cached_key(|(shard, _)| Reverse(shard_counts[&get_source(*shard)]));
         let mut bytes_by_target = BTreeMap::<NodeId, u64>::new();
         batch.retain(|(shard, target)| {
-            if !is_resident(get_source(*shard)) || !is_resident(*target) {
+            let source = get_source(*shard);
+            let is_source_ready = list_partial_shards(source).is_some_and(|it| {
+                it.is_empty() || !it.contains(shard) && get_host(source) != get_host(*target)
+            });
+            if !is_source_ready || !list_partial_shards(*target).is_some_and(|it| it.is_empty()) {
                 return false;
             }
             let is_first = !bytes_by_target.contains_key(target);

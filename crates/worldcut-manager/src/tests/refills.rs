@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use worldcut_protocol::ids::{NodeId, Role};
+use worldcut_protocol::ids::{NodeId, Role, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::AdminRequest;
 
@@ -46,6 +46,26 @@ fn a_refill_does_not_wait_for_a_slow_evacuation() {
     cluster.run_request(AdminRequest::UndrainServer { server: refilled });
     cluster.run_until(5 * SECOND, |cluster| cluster.count_shards(refilled) >= 4);
     assert!(cluster.count_shards(leaving) > 0);
+}
+
+#[test]
+fn a_resident_shard_leaves_another_host_whose_server_loads_cold_rows() {
+    for (host_count, expected_count) in [(1, 0), (3, 4)] {
+        let (mut cluster, refilled) = (Cluster::new(1, 3, 3), to_server(0));
+        let machines = Arc::make_mut(&mut cluster.topology).machines.iter_mut();
+        machines.for_each(|(index, machine)| machine.host = format!("host-{}", index % host_count));
+        let mut cluster = cluster.create_world();
+        cluster.run_request(AdminRequest::DrainServer { server: refilled });
+        for index in [1, 2] {
+            cluster.edit_server_status(to_server(index), move |status| {
+                status.residency.partial_shards = vec![ShardId(4 * index as u16)];
+            });
+        }
+        cluster.run_for(SECOND);
+        cluster.run_request(AdminRequest::UndrainServer { server: refilled });
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.count_shards(refilled), expected_count);
+    }
 }
 
 /// Makes each shard lack its cold rows for `stream_duration` after it has arrived on a server, and gives
