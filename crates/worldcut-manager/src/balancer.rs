@@ -209,6 +209,8 @@ struct Server {
     is_target: bool,
     /// `weights` lacks a shard, such as one that has just arrived.
     has_unmeasured_shard: bool,
+    /// It is loading cold rows, so a balancing move to it would wait.
+    has_partial_shard: bool,
 }
 
 impl Server {
@@ -259,6 +261,8 @@ impl<'a> Layout<'a> {
                     is_urgent: context.catalog.is_on_probation(id)
                         || context.catalog.is_stopping(id),
                     is_target: !is_leaving && is_stable,
+                    has_partial_shard: (health.get_member_status(placement, id))
+                        .is_some_and(|status| !status.residency.partial_shards.is_empty()),
                     ..Server::default()
                 },
             );
@@ -443,7 +447,10 @@ impl<'a> Layout<'a> {
         let targets = counts().take_while(|_| !sources.is_empty());
         // An underfilled server gets its initial shards, which can take many handoffs.
         let mut targets = BTreeSet::from_iter(targets.filter(|(_, id)| {
-            self.servers[id].is_target && !self.is_underfilled(&self.servers[id], mean_count)
+            let server = &self.servers[id];
+            server.is_target
+                && !server.has_partial_shard
+                && !self.is_underfilled(server, mean_count)
         }));
         while let Some((target_count, target)) = targets.pop_first()
             && let Some(&(source_count, source)) = sources.last()
@@ -527,5 +534,52 @@ impl<'a> Layout<'a> {
         });
         let (shard, peak) = peaks.min_by(|(_, a), (_, b)| a.total_cmp(b))?;
         (source_load - peak > metric.get_tolerance() / 25.0).then_some((shard, target))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_protocol::ids::Role;
+    use worldcut_protocol::node::Time;
+    use worldcut_protocol::topology::{Machine, Topology, WorldMap};
+
+    use super::*;
+    use crate::health::Health;
+
+    #[test]
+    fn an_overfull_server_gives_no_shard_to_one_that_loads_cold_rows() {
+        let health = Health::new(Time::ZERO, &Default::default());
+        let machines = vec![Machine { host: "host".into(), rack: 0 }];
+        let topology = Topology::new(machines, WorldMap::new(3, 10), |_| 0);
+        let [source, loading, resident] = [0, 1, 2].map(|index| NodeId::new(Role::Server, index));
+        let servers =
+            [(source, 0..13), (loading, 13..21), (resident, 21..30)].map(|(id, shards)| {
+                let shards = Vec::from_iter(shards.map(ShardId));
+                let (shard_count, has_partial_shard) = (shards.len(), id == loading);
+                (
+                    id,
+                    Server {
+                        shards,
+                        shard_count,
+                        has_partial_shard,
+                        is_target: true,
+                        ..Server::default()
+                    },
+                )
+            });
+        let mut layout = Layout {
+            memory: MemoryPlan::new(&topology, &health),
+            shard_sizes: &health.shard_sizes,
+            servers: servers.into(),
+            weights: vec![Weights::default(); 30],
+            initial_servers: vec![source; 30],
+            groups: vec![0; 30],
+            failed_links: BTreeSet::new(),
+            medians: Weights::default(),
+            is_measured: true,
+            moves: BTreeMap::new(),
+        };
+        layout.trim_servers(&BTreeSet::new());
+        assert_eq!(Vec::from_iter(layout.moves.into_values()), [resident]);
     }
 }

@@ -3,16 +3,17 @@
 //! A failed store is replaced at once, since it holds up nothing by leaving. A working store leaves
 //! only after its successor, added as a further member, holds all the data.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
-use worldcut_protocol::ids::Epoch;
+use worldcut_protocol::ids::{Epoch, NodeId};
 use worldcut_protocol::node::Effects;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::control::MAX_OPEN_SNAPSHOTS;
 
 use super::Event;
 use super::catalog::{Change, edit_placement};
-use super::handoff_links::HandoffLinks;
+use super::handoff_links::{HandoffLinks, list_group_servers};
 use super::observations::LeaderContext;
 use super::planner::{ReplicaPlanner, StoreHistory, may_release_for_space, plan_stored_sizes};
 use super::retirement::Retirement;
@@ -53,10 +54,11 @@ impl GroupMaintenance {
             return Some(vec![change]);
         }
         planner.plan_repairs();
+        let group_servers = LazyCell::new(|| list_group_servers(context));
         for (index, group) in context.placement.groups.iter().enumerate() {
             planner.restore_fast_quorum(index);
             if is_settled && planner.groups[index] == *group {
-                shrink_group(&mut planner, index, last_affected_epoch, links);
+                shrink_group(&mut planner, index, last_affected_epoch, links, &group_servers);
             }
         }
         if is_settled {
@@ -85,6 +87,7 @@ fn shrink_group(
     index: usize,
     last_affected_epoch: Epoch,
     links: &mut HandoffLinks,
+    group_servers: &LazyCell<Vec<Vec<NodeId>>, impl FnOnce() -> Vec<Vec<NodeId>>>,
 ) {
     let (context, group) = (planner.context, &mut planner.groups[index]);
     let retirement = Retirement { context, index: index as u32, last_affected_epoch };
@@ -93,7 +96,9 @@ fn shrink_group(
         return group.retiring.retain(|store| !retirement.may_release(*store));
     }
     let surplus = planner.choose_surplus(&planner.groups[index].stores);
-    if retirement.may_retire(surplus) && links.verify_retirement(context, index as u32, surplus) {
+    if retirement.may_retire(surplus)
+        && links.verify_retirement(context, index as u32, surplus, &group_servers[index])
+    {
         planner.retire_store(index, surplus);
     }
 }

@@ -142,13 +142,14 @@ impl HandoffLinks {
         self.verify_links(context, Subject::Handoff(step), links.collect())
     }
 
-    /// Like [`Self::verify_moves`], for the links of the servers of `group` without `store`. The
+    /// Like [`Self::verify_moves`], for the links of the `servers` of `group` without `store`. The
     /// balancer moves the shards of those that fail.
     pub(super) fn verify_retirement(
         &mut self,
         context: LeaderContext,
         group: u32,
         store: NodeId,
+        servers: &[NodeId],
     ) -> bool {
         let LeaderContext { placement, health, .. } = context;
         if !health.is_writable(store) {
@@ -159,9 +160,8 @@ impl HandoffLinks {
         if self.leaving.retirements.insert(group, retirement.clone()) != Some(retirement) {
             self.checks.remove(&subject);
         }
-        let targets = placement.list_moves().map(|(shard, it)| get_link(context, shard, it));
-        let links = placement.shards.iter().map(|shard| (shard.server, shard.group)).chain(targets);
-        let links = BTreeSet::from_iter(links.filter(|it| it.1 == group && health.is_up(it.0)));
+        let servers = servers.iter().filter(|server| health.is_up(**server));
+        let links = BTreeSet::from_iter(servers.map(|server| (*server, group)));
         links.is_disjoint(&self.failed.links) && self.verify_links(context, subject, links)
     }
 
@@ -248,6 +248,17 @@ impl HandoffLinks {
         let stores = join_names(list_staying_stores(context, &self.leaving, group));
         format!("{server} cannot take shards: it reaches too few of {stores}")
     }
+}
+
+/// Lists the owners and the targets of the shards of each group, with repeats.
+pub(super) fn list_group_servers(context: LeaderContext) -> Vec<Vec<NodeId>> {
+    let placement = context.placement;
+    let targets = placement.list_moves().map(|(shard, it)| get_link(context, shard, it));
+    let mut servers = vec![Vec::new(); placement.groups.len()];
+    for (server, group) in placement.shards.iter().map(|it| (it.server, it.group)).chain(targets) {
+        servers[group as usize].push(server);
+    }
+    servers
 }
 
 fn get_link(context: LeaderContext, shard: ShardId, target: NodeId) -> GroupLink {

@@ -1,7 +1,7 @@
 //! Moves replicas between working stores. The successor joins as a further member, and `groups`
 //! retires the surplus one once the copy has finished.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use worldcut_protocol::capacity::CopyClass;
@@ -19,6 +19,8 @@ const MAX_RACK_COPY_COUNT: usize = 4;
 const MAX_REFILL_COPY_COUNT: usize = 3;
 /// The most stores for which one plan searches all groups for a replica to take over.
 const MAX_TARGET_COUNT: usize = 8;
+/// The most pairs of a group and a store that one plan examines for groups that lack a rack.
+const MAX_RACK_SEARCH_SIZE: usize = 1 << 17;
 /// Beside play, a copy reaches about this fraction of `store.repair_bytes_per_s`.
 const COPY_RATE_DIVISOR: u64 = 4;
 
@@ -58,10 +60,13 @@ impl ReplicaPlanner<'_> {
             (0..self.groups.len()).partition(|index| self.is_steady(*index));
         let mut move_counts = MoveCounts::default();
         changing.iter().for_each(|index| move_counts.add_move(&self.groups[*index].stores));
+        let searched_groups = self.choose_rack_searches(&steady);
         steady.retain(|&index| {
             let successor = self.choose_faster_successor(index, &move_counts);
-            let Some(store) = successor.or_else(|| self.choose_rack_successor(index, &move_counts))
-            else {
+            let Some(store) = successor.or_else(|| {
+                searched_groups.get(&index)?;
+                self.choose_rack_successor(index, &move_counts)
+            }) else {
                 return true;
             };
             self.add_store(index, store, CLASS);
@@ -160,12 +165,22 @@ impl ReplicaPlanner<'_> {
         self.choose_surplus(&[self.groups[index].stores.as_slice(), &[successor]].concat())
     }
 
-    /// Chooses a store from another rack for the group at `index`, if two of its stores share one.
+    /// Chooses those of the `steady` groups that have two stores in one rack. In a large cluster they
+    /// take turns, since each search visits every store.
+    fn choose_rack_searches(&self, steady: &[usize]) -> BTreeSet<usize> {
+        let indices = Vec::from_iter(steady.iter().copied().filter(|index| {
+            let members = &self.groups[*index].stores;
+            members.iter().any(|store| self.shares_rack(*store, members))
+        }));
+        let max_count = MAX_RACK_SEARCH_SIZE.div_ceil(self.stores.len().max(1));
+        choose_turn(indices, max_count, self.history.plan_count)
+    }
+
+    /// Chooses a store from another rack for the group at `index`, two of whose stores share one.
     fn choose_rack_successor(&self, index: usize, move_counts: &MoveCounts) -> Option<NodeId> {
         let members = &self.groups[index].stores;
-        if !members.iter().any(|store| self.shares_rack(*store, members)) {
-            return None;
-        }
+        #[cfg(test)]
+        crate::tests::RACK_SEARCH_COUNT.set(crate::tests::RACK_SEARCH_COUNT.get() + 1);
         let candidate_count = self.stores.values().filter(|info| info.is_candidate).count();
         let mean_count = (self.groups.len() * self.group_size).div_ceil(candidate_count);
         let health = self.context.health;
@@ -211,6 +226,13 @@ impl ReplicaPlanner<'_> {
     }
 }
 
+/// Returns up to `max_count` of `indices`. Each `turn` continues after those of the previous one.
+fn choose_turn(mut indices: Vec<usize>, max_count: usize, turn: usize) -> BTreeSet<usize> {
+    let start = turn.wrapping_mul(max_count) % indices.len().max(1);
+    indices.rotate_left(start);
+    indices.into_iter().take(max_count).collect()
+}
+
 /// For each store, the number of its groups whose members are changing.
 #[derive(Default)]
 struct MoveCounts(BTreeMap<NodeId, usize>);
@@ -226,5 +248,17 @@ impl MoveCounts {
 
     fn are_idle(&self, stores: &[NodeId]) -> bool {
         stores.iter().all(|store| self.get_count(*store) == 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn consecutive_turns_cover_every_index() {
+        let indices = Vec::from_iter(0..10);
+        let covered = (7..10).flat_map(|turn| choose_turn(indices.clone(), 4, turn));
+        assert_eq!(Vec::from_iter(BTreeSet::from_iter(covered)), indices);
     }
 }

@@ -22,6 +22,8 @@ const OVERCOMMIT_BACKOFF_TIMEOUTS: u32 = 15;
 
 #[derive(Default)]
 pub(crate) struct StoreHistory {
+    /// The number of plans that this leader has begun.
+    pub(super) plan_count: usize,
     /// When each store last was full, within [`FULL_STORE_BACKOFF`].
     pub(super) full_times: BTreeMap<NodeId, Duration>,
     /// The stores whose disk errors their lack of space explains, and when that last held.

@@ -57,6 +57,7 @@ impl<'a> ReplicaPlanner<'a> {
         let LeaderContext { placement, catalog, health, .. } = context;
         let (topology, usage) = (&placement.topology, DiskUsage::measure(context));
         history.record_statuses(health, &usage);
+        history.plan_count = history.plan_count.wrapping_add(1);
         let managers = topology.list_nodes(Role::Manager);
         let manager_machines = BTreeSet::from_iter(managers.map(|it| topology.nodes[&it].machine));
         let mut stores = BTreeMap::from_iter(topology.list_nodes(Role::Store).map(|store| {

@@ -1,10 +1,12 @@
 //! The work of one step of the leader, counted in operations.
 
+use std::sync::Arc;
+
 use worldcut_protocol::ids::{NodeId, Role};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::{AdminReply, AdminRequest};
 
-use super::{CANDIDATE_COUNT, Cluster, SECOND, to_server};
+use super::{CANDIDATE_COUNT, Cluster, RACK_SEARCH_COUNT, SECOND, to_server};
 
 const SHARDS_PER_SERVER: usize = 256;
 
@@ -45,4 +47,18 @@ fn many_costly_requests_are_evaluated_in_turns() {
     cluster.run_until(SECOND, |cluster| count_refusals(cluster) > 0);
     assert!(count_refusals(&cluster) <= 64, "{}", count_refusals(&cluster));
     cluster.run_until(SECOND, |cluster| count_refusals(cluster) == REQUEST_COUNT);
+}
+
+#[test]
+fn the_groups_that_lack_a_rack_are_searched_in_turns() {
+    const MACHINE_COUNT: u32 = 370;
+    let mut cluster = Cluster::new(1, MACHINE_COUNT, MACHINE_COUNT);
+    let machines = Arc::make_mut(&mut cluster.topology).machines.iter_mut();
+    machines.for_each(|(index, machine)| machine.rack = index % 2);
+    cluster.settings.snapshot.interval_ms = 500;
+    let mut cluster = cluster.with_shards_per_server(1).create_world();
+    RACK_SEARCH_COUNT.set(0);
+    cluster.run_until(5 * SECOND, |_| RACK_SEARCH_COUNT.get() > 0);
+    assert_eq!(cluster.get_placement().groups.len(), MACHINE_COUNT as usize);
+    assert_eq!(RACK_SEARCH_COUNT.get(), (1_usize << 17).div_ceil(MACHINE_COUNT as usize));
 }

@@ -43,6 +43,8 @@ use self::cluster::Cluster;
 thread_local! {
     /// How often the managers of this test have considered a server for a shard.
     pub(crate) static CANDIDATE_COUNT: Cell<usize> = const { Cell::new(0) };
+    /// How often they have searched all stores for one in a rack that a group lacks.
+    pub(crate) static RACK_SEARCH_COUNT: Cell<usize> = const { Cell::new(0) };
 }
 
 const SECOND: Duration = Duration::from_secs(1);
