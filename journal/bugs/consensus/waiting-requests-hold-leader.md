@@ -19,6 +19,18 @@ Only the first evaluation that proposes a change has any effect.
 (three runs), against a target of 50. About four steps of the return exceed it. A flat profile showed no single cause. That build ran `patch prepare` only for its first second, with 36 ms.
 A test of these would be a test of time, so there is none.
 
+**A second attempt** timed each part of a step, with 1,000 servers, once for each variant at a load average of about 150.
+
+| Part of a step after the return, ms | Before | After |
+|---|---|---|
+| The search of all stores for each group that lacks a rack, in nine steps | 51 to 57 | 9 to 14, since the groups take turns |
+| The links of each retiring store, for which every shard was visited | Up to 34 | Up to 18, with the servers indexed by group |
+| The admission of 332 servers, in each step for 7 s | 14 to 28 | 12 to 31 |
+| The whole step that plans their refill | 98 | **96 to 147**; unchanged code |
+
+Steps above 50 ms fell from 13 to 5, so the target is still missed. The loss had steps of up to 100 ms, nearly all for choosing the lost shards' servers. Two ways to spare the admission its lookups gained about 5 ms, and were dropped, but the column "After" has them.
+The turns begin above 131,072 pairs of a group and a store, which the customer's cluster does not reach. With 1,000 machines the last group's copy starts about 18 s later. `the_groups_that_lack_a_rack_are_searched_in_turns` counts the searches.
+
 **Test.** `many_costly_requests_are_evaluated_in_turns`.
 
 **Cost.** With 1,000 machines and 256 such requests, each is evaluated only every 5 s. With the customer's 125 machines that is every 0.25 s.
