@@ -47,6 +47,10 @@ impl Quarantine {
         health: &Health,
         placement: Option<&Placement>,
     ) -> bool {
+        // A standby has another build than the world, as after a patch's reversal.
+        if placement.is_some_and(|it| it.is_standby(report.server)) {
+            return false;
+        }
         let HandlerReport { mut handler, incarnation, .. } = report;
         self.stalls.retain(|_, stall| health.clock < stall.expiry);
         let (is_fatal, is_fatal_on_all) = match report.fault {
@@ -120,8 +124,9 @@ impl Quarantine {
         for released in self.last_quarantined.difference(&placement.quarantined) {
             self.fatal_handlers.remove(released);
         }
-        self.fatal_handlers
-            .extend(health.servers.values().filter_map(|it| it.status.fatal_handler));
+        self.fatal_handlers.extend(health.servers.iter().filter_map(|(server, it)| {
+            it.status.fatal_handler.filter(|_| !placement.is_standby(*server))
+        }));
 
         let mut quarantined = &placement.quarantined | &self.fatal_handlers;
         for &HandlerId { tag, .. } in self.fatal_handlers.difference(&placement.quarantined) {

@@ -394,8 +394,8 @@ fn a_quarantine_ends_with_the_return_to_a_snapshot_of_the_previous_build() {
     assert!(cluster.get_placement().quarantined.is_empty());
 }
 
-#[test]
-fn a_standby_does_not_make_its_build_fatal() {
+/// Returns a cluster of build 1, in which server-3 is a standby with build 2.
+fn launch_with_standby() -> Cluster {
     let mut cluster = Cluster::launch(3, 3);
     (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));
     cluster.run_for(SECOND);
@@ -405,6 +405,25 @@ fn a_standby_does_not_make_its_build_fatal() {
     cluster.start_node(to_server(3));
     cluster.run_for(SECOND);
     assert!(cluster.get_status().nodes[&to_server(3)].is_up);
+    cluster
+}
+
+#[test]
+fn the_faults_of_a_standby_quarantine_nothing() {
+    let mut cluster = launch_with_standby();
+    let (server, fault) = (to_server(3), HandlerFault::Fatal);
+    let report = HandlerReport { server, incarnation: u64::MAX, handler: HANDLER, fault };
+    cluster.run_request(AdminRequest::ReportHandler(report));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.is_empty(), "after a report");
+    cluster.edit_server_status(server, |status| status.fatal_handler = Some(HANDLER));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.is_empty(), "after a restart");
+}
+
+#[test]
+fn a_standby_does_not_make_its_build_fatal() {
+    let mut cluster = launch_with_standby();
     // A supervisor does not know the incarnation of the process that has ended.
     let (server, fault) = (to_server(0), HandlerFault::Fatal);
     let report = HandlerReport { server, incarnation: u64::MAX, handler: HANDLER, fault };
