@@ -121,3 +121,10 @@ Each swap at the limit moved 4 GB, often to the machine that it had just release
 | 17.0 ticks/s after the activation | 4.7 million misses. A host's idle cores fell from 1.3 to 0.4, and were back at 1.0 after 100 s. |
 
 The report's median time to the rollback's `sync` was 388 ms, which a failure timeout of 2 s rules out. Each worker counts from its own first unanswered action, and the lost machine had so few shards that most had none until later.
+
+## The release on the same hosts
+
+Two questions need the full size once more:
+
+1. Is the release slower than `051e3d73` on the same hosts? The last comparison left that open. Each runs the main job on a fresh world, `051e3d73` first.
+2. Do the operations meet their targets after the fixes of `patch prepare` and of the balancer? They run on the release's world, with the same steps and targets as before.
