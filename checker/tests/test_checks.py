@@ -303,7 +303,7 @@ def start_probation(run: Run, *killed_names: str) -> None:
     add_warning(run, "on probation for repeated failures, until healthy for 10 s: server-1")
 
 
-def exit_after_quarantine(run: Run, delay_s: int) -> None:
+def exit_after_quarantine(run: Run, delay_s: float) -> None:
     quarantine_handler(run, "16384", "handler_failure")
     time = list(run.events).index("status") + 1 + delay_s
     run.events["exit"] = {"event": "handler_failure", "object": "16384", "time": time}
@@ -362,6 +362,7 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("outdated components of ['A']", lambda run: set_skills(run, {2: (3, 5)})),
     ("P1: snapshot 7 differs", lambda run: run.insert_events("steal", OTHER_EXPORT)),
     ("shard 1 differs", lambda run: fail_verification(run, "shard 1 differs on a and b")),
+    ("has 0 intact", lambda run: fail_verification(run, "shard 1 has 0 intact replicas; expected")),
     # Holdings: a lost action applied, a durable one undone, half of one, and a revoked one kept.
     ("A in snapshot 7 has 78 gold", lambda run: run.move_gold(7, 10)),
     ("A in snapshot 8 has 88 gold", lambda run: run.move_gold(8, -7)),
@@ -435,6 +436,7 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("explains the warning", lambda run: quarantine_handler(run, "16384", "fatal_request")),
     ("explains the warning", lambda run: quarantine_handler(run, "16384", "handler_failure")),
     ("explains the warning", lambda run: exit_after_quarantine(run, 3)),
+    ("explains the warning", lambda run: exit_after_quarantine(run, 2.25)),
     ("explains the warning", lambda run: warn_after_failed_reads(run, "store-0", 3)),
     ("explains the warning", lambda run: warn_after_failed_reads(run, "store-1", 2)),
     ("explains the warning", lambda run: warn_after_corruption(run, "store-10")),
@@ -462,6 +464,7 @@ VARIATIONS: list[Callable[[Run], object]] = [
     lambda _: None,
     lambda run: fail_payment(run, "overloaded"),
     lambda run: fail_verification(run, "store-0 has no intact replica of 3 shards"),
+    lambda run: fail_verification(run, "shard 1 has 1 intact replicas; expected 2"),
     lambda run: block_cluster(run, "the catalog ends at 3"),
     lambda run: recover_managers(run, generation=19),
     lambda run: publish_events(run, EVENTS[:1], EVENTS),

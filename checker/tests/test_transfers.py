@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from test_checks import build_run
+from test_checks import build_run, receive_durable, send_action
 
 from worldcut_checker.checks.report import Report
 from worldcut_checker.checks.transfers import check_gaps
@@ -85,7 +85,7 @@ def test_the_loss_of_a_record_after_its_first_read_is_caught(
 @pytest.mark.parametrize(
     ("cause", "is_expired"),
     [
-        ({"event": "fault_start", "name": "fill_host"}, True),
+        ({"event": "fault_start", "name": "fill_all_stores"}, True),
         ({"event": "upgrade"}, False),
         ({"event": "restore", "is_backup": True}, False),
     ],
@@ -103,3 +103,32 @@ def test_a_cause_excuses_only_its_own_kind_of_gap_and_no_later_epoch(
     assert not report.violations
     check_gaps([gap | {"last_epoch": 4}, gap | {"expired": not is_expired}], events, report)
     assert len(report.violations) == 2
+
+
+def test_one_full_disk_excuses_no_gap() -> None:
+    start, end = {"event": "fault_start", "name": "fill_host"}, {"event": "fault_end"}
+    report = Report()
+    check_gaps([GAP | {"expired": True}], [start, receive_durable(1, 1, 9), end], report)
+    assert report.violations
+
+
+@pytest.mark.parametrize(("first_record_epoch", "is_excused"), [(3, False), (4, True)])
+def test_an_upgrade_excuses_no_gap_if_the_earlier_release_had_a_log(
+    first_record_epoch: int, is_excused: bool
+) -> None:
+    events = [receive_durable(1, 1, 3), {"event": "upgrade"}, {"event": "fault_end"}]
+    report = Report()
+    check_gaps([GAP], events, report, first_record_epoch)
+    assert bool(report.violations) != is_excused
+
+
+@pytest.mark.parametrize("cause", [{"event": "upgrade"}, {"event": "restore", "is_backup": True}])
+@pytest.mark.parametrize(("last_epoch", "is_excused"), [(5, True), (6, False)])
+def test_a_gap_ends_before_the_first_action_after_its_cause(
+    cause: Json, last_epoch: int, is_excused: bool
+) -> None:
+    events = [send_action(1, 1, 1, {}), cause, send_action(1, 2, 2, {}), send_action(1, 2, 3, {})]
+    events += [receive_durable(1, seq, epoch) for seq, epoch in [(1, 3), (2, 6), (3, 9)]]
+    report = Report()
+    check_gaps([GAP | {"last_epoch": last_epoch}], [*events, {"event": "fault_end"}], report)
+    assert bool(report.violations) != is_excused

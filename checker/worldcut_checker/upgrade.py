@@ -6,7 +6,7 @@ from pathlib import Path
 from .background import set_load
 from .backups import check_backup, create_frozen_snapshot
 from .checks.timeline import EARLIER_RELEASE_PREFIX
-from .cluster import Cluster, build_overrides
+from .cluster import Cluster, CommandError, build_overrides
 from .faults import FAULTS
 from .nemesis import Fault, Nemesis
 from .runs import run_faults
@@ -67,7 +67,14 @@ async def run_upgrade(cluster: Cluster, seed: int, earlier_binary: Path) -> None
             nemesis.kill_nodes(await cluster.list_nodes())
         cluster.binary = binary
         cluster.history.record_event("upgrade")
-        await nemesis.start_cluster()
+        try:
+            await nemesis.start_cluster()
+        except CommandError as error:
+            # A change of types needs a shutdown, which a blocked cluster also accepts.
+            if is_clean or "has other stored types or handlers" not in str(error):
+                raise
+            await cluster.try_command("down")
+            await nemesis.start_cluster()
         is_kept = retained.items() <= (await list_retained_snapshots(cluster)).items()
         cluster.history.record_observation("P1", f"the snapshots {retained} are kept", is_kept)
         for snapshot_id in retained:

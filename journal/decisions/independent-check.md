@@ -598,7 +598,7 @@ A scratch build enabled one deliberate defect in each run, under faults that wer
 | P4 | `max_tick_gap_ms` stays within 100 on each server that was not paused or overloaded. |
 | P5 | In every export, each character holds its initial goods, plus every action that is durable up to that snapshot, plus some steps of those that were under way, and nothing of a lost or revoked one. No frame contradicts an earlier one, and `restored` revokes exactly what the world lacks. Each trade matches its offer, which closes once. Every action gets an outcome. A `repair` applies once, or at most once if it fails. |
 | P6 | One rollback at most for each fault that involves servers, two for a saved timer that blocks, and none for any other. No character is ever `not_found`, and no node panics. Within 60 s of each fault every player has a new durable action, and within 60 s of the repair `snapshot verify` finds every replica intact. Overload is refused, and peak memory then stops growing. A failed handler has no effect, and is quarantined on its own object only, until `handler release`. A probation for failures follows at least two; the checker ends it with `server undrain`. |
-| Transfer log | `transfers follow` runs throughout, and is killed every few seconds. Its output has no contradicting repeat, and a gap only up to the end of a full disk, an upgrade or a `backup restore`. A second read at the end has every record of the first. Each durable action's records are its effect, a lost one has none, and exactly the restored ones are revoked. The records between two exports explain each character's change, and the indexes find them. |
+| Transfer log | `transfers follow` runs throughout, and is killed every few seconds. Its output has no contradicting repeat, and a gap only up to the end of full disks on every store, or up to a `backup restore` or an upgrade from a release without a log. A second read at the end has every record of the first. Each durable action's records are its effect, a lost one has none, and exactly the restored ones are revoked. The records between two exports explain each character's change, and the indexes find them. |
 | Outbox | During eleven faults and an undone restore, each durable event is delivered with one id and in the order of its shard, and no other event is delivered, even provisionally. |
 | Subscriptions | During a machine's loss, a gateway's pause, a restore or a split, every player subscribes, chats and sends inputs. No line is repeated in a generation, and all agree on the lines' numbers. At rest, subscribed assets equal `inspect`, all have the same quotes, and every input is echoed. |
 | Patch | Repeating both commands finishes it. Then only the new build's servers run, and its step has run once in each zone. Unless a server has failed, no accepted action is lost. |

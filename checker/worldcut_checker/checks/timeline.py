@@ -35,9 +35,9 @@ STALLING_DISRUPTIONS = {"pause", "short_pause", "overload"}
 # Such a warning needs a fault that explains it, and none explains an inconsistency.
 SUSPECT_WARNING = re.compile("inconsistency|quarantined|corrupt blocks")
 # A server waits up to 1.5 s for the confirmation of a quarantine, and then exits.
-MAX_EXIT_DELAY_S = 2.5
-# What `snapshot verify` may report until the replicas are rebuilt. Anything else is wrong data.
-MISSING_REPLICA_PHRASES = ("has no intact replica", "intact replicas; expected")
+MAX_EXIT_DELAY_S = 2.0
+# What `snapshot verify` may report during a repair. Anything else is wrong or lost data.
+MISSING_REPLICA = re.compile("has no intact replica|has 1 intact replicas; expected")
 
 
 @dataclass
@@ -270,5 +270,4 @@ def check_commands(events: list[Json], report: Report) -> None:
             description = f"{event['arguments']} exited with {event['exit_status']}"
             report.require(is_clean, "interface", f"{description}: {event['stderr']!r}")
             for text in violations if is_command(event, ["snapshot", "verify"]) else []:
-                is_missing = any(phrase in text for phrase in MISSING_REPLICA_PHRASES)
-                report.require(is_missing, "P2", f"{description}: {text}")
+                report.require(MISSING_REPLICA.search(text), "P2", f"{description}: {text}")

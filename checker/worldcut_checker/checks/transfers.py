@@ -21,8 +21,8 @@ from .sessions import Action, get_start_epoch
 
 PROMISE = "transfers"
 SIGNS = {"receive": 1, "mint": 1, "send": -1, "destroy": -1}
-# The faults that fill a real file system, so that the log expires.
-FULL_DISK_FAULTS = ("fill_host", "fill_all_stores")
+# It fills the file system of every store, so that the log expires. One full disk leaves two copies.
+FULL_DISKS_FAULT = "fill_all_stores"
 # The net amount of gold or of one item, by owner and then by `gold` or the item's id.
 Totals = dict[tuple[str, str], int]
 
@@ -90,7 +90,8 @@ def check_transfers(
     log = TransferLog(lines, tree, report)
     report.counts["transfer records"] += len(log.records)
     reread = TransferLog(read_json_lines(get_reread_transfers_path(directory)), tree, report)
-    check_gaps(log.gaps + reread.gaps, events, report)
+    first_record_epoch = log.records[0]["epoch"] if log.records else math.inf
+    check_gaps(log.gaps + reread.gaps, events, report, first_record_epoch)
     for event in (event for event in events if event.get("is_backup")):
         log.add_lost_tail(event["snapshot"], event["first_id"])
         reread.add_lost_tail(event["snapshot"], event["first_id"])
@@ -105,23 +106,41 @@ def check_transfers(
     check_actions(log, actions, characters, tree, report)
 
 
-def check_gaps(gaps: list[Json], events: list[Json], report: Report) -> None:
-    """Each gap needs a cause, and may not reach beyond the end of the fault that had that cause."""
+def check_gaps(
+    gaps: list[Json], events: list[Json], report: Report, first_record_epoch: float = math.inf
+) -> None:
+    """Each gap needs a cause, and may not reach beyond the end of the fault that had that cause.
+
+    After an upgrade or a backup's restore, it also may not reach the epoch of any later action.
+    """
     # The last epoch that may be in a gap, by the gap's `expired`.
     limits: dict[bool, float] = {False: 0, True: 0}
     durable_epoch = 0
+    # The connection and `seq` of each action since the last upgrade or restore of a backup.
+    later_actions: set[tuple[int, int]] = set()
     for event in events:
-        if event["event"] == "receive" and event["frame"].get("type") == "durable":
-            durable_epoch = max(durable_epoch, event["frame"]["snapshot"])
-        elif event.get("name") in FULL_DISK_FAULTS:
+        frame = event.get("frame") if event["event"] in ("send", "receive") else None
+        frame_type = frame.get("type") if isinstance(frame, dict) else None
+        if frame_type == "action" and limits[False] == math.inf:
+            later_actions.add((event["connection"], event["frame"]["seq"]))
+        elif frame_type == "durable" and event["event"] == "receive":
+            epoch, seqs = event["frame"]["snapshot"], event["frame"].get("seqs", [])
+            durable_epoch = max(durable_epoch, epoch)
+            if any((event["connection"], seq) in later_actions for seq in seqs):
+                limits[False] = epoch - 1
+                later_actions.clear()
+        elif event.get("name") == FULL_DISKS_FAULT:
             limits[True] = math.inf
-        # An earlier release has no log, and a backup omits it.
-        elif event["event"] == "upgrade" or event.get("is_backup"):
+        # A backup omits the log, and an earlier release has none unless it has written a record.
+        elif event.get("is_backup") or (
+            event["event"] == "upgrade" and first_record_epoch > durable_epoch
+        ):
             limits[False] = math.inf
         elif event.get("name") == "external":
             return
         elif event["event"] == "fault_end":
             limits = {key: durable_epoch if it == math.inf else it for key, it in limits.items()}
+            later_actions.clear()
     for gap in gaps:
         has_cause = gap["last_epoch"] <= limits[gap["expired"]]
         report.require(has_cause, PROMISE, f"the log has the gap {gap}")
