@@ -91,6 +91,12 @@ impl StartupScan {
             && !lengths.contains_key(&format!("{file_name}{}", sync_marker::TEMPORARY_EXTENSION))
         {
             let (number, kind) = parse_file_name(file_name)?;
+            let mut files = lengths.keys().rev().filter_map(|it| parse_file_name(it));
+            // The file may return, so an empty marker reserves its number until another file does.
+            if lengths[name] == 0 && files.all(|(other, _)| other < number) {
+                self.files.reserve_numbers(number);
+                return None;
+            }
             if lengths[name] == 0 || self.files.list_files_from(number).next().is_some() {
                 self.files.add_orphan(number, file_name.into(), kind);
                 return None;

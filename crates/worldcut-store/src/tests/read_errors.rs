@@ -408,7 +408,22 @@ fn the_marker_of_a_file_that_was_never_durable_is_no_loss_and_is_removed() {
     cluster.start_store(0);
     assert_eq!(cluster.get_status(0).read_error, None);
     cluster.run_for(SECOND);
+    // The second start finds a file with a higher number.
+    cluster.start_store(0);
+    cluster.run_for(SECOND);
     assert!(!cluster.list_file_names(0).contains(&name));
+}
+
+#[test]
+fn the_name_of_a_missing_file_with_an_empty_marker_is_not_reused_after_two_starts() {
+    let mut cluster = build_cluster(1, 5);
+    cluster.disks[0].append("0000000900.log.synced", &[]).unwrap();
+    // The first start can create no file with a higher number.
+    cluster.disks[0].set_quota(Some(cluster.disks[0].get_used_bytes()));
+    cluster.start_store(0);
+    cluster.run_for(SECOND);
+    let scan = StartupScan::read(cluster.disks[0].clone()).unwrap();
+    assert!(scan.files.get_last_number() >= 900);
 }
 
 #[test]
