@@ -34,7 +34,7 @@ first of them may return after any amount of play. So the world keeps `e`, and e
 A record has the first lost `seq`, and the epochs between which those actions can have started. The client gets `history_lost` if the world descends
 from one of these epochs and its session has reached that `seq`. The SDKs then make lost actions unknown, and cancel waiting resubmissions.
 
-`resume` holds eight records. If none decides, the answer is `history_lost`, but only where the lineage lacks the client's generation or has a
+`resume` holds eight records, of which a `sync` with `restored` [takes one too](../bugs/gateway-and-sessions/history-lost-after-forks-choice.md). If none decides, the answer is `history_lost`, but only where the lineage lacks the client's generation or has a
 fork. An ordinary restore or cold start therefore stays exact after any number of rollbacks.
 
 The simulator used to forget every `lost` at a fork. It now compares each with the world at the client's next `sync`.

@@ -34,7 +34,7 @@ impl Session {
         };
         self.check_losses(restored.and_then(|it| it.first_seq), cluster)?;
         let Some(Revocation { snapshot, first_seq }) = restored else { return Ok(()) };
-        self.losses.end_session();
+        self.losses.record_restore(cluster.get_placement());
         let (generation, history) = (cluster.get_generation(), cluster.get_history());
         let resume = Resume {
             created: connection,

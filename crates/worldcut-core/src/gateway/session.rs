@@ -383,7 +383,7 @@ impl Session {
     ) {
         if restored.is_some() {
             self.durable_epoch = DurableEpoch { epoch: 0, is_exact: true };
-            self.losses.end_session();
+            self.losses.record_restore(context.cluster.get_placement());
         } else if let Some((previous, placement)) = self.resume.zip(context.cluster.get_placement())
         {
             self.losses.record_sync(previous, resume, next_seq, placement);

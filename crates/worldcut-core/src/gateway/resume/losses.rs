@@ -46,21 +46,38 @@ impl Losses {
         if (history, previous.generation) == (current_history, placement.generation) {
             return;
         }
-        if self.0.len() == MAX_LOSS_COUNT {
-            self.0.remove(0);
-        }
         let is_next_generation = previous.generation + 1 == placement.generation;
-        self.0.push(Loss {
-            history,
-            kept_epoch: if is_next_generation { placement.base } else { 0 },
-            first_seq: next_seq,
-            successor: SnapshotRef { history: current_history, epoch: placement.first_epoch },
-        });
+        let kept_epoch = if is_next_generation { placement.base } else { 0 };
+        self.add_loss(history, kept_epoch, next_seq, placement);
         // The rollback has undone the session's creation, so the old branch has it in another row.
         let get_creation = |it: Resume| (it.created, it.created_generation);
         if get_creation(previous) != get_creation(resume) {
             self.end_session();
         }
+    }
+
+    /// Records a `sync` with `restored` in the generation of `placement`. It reports no action as lost, but
+    /// the older records were checked for it, and cannot be checked again without their session.
+    pub(crate) fn record_restore(&mut self, placement: Option<&Placement>) {
+        self.end_session();
+        if let Some(placement) = placement.filter(|_| !self.0.is_empty()) {
+            self.add_loss(placement.lineage.get_current().id, Epoch::MAX, 0, placement);
+        }
+    }
+
+    fn add_loss(
+        &mut self,
+        history: HistoryId,
+        kept_epoch: Epoch,
+        first_seq: u64,
+        placement: &Placement,
+    ) {
+        if self.0.len() == MAX_LOSS_COUNT {
+            self.0.remove(0);
+        }
+        let current_history = placement.lineage.get_current().id;
+        let successor = SnapshotRef { history: current_history, epoch: placement.first_epoch };
+        self.0.push(Loss { history, kept_epoch, first_seq, successor });
     }
 
     /// Forgets the sequence numbers, which the client's next session uses again.
