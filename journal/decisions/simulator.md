@@ -185,7 +185,7 @@ reader of their own, and only the bytes that a power loss cannot take.
 
 | Promise | Check | What must hold |
 |---|---|---|
-| P1 | `Replication` | Two machines hold each shard's whole chain durably when a snapshot is announced. While it is kept, no store's removal of a file leaves fewer. |
+| P1 | `Replication` | Two machines hold each shard's whole chain durably when a snapshot is announced. While it is kept, no store's removal of a file leaves fewer. A copy that a fault has destroyed counts until its repair. |
 | P1 | `LastCopy` | No removal of a file leaves all disks together without a shard of a kept snapshot, whatever faults have done to its other copies. |
 | P1 | `Catalog` | A version names one placement. A generation starts from the newest complete snapshot, and no older generation completes one afterwards. |
 | P1 | `ReplicaContents` | At the end, each replica of each kept snapshot yields the rows that it had at completion. |
@@ -198,7 +198,7 @@ reader of their own, and only the bytes that a power loss cannot take.
 | P5 | `LostAction` | A lost or failed action is in no snapshot, and a revoked one is not in the world. |
 | P5 | `Balances` | Each player's final gold and items equal the sum of the results. |
 | P5 | `IdReuse` | No two actions get the same object or item id, across rollbacks too. |
-| P5 | `ClientProtocol` | No frame contradicts an earlier one, and no outcome is unknown without a restore or a fork. |
+| P5 | `ClientProtocol` | No frame contradicts an earlier one, and no outcome is unknown without a restore or a fork since the client's last `sync`. |
 | P6 | `RollbackCause` | Each rollback follows an operator's command, a stopped server, or pauses and outages of servers that add up to half the timeout. A rewrite of lost shards can cause one too. |
 | P6 | `Liveness` | Within 60 s of the repairs: every action and admin request has an outcome; no message, call or timer remains; every replica is in sync, and every lost file is repaired; the state is `running`. |
 | | `Patch` | The servers of a generation have the same stored types. A generation that a patch starts undoes no result of the one before. |

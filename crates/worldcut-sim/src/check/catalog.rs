@@ -32,7 +32,9 @@ pub(crate) struct Catalog {
     newest_cut: Epoch,
     /// The epochs that a recovery adopted although they never completed on this branch.
     recovered_cuts: BTreeSet<Epoch>,
-    /// Their contents, and the snapshots of other branches.
+    /// The newest of them on which handlers have run, or 0.
+    running_cut: Epoch,
+    /// The contents of `recovered_cuts`, and the snapshots of other branches.
     other_snapshots: BTreeMap<Epoch, Snapshot>,
     /// For pinned snapshots of other branches, the shards of which a scenario has taken away every
     /// disk. A recovery keeps their pins, since those disks could return.
@@ -182,7 +184,7 @@ impl Catalog {
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|it| self.list_pins(it));
         let pinned = pinned.filter(|pin| !self.released_pins.epochs.contains(pin));
-        // A second recovery may abandon the cut of one whose generation never ran.
+        // A second recovery may abandon the cut of the first, within the limits of `add_recovery`.
         let recovered_cut = self.recovered_cuts.iter().rfind(|epoch| {
             self.get_placement().is_none_or(|it| it.lineage.contains(it.lineage.locate(**epoch)))
         });
@@ -220,6 +222,13 @@ impl Catalog {
         self.newest_cut = self.newest_cut.max(cut);
     }
 
+    /// Records that handlers may run, with `complete` as the newest complete snapshot.
+    pub(super) fn record_running_base(&mut self, complete: Epoch) {
+        if self.is_recovered_cut(complete) {
+            self.running_cut = self.running_cut.max(complete);
+        }
+    }
+
     /// Returns whether the version is new, and fails if it stands for two placements.
     pub(super) fn check_version(&self, placement: &Arc<Placement>) -> Result<bool, Violation> {
         let Some(known) = self.placements.get(&placement.version) else { return Ok(true) };
@@ -246,7 +255,8 @@ impl Catalog {
             .find(|it| matches!(it.cause, Cause::Recovery | Cause::Fork))
     }
 
-    /// Checks that the recovery that began `history` lost no complete snapshot without confirmation.
+    /// Checks that the recovery that began `history` lost neither a complete snapshot nor a recovered
+    /// cut that has run, unless an operator has confirmed that.
     pub(super) fn add_recovery(
         &mut self,
         placement: &Placement,
@@ -254,7 +264,12 @@ impl Catalog {
     ) -> Result<(), Violation> {
         self.recovery_count += 1;
         let base = history.base.epoch;
-        let expected = if history.cause == Cause::Fork { 0 } else { self.get_newest_epoch() };
+        let expected = if history.cause == Cause::Fork {
+            self.running_cut = 0;
+            0
+        } else {
+            self.get_newest_epoch().max(self.running_cut)
+        };
         // A restore that had not completed may or may not take effect.
         let is_restore = |it: &History| {
             it.cause.is_revoking() && it.id != history.id && it.first_epoch > expected

@@ -1,9 +1,11 @@
 //! P5: what clients were told, compared with what the snapshots hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use worldcut_client::{ActionResult, ErrorCode, Event, Outcome, ProtocolError};
 use worldcut_protocol::ids::{Epoch, Generation, ItemId, NodeId, ObjectId};
+use worldcut_protocol::lineage::HistoryId;
+use worldcut_protocol::placement::Placement;
 
 use super::catalog::Catalog;
 use super::{Check, Snapshot, Violation, ensure};
@@ -50,8 +52,13 @@ pub(crate) struct History {
     confirmed: Vec<Vec<(ActionIndex, ActionResult)>>,
     /// The actions that each player was told are lost, on any branch, since its last lost history.
     lost: Vec<Vec<ActionIndex>>,
-    /// The cluster has left a branch of the world, and so cannot answer for every session.
     has_forked: bool,
+    /// The newest history that may lack durable actions.
+    last_restore: Option<HistoryId>,
+    /// The players whose last `sync` may be of a branch that the cluster has left. It cannot answer for them.
+    forked_players: BTreeSet<usize>,
+    /// The first generation that has begun since the cluster last left a branch.
+    generation_after_fork: Option<Generation>,
     /// An operator has kicked or banned a player.
     pub(super) has_sanctions: bool,
     /// The action whose result first showed each id.
@@ -73,6 +80,9 @@ impl History {
             confirmed: vec![Vec::new(); player_count],
             lost: vec![Vec::new(); player_count],
             has_forked: false,
+            last_restore: None,
+            forked_players: BTreeSet::new(),
+            generation_after_fork: None,
             has_sanctions: false,
             issued_ids: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -109,10 +119,25 @@ impl History {
     /// next `sync` is compared with it.
     pub(super) fn record_fork(&mut self) {
         self.has_forked = true;
+        self.leave_branch();
         self.observations.clear();
         for action in &mut self.actions {
             (action.saved_epoch, action.is_void) = (None, false);
         }
+    }
+
+    fn leave_branch(&mut self) {
+        self.forked_players.extend(0..self.generations.len());
+        self.generation_after_fork = None;
+    }
+
+    /// After a fork, any restore may continue a snapshot of another branch.
+    pub(super) fn record_generation(&mut self, placement: &Placement) {
+        let restore = placement.lineage.find_last_restore().map(|it| it.id);
+        if std::mem::replace(&mut self.last_restore, restore) != restore && self.has_forked {
+            self.leave_branch();
+        }
+        self.generation_after_fork.get_or_insert(placement.generation);
     }
 
     /// A session that finds a durable action missing starts afresh, as if it had expired.
@@ -122,7 +147,8 @@ impl History {
         error: &ProtocolError,
     ) -> Result<(), Violation> {
         let is_expiry = matches!(error, ProtocolError::DurableActionLost { .. });
-        ensure!(is_expiry && self.has_forked, ClientProtocol, "player {player}: {error}");
+        let is_forked = self.forked_players.contains(&player);
+        ensure!(is_expiry && is_forked, ClientProtocol, "player {player}: {error}");
         self.record_lost_history(player);
         Ok(())
     }
@@ -200,6 +226,9 @@ impl History {
                     Check::ClientProtocol.fail(format!("generation {generation} has no snapshot"))
                 })?;
                 self.check_sync(player, restored, world, catalog)?;
+                if self.generation_after_fork.is_some_and(|first| generation >= first) {
+                    self.forked_players.remove(&player);
+                }
             }
             Event::Provisional { id, result } => {
                 let action = actions[id as usize];
@@ -212,7 +241,7 @@ impl History {
                 self.check_outcome(actions[id as usize], &outcome, catalog)?;
                 self.outcomes.insert(actions[id as usize], outcome);
             }
-            Event::Error(error) if error.history_lost && self.has_forked => {
+            Event::Error(error) if error.history_lost && self.forked_players.contains(&player) => {
                 self.record_lost_history(player);
             }
             Event::Error(error) if error.code == ErrorCode::Unauthorized && self.has_sanctions => {}
@@ -268,14 +297,17 @@ impl History {
                 self.lost[self.actions[index].player].push(index);
             }
             Outcome::Revoked => self.revoked.push(index),
-            Outcome::Unknown => ensure!(
-                self.has_forked
-                    || catalog
-                        .get_placement()
-                        .is_some_and(|placement| placement.lineage.find_last_restore().is_some()),
-                ClientProtocol,
-                "the outcome of action {index} is unknown, although nothing was restored"
-            ),
+            Outcome::Unknown => {
+                let player = self.actions[index].player;
+                let restore = catalog.get_placement().and_then(|it| it.lineage.find_last_restore());
+                ensure!(
+                    self.forked_players.contains(&player)
+                        || restore.is_some_and(|it| it.first_generation > self.generations[player]),
+                    ClientProtocol,
+                    "the outcome of action {index} is unknown, although nothing was restored \
+                     since the last sync of player {player}"
+                );
+            }
         }
         self.check_void_action(index)
     }

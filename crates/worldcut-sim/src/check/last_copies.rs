@@ -1,6 +1,6 @@
 //! P1: the last copy of a kept snapshot stays.
 //!
-//! [`Check::Replication`] excuses the copies that faults have destroyed, by counting them as present.
+//! [`Check::Replication`] counts the copies that faults have destroyed as present, until their repair.
 //! This check counts only the bytes that exist, so it also holds when no redundancy is left.
 //!
 //! [`Check::Replication`]: super::Check::Replication

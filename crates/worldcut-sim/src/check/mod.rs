@@ -124,6 +124,8 @@ pub(crate) struct Checker {
     pub server_epochs: BTreeMap<NodeId, Epoch>,
     /// The stores whose last status had corrupt blocks, and every one of their groups as whole.
     repaired_stores: BTreeSet<NodeId>,
+    /// The stores whose last status had every one of their groups as whole.
+    whole_stores: BTreeSet<NodeId>,
     flipped_bit_counts: BTreeMap<NodeId, u32>,
     /// [`StoreStatus::highest_synced_pin`] of each store's last status.
     highest_synced_pins: BTreeMap<NodeId, Epoch>,
@@ -151,6 +153,7 @@ impl Checker {
             ticks: Default::default(),
             server_epochs: BTreeMap::new(),
             repaired_stores: BTreeSet::new(),
+            whole_stores: BTreeSet::new(),
             flipped_bit_counts: BTreeMap::new(),
             highest_synced_pins: BTreeMap::new(),
             lost_files: Default::default(),
@@ -214,13 +217,16 @@ impl Checker {
                     Replication,
                     "handlers may run on epoch {complete}, which has never had a quorum"
                 );
+                if is_running {
+                    self.catalog.record_running_base(complete);
+                }
             }
             Message::Placement(placement) => self.check_placement(placement, cluster)?,
             Message::AdminReply { reply, .. } => match reply {
                 AdminReply::Snapshot(snapshot) => self.check_snapshot(snapshot.id, cluster)?,
                 AdminReply::Status(status) => {
                     self.causes.check_rollbacks(&status.rollbacks)?;
-                    self.record_unannounced_snapshot(status, cluster);
+                    self.record_unannounced_snapshots(status, cluster);
                 }
                 _ => {}
             },
@@ -342,6 +348,7 @@ impl Checker {
         let cut_blocker = self.find_cut_blocker();
         if self.catalog.add_placement(placement)? {
             self.causes.record_generation(placement)?;
+            self.history.record_generation(placement);
             if let Some(cause) = cut_blocker {
                 self.causes.record_blocked_cut(placement.generation, cause);
             }
@@ -379,18 +386,20 @@ impl Checker {
         self.catalog.add_snapshot(snapshot)
     }
 
-    /// A leader that finds a fork announces nothing more, but its last proposal may still commit.
-    /// Only its status then shows that the snapshot is complete.
-    fn record_unannounced_snapshot(&mut self, status: &ClusterStatus, cluster: &Cluster) {
-        let epoch = status.newest_complete_snapshot;
-        if matches!(status.state, ClusterState::Blocked { .. })
-            && !self.completed_epochs.contains(&epoch)
-            && status.recent_snapshots.last().is_some_and(|it| it.id == epoch)
-        {
-            self.replicas.read_disks(cluster);
-            let mut shards = self.plan.get_map().list_shards();
-            if shards.all(|it| self.replicas.check_quorum(it, epoch, &cluster.topology).is_ok()) {
-                self.completed_epochs.insert(epoch);
+    /// A leader that finds a fork, or stops before a recovery, announces nothing more, but its last
+    /// proposals may still commit. Only a status then shows that those snapshots are complete.
+    fn record_unannounced_snapshots(&mut self, status: &ClusterStatus, cluster: &Cluster) {
+        let is_blocked = matches!(status.state, ClusterState::Blocked { .. });
+        for snapshot in &status.recent_snapshots {
+            let epoch = snapshot.id;
+            let is_unannounced = is_blocked && epoch == status.newest_complete_snapshot
+                || snapshot.unix_time_ms != 0 && self.catalog.is_recovered_cut(epoch);
+            if is_unannounced && !self.completed_epochs.contains(&epoch) {
+                self.replicas.read_disks(cluster);
+                let (mut shards, topology) = (self.plan.get_map().list_shards(), &cluster.topology);
+                if shards.all(|it| self.replicas.check_quorum(it, epoch, topology).is_ok()) {
+                    self.completed_epochs.insert(epoch);
+                }
             }
         }
     }
@@ -451,11 +460,28 @@ impl Checker {
                             self.catalog.get_snapshot(epoch).expect("a base has been read");
                         self.replicas.check_copy(shard, snapshot, cluster)?
                     }
-                    false => self.replicas.check_quorum(shard, epoch, &cluster.topology)?,
+                    false => {
+                        self.replicas.check_quorum(shard, epoch, &cluster.topology)?;
+                        self.track_repair(shard, epoch, cluster);
+                    }
                 }
             }
         }
         Ok(())
+    }
+
+    /// A damaged or incomplete store does not count, since its disk may have layers that it has discarded.
+    fn track_repair(&mut self, shard: ShardId, epoch: Epoch, cluster: &Cluster) {
+        let Some(placement) = self.catalog.get_placement() else { return };
+        let members = &placement.get_group(shard).stores;
+        let is_whole = |store: &NodeId| {
+            self.whole_stores.contains(store)
+                && cluster.topology.nodes.contains_key(store)
+                && !self.is_damaged(*store, cluster)
+        };
+        if members.len() >= 2 && members.iter().all(is_whole) {
+            self.replicas.record_repair((shard, epoch), members);
+        }
     }
 
     pub fn check_client_event(
@@ -494,6 +520,9 @@ impl Checker {
         });
         if is_repaired && !status.replicas.is_empty() {
             self.catalog.record_held_pins(store);
+            self.whole_stores.insert(store);
+        } else {
+            self.whole_stores.remove(&store);
         }
         match status.corrupt_block_count > 0 && is_repaired {
             true => self.repaired_stores.insert(store),

@@ -21,10 +21,14 @@ pub(crate) struct Replicas {
     corrupted_disks: BTreeMap<NodeId, DiskIndex>,
     /// What stores held on disks that were then taken from them.
     lost_disks: Vec<(NodeId, DiskIndex)>,
+    /// The length of `lost_disks` when each vertex last had every replica. Those disks no longer count for it.
+    repaired_disk_counts: BTreeMap<Vertex, usize>,
+    /// The vertices that have had every replica since the last flipped bit. `corrupted_disks` do not count for them.
+    uncorrupted_vertices: BTreeSet<Vertex>,
 }
 
 impl Replicas {
-    /// The snapshots that are on `disk` still count toward a quorum, but no later one does.
+    /// The snapshots that are on `disk` count toward a quorum until their repair, and no later one does.
     pub fn record_disk_loss(&mut self, node: NodeId, disk: &MemoryDisk) {
         if node.role == Role::Store {
             self.disks.remove(&node);
@@ -43,6 +47,7 @@ impl Replicas {
 
     pub fn record_corruption(&mut self, node: NodeId, disk: &MemoryDisk) {
         self.disks.remove(&node);
+        self.uncorrupted_vertices.clear();
         self.track_corrupt_disk(node, disk);
     }
 
@@ -106,17 +111,28 @@ impl Replicas {
         Err(Check::Replication.fail(detail))
     }
 
+    /// Stops counting the copies of `vertex` that faults have destroyed so far, if all `members` have it
+    /// as of the last [`Self::read_disks`].
+    pub(super) fn record_repair(&mut self, vertex: Vertex, members: &[NodeId]) {
+        if members.iter().all(|it| self.disks.get_mut(it).is_some_and(|it| it.has_chain(vertex))) {
+            self.repaired_disk_counts.insert(vertex, self.lost_disks.len());
+            self.uncorrupted_vertices.insert(vertex);
+        }
+    }
+
     pub(super) fn check_quorum(
         &mut self,
         shard: ShardId,
         epoch: Epoch,
         topology: &Topology,
     ) -> Result<(), Violation> {
-        let lost_disks = self.lost_disks.iter_mut().map(|(store, index)| (&*store, index));
+        let repaired_count = self.repaired_disk_counts.get(&(shard, epoch)).copied().unwrap_or(0);
+        let lost_disks = self.lost_disks[repaired_count..].iter_mut();
+        let lost_disks = lost_disks.map(|(store, index)| (&*store, index));
+        let may_be_corrupt = !self.uncorrupted_vertices.contains(&(shard, epoch));
+        let corrupted_disks = self.corrupted_disks.iter_mut().filter(|_| may_be_corrupt);
         let mut machines = BTreeSet::new();
-        for (store, index) in
-            self.disks.iter_mut().chain(&mut self.corrupted_disks).chain(lost_disks)
-        {
+        for (store, index) in self.disks.iter_mut().chain(corrupted_disks).chain(lost_disks) {
             if machines.len() < 2 && index.has_chain((shard, epoch)) {
                 machines.extend(topology.get_machine(*store));
             }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use worldcut_client::Outcome;
+use worldcut_client::{ErrorCode, GatewayError, Outcome};
 use worldcut_core::api::Stored;
 use worldcut_protocol::disk::{Disk, MemoryDisk};
 use worldcut_protocol::ids::{ObjectId, Role};
@@ -335,6 +335,12 @@ fn a_base_adopted_with_data_loss_needs_two_copies_once_two_stores_were_whole() {
 const STORES: [NodeId; 3] =
     [NodeId::new(Role::Store, 0), NodeId::new(Role::Store, 1), NodeId::new(Role::Store, 2)];
 
+fn remove_all_files(stores: &[NodeId], cluster: &Cluster) {
+    for disk in stores.iter().map(|store| cluster.get_disk(*store)) {
+        disk.list_files().unwrap().iter().for_each(|(name, _)| disk.remove_file(name).unwrap());
+    }
+}
+
 fn corrupt_first_frames(stores: &[NodeId], cluster: &Cluster) {
     for disk in stores.iter().map(|store| cluster.get_disk(*store)) {
         for (name, _) in disk.list_files().unwrap().iter().filter(|(_, length)| *length > 0) {
@@ -368,6 +374,104 @@ fn removing_the_last_copy_is_a_violation_although_faults_explain_the_other_two()
         let check = checker.check_removals(&cluster).err().map(|violation| violation.check);
         assert_eq!(check, (wiped_count == 2).then_some(Check::LastCopy));
     }
+}
+
+#[test]
+fn a_destroyed_copy_counts_toward_a_quorum_only_until_its_repair() {
+    for is_repaired in [false, true] {
+        let mut simulation = run_payment();
+        simulation.inject_fault(Fault::WipeDisk(STORES[0]), Duration::from_millis(10));
+        if is_repaired {
+            simulation.finish().unwrap();
+        }
+        let Simulation { mut checker, cluster, .. } = simulation;
+        checker.check_kept_snapshots(&cluster).unwrap();
+        // The newest snapshot may be from after the fault.
+        let pin = *checker.catalog.get_placement().unwrap().pinned.first().unwrap();
+        remove_all_files(&STORES[..2], &cluster);
+        checker.replicas.read_disks(&cluster);
+        assert_eq!(checker.check_kept_snapshot(pin, &cluster).is_err(), is_repaired);
+    }
+}
+
+#[test]
+fn the_layers_of_a_store_with_a_flipped_bit_count_only_until_its_repair() {
+    for is_repaired in [false, true] {
+        let Simulation { mut checker, cluster, .. } = run_payment();
+        let damaged_disk = cluster.copy_disk(STORES[0]);
+        damaged_disk.corrupt_random_byte();
+        checker.replicas.record_corruption(STORES[0], &damaged_disk);
+        if is_repaired {
+            checker.check_kept_snapshots(&cluster).unwrap();
+        }
+        remove_all_files(&STORES[..2], &cluster);
+        assert_eq!(checker.check_kept_snapshots(&cluster).is_err(), is_repaired);
+    }
+}
+
+#[test]
+fn a_recovery_may_abandon_the_cut_of_another_only_before_that_has_run() {
+    for has_run in [false, true] {
+        let mut catalog = run_payment().checker.catalog;
+        let current = Placement::clone(catalog.get_placement().unwrap());
+        let newest = catalog.list_snapshots(0).next_back().unwrap().clone();
+        let (base, cut) = (current.lineage.locate(newest.epoch), newest.epoch + 1);
+        catalog.add_recovered_cut(Snapshot { epoch: cut, ..newest });
+        if has_run {
+            catalog.record_running_base(cut);
+        }
+        let history = History { cause: Cause::Recovery, base, ..*current.lineage.get_current() };
+        let check = catalog.add_recovery(&current, &history).err().map(|it| it.check);
+        assert_eq!(check, has_run.then_some(Check::Catalog));
+    }
+}
+
+#[test]
+fn a_recovered_cut_counts_as_complete_only_with_a_completion_record_and_a_quorum() {
+    for (has_record, lost_count) in [(true, 1), (true, 2), (false, 0)] {
+        let mut simulation = run_payment();
+        let mut status = simulation.get_status().unwrap();
+        let Simulation { mut checker, cluster, .. } = simulation;
+        let record = status.recent_snapshots.last_mut().unwrap();
+        record.unix_time_ms = has_record.into();
+        let epoch = record.id;
+        checker.catalog.add_recovered_cut(checker.catalog.get_snapshot(epoch).unwrap().clone());
+        checker.completed_epochs.clear();
+        remove_all_files(&STORES[..lost_count], &cluster);
+        checker.record_unannounced_snapshots(&status, &cluster);
+        assert_eq!(checker.completed_epochs.contains(&epoch), has_record && lost_count == 1);
+    }
+}
+
+#[test]
+fn a_fork_excuses_an_unknown_outcome_or_a_lost_history_only_until_the_next_sync() {
+    for has_synced in [false, true] {
+        let Simulation { mut checker, .. } = run_payment();
+        let generation = checker.catalog.get_generation();
+        checker.history.record_fork();
+        checker.history.record_generation(checker.catalog.get_placement().unwrap());
+        let mut is_accepted =
+            |event| checker.check_client_event(0, SERVER, &[PAYMENT], event).is_ok();
+        assert!(!has_synced || is_accepted(SessionEvent::Synced { generation, restored: None }));
+        let (code, message) = (ErrorCode::SessionExpired, String::new());
+        let error = GatewayError { code, message, history_lost: true, retry_after_ms: None };
+        assert_eq!(is_accepted(SessionEvent::Error(error)), !has_synced);
+        let outcome = Outcome::Unknown;
+        assert_eq!(is_accepted(SessionEvent::Finished { id: 0, outcome }), !has_synced);
+    }
+}
+
+#[test]
+fn a_restore_excuses_no_unknown_outcome_after_its_sync() {
+    let mut simulation = run_payment();
+    let id = *simulation.get_placement().pinned.first().unwrap();
+    let request = simulation.send_admin_request(AdminRequest::RestoreSnapshot { id });
+    simulation.wait_for_reply(request).unwrap();
+    simulation.finish().unwrap();
+    assert!(simulation.get_placement().lineage.find_last_restore().is_some());
+    let event = SessionEvent::Finished { id: 0, outcome: Outcome::Unknown };
+    let result = simulation.checker.check_client_event(0, SERVER, &[PAYMENT], event);
+    assert_eq!(get_check(result), Check::ClientProtocol);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::RecoveryChoice;
 use worldcut_sim::{DiskImages, Simulation};
 
-use super::{pay_across_cut, pay_durably, prove_fork, start_late_store};
+use super::{pay_across_cut, pay_durably, prove_fork, restart_cluster, start_late_store};
 use crate::support::*;
 
 /// Stores every layer of an epoch without completing it, and returns the disks.
@@ -120,6 +120,23 @@ fn a_lost_action_becomes_unknown_if_the_chosen_branch_of_a_fork_has_it() -> Resu
         simulation.finish()?;
     }
     Ok(())
+}
+
+/// `ClientProtocol` fails at a `history_lost` after the first `sync` of the chosen branch.
+#[test]
+fn a_client_keeps_its_history_after_the_sync_of_a_forks_choice() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    pay_durably(&mut simulation, 0)?;
+    let images = simulation.copy_disks();
+    pay_durably(&mut simulation, 1)?;
+    let [first, _] = prove_fork(&mut simulation, &images)?;
+    assert_eq!(simulation.finish_recovery(RecoveryChoice::from_history(first))?, Ok(()));
+    for gateway in [GATEWAYS[1], GATEWAYS[2]] {
+        simulation.connect_player(0, gateway)?;
+        pay_durably(&mut simulation, 0)?;
+    }
+    restart_cluster(&mut simulation)?;
+    simulation.finish().map(drop)
 }
 
 /// One branch abandons the epoch of a payment, and the other completes it. Returns that epoch, once the
