@@ -280,6 +280,23 @@ fn a_restored_object_takes_its_gold_back_from_the_receiver() {
 }
 
 #[test]
+#[should_panic(expected = "the second plan was skipped")]
+fn known_issue_an_object_can_be_restored_to_one_snapshot_twice_without_a_ticket() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [character, _] = cluster.find_characters();
+    let before = cluster.run_json("snapshot create")["id"].take();
+    let (id, path) = (character["id"].as_str().unwrap(), get_plan_path(&cluster, "plan"));
+    let [first_gain, second_gain] = [(); 2].map(|()| {
+        cluster.run_command(&format!("repair mint {id} --amount 5"));
+        cluster.run_command(&format!("object restore {id} --snapshot {before} --output {path}"));
+        apply_plan(&cluster, &path);
+        cluster.get_gold_gain(&character)
+    });
+    assert_eq!(first_gain, 0);
+    assert_eq!(second_gain, 0, "the second plan was skipped");
+}
+
+#[test]
 fn a_time_after_a_restore_selects_no_snapshot_that_it_revoked() {
     let cluster = TestCluster::start(NO_TRANSFERS);
     let [character, _] = cluster.find_characters();

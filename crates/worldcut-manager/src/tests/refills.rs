@@ -68,6 +68,25 @@ fn a_resident_shard_leaves_another_host_whose_server_loads_cold_rows() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the refill waits for the cold rows")]
+fn known_issue_an_empty_server_gets_a_second_large_shard_while_the_first_loads() {
+    let (mut cluster, refilled) = (Cluster::launch(3, 6), to_server(0));
+    cluster.start_node(refilled);
+    for server in (0..6).map(to_server) {
+        cluster.edit_server_status(server, move |status| {
+            for load in status.load.iter_mut().flat_map(|load| &mut load.shards) {
+                load.live_bytes = SHARD_BYTES;
+                status.residency.partial_shards.extend((server == refilled).then_some(load.shard));
+            }
+        });
+    }
+    cluster.run_until(SECOND, |cluster| cluster.count_shards(refilled) == 0);
+    cluster.run_until(20 * SECOND, |cluster| cluster.count_shards(refilled) > 0);
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.count_shards(refilled) > 1, "the refill waits for the cold rows");
+}
+
 /// Makes each shard lack its cold rows for `stream_duration` after it has arrived on a server, and gives
 /// another machine much steal time every 4 s. `clock` must follow the cluster's time.
 fn edit_statuses(cluster: &mut Cluster, clock: &Rc<Cell<Duration>>, stream_duration: Duration) {

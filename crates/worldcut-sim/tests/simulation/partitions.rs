@@ -49,10 +49,13 @@ fn a_lasting_one_way_partition_costs_one_rollback_at_most() -> Result {
 }
 
 /// Returns the rollbacks and the excluded servers after an outage between the last two of four
-/// machines. It affects `server_count` of the three servers of each, and only one link has traffic at first.
+/// machines. It affects `server_count` of at least three servers of each, and only one link has traffic at first.
 fn partition_machines(server_count: usize) -> Result<(u64, Vec<NodeId>)> {
-    let plan = Plan { machine_count: 4, server_count: 12, ..Plan::without_faults(4) };
-    let mut simulation = start_cluster(Plan { player_count: 24, has_views: false, ..plan })?;
+    let total_count = 4 * server_count.max(3);
+    let player_count = 2 * total_count;
+    let plan =
+        Plan { machine_count: 4, server_count: total_count as u32, ..Plan::without_faults(4) };
+    let mut simulation = start_cluster(Plan { player_count, has_views: false, ..plan })?;
     let placement = simulation.get_placement().clone();
     let get_machine = |server: NodeId| placement.topology.get_machine(server).unwrap();
     let list_servers = |machine| {
@@ -61,14 +64,15 @@ fn partition_machines(server_count: usize) -> Result<(u64, Vec<NodeId>)> {
     };
     let find_player = |server| {
         let get_shard = |index| simulation.get_plan().get_player(index).get_home();
-        (0..24).find(|index| placement.shards[get_shard(*index).to_index()].server == server)
+        (0..player_count)
+            .find(|index| placement.shards[get_shard(*index).to_index()].server == server)
     };
     let [senders, receivers] = [2, 3].map(list_servers);
     let [payers, payees] = [&senders, &receivers]
         .map(|servers| Vec::from_iter(servers.iter().map(|it| find_player(*it).unwrap())));
     let outage = Outage::between(senders, receivers);
     simulation.inject_fault(Fault::Outage(outage), Duration::from_secs(20));
-    for (payer, payee) in payers.into_iter().zip(payees) {
+    for (payer, payee) in payers.into_iter().zip(payees).step_by((server_count / 2).max(1)) {
         submit_payment(&mut simulation, payer, payee);
         simulation.run_for(Duration::from_secs(5))?;
     }
@@ -84,6 +88,13 @@ fn a_partition_of_two_machines_costs_one_rollback_although_most_of_its_links_are
     let (rollback_count, excluded) = partition_machines(3)?;
     assert_eq!((rollback_count, excluded.len()), (1, 3), "{excluded:?}");
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "an untested link has caused a rollback")]
+fn known_issue_a_partition_of_two_machines_with_17_servers_each_costs_one_rollback() {
+    let (rollback_count, _) = partition_machines(17).unwrap();
+    assert!(rollback_count <= 1, "an untested link has caused a rollback");
 }
 
 #[test]

@@ -31,6 +31,19 @@ fn known_issue_a_clone_of_the_volumes_that_pushes_first_does_not_displace_the_or
 }
 
 #[test]
+#[should_panic(expected = "runs on a copy of the data")]
+fn known_issue_a_cluster_that_has_replaced_every_machine_between_two_pushes_is_no_clone() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    backup.push_from(&cluster);
+    for index in 0..4 {
+        cluster.run_command(&format!("machine replace machine-{index}"));
+    }
+    cluster.run_command("down");
+    cluster.run_command("up --detach");
+    backup.push_from(&cluster);
+}
+
+#[test]
 #[should_panic(expected = "two clusters generated the same item id")]
 fn known_issue_restores_of_separate_copies_of_a_backup_never_share_an_id() {
     let (original, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());

@@ -92,6 +92,19 @@ fn a_revoked_operators_tokens_are_refused() {
 }
 
 #[test]
+#[should_panic(expected = "a gateway has accepted the token")]
+fn known_issue_a_revoked_operator_cannot_sign_with_the_shared_secret() {
+    let authority = TestCluster::new();
+    authority.run_command(&format!("init --workload {WORKLOAD} --hosts 127.0.0.1"));
+    fs::write(get_path(&authority, "token.secret"), SECRET).unwrap();
+    let host = issue_directory(&authority, "--machine machine-0");
+    start_hosts(std::slice::from_ref(&host));
+    let alice = issue_directory(&authority, "--operator alice");
+    authority.run_command("credentials revoke alice");
+    expect_refusal(&authority, &issue_token(&alice), "revoked");
+}
+
+#[test]
 fn a_rotation_reaches_every_gateway_and_outlasts_an_outdated_directory() {
     let operator = initialize_cluster();
     let hosts =
