@@ -3,7 +3,7 @@
 //! Every actor therefore makes progress however long the backlog is, so that its gateway's
 //! timer repeats nothing, and one with many or slow actions delays no other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use worldcut_protocol::ids::{NodeId, ObjectId, ShardId};
@@ -24,6 +24,9 @@ const REQUEST_COST: usize = 256;
 /// The queues take this much whatever `server.max_queue_bytes` is. A gateway repeats a dropped
 /// request only after a timeout, so they must hold the work for that long.
 const MIN_QUEUE_COST: usize = 8 << 20;
+
+/// The requests that precede a `Detach` have this many ticks to start, and are then dropped.
+const DETACH_TIMEOUT_TICKS: u64 = 20;
 
 /// The requests that share one queue.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,6 +69,9 @@ pub(super) struct RequestQueue {
     keyframe_limits: ActorLimits,
     /// The flows that are suspended until the actor of their oldest request is resident.
     waiting_flows: BTreeMap<RequestFlow, (ShardId, ObjectId)>,
+    tick_count: u64,
+    /// Each recent `Detach`, with the `tick_count` of its deadline and its gateway, oldest first.
+    detaches: VecDeque<(u64, NodeId, SessionRequest)>,
 }
 
 impl RequestQueue {
@@ -76,7 +82,29 @@ impl RequestQueue {
         self.keyframe_limits.resume_actors(now, |actor| {
             self.queues.set_suspended(RequestFlow::Keyframes(actor), false)
         });
+        self.tick_count += 1;
+        while let Some((_, gateway, detach)) =
+            self.detaches.pop_front_if(|(deadline, ..)| *deadline <= self.tick_count)
+        {
+            self.drop_backlog(gateway, detach);
+        }
         self.queues.decay_costs();
+    }
+
+    /// If requests of the connection of `detach` still wait in its actor's flow, drops them, and
+    /// queues `detach` outside that flow's limits. A client that returns learns which did not start.
+    fn drop_backlog(&mut self, gateway: NodeId, detach: SessionRequest) {
+        let dropped_cost = self.queues.update_items(RequestFlow::Actor(detach.actor), |queue| {
+            let is_closed = |request: &SessionRequest| request.connection == detach.connection;
+            let requests = queue.iter().map(|(_, request)| request);
+            let cost = requests.filter(|it| is_closed(it)).map(get_cost).sum::<usize>();
+            queue.retain(|(_, request)| !is_closed(request));
+            cost
+        });
+        if dropped_cost > 0 {
+            self.cost = self.cost - dropped_cost + get_cost(&detach);
+            self.queues.push_item(RequestFlow::Connection(detach.connection), (gateway, detach));
+        }
     }
 
     /// Resumes the waiting flows whose actor `is_ready`.
@@ -89,6 +117,10 @@ impl RequestQueue {
     /// is reserved for flows that have nothing queued.
     fn push_request(&mut self, gateway: NodeId, request: SessionRequest, max_cost: usize) {
         let flow = RequestFlow::new(&request);
+        if let RequestKind::Detach = request.kind {
+            let detach = SessionRequest { kind: RequestKind::Detach, ..request };
+            self.detaches.push_back((self.tick_count + DETACH_TIMEOUT_TICKS, gateway, detach));
+        }
         self.queues.update_items(flow, |queue| {
             // A feed's request takes the turn of an earlier one, so a repeat or a closed feed costs no keyframe.
             if let RequestFlow::Keyframes(_) = flow
@@ -357,6 +389,20 @@ mod tests {
             served.filter(|(_, it)| matches!(&it.kind, RequestKind::Feed(it) if it.needs_keyframe));
         assert!(keyframes.filter_map(|(_, it)| it.connection.to_feed()).eq(0..10));
         assert_eq!(queue.cost, 0);
+    }
+
+    #[test]
+    fn a_detach_that_a_full_queue_has_dropped_still_ends_the_backlog() {
+        let (mut queue, connection) =
+            (RequestQueue::default(), ConnectionId { term: 1, counter: 1 });
+        push_actions(&mut queue, connection, 0..1_000);
+        let kind = RequestKind::Detach;
+        let request = SessionRequest { shard: ShardId(0), actor: ObjectId(1), connection, kind };
+        queue.push_request(NodeId::new(Role::Gateway, 0), request, 499 * REQUEST_COST);
+        (0..DETACH_TIMEOUT_TICKS).for_each(|_| queue.start_tick(Time::ZERO));
+        let served = queue.pop_request(RequestFlow::Connection(connection));
+        assert!(served.is_some_and(|(_, it)| matches!(it.kind, RequestKind::Detach)));
+        assert!(queue.queues.is_empty() && queue.cost == 0);
     }
 
     #[test]

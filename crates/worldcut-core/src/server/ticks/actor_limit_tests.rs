@@ -71,7 +71,7 @@ impl Fixture {
     /// Starts a new session through the next of three gateways.
     fn connect_and_submit(&mut self, principal: Principal, action_count: u64) {
         self.connection.counter += 1;
-        let (shard, connection) = (ShardId(0), self.connection);
+        let connection = self.connection;
         let attach = RequestKind::Attach {
             session: connection.counter.to_string(),
             ack_seq: 0,
@@ -88,8 +88,23 @@ impl Fixture {
             ack_seq: 0,
             json: json.into(),
         });
-        let actor = ObjectId::from_zone(shard);
-        let kinds = std::iter::once(attach).chain(actions);
+        self.send_requests(connection, std::iter::once(attach).chain(actions));
+    }
+
+    fn send_detach(&mut self, connection: ConnectionId) {
+        self.send_requests(connection, std::iter::once(RequestKind::Detach));
+    }
+
+    fn is_connected(&self) -> bool {
+        !self.server.shards[0].shard.table.indexes.connections.is_empty()
+    }
+
+    fn send_requests(
+        &mut self,
+        connection: ConnectionId,
+        kinds: impl Iterator<Item = RequestKind>,
+    ) {
+        let (shard, actor) = (ShardId(0), ObjectId::from_zone(ShardId(0)));
         let executor = &self.server.executor;
         let batch = SessionRequests {
             history: executor.lineage.get_current().id,
@@ -171,6 +186,44 @@ fn a_player_that_is_over_its_limit_attaches_at_once() {
     let events = fixture.run_for(5);
     assert!(events.iter().any(|it| matches!(it, EventKind::Attached { .. })), "{events:?}");
     assert!(!events.iter().any(|it| matches!(it, EventKind::Result { .. })), "{events:?}");
+}
+
+#[test]
+fn the_backlog_of_a_closed_connection_ends_within_a_second() {
+    for principal in [Principal::Player, Principal::Service(1)] {
+        let mut fixture = Fixture::new(10_000);
+        fixture.connect_and_submit(principal, 1_000);
+        fixture.run_for(1_000);
+        assert!(fixture.is_connected());
+        fixture.send_detach(fixture.connection);
+        fixture.run_for(1_100);
+        assert!(!fixture.is_connected(), "{principal:?} is still connected");
+        assert_eq!(fixture.count_results(5_000), 0);
+    }
+}
+
+#[test]
+fn the_last_actions_of_a_closed_connection_run() {
+    let mut fixture = Fixture::new(10_000);
+    fixture.connect_and_submit(Principal::Player, 20);
+    fixture.send_detach(fixture.connection);
+    assert_eq!(fixture.count_results(500), 20);
+    assert!(!fixture.is_connected());
+}
+
+#[test]
+fn the_end_of_a_connection_drops_no_action_of_its_successor() {
+    let mut fixture = Fixture::new(10_000);
+    fixture.connect_and_submit(Principal::Player, 1_000);
+    fixture.run_for(1_000);
+    fixture.send_detach(fixture.connection);
+    fixture.connect_and_submit(Principal::Player, 100);
+    let seqs = fixture.run_for(6_000).into_iter().filter_map(|event| match event {
+        EventKind::Result { seq, .. } => Some(seq),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(seqs), Vec::from_iter(1..=100));
+    assert!(fixture.is_connected());
 }
 
 #[test]
