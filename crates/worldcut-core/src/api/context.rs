@@ -231,6 +231,22 @@ impl<'a> Context<'a> {
         result
     }
 
+    /// Lets an engine handler run the serializers, upgrades or key checks of the game's type with
+    /// `tag`. Unless the watchdog already sees a handler, `step` is tracked and quarantined under `tag`.
+    pub(super) fn run_type_code<T>(
+        &mut self,
+        tag: u32,
+        step: impl FnOnce(&Game) -> Result<T>,
+    ) -> Result<T> {
+        if self.executor.process.tracker.get_running_handler().is_some() {
+            return step(self.game);
+        }
+        self.executor.enter_handler(HandlerId { object: self.id, tag })?;
+        let result = step(self.game);
+        self.executor.leave_handler(self.game, result.as_ref().err());
+        result
+    }
+
     fn get_component_tag<C: Component>(&self) -> u32 {
         self.game.check_tag_owner::<C>(C::TAG);
         const { get_row_tag(C::TAG) }

@@ -108,7 +108,7 @@ impl Game {
             actions: Map::default(),
             rate_limited_actions: BTreeSet::new(),
             inputs: Map::default(),
-            sources: super::subscriptions::list_builtin_sources(),
+            sources: Vec::new(),
             has_credit_handlers: false,
             handlers: Map::default(),
             continuations: Map::default(),
@@ -139,6 +139,7 @@ impl Game {
         game.add_type::<super::Credit>();
         game.add_type::<crate::world::ContinuationRetry>();
         super::resources::register_resources(&mut game);
+        super::subscriptions::register_builtin_sources(&mut game);
         game.has_builtins = true;
         game
     }

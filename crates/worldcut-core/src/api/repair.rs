@@ -186,10 +186,11 @@ pub(crate) fn replace_component(
     context.executor.staging.outbox_rows.push((record_key, record));
     old_keys.into_iter().for_each(|key| context.remove_row(RowKey::new(row_tag, key)));
     for (key, row) in rows {
-        context.game.check_key(type_tag, *key)?;
-        let typed = Typed::from_row(type_tag, row)?;
-        (entry.check_value)(typed)?;
-        context.game.sampler.observe_value(typed);
+        context.run_type_code(type_tag, |game| {
+            game.check_key(type_tag, *key)?;
+            let typed = Typed::from_row(type_tag, row)?;
+            (entry.check_value)(typed).map(|()| game.sampler.observe_value(typed))
+        })?;
         let value = Value::from(&row[..]);
         context.executor.staging.rows.write_row(RowKey::new(row_tag, *key), value);
     }

@@ -18,9 +18,10 @@ type Rule = Box<dyn Fn(&Target) -> bool + Send + Sync>;
 pub(crate) struct Source {
     pub name: &'static str,
     pub kind: SourceKind,
-    /// The rule's [`worldcut_protocol::quarantine::HandlerId::tag`], and the rule. Without one, only
-    /// the object's own client may subscribe.
-    pub rule: Option<(u32, Rule)>,
+    /// The [`worldcut_protocol::quarantine::HandlerId::tag`] of its rule and of its rows' serializers.
+    pub tag: u32,
+    /// Without one, only the object's own client may subscribe.
+    pub rule: Option<Rule>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,9 +47,9 @@ impl SourceKind {
     }
 }
 
-pub(super) fn list_builtin_sources() -> Vec<Source> {
-    let sources = [("balances", SourceKind::Balances), ("items", SourceKind::Items)];
-    sources.map(|(name, kind)| Source { name, kind, rule: None }).into()
+pub(super) fn register_builtin_sources(game: &mut Game) {
+    game.add_source("balances", SourceKind::Balances, None);
+    game.add_source("items", SourceKind::Items, None);
 }
 
 /// The object to which a client subscribes, as the subscription's rule sees it.
@@ -94,7 +95,7 @@ impl Game {
         rule: impl Fn(&Target) -> bool + Send + Sync + 'static,
     ) {
         self.add_component::<C>();
-        self.add_source(name, SourceKind::Component(C::TAG), Box::new(rule));
+        self.add_source(name, SourceKind::Component(C::TAG), Some(Box::new(rule)));
     }
 
     /// Lets clients subscribe, under `name`, to the messages of type `M` that an object passes to
@@ -105,14 +106,14 @@ impl Game {
         rule: impl Fn(&Target) -> bool + Send + Sync + 'static,
     ) {
         assert!(self.find_topic::<M>().is_none(), "{} has two topics", type_name::<M>());
-        self.add_source(name, SourceKind::Topic(TypeId::of::<M>()), Box::new(rule));
+        self.add_source(name, SourceKind::Topic(TypeId::of::<M>()), Some(Box::new(rule)));
     }
 
-    fn add_source(&mut self, name: &'static str, kind: SourceKind, rule: Rule) {
+    fn add_source(&mut self, name: &'static str, kind: SourceKind, rule: Option<Rule>) {
         assert!(name.len() <= MAX_NAME_BYTES, "the name {name} has over {MAX_NAME_BYTES} bytes");
         assert!(self.find_source(name).is_none(), "subscription {name} is registered twice");
         let tag = self.reserve_handler_name(format!("subscription:{name}"));
-        self.sources.push(Source { name, kind, rule: Some((tag, rule)) });
+        self.sources.push(Source { name, kind, tag, rule });
     }
 
     /// Returns the index in `sources`.

@@ -24,6 +24,7 @@ mod rate_limits;
 mod repair_plans;
 mod residency;
 mod resources;
+mod serializers;
 mod sessions;
 mod space_ticks;
 mod spaces;

@@ -377,8 +377,9 @@ fn stage_recreation(context: &mut Context, recreation: &Recreation) -> Result<()
         Error::new(Error::INVALID_ACTION, format!("the game has no type with tag {type_tag}"))
     })?;
     let data = Typed::from_row(type_tag, row)?;
-    (entry.check_value)(data)?;
-    context.game.sampler.observe_value(data);
+    context.run_type_code(type_tag, |game| {
+        (entry.check_value)(data).map(|()| game.sampler.observe_value(data))
+    })?;
     let minted = AttachedAssets { items: vec![(item, data)], ..AttachedAssets::default() };
     context.deposit_attached_assets(MAIN_POCKET, &minted);
     context.executor.staging.mints.push((Holding::Item(item), REPAIR_REASON));

@@ -164,7 +164,7 @@ fn start_replacement(
     });
     if let Some(value) = value {
         // A patch can have come between the action and this request.
-        cx.game.convert_to_json(value)?;
+        cx.run_type_code(tag, |game| game.convert_to_json(value))?;
     }
     let row = codec::encode(&ResourceRow { revision: cx.generate_id()?.0, tag, value });
     let others = cx.list_rows(tag::RESOURCE).filter(|(other, _)| *other != u64::from(tag));

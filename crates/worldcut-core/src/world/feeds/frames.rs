@@ -100,18 +100,19 @@ impl<'a> FrameEncoder<'a> {
         Some((EventKind::Feed(Box::new(frame)), has_ended))
     }
 
-    /// Runs `step` under the watchdog and the quarantine of the rule of `source`, and catches a panic
-    /// of the rule or of a type's `Serialize`.
+    /// Runs `step` under the watchdog and the quarantine of `source`, and catches a panic
+    /// of its rule or of a type's `Serialize`.
     fn run_game_code<T>(
         &mut self,
         executor: &mut Executor,
         source: &Source,
         step: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        let handler = source.rule.as_ref().map(|&(tag, _)| HandlerId { object: self.id, tag });
-        if let Some(Err(error)) = handler.map(|handler| executor.enter_handler(handler)) {
+        if let Err(error) = executor.enter_handler(HandlerId { object: self.id, tag: source.tag }) {
             let (name, id) = (source.name, self.id);
-            let message = format!("the rule of subscription {name} on object {id} is quarantined");
+            let part = if source.rule.is_some() { "rule" } else { "serializer" };
+            let message =
+                format!("the {part} of subscription {name} on object {id} is quarantined");
             return Err(Error::new(error.code, message));
         }
         let (result, panic_error) = match catch_unwind(AssertUnwindSafe(|| step(self))) {
@@ -122,9 +123,7 @@ impl<'a> FrameEncoder<'a> {
                 (Err(error.clone()), Some(error))
             }
         };
-        if handler.is_some() {
-            executor.leave_handler(self.game, panic_error.as_ref());
-        }
+        executor.leave_handler(self.game, panic_error.as_ref());
         result
     }
 
@@ -134,7 +133,7 @@ impl<'a> FrameEncoder<'a> {
         let is_allowed = |subscriber: ObjectId| {
             let target = Target { id: *id, kind, object, subscriber, has_read_subscriber };
             match &source.rule {
-                Some((_, rule)) => rule(&target),
+                Some(rule) => rule(&target),
                 None => target.get_subscriber() == *id,
             }
         };
