@@ -24,7 +24,7 @@ use worldcut_protocol::transfers::Key;
 use super::client::Rejection;
 use super::lookup::ForeignId;
 use super::overview::Overview;
-use super::transfers::TransferReport;
+use super::transfers::{TooManyRecords, TransferReport};
 use super::{AdminClient, SnapshotReport, TransferQuery, metrics, parse_since};
 use crate::cluster::{Cluster, Status};
 use crate::runtime::Credentials;
@@ -107,6 +107,8 @@ impl From<anyhow::Error> for ApiError {
             StatusCode::CONFLICT
         } else if error.is::<ForeignId>() {
             StatusCode::NOT_FOUND
+        } else if error.is::<TooManyRecords>() {
+            StatusCode::UNPROCESSABLE_ENTITY
         } else {
             StatusCode::SERVICE_UNAVAILABLE
         };
@@ -354,4 +356,15 @@ async fn kill_server(
     }
     service.cluster.signal_node(parse_server(&name)?, crate::cluster::Signal::KILL)?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn too_many_records_are_no_failure_of_the_cluster() {
+        let error = ApiError::from(anyhow::Error::new(TooManyRecords(MAX_TRANSFER_COUNT)));
+        assert_eq!(error.status, StatusCode::UNPROCESSABLE_ENTITY);
+    }
 }

@@ -5,6 +5,7 @@ import { sendRequest } from "./session.js";
 
 const PAGE_ROW_COUNT = 1000;
 const RETRY_DELAY_MS = 2000;
+const TOO_MANY_RECORDS_STATUS = 422;
 
 const parameters = new URLSearchParams(location.search);
 const [id, since] = [parameters.get("id") ?? "", parameters.get("since") ?? "24h"];
@@ -79,12 +80,28 @@ function showReport({ snapshot, object, records, gaps, comparison_note }) {
   document.querySelector("main").hidden = false;
 }
 
+async function fetchReport(period) {
+  const response = await sendRequest(`api/objects/${encodeURIComponent(id)}?${new URLSearchParams({ since: period })}`);
+  return parseReport(await response.text());
+}
+
+/** Shows only the holdings if the period has too many records. */
+async function loadReport() {
+  try {
+    showReport(await fetchReport(since));
+  } catch (error) {
+    if (error.status !== TOO_MANY_RECORDS_STATUS) throw error;
+    showReport({ ...await fetchReport("0s"), records: [] });
+    getElement("count").textContent = `too many since ${since}.`;
+    showProblems([error.message]);
+  }
+}
+
 async function refreshPage() {
   let needsLogin = false;
   clearTimeout(retryTimer);
   try {
-    const response = await sendRequest(`api/objects/${encodeURIComponent(id)}?${new URLSearchParams({ since })}`);
-    showReport(parseReport(await response.text()));
+    await loadReport();
   } catch (error) {
     needsLogin = error.status === 401;
     if (needsLogin) {

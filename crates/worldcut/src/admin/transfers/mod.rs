@@ -15,7 +15,7 @@ use worldcut_protocol::transfers::{Batch, Reader};
 pub(crate) use self::feed::{FeedCursor, FeedLine, TransferFeed};
 pub(super) use self::record::RecordKind;
 pub(crate) use self::record::{TransferGap, TransferRecord};
-pub(crate) use self::search::{TransferQuery, TransferReport, parse_since};
+pub(crate) use self::search::{TooManyRecords, TransferQuery, TransferReport, parse_since};
 use super::connection::{Connection, Incoming, Mailbox};
 
 /// A reader continues without a store that is silent for this long.

@@ -25,9 +25,14 @@ const PENDING_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct TransferQuery {
     pub key: Key,
     pub min_unix_time_ms: u64,
-    /// The search fails if it finds more records than this.
+    /// The search fails with [`TooManyRecords`] if it finds more records than this.
     pub max_record_count: usize,
 }
+
+/// A search has exceeded this `max_record_count`, which repeating it does not change.
+#[derive(Debug, thiserror::Error)]
+#[error("more than {0} records match; shorten `since`")]
+pub(crate) struct TooManyRecords(pub usize);
 
 /// Returns the Unix time in milliseconds that an age or a time stands for.
 pub(crate) fn parse_since(text: &str) -> Result<u64> {
@@ -179,10 +184,7 @@ impl SnapshotReader {
                     && entries.insert((id, history), batch.entries.slice_ref(bytes)).is_none();
                 match_count += usize::from(is_new && record.unix_time_ms >= query.min_unix_time_ms);
             }
-            ensure!(
-                match_count <= max_count,
-                "more than {max_count} records match; shorten `since`"
-            );
+            ensure!(match_count <= max_count, TooManyRecords(max_count));
             Ok(true)
         })
         .await?;
