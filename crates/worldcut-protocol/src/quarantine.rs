@@ -122,7 +122,7 @@ pub struct ProcessEnd {
     pub jobs: [Option<RunningJob>; GAME_JOB_THREAD_COUNT],
     /// The tick thread was in no handler, so the report names one of `jobs`.
     pub has_only_jobs: bool,
-    /// It has exited with a nonzero status, so nothing has killed it.
+    /// It has exited with a nonzero status, aborted or faulted, so nothing has killed it.
     pub has_exited: bool,
 }
 

@@ -75,6 +75,7 @@ fn cause_failure(mode: &str) -> ! {
         #[expect(unsafe_code, reason = "safe code cannot cause a segmentation fault")]
         "segfault" => panic!("{:?}", unsafe { (8 as *mut u8).write_volatile(1) }),
         "overflow" => panic!("returned {}", recurse(0)),
+        "worker_overflow" => panic!("{:?}", std::thread::spawn(|| recurse(0)).join()),
         "hang" => loop {
             std::thread::sleep(Duration::from_secs(1));
         },
@@ -463,6 +464,7 @@ fn main() -> ExitCode {
             "immediate_exit",
             LONG_FAILURE_TIMEOUT_MS,
         ),
+        ("job_whose_thread_overflows", "schedule_job", "worker_overflow", LONG_FAILURE_TIMEOUT_MS),
         ("saved_starved_spin", "schedule", "starved_spin", 2_000),
     ];
     trials.extend(known_issues.map(|(name, kind, mode, timeout_ms)| {

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
 use anyhow::Result;
@@ -54,7 +55,7 @@ pub(super) struct Trackers(BTreeMap<NodeId, TrackedProcess>);
 impl Trackers {
     pub(super) fn record_status(&mut self, node: NodeId, status: ExitStatus) {
         if let Some(process) = self.0.get_mut(&node) {
-            process.has_exited = status.code().is_some_and(|code| code != 0);
+            process.has_exited = has_ended_itself(status);
         }
     }
 
@@ -82,9 +83,28 @@ impl Trackers {
     }
 }
 
+/// Returns whether a process has failed by an exit, an abort or a fault of the processor, and not by a kill.
+fn has_ended_itself(status: ExitStatus) -> bool {
+    let signals = [libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE];
+    status.signal().map_or(!status.success(), |signal| signals.contains(&signal))
+}
+
 fn open_tracker(pid: u32) -> Option<File> {
     let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
     let target = format!("/memfd:{FILE_NAME} (deleted)");
     let mut paths = descriptors.map(|descriptor| descriptor.path());
     File::open(paths.find(|path| fs::read_link(path).is_ok_and(|link| link == *target))?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_abort_and_a_fault_count_as_exits_and_a_kill_does_not() {
+        let (success, failure) = (0, 3 << 8);
+        let statuses = [success, failure, libc::SIGABRT, libc::SIGSEGV, libc::SIGKILL];
+        let actual = statuses.map(|status| has_ended_itself(ExitStatus::from_raw(status)));
+        assert_eq!(actual, [false, true, true, true, false]);
+    }
 }
