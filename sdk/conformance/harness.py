@@ -22,6 +22,7 @@ The line `forget 5` forgets the outcomes before that `action_id`.
 For the line `reread`, it waits for the outcome of the last action again, and prints
 `{"event": "reread", "status": "revoked", "has_result": false}`.
 
+The TypeScript and C# drivers take `has_infinite_timeouts`.
 The C# driver also takes `frame_period_ms`, with which it runs a game engine's synchronization
 context; the lines `pause` and `resume` control that. For any other line that is not JSON, it prints
 `{"event": "rejected", "id": 0}`. Its callback throws after an update that has `throw_exception`,

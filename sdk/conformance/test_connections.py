@@ -113,6 +113,18 @@ def test_node_exits_after_closing_a_silent_connection(cleanup: ExitStack) -> Non
     driver.close_input(timeout_s=10)
 
 
+@pytest.mark.parametrize("language", ["typescript", "csharp"])
+def test_infinite_timeouts_do_not_expire(language: str, cleanup: ExitStack) -> None:
+    driver = start_driver(
+        language,
+        cleanup,
+        confirm_first_action,
+        driver_options={"has_infinite_timeouts": True},
+        process_request=lambda *_: time.sleep(0.2),
+    )
+    assert driver.wait_for_status(driver.submit_action(kind="pay")) == "durable"
+
+
 def test_an_infinite_python_timeout_schedules_no_nan_timer() -> None:
     async def list_timer_delays() -> list[float]:
         loop = asyncio.get_running_loop()

@@ -40,7 +40,7 @@ namespace Worldcut
         private Client(ClientOptions options)
         {
             this.options = options;
-            timeouts = new Timeouts(options.SilenceTimeout.TotalMilliseconds);
+            timeouts = new Timeouts(Timeouts.LimitTimeout(options.SilenceTimeout).TotalMilliseconds);
             callbacks = new Callbacks(options);
             outcomes = new OutcomeLog(options.OnOutcome == null ? null : callbacks.PostOutcome);
             subscriptions = new Subscriptions(callbacks.PostChanges);
@@ -54,9 +54,10 @@ namespace Worldcut
             if (options.Gateways.Count == 0) throw new ArgumentException("Gateways is empty");
             var client = new Client(options);
             var settled = Task.WhenAny(client.started.Task, client.Closed);
-            await WaitForAsync(settled, options.ConnectTimeout).ConfigureAwait(false);
+            var timeout = Timeouts.LimitTimeout(options.ConnectTimeout);
+            await WaitForAsync(settled, timeout).ConfigureAwait(false);
             if (client.started.Task.IsCompleted) return client;
-            var message = $"no gateway accepted the session within {options.ConnectTimeout}";
+            var message = $"no gateway accepted the session within {timeout}";
             throw client.Stop(new ClientException("unreachable", message));
         }
 
@@ -295,7 +296,8 @@ namespace Worldcut
             if (options.Gateways.FirstOrDefault(url => url == hinted) is not { } gateway) return;
             if (!timeouts.StartMove(clock.ElapsedMilliseconds)) return;
             var target = new GatewaySocket();
-            pendingMove = (target, target.ConnectAsync(gateway, options.SilenceTimeout, token), location);
+            var timeout = Timeouts.LimitTimeout(options.SilenceTimeout);
+            pendingMove = (target, target.ConnectAsync(gateway, timeout, token), location);
         }
 
         /// <summary>Returns the first frame from target, or null if that refuses the move.</summary>

@@ -1,5 +1,6 @@
 #nullable enable
 using System;
+using System.Threading;
 
 namespace Worldcut
 {
@@ -21,6 +22,8 @@ namespace Worldcut
         /// <summary>How long hints are ignored after a move, and after the start of one that fails.</summary>
         private const double MoveIntervalMs = 1_000;
         private const double FailedMoveIntervalMs = 30_000;
+        /// <summary>A timer refuses over 2^31 ms, and MaxSilenceFactor times this is below that.</summary>
+        private static readonly TimeSpan MaxTimeout = TimeSpan.FromHours(18);
 
         private readonly double silenceTimeoutMs;
         private double reconnectDelayMs = FirstReconnectDelayMs;
@@ -33,6 +36,10 @@ namespace Worldcut
         private double lastFrameTimeMs, keepaliveTimeMs, nextMoveTimeMs;
 
         public Timeouts(double silenceTimeoutMs) => this.silenceTimeoutMs = silenceTimeoutMs;
+
+        /// <summary>Returns the duration that timers use for an option's timeout, which may be infinite.</summary>
+        public static TimeSpan LimitTimeout(TimeSpan timeout) =>
+            timeout == Timeout.InfiniteTimeSpan || timeout > MaxTimeout ? MaxTimeout : timeout;
 
         /// <summary>Returns the longest delay before the next connection, and doubles the one after it.</summary>
         public double TakeReconnectDelay()

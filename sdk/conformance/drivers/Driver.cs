@@ -30,6 +30,8 @@ var options = new ClientOptions
         if (text.Contains("throw_exception")) throw new InvalidOperationException(text);
     },
 };
+if (config["has_infinite_timeouts"] != null)
+    (options.ConnectTimeout, options.SilenceTimeout) = (Timeout.InfiniteTimeSpan, TimeSpan.MaxValue);
 if (framePeriodMs == null) await RunClientAsync();
 else FrameContext.RunFrames(RunClientAsync, framePeriodMs.Value);
 

@@ -26,12 +26,13 @@ function subscribe(client, id, { name, object, first_key: firstKey, last_key: la
   return subscription;
 }
 
-const { gateways, token, resubmit_lost } = JSON.parse(process.argv[2]);
+const { gateways, token, resubmit_lost, has_infinite_timeouts } = JSON.parse(process.argv[2]);
 try {
   const client = await Client.connect({
     gateways,
     token,
     resubmitLost: resubmit_lost,
+    ...(has_infinite_timeouts && { connectTimeoutMs: Infinity, silenceTimeoutMs: Infinity }),
     onOutcome: ({ action_id, outcome: { status, result }, restored = null }) =>
       report("stream", { action_id, status, result: describeResult(result), restored }),
     onSync: ({ generation, restored, history_lost }) => {

@@ -10,7 +10,7 @@ import {
   type SubscriptionOptions,
   Subscriptions,
 } from "./subscriptions.js";
-import { Timeouts } from "./timeouts.js";
+import { MAX_TIMEOUT_MS, Timeouts } from "./timeouts.js";
 import { View } from "./view.js";
 
 export type { ActionResult, Outcome, OutcomeEvent } from "./outcomes.js";
@@ -97,7 +97,7 @@ export class Client {
   static async connect(options: ClientOptions): Promise<Client> {
     const client = new Client(options);
     await loadSocketClass();
-    const timeoutMs = options.connectTimeoutMs ?? 30_000;
+    const timeoutMs = Math.min(options.connectTimeoutMs ?? 30_000, MAX_TIMEOUT_MS);
     const message = `no gateway accepted the session within ${timeoutMs} ms`;
     const timer = setTimeout(() => client.#stop("unreachable", message), timeoutMs);
     const started = new Promise<void>((resolve) => (client.#resolveStarted = resolve));
@@ -122,7 +122,7 @@ export class Client {
       this.#outcomes,
       this.#subscriptions,
     );
-    this.#timeouts = new Timeouts(options.silenceTimeoutMs ?? 2_000);
+    this.#timeouts = new Timeouts(Math.min(options.silenceTimeoutMs ?? 2_000, MAX_TIMEOUT_MS));
     this.#selector = new GatewaySelector(options.gateways, this.#timeouts);
   }
 

@@ -17,6 +17,9 @@ const KEEPALIVE_INTERVAL_MS = 5_000;
 const MOVE_INTERVAL_MS = 1_000;
 const FAILED_MOVE_INTERVAL_MS = 30_000;
 
+/** A timer of over 2^31 ms fires at once, and `MAX_SILENCE_FACTOR` times this is below that. */
+export const MAX_TIMEOUT_MS = 18 * 3_600_000;
+
 /** Times and durations are in milliseconds. */
 export class Timeouts {
   #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;

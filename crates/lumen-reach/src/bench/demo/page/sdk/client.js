@@ -4,7 +4,7 @@ import { GatewaySelector } from "./selection.js";
 import { Session } from "./session.js";
 import { createSocket, discardSocket, loadSocketClass } from "./socket.js";
 import { Subscriptions, } from "./subscriptions.js";
-import { Timeouts } from "./timeouts.js";
+import { MAX_TIMEOUT_MS, Timeouts } from "./timeouts.js";
 import { View } from "./view.js";
 /** After these, a reconnect would fail again or displace the actor's newer client. */
 const FATAL_CODES = ["unauthorized", "malformed", "replaced", "full"];
@@ -50,7 +50,7 @@ export class Client {
     static async connect(options) {
         const client = new Client(options);
         await loadSocketClass();
-        const timeoutMs = options.connectTimeoutMs ?? 30_000;
+        const timeoutMs = Math.min(options.connectTimeoutMs ?? 30_000, MAX_TIMEOUT_MS);
         const message = `no gateway accepted the session within ${timeoutMs} ms`;
         const timer = setTimeout(() => client.#stop("unreachable", message), timeoutMs);
         const started = new Promise((resolve) => (client.#resolveStarted = resolve));
@@ -72,7 +72,7 @@ export class Client {
         const { onOutcome, resubmitLost = false } = options;
         this.#outcomes = new OutcomeLog(onOutcome && ((event) => runCallback(() => onOutcome(event))));
         this.#session = new Session(resubmitLost, options.gateways.length > 1, this.#outcomes, this.#subscriptions);
-        this.#timeouts = new Timeouts(options.silenceTimeoutMs ?? 2_000);
+        this.#timeouts = new Timeouts(Math.min(options.silenceTimeoutMs ?? 2_000, MAX_TIMEOUT_MS));
         this.#selector = new GatewaySelector(options.gateways, this.#timeouts);
     }
     /**
