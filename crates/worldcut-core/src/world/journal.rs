@@ -142,12 +142,17 @@ impl Journal {
             && let Some(entry) = self.rows.get_entry_mut(row.entry_number)
             && (entry.object, entry.key) == (object, key)
         {
+            let [old_bytes, new_bytes] = [entry.after.as_ref(), after].map(get_image_bytes);
+            if old_bytes != new_bytes {
+                let before_bytes = get_image_bytes(entry.before.as_ref());
+                self.byte_count += before_bytes.max(new_bytes);
+                self.byte_count -= before_bytes.max(old_bytes);
+            }
             copy_image(&mut entry.after, after);
             return row.entry_number;
         }
         let (before, number) = (old_row.map(|row| &row.value), self.rows.get_next_number());
-        let [before_bytes, after_bytes] =
-            [before, after].map(|image| get_row_bytes(image.map(|value| &**value)));
+        let [before_bytes, after_bytes] = [before, after].map(get_image_bytes);
         self.byte_count += size_of::<JournalEntry>() + before_bytes.max(after_bytes);
         let blank =
             JournalEntry { object, key, before: Some(Value::EMPTY), after: Some(Value::EMPTY) };
@@ -198,6 +203,11 @@ impl Journal {
             }
         }
     }
+}
+
+#[inline(always)]
+fn get_image_bytes(image: Option<&Value>) -> usize {
+    get_row_bytes(image.map(|value| &**value))
 }
 
 #[inline(always)]
