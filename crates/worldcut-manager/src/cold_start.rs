@@ -124,12 +124,16 @@ pub(super) fn list_required_stores(context: LeaderContext) -> Vec<NodeId> {
 }
 
 /// Returns whether some group has a quorum of running stores, but none has one without the stores whose
-/// files are copies. Those may be older than the last complete snapshot.
+/// files are copies. Those may be older than the last complete snapshot. A store that has started empty
+/// beside them is no original either, since it can have repaired itself from them.
 fn relies_on_copies(context: LeaderContext) -> bool {
     let health = context.health;
-    has_group_quorum(context, |store| health.is_up(store))
-        && !has_group_quorum(context, |it| {
-            health.is_up(it) && !health.stores[&it].status.head.is_copy
+    let find_head = |store| health.is_up(store).then(|| &health.stores[&store].status.head);
+    let mut stores = context.placement.topology.list_nodes(Role::Store);
+    stores.any(|store| find_head(store).is_some_and(|head| head.is_copy))
+        && has_group_quorum(context, |store| health.is_up(store))
+        && !has_group_quorum(context, |store| {
+            find_head(store).is_some_and(|head| !head.is_copy && !head.has_started_empty)
         })
 }
 

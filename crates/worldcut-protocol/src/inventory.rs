@@ -45,6 +45,8 @@ pub struct StoredHead {
     pub is_synced: bool,
     /// The store's files are copies, as from a backup, and no leader has confirmed since that it is current.
     pub is_copy: bool,
+    /// The store had no layer when its process started, and no leader has confirmed since that it is current.
+    pub has_started_empty: bool,
 }
 
 /// In `history`, `snapshot` lacks no change up to `tick`. A store has this only in memory. The

@@ -51,6 +51,8 @@ pub(super) struct ClusterView {
     pub is_diverged: bool,
     /// See [`worldcut_protocol::inventory::StoredHead::is_copy`].
     pub is_copy: bool,
+    /// See [`worldcut_protocol::inventory::StoredHead::has_started_empty`].
+    pub has_started_empty: bool,
     pub catalog: CatalogFile,
     pub recovery_file: RecoveryFile,
 }
@@ -75,6 +77,7 @@ impl ClusterView {
             idle_tick: IdleTick::default(),
             is_diverged: false,
             is_copy: false,
+            has_started_empty: false,
             recovery_file: RecoveryFile::open(disk.clone())?,
             catalog: CatalogFile::open(disk, watermark.complete > 0)?,
         })
@@ -208,6 +211,7 @@ impl ClusterView {
         requirements.placement = placement.clone();
         requirements.is_confirmed = directive.is_confirmed;
         self.is_copy &= !directive.is_confirmed;
+        self.has_started_empty &= !directive.is_confirmed;
         requirements.candidate = directive.candidate;
         repairer.is_schedule_due |= requirements.record_handoff(directive.complete);
         requirements.record_complete(now, directive.complete);

@@ -87,6 +87,7 @@ impl ClusterView {
             open_epochs: open_epochs.collect(),
             is_synced: writer.unconfirmed.is_empty(),
             is_copy: self.is_copy,
+            has_started_empty: self.has_started_empty,
         }
     }
 

@@ -154,7 +154,8 @@ impl Store {
         let scan = StartupScan::read(disk.clone())?;
         let mut random = Pcg64Mcg::seed_from_u64(config.incarnation);
         let StartupScan { files, index, damage, .. } = scan;
-        let view = ClusterView::open(config.id, disk, scan.watermark)?;
+        let mut view = ClusterView::open(config.id, disk, scan.watermark)?;
+        view.has_started_empty = index.graphs.is_empty();
         let transfers = TransferLog::new(&config, &files, &index, &view);
         let mut store = Self {
             archive: Archive { files, index, damage, deletions: Deletions::default() },

@@ -376,3 +376,29 @@ fn a_rollback_gives_no_shard_to_a_server_that_cannot_reach_its_stores() {
     cluster.run_for(15 * SECOND);
     assert_eq!(cluster.newest.generation, 2, "one lost server has cost several rollbacks");
 }
+
+#[test]
+fn a_cold_start_from_copied_and_empty_stores_waits_for_the_late_one() {
+    for has_copies in [true, false] {
+        let mut cluster = Cluster::launch(6, 6);
+        let empty_stores = cluster.get_placement().groups[0].stores[..2].to_vec();
+        let stores = (0..6).map(super::to_store);
+        let late_store = stores.clone().rfind(|it| !empty_stores.contains(it)).unwrap();
+        cluster.kill_all();
+        for store in stores {
+            let is_empty = empty_stores.contains(&store);
+            cluster.edit_store_status(store, move |status| {
+                status.head.is_copy = has_copies && !is_empty;
+                status.head.has_started_empty = is_empty;
+            });
+        }
+        cluster.start_all();
+        cluster.kill_node(late_store);
+        if has_copies {
+            cluster.run_for(10 * SECOND);
+            cluster.expect_blocked(&format!("the cold start waits for {late_store}"));
+            cluster.start_node(late_store);
+        }
+        cluster.expect_progress(10 * SECOND);
+    }
+}

@@ -105,3 +105,14 @@ fn an_abandoned_branch_stays_void_after_a_power_loss_at_any_time() {
         assert!(cluster.can_restore(&[0], cluster.complete), "step_count = {step_count}");
     }
 }
+
+#[test]
+fn a_store_reports_an_empty_start_until_a_leader_confirms_that_it_is_current() {
+    let mut cluster = Cluster::new(1);
+    assert!(cluster.get_status(0).head.has_started_empty);
+    cluster.complete_snapshots(2);
+    cluster.run_for(SECOND);
+    assert!(!cluster.get_status(0).head.has_started_empty);
+    cluster.start_store(0);
+    assert!(!cluster.get_status(0).head.has_started_empty);
+}
