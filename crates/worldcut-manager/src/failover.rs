@@ -219,7 +219,7 @@ pub(super) fn assign_lost_shards(
         return Ok(());
     }
     unplaced.sort();
-    let sizes = unplaced.iter().map(|shard| health.shard_sizes.get_memory_bytes(*shard));
+    let sizes = unplaced.iter().map(|shard| health.shard_sizes.get_max_memory_bytes(*shard));
     Err(format!(
         "no server has the memory for shards {}, which need {} MiB: start the missing servers, or \
          free memory",

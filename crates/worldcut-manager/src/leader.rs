@@ -98,10 +98,9 @@ impl Leader {
         options: ManagerOptions,
     ) -> Self {
         let mut health = Health::new(now, &config.settings.failure);
-        // The stored sizes may predate a limit on resident rows.
-        if config.settings.server.max_resident_bytes == 0 {
-            health.shard_sizes = ShardSizes::from_stored(list_stored_sizes(&raft_node.catalog));
-        }
+        let has_limit = config.settings.server.max_resident_bytes != 0;
+        health.shard_sizes =
+            ShardSizes::from_stored(list_stored_sizes(&raft_node.catalog), has_limit);
         if let (Some(previous), Some(placement)) =
             (raft_node.get_previous_leader(), &raft_node.catalog.placement)
         {

@@ -26,6 +26,11 @@ impl<T> NodeTable<T> {
         Some(value)
     }
 
+    pub(super) fn get_mut(&mut self, node: &NodeId) -> Option<&mut T> {
+        let slot = self.0.get_mut(node.role as usize)?.get_mut(node.index as usize)?;
+        slot.as_mut().map(|(_, value)| value)
+    }
+
     pub(super) fn contains_key(&self, node: &NodeId) -> bool {
         self.get(node).is_some()
     }

@@ -129,6 +129,10 @@ impl Server {
                 shard: *shard,
                 object_count: owned.shard.table.indexes.object_count as u32,
                 live_bytes: owned.shard.table.get_byte_count() as u64,
+                evictable_bytes: owned
+                    .shard
+                    .estimate_evictable_bytes(self.executor.process.unix_time),
+                evicted_bytes: owned.shard.residency.evicted_bytes as u64,
                 busy_fraction: busy_time.div_duration_f32(elapsed),
                 split: owned.shard.read_split(*shard).map(Box::new),
                 cells: owned.shard.measure_cells(self.executor.map, self.executor.tick),

@@ -192,7 +192,7 @@ impl Rewrite {
         self.bases.iter().any(|base| !base.is_uploaded)
     }
 
-    fn has_base(&self, shard: ShardId) -> bool {
+    pub(super) fn has_base(&self, shard: ShardId) -> bool {
         self.bases.iter().any(|base| base.layer.shard == shard)
     }
 

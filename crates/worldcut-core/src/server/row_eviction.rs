@@ -129,9 +129,15 @@ impl Server {
             match (self.find_saved_epoch(id), self.shards.get_mut(&id)) {
                 (Some(saved_epoch), Some(owned)) => {
                     let shard = &mut owned.shard;
+                    // A base keeps the rows of its cut, so their eviction would free no memory. An early
+                    // base has a saved epoch only after it has released them.
+                    let has_base = self.executor.complete != 0 && self.run.rewrite.has_base(id);
                     while entry_count > 0 && byte_count > 0 && cost < STEP_COST {
                         let old_bytes = shard.table.get_byte_count();
                         (entry_count, cost) = (entry_count - 1, cost + 1);
+                        if has_base && shard.predates_scan(entry_count) {
+                            continue;
+                        }
                         let row_count =
                             shard.visit_resident_object(entry_count, saved_epoch, unix_time);
                         if row_count > 0 {

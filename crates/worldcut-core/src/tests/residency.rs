@@ -305,6 +305,26 @@ fn an_evicted_object_accepts_only_rows_of_the_size_that_it_had() {
 }
 
 #[test]
+fn only_the_cold_rows_of_an_unpinned_object_count_as_evictable() {
+    let (mut world, object) = create_world();
+    let (shard, key) = (&mut world.shards[0], RowKey::new(tag::FIRST_COMPONENT + 1, 0));
+    shard.build_resident_set(1, world.game.get_hot_tags(), Default::default());
+    let row = Value::from(&[0; 1_000][..]);
+    shard.table.write_row(object, key, Some(row.clone()));
+    shard.table.write_row(object, RowKey::TICKING, Some(Value::EMPTY));
+    assert_eq!(shard.estimate_evictable_bytes(Duration::ZERO), 0);
+    shard.table.write_row(object, RowKey::TICKING, None);
+    let measure_rows = |shard: &crate::world::Shard| {
+        (shard.estimate_evictable_bytes(Duration::ZERO), shard.residency.evicted_bytes)
+    };
+    assert_eq!(measure_rows(shard), (1_020, 0));
+    assert_eq!(shard.visit_resident_object(0, 1, Duration::ZERO), 1);
+    assert_eq!(measure_rows(shard), (0, 1_000));
+    shard.install_cold_rows(object, vec![(key, row)], 1).unwrap();
+    assert_eq!(measure_rows(shard), (1_020, 0));
+}
+
+#[test]
 fn each_journal_entry_is_visited_once_for_its_cold_change() {
     let (mut world, object) = create_world();
     let hot_tags = world.game.get_hot_tags();

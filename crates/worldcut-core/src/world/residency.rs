@@ -64,6 +64,8 @@ pub(crate) struct Residency {
     nonresident_objects: BTreeMap<ObjectId, MissingRows>,
     /// The number of `nonresident_objects` with each minimum epoch.
     min_epoch_counts: BTreeMap<Epoch, usize>,
+    /// The sum of the known sizes in `nonresident_objects`, without the rows' keys.
+    pub evicted_bytes: usize,
     pub history: TableHistory,
     /// Present if the server may evict.
     resident_set: Option<ResidentSet>,
@@ -172,13 +174,15 @@ impl Residency {
             !matches!(self.defects.0, Some(Defect::KeepMinEpoch | Defect::EvictUnsavedRows))
         });
         self.has_evicted_objects = true;
+        self.evicted_bytes += size.map_or(0, ColdSize::get_byte_count);
         self.nonresident_objects.insert(object, MissingRows { min_epoch, size });
         *self.min_epoch_counts.entry(min_epoch).or_default() += 1;
     }
 
     /// Makes `object` resident. Returns its minimum epoch, unless it already was.
     fn remove_nonresident(&mut self, object: ObjectId) -> Option<Epoch> {
-        let min_epoch = self.nonresident_objects.remove(&object)?.min_epoch;
+        let MissingRows { min_epoch, size } = self.nonresident_objects.remove(&object)?;
+        self.evicted_bytes -= size.map_or(0, ColdSize::get_byte_count);
         let count = self.min_epoch_counts.get_mut(&min_epoch).expect("the object was counted");
         *count -= 1;
         if *count == 0 {
@@ -292,7 +296,7 @@ impl Shard {
         if let Some(min_epoch) = residency.remove_nonresident(object)
             && let Some(set) = residency.resident_set.as_mut().filter(|_| !rows.is_empty())
         {
-            set.record_installation(object, min_epoch, self.summary.tick);
+            set.record_installation(object, min_epoch, self.summary.tick, self.table.get_scan_id());
         }
         self.table.load_rows(object, rows);
         residency.installed_objects.push(object);

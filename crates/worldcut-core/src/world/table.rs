@@ -7,6 +7,7 @@ use std::cell::Cell;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use worldcut_protocol::archive::HotTags;
 use worldcut_protocol::codec;
 use worldcut_protocol::columns::{Column, Word};
 use worldcut_protocol::ids::ObjectId;
@@ -39,6 +40,8 @@ pub(crate) struct Table {
     scan: Option<Scan>,
     scan_id: u32,
     byte_count: usize,
+    /// The part of `byte_count` that is in cold rows. Only a server that may evict counts it.
+    cold_bytes: Option<(HotTags, usize)>,
     pub indexes: Indexes,
 }
 
@@ -117,6 +120,19 @@ impl Table {
 
     pub(crate) fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    /// Makes [`Self::get_cold_byte_count`] count from now on.
+    pub(super) fn track_cold_bytes(&mut self, hot_tags: &HotTags) {
+        if self.cold_bytes.as_ref().is_none_or(|(tracked_tags, _)| tracked_tags != hot_tags) {
+            let rows = self.list_rows().filter(|(id, key, _)| !hot_tags.is_hot(*id, key.tag));
+            let byte_count = rows.map(|(.., value)| get_row_bytes(Some(value))).sum();
+            self.cold_bytes = Some((hot_tags.clone(), byte_count));
+        }
+    }
+
+    pub(super) fn get_cold_byte_count(&self) -> usize {
+        self.cold_bytes.as_ref().map_or(0, |(_, byte_count)| *byte_count)
     }
 
     /// Lists the rows that are in no [`Column`].
@@ -256,8 +272,14 @@ impl Table {
                 scan.capture_row(id, key, before);
             }
             self.indexes.update(id, key, before, after.as_ref());
-            self.byte_count += get_row_bytes(after.as_deref());
-            self.byte_count -= get_row_bytes(before.map(|value| &**value));
+            let old_bytes = get_row_bytes(before.map(|value| &**value));
+            let new_bytes = get_row_bytes(after.as_deref());
+            self.byte_count = self.byte_count + new_bytes - old_bytes;
+            if let Some((hot_tags, byte_count)) = &mut self.cold_bytes
+                && !hot_tags.is_hot(id, key.tag)
+            {
+                *byte_count = *byte_count + new_bytes - old_bytes;
+            }
             let journal = self.journal.as_mut();
             journal.map_or(0, |journal| journal.record_row(id, key, old_row, after.as_ref()))
         });
@@ -357,6 +379,11 @@ impl Table {
     pub(crate) fn start_scan(&mut self) {
         self.scan_id += 1;
         self.scan = Some(Scan::new(self.scan_id, self.objects.len()));
+    }
+
+    /// Returns the number of scans that have started.
+    pub(super) fn get_scan_id(&self) -> u32 {
+        self.scan_id
     }
 
     pub(crate) fn cancel_scan(&mut self) {
@@ -541,6 +568,21 @@ mod tests {
         let JournalEntry { before, after, .. } = &journal.get_row_entries()[0];
         let images = [before.as_deref(), after.as_deref(), table.get_row(id, key).map(|it| &**it)];
         assert_eq!(images, [&[1; 1_000][..], &[2; 1_000], &[3; 1_000]].map(Some));
+    }
+
+    #[test]
+    fn the_size_of_a_journal_depends_only_on_the_last_write_to_a_row() {
+        let measure_journal = |lengths: &[usize]| {
+            let (id, key, mut table) = (ObjectId(1), RowKey::new(20, 0), Table::default());
+            table.write_row(id, key, Some(Value::from(&[0; 100][..])));
+            table.rotate_journal();
+            for length in lengths {
+                table.set_row(id, key, &Value::from(&vec![1; *length][..]));
+            }
+            table.get_journal_bytes()
+        };
+        assert_eq!(measure_journal(&[6, 1_000, 50_000]), measure_journal(&[50_000]));
+        assert_eq!(measure_journal(&[50_000, 1_000, 6]), measure_journal(&[6]));
     }
 
     #[test]

@@ -259,6 +259,42 @@ fn a_failover_that_fits_nowhere_waits_for_memory_and_says_so() {
 }
 
 #[test]
+fn a_failover_among_evicting_servers_needs_memory_for_the_growth_of_their_rows() {
+    // Each server has four shards. The limit and the rows are in units of one shard's live bytes.
+    for (limit, evictable_count, evicted_count, spare_counts, expected_counts) in [
+        // Rows that cannot be evicted exceed any limit.
+        (4, 0, 0, [0, 1, 3, 0], [4, 5, 7, 0]),
+        // A server below its limit loads every row, including those that the last owner had evicted.
+        (16, 1, 0, [0, 1, 3, 0], [4, 5, 7, 0]),
+        (16, 1, 1, [1, 2, 6, 0], [4, 5, 7, 0]),
+        // A server evicts once it has reached its limit.
+        (5, 1, 1, [0, 1, 0, 0], [4, 8, 4, 0]),
+        (4, 1, 1, [0; 4], [6, 5, 5, 0]),
+    ] {
+        let mut cluster = launch_with_spare_memory(spare_counts);
+        for index in 0..4 {
+            cluster.edit_server_status(to_server(index), move |status| {
+                let Some(load) = &mut status.load else { return };
+                load.residency.max_resident_bytes = limit * SHARD_BYTES;
+                for shard in &mut load.shards {
+                    shard.live_bytes = SHARD_BYTES;
+                    shard.evictable_bytes = evictable_count * SHARD_BYTES;
+                    shard.evicted_bytes = evicted_count * SHARD_BYTES;
+                }
+            });
+        }
+        cluster.run_for(2 * SECOND);
+        cluster.kill_node(to_server(3));
+        cluster.run_until(5 * SECOND, |cluster| cluster.count_shards(to_server(3)) == 0);
+        let mut counts = list_shard_counts(&cluster);
+        if spare_counts == [0; 4] {
+            counts.sort_by_key(|count| std::cmp::Reverse(*count));
+        }
+        assert_eq!(counts, expected_counts, "limit {limit}, spare_counts {spare_counts:?}");
+    }
+}
+
+#[test]
 fn a_drain_and_a_refill_wait_for_memory() {
     let (mut cluster, server) = (launch_with_spare_memory([0; 4]), to_server(3));
     cluster.ask_managers(1_000, &AdminRequest::DrainServer { server });

@@ -308,6 +308,10 @@ pub struct ShardLoad {
     pub object_count: u32,
     /// The bytes of all row keys and values.
     pub live_bytes: u64,
+    /// About the part of `live_bytes` that the server may evict.
+    pub evictable_bytes: u64,
+    /// The size of the rows that it has evicted. Those that it has never loaded have no known size.
+    pub evicted_bytes: u64,
     /// This shard's share of [`ServerLoad::busy_fraction`].
     pub busy_fraction: f32,
     /// The split of the shard's own zone, if that was ever split.

@@ -157,6 +157,26 @@ fn a_full_snapshot_takes_evicted_rows_from_the_stores_as_of_its_cut() -> Result 
 }
 
 #[test]
+fn only_objects_whose_rows_no_base_keeps_are_evicted_during_a_full_snapshot() -> Result {
+    let mut simulation = start_evicting_cluster(build_manual_plan())?;
+    pay_player(&mut simulation, PAYEE)?;
+    simulation.hold_messages(|_, _, message| {
+        matches!(message, Message::Fetch(request)
+            if matches!(&request.selection, Selection::Rows(it) if matches!(it.objects, ObjectSet::From(_))))
+    });
+    let request = request_retained_snapshot(&mut simulation, true);
+    wait_for_held_message(&mut simulation)?;
+    // This player of the same shard is loaded after the cut.
+    pay_player(&mut simulation, PAYEE + 3)?;
+    take_snapshot(&mut simulation)?;
+    assert_eq!(measure_owner(&mut simulation)?.nonresident_count, IDLE_OBJECT_COUNT - 1);
+    simulation.release_messages();
+    wait_for_snapshot(&mut simulation, request)?;
+    assert_eq!(measure_owner(&mut simulation)?.nonresident_count, IDLE_OBJECT_COUNT);
+    simulation.finish().map(drop)
+}
+
+#[test]
 fn evicted_rows_that_the_stores_have_lost_block_the_cluster() -> Result {
     let mut simulation = start_evicting_cluster(build_manual_plan())?;
     change_and_evict(&mut simulation)?;

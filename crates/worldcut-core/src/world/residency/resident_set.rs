@@ -25,6 +25,8 @@ const MAX_CREDIT_COUNT: u8 = 3;
 const INSTALLED_TICK_COUNT: Tick = 6;
 /// The same after a miss. The work may be behind a backlog, or retry only periodically.
 const AWAITED_TICK_COUNT: Tick = 200;
+/// The share of pinned rows is estimated from at most this many objects.
+const MAX_SAMPLE_COUNT: usize = 64;
 
 pub(super) struct ResidentSet {
     hot_tags: HotTags,
@@ -45,6 +47,8 @@ struct Entry {
     protection_end: Cell<Tick>,
     is_used: Cell<bool>,
     credit_count: u8,
+    /// The table's newest scan when the object got this entry. The later ones have its cold rows.
+    scan_id: u32,
 }
 
 impl ResidentSet {
@@ -57,9 +61,15 @@ impl ResidentSet {
         true
     }
 
-    pub(super) fn record_installation(&mut self, object: ObjectId, min_epoch: Epoch, tick: Tick) {
+    pub(super) fn record_installation(
+        &mut self,
+        object: ObjectId,
+        min_epoch: Epoch,
+        tick: Tick,
+        scan_id: u32,
+    ) {
         let protection_end = Cell::new(tick + INSTALLED_TICK_COUNT);
-        let entry = Entry { min_epoch, protection_end, ..Entry::default() };
+        let entry = Entry { min_epoch, protection_end, scan_id, ..Entry::default() };
         self.entries.insert(object, entry);
     }
 }
@@ -80,6 +90,7 @@ impl Shard {
         hot_tags: HotTags,
         defects: Defects,
     ) {
+        self.table.track_cold_bytes(&hot_tags);
         let objects = self.table.get_objects().iter();
         let objects = objects.filter(|object| list_cold_rows(*object, &hot_tags).next().is_some());
         let entries =
@@ -98,6 +109,7 @@ impl Shard {
     /// Records the changes to cold rows that the journal of the current `epoch` has gained. It must precede each
     /// rotation of the journal, and each series of calls of [`Self::visit_resident_object`].
     pub(crate) fn record_cold_changes(&mut self, epoch: Epoch) {
+        let scan_id = self.table.get_scan_id();
         let (Some(set), Some(journal)) =
             (&mut self.residency.resident_set, self.table.get_journal_mut())
         else {
@@ -105,7 +117,8 @@ impl Shard {
         };
         for (object, key) in journal.take_new_keys() {
             if !set.hot_tags.is_hot(object, key.tag) {
-                let entry = set.entries.entry(object).or_default();
+                let entry =
+                    set.entries.entry(object).or_insert(Entry { scan_id, ..Entry::default() });
                 entry.min_epoch = entry.min_epoch.max(epoch);
             }
         }
@@ -157,6 +170,26 @@ impl Shard {
     /// Returns the number of objects that [`Self::visit_resident_object`] can visit.
     pub(crate) fn count_resident_entries(&self) -> usize {
         self.residency.resident_set.as_ref().map_or(0, |set| set.entries.len())
+    }
+
+    /// Returns about the size of the resident cold rows of the objects that are not pinned.
+    pub(crate) fn estimate_evictable_bytes(&self, unix_time: Duration) -> u64 {
+        let Some(ResidentSet { entries, .. }) = &self.residency.resident_set else { return 0 };
+        let (mut sampled_bytes, mut unpinned_bytes) = (0, 0);
+        for index in (0..entries.len()).step_by(entries.len() / MAX_SAMPLE_COUNT + 1) {
+            let (&id, _) = entries.get_index(index).expect("the index is below the length");
+            let byte_count = self.table.get_object(id).map_or(0, Object::get_byte_count) as u128;
+            sampled_bytes += byte_count;
+            unpinned_bytes += if self.is_pinned(id, unix_time) { 0 } else { byte_count };
+        }
+        let cold_bytes = self.table.get_cold_byte_count() as u128;
+        (cold_bytes * unpinned_bytes).checked_div(sampled_bytes).unwrap_or(cold_bytes) as u64
+    }
+
+    /// Returns whether the object at `index` was resident at the start of the table's newest scan.
+    pub(crate) fn predates_scan(&self, index: usize) -> bool {
+        let entry = self.residency.resident_set.as_ref().and_then(|it| it.entries.get_index(index));
+        entry.is_some_and(|(_, entry)| entry.scan_id < self.table.get_scan_id())
     }
 
     /// Takes one step of a pass, which visits the indexes in descending order. The stores have snapshot
