@@ -261,6 +261,21 @@ fn a_tick_handler_skips_no_tick_if_the_rows_arrive_in_the_middle_of_one() {
 }
 
 #[test]
+fn a_tick_handler_that_has_waited_for_over_200_ticks_runs_the_last_200() {
+    let (mut world, object) = create_world();
+    let start_ticking = |context: &mut Context| {
+        context.set_ticking(true);
+        Ok(())
+    };
+    world.run_handler(object, start_ticking).unwrap();
+    let rows = unload_object(&mut world, object);
+    world.run_ticks(250);
+    world.shards[0].install_cold_rows(object, rows, 1).unwrap();
+    world.run_ticks(2);
+    assert_eq!(read_log(&mut world, object), Vec::from_iter(51..=252));
+}
+
+#[test]
 fn rows_from_before_an_eviction_are_not_installed() {
     let (mut world, object) = create_world();
     let old_rows = unload_object(&mut world, object);

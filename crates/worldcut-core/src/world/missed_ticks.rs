@@ -10,6 +10,7 @@ use super::dispatch::Dispatcher;
 use super::{Shard, TickTask, Value};
 
 /// A shard skips the missed ticks beyond this many, and an object that has more skips them all.
+/// One that has waited for its cold rows skips only the oldest.
 pub(crate) const MAX_MISSED_TICKS: u64 = 200;
 
 /// Returns the value of [`super::Object::tick_stamp`] for `tick`. It is never 0.
@@ -40,7 +41,12 @@ impl Shard {
     pub(crate) fn get_object_tick(&self, id: ObjectId) -> Tick {
         let tick = self.get_latest_tick(id);
         let next_tick = self.table.indexes.handled_ticks.get(&id).map(|handled| handled + 1);
-        next_tick.filter(|next| *next < tick && tick - next <= MAX_MISSED_TICKS).unwrap_or(tick)
+        let first_tick = tick.saturating_sub(MAX_MISSED_TICKS);
+        match next_tick {
+            Some(next) if next >= first_tick => next.min(tick),
+            Some(_) if self.residency.delays_tick_handler(id) => first_tick,
+            _ => tick,
+        }
     }
 
     /// Returns whether the tick handler of `id` is behind both this shard and the one that it came from.

@@ -107,6 +107,11 @@ impl Residency {
         self.has_evicted_objects
     }
 
+    /// Returns whether the tick handler of `object` has to wait for its cold rows, or to catch up after that.
+    pub(super) fn delays_tick_handler(&self, object: ObjectId) -> bool {
+        !self.is_resident(object) || self.waiting_tick_handlers.contains(&object)
+    }
+
     pub(crate) fn count_nonresident(&self) -> usize {
         self.nonresident_objects.len()
     }
