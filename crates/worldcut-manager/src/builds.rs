@@ -257,12 +257,13 @@ fn list_inactive_programs(
     let candidates = BTreeSet::from_iter(candidates.filter_map(|status| status.program_hash));
     let members = list_surviving_members(catalog, health);
     let members = BTreeSet::from_iter(members.filter_map(|status| status.program_hash));
-    let prepared = BTreeSet::from([patch.program_hash]);
-    if members == prepared {
+    let prepared = list_live_servers(catalog, health).filter(|it| has_patch_build(patch, it));
+    let prepared = BTreeSet::from_iter(prepared.filter_map(|status| status.program_hash));
+    if !members.is_empty() && members.is_subset(&prepared) {
         &candidates - &prepared
-    } else if members.contains(&patch.program_hash)
+    } else if !members.is_disjoint(&prepared)
         || members.is_empty()
-            && candidates == prepared
+            && candidates.is_subset(&prepared)
             && has_majority(catalog, health, patch.program_hash)
     {
         BTreeSet::new()
@@ -313,13 +314,17 @@ pub(super) fn exclude_inactive_builds(
         ));
     }
     joining.retain(|server| !is_replaced(server));
-    let prepared = find_prepared_patch(placement).map(|patch| patch.program_hash);
-    let is_old =
-        |server: &NodeId| prepared.is_none() || get_status(server).program_hash != prepared;
+    let patch = find_prepared_patch(placement);
+    let is_old = |server: &NodeId| !patch.is_some_and(|it| has_patch_build(it, get_status(server)));
     if joining.iter().any(is_old) {
         joining.retain(is_old);
     }
     Ok(())
+}
+
+/// Returns whether `status` has the program of `patch`, or its new executable with other parameters.
+fn has_patch_build(patch: &Patch, status: &ServerStatus) -> bool {
+    list_hashes(status).any(|hash| hash == patch.program_hash || Some(hash) == patch.new_executable)
 }
 
 /// Returns the patch of `placement`, if its build has not started to run the world.

@@ -16,6 +16,8 @@ use super::observations::LeaderContext;
 
 /// A server repeats its report of a stall well within this many failure timeouts.
 const STALL_EXPIRY_FACTOR: u32 = 2;
+/// A server that has ended is expected back with its build for this many failure timeouts.
+const RESTART_TIMEOUTS: u32 = 5;
 /// A handler that has been fatal on this many objects is quarantined on all.
 const FATAL_OBJECT_COUNT: usize = 3;
 
@@ -23,7 +25,7 @@ const FATAL_OBJECT_COUNT: usize = 3;
 pub(super) struct Quarantine {
     /// The handlers that have been fatal under this leader.
     pub fatal_handlers: BTreeSet<HandlerId>,
-    /// The program hash of the process that reported each of `fatal_handlers`, if it is known.
+    /// The program hash of the server that reported each of `fatal_handlers`, if it is known.
     reported_builds: BTreeMap<HandlerId, u64>,
     /// The last report of each handler that has stalled a server.
     stalls: BTreeMap<HandlerId, Stall>,
@@ -93,10 +95,7 @@ impl Quarantine {
             [(handler, is_fatal || is_fatal_on_all), (on_all_objects, is_fatal_on_all)]
         {
             if is_fatal && self.fatal_handlers.insert(handler) {
-                let status = health.servers.get(&report.server).map(|it| &it.status);
-                let hash = status
-                    .filter(|it| it.incarnation == incarnation)
-                    .and_then(|it| it.program_hash);
+                let hash = health.servers.get(&report.server).and_then(|it| it.status.program_hash);
                 self.reported_builds.extend(hash.map(|hash| (handler, hash)));
             }
         }
@@ -202,7 +201,18 @@ fn is_patched(context: LeaderContext, fatal_builds: &BTreeSet<u64>) -> bool {
         // An earlier release recorded no fatal build. In a rolling patch, the last servers get their
         // shards from those that have the patch.
         [Some(_)] if fatal_builds.is_empty() => statuses.iter().any(|it| it.has_new_build),
-        [Some(hash)] => !fatal_builds.contains(&hash),
+        [Some(hash)] => !fatal_builds.contains(&hash) && !may_run_build(context, fatal_builds),
         _ => false,
     }
+}
+
+/// Returns whether a server with one of `builds` can get shards, or is about to restart. A failover takes
+/// the shards from the only server that has a fatal build, and the balancer returns them.
+fn may_run_build(context: LeaderContext, builds: &BTreeSet<u64>) -> bool {
+    let LeaderContext { placement, health, .. } = context;
+    placement.list_active_servers().any(|server| {
+        let hash = health.servers.get(&server).and_then(|it| it.status.program_hash);
+        hash.is_some_and(|hash| builds.contains(&hash) && !health.refused_programs.contains(&hash))
+            && health.get_silence(server) <= health.timeout * RESTART_TIMEOUTS
+    })
 }

@@ -20,9 +20,9 @@ A second tester broke my first version in six ways:
 - An abort listed the build only if a refused server was up at that moment, and `up` replaces those within a second.
 - After an aborted patch of parameters, every restarted server was refused. An abort no longer lists a program with the members' executable. A third tester found that this must include members that have restarted, and a fourth that a leader who has heard none must list nothing.
 - That left a patch of code unlisted after such an abort, also if the only member that had reported had started with the new code. Both builds could then join. The patch now records its executable
-  when a server first reports that beside the members, and an abort lists both unless a member is running it. A fifth tester had shown that the executable could otherwise join with reverted parameters. The old rule remains for a patch whose standbys never started.
+  when a server first reports that beside the members, and an abort lists both unless a member is running it. A fifth tester had shown that the executable could otherwise join with reverted parameters, and a sixth that it could while the patch was prepared. The old rule remains for a patch whose standbys never started.
 
-**Tests.** `an_abort_during_a_cold_start_refuses_the_code_of_the_patch`, `a_blocked_undo_names_the_absent_members`, `an_abort_during_a_cold_start_does_not_refuse_the_edited_parameters`, `the_build_of_an_aborted_patch_does_not_join_later`, `servers_that_have_stopped_in_turn_count_against_a_replaced_build`, `a_crash_of_all_members_gives_no_shard_to_one_server_with_the_prepared_build`, `a_server_with_the_parameters_of_an_aborted_patch_joins`, `after_a_shutdown_a_replaced_build_returns_only_on_most_servers_and_then_alone`, `the_build_of_a_prepared_patch_joins_no_running_world_even_after_an_abort`, `a_cold_start_with_a_prepared_patch_runs_one_build`, `an_open_lock_readmits_no_replaced_build_beside_a_member_with_another` and
+**Tests.** `the_executable_of_a_prepared_patch_does_not_join_with_other_parameters`, `an_abort_during_a_cold_start_refuses_the_code_of_the_patch`, `a_blocked_undo_names_the_absent_members`, `an_abort_during_a_cold_start_does_not_refuse_the_edited_parameters`, `the_build_of_an_aborted_patch_does_not_join_later`, `servers_that_have_stopped_in_turn_count_against_a_replaced_build`, `a_crash_of_all_members_gives_no_shard_to_one_server_with_the_prepared_build`, `a_server_with_the_parameters_of_an_aborted_patch_joins`, `after_a_shutdown_a_replaced_build_returns_only_on_most_servers_and_then_alone`, `the_build_of_a_prepared_patch_joins_no_running_world_even_after_an_abort`, `a_cold_start_with_a_prepared_patch_runs_one_build`, `an_open_lock_readmits_no_replaced_build_beside_a_member_with_another` and
 `server_add_with_the_prepared_binary_starts_the_active_build`.
 
 **Cost.** After SIGTERM to each machine in turn, an undo needs the machine that stopped last, which `status` names. `known_issue_most_servers_undo_a_patch_without_the_last_member` shows that. While a patch of parameters is prepared, a server that restarts with the new ones stays out until the activation. The leader scans the servers twice more in each step of a patch.

@@ -18,13 +18,21 @@ pub(crate) struct System {
     pub tag: u32,
     /// The hash of its name, by which another build resumes an interrupted tick.
     pub name_hash: u64,
+    /// An earlier release would have given it the tag of its index.
+    pub is_unnamed: bool,
     /// The game registered it, so it may expect to see exactly the objects of its zone.
     pub(super) is_from_game: bool,
 }
 
 impl System {
     fn new(name: &str, tag: u32, run: impl Fn(&mut Zone) + Send + Sync + 'static) -> Self {
-        Self { run: Box::new(run), tag, name_hash: xxh3_64(name.as_bytes()), is_from_game: true }
+        Self {
+            run: Box::new(run),
+            tag,
+            name_hash: xxh3_64(name.as_bytes()),
+            is_unnamed: false,
+            is_from_game: true,
+        }
     }
 }
 
@@ -129,7 +137,8 @@ impl Game {
     ) -> System {
         let system = System::new(rust_name, 0, run);
         let count = self.systems.iter().filter(|it| it.name_hash == system.name_hash).count();
-        System { tag: HandlerId::compute_system_tag(&format!("{rust_name}#{count}")), ..system }
+        let tag = HandlerId::compute_system_tag(&format!("{rust_name}#{count}"));
+        System { tag, is_unnamed: true, ..system }
     }
 
     fn push_system(&mut self, handler_name: String, system: System) {

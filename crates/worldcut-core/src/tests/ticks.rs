@@ -238,7 +238,7 @@ fn mint_in_zone<const AMOUNT: u64>(zone: &mut crate::api::Zone) {
 fn mint_beside_quarantine(tag: u32, has_step: bool) -> u64 {
     let mut world = TestWorld::new(|game| {
         if has_step {
-            game.add_patch_step("step", |_| Ok(()));
+            game.add_patch_step("step", |cx| cx.mint_currency(Currency::GOLD, 100, 0));
         }
         game.add_system(mint_in_zone::<1>);
         game.add_system(mint_in_zone::<10>);
@@ -251,12 +251,13 @@ fn mint_beside_quarantine(tag: u32, has_step: bool) -> u64 {
 #[test]
 fn the_quarantine_of_an_unnamed_system_follows_it_when_a_patch_changes_its_index() {
     let old = TestWorld::new(|game| game.add_system(mint_in_zone::<1>));
-    assert_eq!(mint_beside_quarantine(old.game.systems[0].tag, true), 10);
+    assert_eq!(mint_beside_quarantine(old.game.systems[0].tag, true), 110);
 }
 
 #[test]
 fn the_quarantine_of_a_system_by_an_earlier_release_applies_by_index() {
     assert_eq!(mint_beside_quarantine(HandlerId::FIRST_SYSTEM_TAG + 1, false), 1);
+    assert_eq!(mint_beside_quarantine(HandlerId::FIRST_SYSTEM_TAG, true), 111);
 }
 
 #[test]

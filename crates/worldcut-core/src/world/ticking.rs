@@ -197,7 +197,7 @@ impl Dispatcher<'_> {
                 let by_index =
                     HandlerId { object, tag: HandlerId::FIRST_SYSTEM_TAG + index as u32 };
                 if (!game.needs_unsplit_zones(system) || self.shard.is_unsplit_zone())
-                    && !by_index.is_quarantined(&self.executor.quarantined)
+                    && !(system.is_unnamed && by_index.is_quarantined(&self.executor.quarantined))
                 {
                     let handler = HandlerId { object, tag: system.tag };
                     self.run_system(handler, |mut zone| (system.run)(&mut zone));

@@ -456,6 +456,23 @@ fn an_abort_during_a_cold_start_does_not_refuse_the_edited_parameters() {
 }
 
 #[test]
+fn the_executable_of_a_prepared_patch_does_not_join_with_other_parameters() {
+    let mut cluster = launch_with_prepared_program(2);
+    // Each has the first server that restarts, its program and its executable.
+    for (first_index, program_hash, executable_hash) in [(0, 1, 11), (3, 2, 12), (3, 3, 12)] {
+        for server in (first_index..4).map(to_server) {
+            cluster.edit_server_status(server, move |status| {
+                (status.program_hash, status.type_hash) = (Some(program_hash), Some(1));
+                status.executable_hash = Some(executable_hash);
+            });
+            cluster.start_node(server);
+        }
+        cluster.run_for(60 * SECOND);
+        assert_eq!(list_members(&cluster).contains(&3), program_hash == 1, "{program_hash}");
+    }
+}
+
+#[test]
 fn an_abort_during_a_cold_start_refuses_the_code_of_the_patch() {
     for early_count in [0, 1] {
         let mut cluster = launch_with_prepared_program(2);

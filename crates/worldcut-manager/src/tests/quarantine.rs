@@ -424,15 +424,39 @@ fn the_faults_of_a_standby_quarantine_nothing() {
 #[test]
 fn a_standby_does_not_make_its_build_fatal() {
     let mut cluster = launch_with_standby();
-    // A supervisor does not know the incarnation of the process that has ended.
-    let (server, fault) = (to_server(0), HandlerFault::Fatal);
-    let report = HandlerReport { server, incarnation: u64::MAX, handler: HANDLER, fault };
-    cluster.run_request(AdminRequest::ReportHandler(report));
+    cluster.edit_server_status(to_server(0), |status| {
+        (status.program_hash, status.fatal_handler) = (Some(1), Some(HANDLER));
+    });
     cluster.run_for(SECOND);
     assert!(cluster.get_placement().quarantined.contains(&HANDLER));
     (0..3).for_each(|index| set_build(&mut cluster, index, 2, true));
     cluster.run_for(SECOND);
     assert!(cluster.get_placement().quarantined.is_empty());
+}
+
+#[test]
+fn a_quarantine_lasts_while_one_server_has_the_fatal_build() {
+    for is_reinstalled in [false, true] {
+        let mut cluster = Cluster::launch(3, 3);
+        (0..3).for_each(|index| set_build(&mut cluster, index, 1 + u64::from(index == 0), true));
+        cluster.run_for(SECOND);
+        // A supervisor does not know the incarnation of the process that has ended.
+        let (server, fault) = (to_server(0), HandlerFault::Fatal);
+        let report = HandlerReport { server, incarnation: u64::MAX, handler: HANDLER, fault };
+        cluster.run_request(AdminRequest::ReportHandler(report));
+        cluster.kill_node(server);
+        cluster.run_for(3 * SECOND);
+        assert!(cluster.get_placement().shards.iter().all(|shard| shard.server != server));
+        assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+        if is_reinstalled {
+            cluster.start_node(server);
+            cluster.run_for(15 * SECOND);
+            assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+            set_build(&mut cluster, 0, 1, true);
+        }
+        cluster.run_for(10 * SECOND);
+        assert!(cluster.get_placement().quarantined.is_empty(), "is_reinstalled {is_reinstalled}");
+    }
 }
 
 #[test]
