@@ -16,7 +16,6 @@ use worldcut_core::api::Game;
 use worldcut_core::server::Server;
 use worldcut_manager::{Manager, ManagerOptions};
 use worldcut_protocol::defect::Defects;
-use worldcut_protocol::disk::Disk;
 use worldcut_protocol::ids::{Incarnation, NodeId, Role};
 use worldcut_protocol::node::NodeConfig;
 use worldcut_protocol::topology::Topology;
@@ -174,10 +173,12 @@ impl NodeProcess {
                 run_server(server, config, credentials, hooks)?;
             }
             Role::Store => {
-                let store = Store::open(config.clone(), self.open_disk()?);
+                let disk = self.open_disk()?;
+                let directory = disk.clone_directory()?;
+                let store = Store::open(config.clone(), disk);
                 let store = store.context("cannot open the archive")?;
                 self.cluster.directory.record_engine_version(config.id);
-                self.run_store(store)?;
+                self.run_store(store, directory)?;
             }
             Role::Manager => {
                 let manager = self.open_manager(options)?;
@@ -197,7 +198,7 @@ impl NodeProcess {
         Ok(())
     }
 
-    fn open_disk(&self) -> Result<Arc<dyn Disk>> {
+    fn open_disk(&self) -> Result<Arc<FileDisk>> {
         let (id, path) = (self.config.id, self.cluster.get_data_directory(self.config.id));
         let disk = FileDisk::open(&path, &self.hooks)?;
         let disk = Arc::new(if id.role == Role::Manager { disk.with_reserve() } else { disk });

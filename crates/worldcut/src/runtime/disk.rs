@@ -96,6 +96,11 @@ impl FileDisk {
         Self { reserve: Reserve::open(&self.directory), ..self }
     }
 
+    /// Returns a descriptor of the open directory, which shares its lock.
+    pub fn clone_directory(&self) -> io::Result<File> {
+        self.directory.try_clone()
+    }
+
     /// Returns whether the path now names another directory, as it does after a mount.
     pub fn is_replaced(&self) -> bool {
         let get_id = |directory: fs::Metadata| (directory.dev(), directory.ino());
@@ -324,7 +329,7 @@ fn write_all_slices(
     Ok(())
 }
 
-fn open_file(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
+pub(crate) fn open_file(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
     Ok(openat(directory, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
 }
 

@@ -35,6 +35,7 @@ pub(crate) use atomic_file::write_durably;
 pub(crate) use builds::{format_build, hash_executable, hash_file, pass_executable_hash};
 pub use credentials::Credentials;
 pub use disk::FileDisk;
+pub(crate) use disk::open_file;
 #[cfg(not(target_os = "linux"))]
 pub(crate) use driver::run_node as run_server;
 pub(crate) use driver::set_exit_hook;

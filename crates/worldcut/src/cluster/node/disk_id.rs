@@ -1,18 +1,23 @@
 //! Identifies the files of a store or a manager, so that a backup can detect a clone, and a cold start
 //! a data directory that was restored from a copy.
 
-use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind, Write};
+use std::fs::{File, Metadata};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use rustix::fs::{OFlags, renameat};
 use worldcut_protocol::codec;
 use worldcut_protocol::ids::Epoch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::NodeProcess;
+use crate::runtime::open_file;
+
+const FILE_NAME: &str = "file-id";
+const TEMPORARY_FILE_NAME: &str = "file-id.new";
 
 /// The time between two renewals of `file-id` while snapshots complete. The transfer log syncs as often.
 const ACTIVE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);
@@ -33,20 +38,24 @@ fn compute_file_id(metadata: &Metadata) -> u64 {
     xxh3_64(&codec::encode(&(metadata.ino(), created)))
 }
 
-/// A file that contains its own id, which a copy of it does not.
+/// A file that contains its own id, which a copy of it does not. It is accessed through the open data
+/// directory, since the path may come to name another.
 #[derive(Clone)]
-pub(super) struct CopyDetector(PathBuf);
+pub(super) struct CopyDetector(Arc<File>);
 
 impl CopyDetector {
-    pub(super) fn new(data_directory: &Path) -> Self {
-        Self(data_directory.join("file-id"))
+    pub(super) fn new(data_directory: File) -> Self {
+        Self(Arc::new(data_directory))
     }
 
     /// Returns false if the file is missing or empty, as after an earlier release, and true if it is
     /// unreadable.
     pub(super) fn is_copy(&self) -> bool {
         let compare_ids = || {
-            let (bytes, id) = (fs::read(&self.0)?, compute_file_id(&self.0.metadata()?));
+            let (mut file, mut bytes) =
+                (open_file(&self.0, FILE_NAME, OFlags::RDONLY)?, Vec::new());
+            file.read_to_end(&mut bytes)?;
+            let id = compute_file_id(&file.metadata()?);
             io::Result::Ok(!bytes.is_empty() && bytes != id.to_le_bytes())
         };
         compare_ids().unwrap_or_else(|error| error.kind() != ErrorKind::NotFound)
@@ -56,13 +65,13 @@ impl CopyDetector {
     /// also detected if it is restored into this file. This blocks.
     pub(super) fn record_original(&self) -> Result<()> {
         let write_id = || {
-            let temporary_path = self.0.with_extension("new");
-            let mut file = File::create(&temporary_path)?;
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC;
+            let mut file = open_file(&self.0, TEMPORARY_FILE_NAME, flags)?;
             file.write_all(&compute_file_id(&file.metadata()?).to_le_bytes())?;
             file.sync_all()?;
-            fs::rename(temporary_path, &self.0)
+            io::Result::Ok(renameat(&self.0, TEMPORARY_FILE_NAME, &self.0, FILE_NAME)?)
         };
-        write_id().with_context(|| format!("cannot write {}", self.0.display()))
+        write_id().with_context(|| format!("cannot write {FILE_NAME} in the data directory"))
     }
 }
 
@@ -90,6 +99,8 @@ impl RenewalSchedule {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]
@@ -105,12 +116,28 @@ mod tests {
     #[test]
     fn an_earlier_copy_is_detected_although_it_is_restored_into_the_same_inode() {
         let directory = tempfile::tempdir().unwrap();
-        let detector = CopyDetector::new(directory.path());
+        let path = directory.path().join(FILE_NAME);
+        let detector = CopyDetector::new(File::open(directory.path()).unwrap());
         detector.record_original().unwrap();
-        let copy = fs::read(&detector.0).unwrap();
+        let copy = fs::read(&path).unwrap();
         detector.record_original().unwrap();
         assert!(!detector.is_copy());
-        fs::write(&detector.0, copy).unwrap();
+        fs::write(&path, copy).unwrap();
         assert!(detector.is_copy());
+    }
+
+    #[test]
+    fn a_renewal_does_not_change_a_copy_that_has_taken_the_path() {
+        let parent = tempfile::tempdir().unwrap();
+        let (path, original_path) = (parent.path().join("data"), parent.path().join("original"));
+        let open_detector = || CopyDetector::new(File::open(&path).unwrap());
+        fs::create_dir(&path).unwrap();
+        let detector = open_detector();
+        detector.record_original().unwrap();
+        fs::rename(&path, &original_path).unwrap();
+        fs::create_dir(&path).unwrap();
+        fs::copy(original_path.join(FILE_NAME), path.join(FILE_NAME)).unwrap();
+        detector.record_original().unwrap();
+        assert!(open_detector().is_copy());
     }
 }

@@ -1,5 +1,6 @@
 //! Runs a store, which also keeps its machine's `topology.json` current.
 
+use std::fs::File;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -14,9 +15,9 @@ use super::disk_id::{CopyDetector, RenewalSchedule};
 use crate::runtime::{Driver, block_on};
 
 impl NodeProcess {
-    /// Runs `store`, and follows the topology of its placements.
-    pub(super) fn run_store(&self, mut store: Store) -> Result<()> {
-        let detector = CopyDetector::new(&self.cluster.get_data_directory(self.config.id));
+    /// Runs `store`, whose files are in `directory`, and follows the topology of its placements.
+    pub(super) fn run_store(&self, mut store: Store, directory: File) -> Result<()> {
+        let detector = CopyDetector::new(directory);
         if detector.is_copy() {
             tracing::warn!("the store's files are copies, so they may be outdated");
             store.mark_as_copy();
